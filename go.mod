@@ -1,0 +1,3 @@
+module valmont.example/kestrel
+
+go 1.26.8
