@@ -1,0 +1,69 @@
+// Package segment is the stores' file format: an append-only run of
+// checksummed records, closed by an index. One format serves the buffer,
+// stage two's results and the archive. The package opens no file or socket.
+package segment
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Kind says what a segment is for.
+type Kind uint8
+
+// The kinds of segment.
+const (
+	Buffer  Kind = iota // parcels as builders wrote them
+	Result              // stage two's decisions on one buffer segment
+	Archive             // one complete block
+)
+
+var kindNames = []string{"buffer", "result", "archive"}
+
+// Valid reports whether k is one of the kinds above.
+func (k Kind) Valid() bool { return int(k) < len(kindNames) }
+
+// String is also the name of the folder in which a store keeps this kind.
+func (k Kind) String() string {
+	if !k.Valid() {
+		return "kind" + strconv.Itoa(int(k))
+	}
+	return kindNames[k]
+}
+
+// ID names a sealed segment. One writer sends the same bytes to every copy, so
+// copies with the same ID hold the same bytes, and copies that were cut short
+// at different places are different segments.
+type ID struct {
+	Kind  Kind
+	Name  uint64 // random for Buffer; the lease for the others
+	Bytes int64  // the length of the sealed file
+}
+
+// String has the form buffer-00000000000000ff-4096.
+func (id ID) String() string { return fmt.Sprintf("%s-%016x-%d", id.Kind, id.Name, id.Bytes) }
+
+// ParseID reads what String wrote, and nothing else.
+func ParseID(text string) (ID, error) {
+	kind, rest, _ := strings.Cut(text, "-")
+	name, length, _ := strings.Cut(rest, "-")
+	id := ID{Kind: Kind(slices.Index(kindNames, kind))}
+	// A part that does not parse fails the comparison below.
+	id.Name, _ = strconv.ParseUint(name, 16, 64)
+	id.Bytes, _ = strconv.ParseInt(length, 10, 64)
+	if !id.Kind.Valid() || id.Bytes < 0 || id.String() != text {
+		return ID{}, fmt.Errorf("%q is not a segment ID (KIND-NAME-BYTES)", text)
+	}
+	return id, nil
+}
+
+// MarshalText lets an ID be a JSON string or key.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (id *ID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseID(string(text))
+	return err
+}
