@@ -1,0 +1,95 @@
+package parcel
+
+// Counts sums up verdicts. Rejected, Saved, Undecided and DeadTime share out
+// the events between them. The lists are indexed by the menu's bits and end at
+// their last entry that is not zero.
+type Counts struct {
+	Rejected     uint64   `json:"rejected,omitempty"` // Incomplete included
+	Saved        uint64   `json:"saved,omitempty"`    // Debug included
+	Undecided    uint64   `json:"undecided,omitempty"`
+	DeadTime     uint64   `json:"dead_time,omitempty"`
+	Stage1Passed uint64   `json:"stage1_passed,omitempty"` // before prescales
+	Incomplete   uint64   `json:"incomplete,omitempty"`
+	Debug        uint64   `json:"debug,omitempty"`
+	Late         uint64   `json:"late,omitempty"`
+	Prescaled    []uint64 `json:"prescaled,omitempty"` // events dropped from each stream
+	Streams      []uint64 `json:"streams,omitempty"`   // events saved to each stream
+	Lines        []uint64 `json:"lines,omitempty"`     // saved events that each line fired on
+}
+
+// Events is the number of IDs counted.
+func (c Counts) Events() uint64 { return c.Rejected + c.Saved + c.Undecided + c.DeadTime }
+
+// Add adds o to c. The lists only make sense between counts of one menu.
+func (c *Counts) Add(o Counts) {
+	c.Rejected += o.Rejected
+	c.Saved += o.Saved
+	c.Undecided += o.Undecided
+	c.DeadTime += o.DeadTime
+	c.Stage1Passed += o.Stage1Passed
+	c.Incomplete += o.Incomplete
+	c.Debug += o.Debug
+	c.Late += o.Late
+	addList(&c.Prescaled, o.Prescaled)
+	addList(&c.Streams, o.Streams)
+	addList(&c.Lines, o.Lines)
+}
+
+// Counts counts the sheet's verdicts.
+func (s *Sheet) Counts() Counts {
+	var c Counts
+	for i := range s.Verdicts {
+		c.count(&s.Verdicts[i])
+	}
+	return c
+}
+
+func (c *Counts) count(v *Verdict) {
+	n := v.Len()
+	switch v.Reason.Decision() {
+	case DecisionRejected:
+		c.Rejected += n
+	case DecisionSaved:
+		c.Saved += n
+	case DecisionDeadTime:
+		c.DeadTime += n
+	case DecisionUndecided:
+		c.Undecided += n
+	}
+	switch v.Reason {
+	case Incomplete:
+		c.Incomplete += n
+	case Debug:
+		c.Debug += n
+	case Prescaled:
+		addBits(&c.Prescaled, uint64(v.Streams), n)
+	case Saved:
+		addBits(&c.Streams, uint64(v.Streams), n)
+		addBits(&c.Lines, v.Fired, n)
+	}
+	if v.Passed != 0 {
+		c.Stage1Passed += n
+	}
+	if v.Late {
+		c.Late += n
+	}
+}
+
+func addBits(list *[]uint64, mask, n uint64) {
+	for bit := range Bits(mask) {
+		addAt(list, bit, n)
+	}
+}
+
+func addList(list *[]uint64, more []uint64) {
+	for i, n := range more {
+		addAt(list, i, n)
+	}
+}
+
+func addAt(list *[]uint64, i int, n uint64) {
+	for len(*list) <= i {
+		*list = append(*list, 0)
+	}
+	(*list)[i] += n
+}

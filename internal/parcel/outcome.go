@@ -1,0 +1,94 @@
+package parcel
+
+import (
+	"fmt"
+	"iter"
+	"math/bits"
+)
+
+// Reason says why an event has the decision it has. The numbers are stored on
+// disk. Zero is Unjudged, so an Outcome that nobody filled in decides nothing.
+type Reason uint8
+
+// The reasons. Decision tells which decision each one means.
+const (
+	Unjudged   Reason = iota // parked before stage one had finished
+	Parked                   // waiting for stage two
+	Suspect                  // killed or hung its process, but is not yet convicted
+	Stage1                   // no line passed stage one
+	Stage2                   // no line that passed stage one passed stage two
+	Prescaled                // every stream that selected it dropped it by a declared prescale
+	Incomplete               // a fragment was missing or damaged
+	NoMenu                   // the menu has no lines
+	Saved                    // at least one line fired
+	Debug                    // crashed or hung an algorithm, and is saved for that
+	DeadTime                 // nothing of it survives
+	reasons
+)
+
+// Decision is what became of an event.
+type Decision string
+
+// The decisions. Only the first two are final decisions on an event.
+const (
+	DecisionRejected  Decision = "rejected"
+	DecisionSaved     Decision = "saved"
+	DecisionDeadTime  Decision = "dead_time"
+	DecisionUndecided Decision = "undecided"
+)
+
+var reasonTable = [reasons]struct {
+	name     string
+	decision Decision
+}{
+	Unjudged:   {"unjudged", DecisionUndecided},
+	Parked:     {"parked", DecisionUndecided},
+	Suspect:    {"suspect", DecisionUndecided},
+	Stage1:     {"stage1", DecisionRejected},
+	Stage2:     {"stage2", DecisionRejected},
+	Prescaled:  {"prescaled", DecisionRejected},
+	Incomplete: {"incomplete", DecisionRejected},
+	NoMenu:     {"no_menu", DecisionRejected},
+	Saved:      {"selected", DecisionSaved},
+	Debug:      {"debug", DecisionSaved},
+	DeadTime:   {"dead_time", DecisionDeadTime},
+}
+
+func (r Reason) String() string {
+	if r >= reasons {
+		return fmt.Sprintf("reason(%d)", uint8(r))
+	}
+	return reasonTable[r].name
+}
+
+// Decision is the decision that r stands for.
+func (r Reason) Decision() Decision {
+	if r >= reasons {
+		return DecisionUndecided
+	}
+	return reasonTable[r].decision
+}
+
+// Final reports whether nothing more will happen to the event: it is rejected,
+// saved or dead time.
+func (r Reason) Final() bool { return r.Decision() != DecisionUndecided }
+
+// Outcome is the result of judging one event. Bits are numbered by the order
+// of lines and streams in the menu that judged it.
+type Outcome struct {
+	Reason  Reason
+	Passed  uint64 // lines that passed stage one
+	Fired   uint64 // lines that passed both stages
+	Streams uint32 // streams it is saved to or, if Prescaled, dropped from
+}
+
+// Bits yields the numbers of the bits set in mask, lowest first.
+func Bits(mask uint64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := mask; rest != 0; rest &= rest - 1 {
+			if !yield(bits.TrailingZeros64(rest)) {
+				return
+			}
+		}
+	}
+}

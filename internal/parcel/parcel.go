@@ -1,0 +1,16 @@
+// Package parcel holds what judging produces: sheets of verdicts, and the
+// events that must be kept with them. The same types describe a builder's
+// slice, a stage-two result and a whole archived block.
+package parcel
+
+// Stored is a whole event's bytes or, for an Incomplete one, whatever arrived.
+type Stored struct {
+	ID   uint64
+	Data []byte
+}
+
+// Parcel is a sheet and, in ID order, the events that its Held verdicts name.
+type Parcel struct {
+	Sheet  Sheet
+	Events []Stored
+}
