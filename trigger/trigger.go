@@ -1,0 +1,102 @@
+// Package trigger is what an algorithm is written against.
+//
+// An algorithm reads one event and fills a table of candidates, such as muons
+// or jets. A menu's lines then cut on the table's columns. To add one, call
+// [Register] from an init function of a program that runs cli.Main.
+//
+// A decision must come out the same on every machine, years later. So an
+// algorithm must not use the clock, random numbers, map order or anything it
+// remembers of earlier events. It must also round every product before adding
+// it, as in float64(x*y) + z, and avoid math functions that differ between
+// processors, such as Exp, Log and Pow.
+package trigger
+
+import "valmont.example/kestrel/event"
+
+// Spec describes one version of an algorithm.
+type Spec struct {
+	// Name is what menus call it: lower-case letters, digits and underscores.
+	Name string
+	// Version starts at 1, and must rise whenever the output for any event
+	// may change. Menus pin it. Several versions can be registered side by
+	// side, which keeps old menus replayable.
+	Version int
+	// Stage is 1 if the algorithm is cheap enough for either stage, and 2 if
+	// only stage two may use it.
+	Stage int
+	// Doc is a sentence for `kestrel menu algorithms`, with the columns' units.
+	Doc string
+	// Columns names the values in each row of the output.
+	Columns []string
+	// Needs names the algorithms whose tables this one reads.
+	Needs []string
+	// Calibration holds the constants that a menu may set, with their
+	// defaults. Algorithms that use the same name share its value, and must
+	// agree on its default.
+	Calibration map[string]float64
+	// New makes an instance, which only one goroutine will use.
+	New func(Setup) Algorithm
+}
+
+// Setup is what an instance is made with.
+type Setup struct {
+	// Boards is the number of boards in the detector.
+	Boards int
+	// Calibration has a value for each name in the Spec's Calibration.
+	Calibration map[string]float64
+}
+
+// Algorithm reconstructs candidates from events.
+type Algorithm interface {
+	// Run adds the event's candidates to out, which starts empty. The rows
+	// must be a pure function of in, and Run may change nothing of in but
+	// Work. It may keep scratch memory between calls, but no pointer into in.
+	// An event on which it panics is saved to the debug stream.
+	Run(in *Input, out *Table)
+}
+
+// Func makes an [Algorithm] of a function that needs no scratch memory.
+type Func func(in *Input, out *Table)
+
+// Run calls f.
+func (f Func) Run(in *Input, out *Table) { f(in, out) }
+
+// Input is what an algorithm may read.
+type Input struct {
+	// Event is the raw event. A board's payload is nil if its readout has
+	// been recorded absent.
+	Event *event.Event
+	// Needs holds the tables of the Spec's Needs, in that order.
+	Needs []*Table
+	// Work is zero when Run starts. The algorithm adds the steps it took, as
+	// a measure of the event's cost that is the same on every machine.
+	Work uint64
+}
+
+// Table holds one row of Width values for each candidate.
+type Table struct {
+	Width  int
+	Values []float64
+}
+
+// Add appends a row. It panics unless the row has a value for each column.
+func (t *Table) Add(row ...float64) {
+	if len(row) != t.Width {
+		panic("trigger: a row must have one value for each of the algorithm's columns")
+	}
+	t.Values = append(t.Values, row...)
+}
+
+// Len is the number of rows.
+func (t *Table) Len() int {
+	if t.Width == 0 {
+		return 0
+	}
+	return len(t.Values) / t.Width
+}
+
+// Row is a view of row i.
+func (t *Table) Row(i int) []float64 { return t.Values[i*t.Width : (i+1)*t.Width] }
+
+// Reset empties the table and keeps its memory.
+func (t *Table) Reset() { t.Values = t.Values[:0] }
