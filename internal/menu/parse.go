@@ -1,0 +1,144 @@
+package menu
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// Parse reads and checks a menu against the algorithms in this binary.
+// Errors begin with name, which is usually the file's, and give the line.
+func Parse(name string, text []byte) (*Menu, error) {
+	m, err := parsePinned(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return m, nil
+}
+
+func parse(text []byte) (*Menu, *yaml.Node, error) {
+	if len(text) > MaxTextBytes {
+		return nil, nil, fmt.Errorf("a menu may be at most %d KiB long", MaxTextBytes>>10)
+	}
+	document, err := loadDocument(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := parser{menu: &Menu{Text: slices.Clone(text), Calibration: map[string]float64{}}}
+	if p.document(document.Content[0]); p.err != nil {
+		return nil, nil, p.err
+	}
+	p.menu.Version = p.menu.hash()
+	return p.menu, document, nil
+}
+
+type parser struct {
+	reader
+	menu *Menu
+	pins map[string]pin
+}
+
+func (p *parser) document(root *yaml.Node) {
+	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "streams", "lines")
+	p.menu.Name = p.text(p.required(root, fields, "name"), "name")
+	p.readPins(fields["algorithms"])
+	for i, e := range p.entries(fields["streams"], "streams") {
+		if i == MaxStreams {
+			p.failf(e.key, "a menu may have at most %d streams", MaxStreams)
+		}
+		p.menu.Streams = append(p.menu.Streams, p.stream(e))
+	}
+	slices.SortFunc(p.menu.Streams, func(a, b Stream) int { return cmp.Compare(a.Name, b.Name) })
+	for _, n := range p.list(fields["lines"], "lines", MaxLines) {
+		p.menu.Lines = append(p.menu.Lines, p.line(n))
+	}
+	if len(p.menu.Lines) == 0 && len(p.menu.Streams) > 0 {
+		p.failf(fields["streams"], "there are streams but no lines, so every event would be rejected")
+	}
+	p.calibrate(root, fields["calibration"])
+}
+
+func (p *parser) stream(e entry) Stream {
+	s := Stream{Name: p.name(e.key, "stream"), Prescales: []uint64{1}}
+	if s.Name == "debug" || s.Name == "quarantine" {
+		p.failf(e.key, "the stream name %q is reserved", s.Name)
+	}
+	fields := p.fields(e.value, "stream "+s.Name, "priority", "prescales")
+	priority := p.required(e.key, fields, "priority")
+	switch text := p.text(priority, "priority"); text {
+	case "protected":
+		s.Protected = true
+	case "low":
+	default:
+		p.failf(priority, "priority is `protected` or `low`, not %q", text)
+	}
+	for level, n := range p.list(fields["prescales"], "prescales", MaxLevels) {
+		factor := uint64(p.count(n, "a prescale"))
+		switch {
+		case s.Protected && factor > 1:
+			p.failf(n, "stream %s is protected, so it cannot be prescaled", s.Name)
+		case level == 0 && factor > 1:
+			p.failf(n, "the first prescale is for no overload, and must be 1; to thin a line at all times, give it `sample: %d`", factor)
+		case level > 0 && factor < s.Prescales[level-1]:
+			p.failf(n, "prescales must not fall from one level to the next")
+		case level > 0:
+			s.Prescales = append(s.Prescales, factor)
+		}
+		if p.err != nil {
+			break
+		}
+	}
+	last := s.Prescales[len(s.Prescales)-1]
+	s.Prescales = s.Prescales[:slices.Index(s.Prescales, last)+1]
+	return s
+}
+
+func (p *parser) line(n *yaml.Node) Line {
+	fields := p.fields(n, "a trigger line", "name", "stream", "sample", "stage1", "stage2")
+	l := Line{
+		Name:   p.name(p.required(n, fields, "name"), "name"),
+		Stream: p.streamIndex(p.required(n, fields, "stream")),
+		Sample: uint64(p.count(fields["sample"], "sample")),
+		Stage1: p.requirements(fields["stage1"], 1),
+		Stage2: p.requirements(fields["stage2"], 2),
+	}
+	if slices.ContainsFunc(p.menu.Lines, func(other Line) bool { return other.Name == l.Name }) {
+		p.failf(n, "two trigger lines are named %q", l.Name)
+	}
+	if len(l.Stage1) == 0 && fields["sample"] == nil {
+		p.failf(n, "trigger line %s would park every event: give it `stage1` requirements or a `sample`", l.Name)
+	}
+	return l
+}
+
+func (p *parser) streamIndex(n *yaml.Node) int {
+	name := p.text(n, "stream")
+	declared := p.menu.StreamNames(^uint32(0))
+	at := slices.Index(declared, name)
+	if at < 0 {
+		p.failf(n, "stream %q is not declared under `streams`, which has: %s", name, cmp.Or(strings.Join(declared, ", "), "none"))
+	}
+	return at
+}
+
+func (p *parser) requirements(list *yaml.Node, stage int) []Requirement {
+	var requirements []Requirement
+	for _, n := range p.list(list, fmt.Sprintf("stage%d", stage), maxRequirements) {
+		fields := p.fields(n, "a requirement", "algorithm", "count", "cuts")
+		algorithm := p.required(n, fields, "algorithm")
+		spec := p.use(algorithm, p.text(algorithm, "algorithm"), stage, nil)
+		r := Requirement{Algorithm: spec.Name, Count: p.count(fields["count"], "count")}
+		for _, cut := range p.list(fields["cuts"], "cuts", maxCuts) {
+			cuts, err := parseCut(p.text(cut, "a cut"), spec.Columns)
+			if err != nil {
+				p.failf(cut, "%v", err)
+			}
+			r.Cuts = append(r.Cuts, cuts...)
+		}
+		requirements = append(requirements, r)
+	}
+	return requirements
+}

@@ -1,0 +1,72 @@
+package menu
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// parsePinned parses text, and writes into it whatever this binary supplied
+// by default. Otherwise a later binary could give the stored text a new meaning.
+func parsePinned(text []byte) (*Menu, error) {
+	m, document, err := parse(text)
+	if err != nil {
+		return nil, err
+	}
+	versions, constants := map[string]string{}, map[string]string{}
+	for _, spec := range m.Algorithms {
+		versions[spec.Name] = strconv.Itoa(spec.Version)
+	}
+	for name, value := range m.Calibration {
+		constants[name] = formatNumber(value)
+	}
+	root := document.Content[0]
+	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 {
+		return m, nil
+	}
+	if text, err = yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1)); err != nil {
+		return nil, err
+	}
+	pinned, _, err := parse(text)
+	if err != nil || pinned.Version != m.Version {
+		return nil, errors.New("cannot add the algorithms' versions to this text; shorten it, or write `algorithms` and `calibration` as plain maps")
+	}
+	return pinned, nil
+}
+
+// complete adds to the map under root's key the entries that it lacks, and
+// returns their number.
+func complete(root *yaml.Node, key string, entries map[string]string) (added int) {
+	if len(entries) == 0 {
+		return 0
+	}
+	section := valueOf(root, key)
+	if section == nil {
+		section = &yaml.Node{Kind: yaml.MappingNode}
+		root.Content = append(root.Content, scalar(key), section)
+	} else if resolve(section) == nil {
+		*section = yaml.Node{Kind: yaml.MappingNode}
+	}
+	section = resolve(section)
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if valueOf(section, name) == nil {
+			section.Content = append(section.Content, scalar(name), scalar(entries[name]))
+			added++
+		}
+	}
+	return added
+}
+
+func valueOf(mapping *yaml.Node, key string) *yaml.Node {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == key {
+			return pair[1]
+		}
+	}
+	return nil
+}
+
+func scalar(value string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: value} }
