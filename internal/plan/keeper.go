@@ -1,0 +1,219 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+)
+
+const (
+	// stuckAfter is how long a readout may show no progress before it counts as holding the others up.
+	stuckAfter = 3 * time.Second
+	// nearlyFull is the spill's fill at which the others stop waiting for it.
+	nearlyFull = 0.8
+)
+
+type role uint8
+
+const (
+	following role = iota
+	asking         // collecting promises and plans for a term of its own
+	leading
+)
+
+// peer is what a Keeper knows of a readout, itself included.
+type peer struct {
+	promised bool // to the keeper's own term
+	stamp    Stamp
+	progress Progress
+	moved    time.Time // when it was last seen to keep up with the beam
+}
+
+// Keeper is one readout's part in the agreement. After any call, a changed
+// Record must be synced to disk before anything that the keeper says is sent or
+// acted on. It is not safe for concurrent use.
+type Keeper struct {
+	self   int
+	boot   uint64
+	record Record
+	role   role
+	peers  []peer
+	orders *api.Orders
+	// settled is how many of the plan's settings all present readouts hold, or
+	// -1 while they do not all hold a plan of this term and run.
+	settled int
+	waiting time.Time // since when this readout has had reason to take over
+}
+
+// NewKeeper resumes readout self, of so many, from its record.
+func NewKeeper(now time.Time, self, readouts int, boot uint64, record Record) *Keeper {
+	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1}
+	for i := range k.peers {
+		k.peers[i].moved = now
+	}
+	return k
+}
+
+// Record is what must be on disk.
+func (k *Keeper) Record() Record { return k.record }
+
+// Calling reports whether this readout is to send Syncs to the others.
+func (k *Keeper) Calling() bool { return k.role != following }
+
+// Leading reports whether this readout is the dispatcher.
+func (k *Keeper) Leading() bool { return k.role == leading }
+
+// BlockLimit is the first block that may not be given out yet.
+func (k *Keeper) BlockLimit() uint64 {
+	switch settings := k.record.Plan.Settings; {
+	case k.role != leading || k.settled < 0:
+		return 0
+	case k.settled < len(settings):
+		return settings[k.settled].FromBlock
+	}
+	return math.MaxUint64
+}
+
+// Obey takes control's newest orders.
+func (k *Keeper) Obey(orders api.Orders) { k.orders = &orders }
+
+// observe notes a readout's progress. Marks go on while there is no beam, so
+// one whose beam time stands still in a run is stuck.
+func (k *Keeper) observe(now time.Time, readout int, p Progress) {
+	known := &k.peers[readout]
+	if p.Run == 0 || p.Ended || p.BeamNs != known.progress.BeamNs {
+		known.moved = now
+	}
+	known.progress = p
+}
+
+func (k *Keeper) stuck(now time.Time, readout int) bool {
+	return now.Sub(k.peers[readout].moved) > stuckAfter
+}
+
+// Answer takes a Sync.
+func (k *Keeper) Answer(now time.Time, s Sync) Status {
+	if s.Term >= k.record.Promised && s.Term.Readout() < len(k.peers) {
+		k.follow(s.Term)
+		k.observe(now, s.Term.Readout(), s.Progress)
+		if s.Plan != nil {
+			k.adopt(*s.Plan)
+		}
+	}
+	status := Status{Promised: k.record.Promised, Stamp: k.record.Plan.Stamp, Progress: k.peers[k.self].progress}
+	if own := k.record.Plan; s.Stamp.Before(own.Stamp) {
+		status.Plan = &own
+	}
+	return status
+}
+
+func (k *Keeper) follow(term Term) { k.record.Promised, k.role = term, following }
+
+func (k *Keeper) adopt(p Plan) {
+	if k.record.Plan.Stamp.Before(p.Stamp) {
+		k.record.Plan = p
+	}
+}
+
+// SyncFor is the call to make to a readout, while Calling.
+func (k *Keeper) SyncFor(readout int) Sync {
+	own := k.record.Plan
+	s := Sync{Term: k.record.Promised, Stamp: own.Stamp, Progress: k.peers[k.self].progress}
+	if k.role == leading && k.peers[readout].stamp != own.Stamp {
+		s.Plan = &own
+	}
+	return s
+}
+
+// Hear takes a readout's answer to a Sync.
+func (k *Keeper) Hear(now time.Time, readout int, s Status) {
+	if s.Promised > k.record.Promised && s.Promised.Readout() < len(k.peers) {
+		k.follow(s.Promised)
+	}
+	if k.role != leading && s.Plan != nil {
+		k.adopt(*s.Plan)
+	}
+	k.peers[readout].promised = s.Promised == k.record.Promised
+	k.peers[readout].stamp = s.Stamp
+	k.observe(now, readout, s.Progress)
+}
+
+// Step moves on, given this readout's own progress. Call it after Hear and
+// Obey, and every few tens of milliseconds.
+func (k *Keeper) Step(now time.Time, own Progress) {
+	k.observe(now, k.self, own)
+	if k.role != following && k.orderedAbsent(k.self) {
+		k.role = following
+	}
+	if k.role == following && k.shouldLead(now) {
+		k.ask()
+	}
+	if k.role == asking {
+		k.countPromises(now)
+	}
+	if k.role == leading {
+		k.edit(now)
+		k.settle()
+	}
+}
+
+// orderedAbsent reports whether an operator has recorded the readout as absent.
+func (k *Keeper) orderedAbsent(readout int) bool {
+	if k.orders != nil {
+		return slices.Contains(k.orders.Absent, readout)
+	}
+	return slices.ContainsFunc(k.record.Plan.Absent, func(a Absence) bool { return a.Readout == readout && a.ByOperator })
+}
+
+// shouldLead reports whether the dispatcher's duty falls to this readout: it
+// had it before a restart, or the one that has it is given up on. Successors
+// try in order of index, each after a wait, since the earlier may be dead too.
+func (k *Keeper) shouldLead(now time.Time) bool {
+	holder := k.record.Promised.Readout()
+	givenUp := k.orderedAbsent(holder) || k.stuck(now, holder) && k.peers[k.self].progress.SpillFill >= nearlyFull
+	if k.orderedAbsent(k.self) || holder == k.self || !givenUp {
+		k.waiting = now
+		return holder == k.self && !k.orderedAbsent(k.self)
+	}
+	ahead := 0
+	for i := range k.self {
+		if i != holder && !k.orderedAbsent(i) {
+			ahead++
+		}
+	}
+	return now.Sub(k.waiting) >= time.Duration(ahead)*time.Second
+}
+
+func (k *Keeper) ask() {
+	k.record.Promised = k.record.Promised.next(k.self, k.boot)
+	k.role, k.settled = asking, -1
+	for i := range k.peers {
+		k.peers[i].promised = i == k.self
+	}
+}
+
+// countPromises takes the lead once every readout has promised or can be done without.
+func (k *Keeper) countPromises(now time.Time) {
+	without := Plan{Absent: k.absences(now)}
+	for i := range k.peers {
+		if !k.peers[i].promised && !without.IsAbsent(i) {
+			return
+		}
+	}
+	k.role = leading
+	k.record.Plan.Absent = without.Absent
+	k.record.Plan.Stamp = Stamp{Term: k.record.Promised}
+}
+
+// settle counts the plan as safe to act on once all present readouts hold it.
+func (k *Keeper) settle() {
+	p := &k.record.Plan
+	for i := range k.peers {
+		if i != k.self && k.peers[i].stamp != p.Stamp && !p.IsAbsent(i) {
+			return
+		}
+	}
+	k.settled = len(p.Settings)
+}

@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"valmont.example/kestrel/internal/ids"
+)
+
+// Limits on what one message may ask for or bring.
+const (
+	MaxSliceEvents = 1 << 14
+	MaxProbeBytes  = 1 << 20
+)
+
+// Release tells which IDs of a run are durable. It is cumulative: a newer one
+// says all that older ones of its term said, so any number may be lost.
+type Release struct {
+	// Serial rises within a dispatcher's term. Zero means that there is no news.
+	Serial uint64
+	// Set is an encoded ids.Set. Builders pass it on unread.
+	Set []byte
+}
+
+func (r Release) append(dst []byte) []byte { return append(appendNumbers(dst, r.Serial), r.Set...) }
+
+// release reads a Release, which takes the rest of the body and shares its memory.
+func (f *fields) release() Release { return Release{Serial: f.number(), Set: f.rest} }
+
+// Grant lets a readout send its fragments of some events. Grants are answered in order.
+type Grant struct {
+	// Term is that of the dispatcher that gave the slice out.
+	Term  uint64
+	Run   uint32
+	Range ids.Range
+	// Vouch asks for a hash of the bytes as the readout holds them, which tells
+	// damage at the source from damage in transit.
+	Vouch bool
+	// ProbeBytes, if set, asks for so many bytes of padding in place of events.
+	ProbeBytes int
+	Release    Release
+}
+
+// Append frames the grant onto dst.
+func (g *Grant) Append(dst []byte) []byte {
+	var vouch uint64
+	if g.Vouch {
+		vouch = 1
+	}
+	return appendFrame(dst, KindGrant, func(b []byte) []byte {
+		b = appendNumbers(b, g.Term, uint64(g.Run), g.Range.First, g.Range.Len(), vouch, uint64(g.ProbeBytes))
+		return g.Release.append(b)
+	})
+}
+
+// DecodeGrant reads a grant's body.
+func DecodeGrant(body []byte) (Grant, error) {
+	f := fields{rest: body}
+	g := Grant{
+		Term: f.number(), Run: uint32(f.upTo(1<<32 - 1)), Range: f.slice(), Vouch: f.upTo(1) == 1,
+		ProbeBytes: int(f.upTo(MaxProbeBytes)), Release: f.release(),
+	}
+	return g, f.err()
+}
+
+// Answer is what a readout makes of a grant.
+type Answer uint8
+
+// The answers to a grant.
+const (
+	Sent     Answer = iota // the records follow
+	Released               // some of the range is durable already, and gone from the readout
+	NotYet                 // the readout has not got that far: ask again
+	Deposed                // a newer dispatcher has taken over, or a newer run
+)
+
+// Piece answers a grant.
+type Piece struct {
+	Answer Answer
+	// Bytes is the length of the records that follow the frame.
+	Bytes int
+	// Hash is the XXH3 of those records, if the grant asked for it.
+	Hash uint64
+	// Released is all that the readout knows to be released, if that is the answer.
+	Released ids.Set
+	// Index has each event's record length, or a mark that says why there is none.
+	Index []uint32
+}
+
+// Append frames the piece onto dst.
+func (p *Piece) Append(dst []byte) []byte {
+	return appendFrame(dst, KindPiece, func(b []byte) []byte {
+		b = p.Released.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash))
+		for _, entry := range p.Index {
+			b = binary.LittleEndian.AppendUint32(b, entry)
+		}
+		return b
+	})
+}
+
+// Decode reads a piece's body into p, reusing its Index.
+func (p *Piece) Decode(body []byte) error {
+	f := fields{rest: body}
+	*p = Piece{
+		Answer: Answer(f.upTo(uint64(Deposed))), Bytes: int(f.upTo(1 << 40)), Hash: f.number(),
+		Released: f.set(), Index: p.Index[:0],
+	}
+	if len(f.rest)%4 != 0 || len(f.rest)/4 > MaxSliceEvents {
+		return ErrMalformed
+	}
+	for at := 0; at < len(f.rest); at += 4 {
+		p.Index = append(p.Index, binary.LittleEndian.Uint32(f.rest[at:]))
+	}
+	return f.err()
+}
