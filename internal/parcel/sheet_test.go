@@ -132,3 +132,17 @@ func TestCounts(t *testing.T) {
 		t.Errorf("the parts add up to %+v, want %+v", sum, want)
 	}
 }
+
+func TestWinnersPreferTheFirstRealVerdict(t *testing.T) {
+	sheet := func(run uint32, weak bool, first, end uint64) Sheet {
+		return Sheet{Run: run, Weak: weak, Verdicts: []Verdict{{Range: ids.Range{First: first, End: end}}}}
+	}
+	got := Winners(
+		[]Sheet{sheet(1, true, 0, 30), sheet(1, false, 5, 15), sheet(1, false, 10, 20), sheet(2, false, 0, 30)},
+		map[uint32]ids.Set{1: {{First: 0, End: 6}}},
+	)
+	want := []Sheet{sheet(1, true, 20, 30), sheet(1, false, 6, 15), sheet(1, false, 15, 20), sheet(2, false, 0, 30)}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
