@@ -1,0 +1,182 @@
+// Package book is a readout's bookkeeping for one run: which events it has,
+// where, since when, and which it may forget. It does no I/O, reads no clock and
+// takes no lock; times are beam times in nanoseconds.
+package book
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"valmont.example/kestrel/internal/ids"
+)
+
+// Hooks tell the book's owner what to do. All must be set.
+type Hooks struct {
+	// Free is called once for each batch that no longer needs its memory.
+	Free func([]Span)
+	// Unspill is called once for each spilled batch that is no longer needed.
+	Unspill func(Place)
+	// Residence is called for events as they are released or spilled, whichever is first.
+	Residence func(age time.Duration, events uint64)
+}
+
+// Book knows the state of every ID below the head. In order of precedence, an
+// ID is released, in a batch, overflowed, or else lost.
+type Book struct {
+	Marks
+	Released ids.Set
+	// Overflow is the events that found no room, until they are released.
+	Overflow ids.Set
+
+	hooks   Hooks
+	batches []*Batch // sorted and disjoint; each has an unreleased event
+	// Batches spill in order, so all below this ID are spilled and none above.
+	spilledTo    uint64
+	memoryEvents uint64
+}
+
+// New starts a book from what a journal kept, or from nothing but a block length.
+func New(marks Marks, released ids.Set, hooks Hooks) *Book {
+	return &Book{Marks: marks, Released: released, hooks: hooks}
+}
+
+// Floor is the lowest ID that a new batch may have. After a restart it can lie
+// beyond the head, because the spill is synced before the marks are.
+func (k *Book) Floor() uint64 { return max(k.Head.NextID, k.spilledTo) }
+
+// MemoryEvents is the number of events in batches that are in memory.
+func (k *Book) MemoryEvents() uint64 { return k.memoryEvents }
+
+// Add enters a batch that comes after all others. Batches found in the spill
+// are entered first.
+func (k *Book) Add(b *Batch) {
+	if n := len(k.batches); n > 0 && b.First < k.batches[n-1].End {
+		panic("book: batch out of order")
+	}
+	if b.Spilled() {
+		k.spilledTo = b.End
+	} else {
+		k.memoryEvents += b.Len()
+	}
+	if k.Released.Covers(b.Range) {
+		k.drop(b)
+		return
+	}
+	k.batches = append(k.batches, b)
+}
+
+// Overlapping lists the batches that share an ID with r, until the next change.
+func (k *Book) Overlapping(r ids.Range) []*Batch {
+	from, to := k.search(r)
+	return k.batches[from:to]
+}
+
+func (k *Book) search(r ids.Range) (from, to int) {
+	from = sort.Search(len(k.batches), func(i int) bool { return k.batches[i].End > r.First })
+	if r.Empty() {
+		return from, from
+	}
+	return from, from + sort.Search(len(k.batches)-from, func(i int) bool { return k.batches[from+i].First >= r.End })
+}
+
+// Release forgets the events in s, which may be released already or not here yet.
+func (k *Book) Release(s ids.Set, nowNs int64) {
+	for _, r := range s {
+		for _, fresh := range k.Released.Missing(r) {
+			k.Released.Add(fresh)
+			k.Overflow.Remove(fresh)
+			for _, b := range k.Overlapping(fresh) {
+				if !b.Spilled() {
+					b.leave(b.Clip(fresh), nowNs, k.hooks.Residence)
+				}
+			}
+			k.dropCovered(fresh, k.Released.Covers)
+		}
+	}
+}
+
+// DropFrom forgets the batches that lie wholly at or after id, past the run's end.
+func (k *Book) DropFrom(id uint64) {
+	k.dropCovered(ids.Range{First: id, End: ^uint64(0)}, func(r ids.Range) bool { return r.First >= id })
+}
+
+// dropCovered drops the batches overlapping r that are covered. Those inside r
+// are taken to be; only the two at its edges can have other events.
+func (k *Book) dropCovered(r ids.Range, covered func(ids.Range) bool) {
+	from, to := k.search(r)
+	if from < to && !covered(k.batches[from].Range) {
+		from++
+	}
+	if from < to && !covered(k.batches[to-1].Range) {
+		to--
+	}
+	for _, b := range k.batches[from:to] {
+		k.drop(b)
+	}
+	if from > len(k.batches)-to {
+		k.batches = slices.Delete(k.batches, from, to)
+	} else if gone := to - from; gone > 0 { // move the shorter side: a long backlog drains from its front
+		copy(k.batches[gone:], k.batches[:from])
+		clear(k.batches[:gone])
+		k.batches = k.batches[gone:]
+	}
+}
+
+func (k *Book) drop(b *Batch) {
+	if b.Spilled() {
+		k.hooks.Unspill(b.Place)
+		return
+	}
+	k.memoryEvents -= b.Len()
+	k.hooks.Free(b.Spans)
+}
+
+func (k *Book) inMemory() []*Batch {
+	return k.Overlapping(ids.Range{First: k.spilledTo, End: ^uint64(0)})
+}
+
+func (k *Book) oldestNs(b *Batch) int64 { return b.timeOf(k.Released.Missing(b.Range)[0].First) }
+
+// OldestNs is the beam time of the oldest unreleased event in memory, if any.
+func (k *Book) OldestNs() (beamNs int64, ok bool) {
+	batches := k.inMemory()
+	if len(batches) == 0 {
+		return 0, false
+	}
+	return k.oldestNs(batches[0]), true
+}
+
+// Due returns copies of the oldest batches in memory: those with an unreleased
+// event from before beforeNs, and as many more as make up shortBytes. It stops
+// at the first for which fits says no.
+func (k *Book) Due(beforeNs int64, shortBytes int, fits func(*Batch) bool) []Batch {
+	var due []Batch
+	for _, b := range k.inMemory() {
+		if shortBytes <= 0 && k.oldestNs(b) >= beforeNs || !fits(b) {
+			break
+		}
+		shortBytes -= b.Bytes()
+		due = append(due, *b)
+	}
+	return due
+}
+
+// Spilled records that the batch r, the oldest that Due returned and that has
+// not been reported yet, is durable at place. It returns how many of its events
+// were still unreleased.
+func (k *Book) Spilled(r ids.Range, place Place, nowNs int64) uint64 {
+	k.spilledTo = r.End
+	found := k.Overlapping(r)
+	if len(found) == 0 { // released while it was being written
+		k.hooks.Unspill(place)
+		return 0
+	}
+	b, waiting := found[0], k.Released.Missing(r)
+	for _, part := range waiting {
+		b.leave(part, nowNs, k.hooks.Residence)
+	}
+	k.drop(b)
+	b.Events, b.Spans, b.Place = nil, nil, place
+	return waiting.Len()
+}

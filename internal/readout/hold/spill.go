@@ -1,0 +1,209 @@
+package hold
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/readout/hold/book"
+)
+
+const (
+	// spillAtPercent of the buffer time is the age at which events go to disk. It
+	// lies above the half that a healthy run may use, and leaves the rest for the write.
+	spillAtPercent = 55
+	// spillChecks is how often in one buffer time the ages are looked at.
+	spillChecks = 40
+	// groupBytes is the most that is written for one sync. It holds the largest batch.
+	groupBytes = 16 << 20
+	// directAlign is what O_DIRECT may ask of places and lengths.
+	directAlign       = 4096
+	maxSpillFileBytes = 64 << 20
+)
+
+// spiller is the one goroutine that writes the spill.
+type spiller struct {
+	*Hold
+	buffer []byte // mapped, and so aligned, when first needed
+	out    *os.File
+	file   uint64
+	size   int64
+
+	gaugesAtRest bool
+}
+
+func (h *Hold) spillLoop(ctx context.Context) {
+	s := spiller{Hold: h}
+	defer s.finish()
+	ticker := time.NewTicker(max(h.config.Buffer/spillChecks, time.Millisecond))
+	defer ticker.Stop()
+	for urgent := h.wakeSpill; ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.updateGauges()
+		case <-urgent:
+		}
+		more, err := s.spillGroup()
+		if s.noteBlocked(err); err != nil {
+			urgent = nil // try again at the ticker's pace, not at every mark
+			continue
+		}
+		if urgent = h.wakeSpill; more {
+			wake(h.wakeSpill)
+		}
+	}
+}
+
+var errSpillFull = errors.New("the spill is full")
+
+// spillGroup moves one group of batches that are due from memory to the disk.
+func (s *spiller) spillGroup() (more bool, err error) {
+	due, more, err := s.takeDue()
+	if len(due) == 0 {
+		return false, err
+	}
+	places, err := s.write(due)
+	if err != nil {
+		// After a failed write or sync the file's end cannot be trusted.
+		s.closeFile()
+		return false, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var events uint64
+	for i, place := range places {
+		s.files.keep(place.File)
+		events += s.book.Spilled(due[i].Range, place, s.nowNs())
+	}
+	s.config.Metrics.Counter("spilled_events").Add(int64(events))
+	return more, nil
+}
+
+// takeDue chooses the next group, and pins it. It also leaves a file that is
+// long enough, or has nothing of use, so that it can be deleted.
+func (s *spiller) takeDue() (due []book.Batch, more bool, err error) {
+	s.mu.Lock()
+	spent := s.out != nil && (s.files.batches(s.file) == 0 || s.size >= min(maxSpillFileBytes, s.config.SpillBytes/16))
+	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / directAlign * directAlign
+	beforeNs := s.nowNs() - int64(s.config.Buffer)/100*spillAtPercent
+	due = s.book.Due(beforeNs, s.memory.shortBytes(), func(b *book.Batch) bool {
+		room -= roundUp(spillRecordBytes(b.Len(), b.Bytes()), spillAlign)
+		more = room < 0
+		return !more
+	})
+	for i := range due {
+		s.memory.pin(due[i].Spans)
+	}
+	s.mu.Unlock()
+	if spent {
+		s.closeFile()
+	}
+	if more && len(due) == 0 {
+		err = errSpillFull
+	}
+	return due, more, err
+}
+
+// write unpins the batches, and returns their places once they are durable.
+func (s *spiller) write(due []book.Batch) (places []book.Place, err error) {
+	err = s.prepare()
+	group := s.buffer[:0]
+	for i := range due {
+		if err == nil {
+			at := len(group)
+			group = appendSpillRecord(group, s.config.Run, &due[i], s.memory)
+			places = append(places, book.Place{File: s.file, At: s.size + int64(at), Bytes: int64(len(group) - at)})
+			group = pad(group, spillAlign)
+		}
+		s.memory.unpin(due[i].Spans)
+	}
+	if err != nil {
+		return nil, err
+	}
+	group = pad(group, directAlign)
+	s.size += int64(len(group))
+	s.mu.Lock()
+	s.files.grow(s.file, int64(len(group)))
+	s.mu.Unlock()
+	if _, err := s.out.Write(group); err != nil {
+		return nil, err
+	}
+	return places, os.NewSyscallError("fdatasync", unix.Fdatasync(int(s.out.Fd())))
+}
+
+// prepare makes sure of a buffer, and of a file whose name is durable.
+func (s *spiller) prepare() (err error) {
+	if s.buffer == nil {
+		if s.buffer, err = mapHuge(groupBytes); err != nil {
+			return err
+		}
+	}
+	if s.out != nil {
+		return nil
+	}
+	if err := makeDir(s.dir); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.file, s.size = s.files.begin(), 0
+	s.mu.Unlock()
+	if s.out, err = os.OpenFile(spillPath(s.dir, s.file), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	// Going round the page cache saves a copy, and the memory that the copy would
+	// take. A file system that cannot do it refuses here, and gets ordinary writes.
+	_, _ = unix.FcntlInt(s.out.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return syncDir(s.dir)
+}
+
+func (s *spiller) closeFile() {
+	if s.out != nil {
+		_ = s.out.Close() // all that counts was synced
+		s.out = nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files.writing = 0
+}
+
+func (s *spiller) finish() {
+	s.closeFile()
+	if s.buffer != nil {
+		_ = unix.Munmap(s.buffer) // fails only for memory that is not mapped
+	}
+}
+
+func (s *spiller) noteBlocked(err error) {
+	s.mu.Lock()
+	was := s.files.blocked
+	s.files.blocked = err != nil
+	s.mu.Unlock()
+	if err != nil && !was {
+		slog.Error("cannot spill: dead time follows when readout memory is full", "run", s.config.Run, "error", err)
+	}
+}
+
+func (s *spiller) updateGauges() {
+	s.mu.Lock()
+	oldestNs, waiting := s.book.OldestNs()
+	ended := s.book.Head.Ended
+	s.mu.Unlock()
+	if !waiting {
+		oldestNs = s.nowNs()
+	}
+	// A finished run sets the gauges to rest once, and then leaves them to the next.
+	idle := ended && !waiting && s.SpillFill() == 0
+	if idle && s.gaugesAtRest {
+		return
+	}
+	s.gaugesAtRest = idle
+	s.config.Metrics.Gauge("oldest_age_ms").Set(float64(max(s.nowNs()-oldestNs, 0) / 1e6))
+	s.config.Metrics.Gauge("memory_fill").Set(s.memory.Fill())
+	s.config.Metrics.Gauge("spill_fill").Set(s.SpillFill())
+}
