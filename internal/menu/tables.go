@@ -76,12 +76,13 @@ func (ts *tables) Table(algorithm string) *trigger.Table {
 	return &t.Table
 }
 
-// Filled is like Table, but nil unless the algorithm has already run.
-func (ts *tables) Filled(algorithm string) *trigger.Table {
+// Filled is an algorithm's table and its columns, or nil unless the algorithm
+// has already run on the current event.
+func (ts *tables) Filled(algorithm string) (*trigger.Table, []string) {
 	if t := ts.named(algorithm); t != nil && ts.event != nil && t.serial == ts.serial {
-		return &t.Table
+		return &t.Table, t.spec.Columns
 	}
-	return nil
+	return nil, nil
 }
 
 func (ts *tables) fill(t *table) {

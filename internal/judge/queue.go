@@ -1,0 +1,146 @@
+package judge
+
+import (
+	"errors"
+	"slices"
+	"sync"
+)
+
+// maxBlamelessDeaths bounds the children that a job may lose between events.
+const maxBlamelessDeaths = 8
+
+// job is the parent's side of a docket. The queue's lock guards it.
+type job struct {
+	number  int
+	docket  *docket
+	wanted  int  // children
+	workers int  // children on it now
+	claimed bool // a child has found every entry claimed
+	left    bool // its caller has returned
+	deaths  int
+	err     error
+	done    chan struct{}
+}
+
+// wantsWorker is true for a job with no child even if every entry is claimed,
+// since only a child's reply ends a job.
+func (j *job) wantsWorker() bool {
+	return !j.claimed && (j.workers == 0 || j.workers < j.wanted && j.docket.next.Load() < j.docket.count)
+}
+
+// queue matches jobs with idle children.
+type queue struct {
+	limit int // of busy children; any others are spares
+	free  chan<- int
+
+	mu   sync.Mutex
+	jobs []*job    // oldest first
+	idle []*worker // the last to finish, whose caches are warm, is last
+	busy []*worker
+}
+
+func (q *queue) add(j *job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.jobs = append(q.jobs, j)
+	q.assign()
+}
+
+// spread lets a job have every child that is free.
+func (q *queue) spread(j *job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	j.wanted = q.limit
+	q.assign()
+}
+
+// leave abandons whatever is left of a job.
+func (q *queue) leave(j *job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	j.docket.abandoned.Store(true)
+	j.left = true
+	q.jobs = without(q.jobs, j)
+	if j.workers == 0 {
+		q.free <- j.number
+	}
+}
+
+// ready takes a child's reply.
+func (q *queue) ready(w *worker, reply byte) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if j := w.job; j != nil {
+		j.claimed = true
+		if reply == replyBadMenu {
+			j.err = errors.New("a judging process refused the menu; algorithms must be registered from an init function")
+		}
+		q.release(w)
+	}
+	q.idle = append(q.idle, w)
+	q.assign()
+}
+
+// died takes a child's death, and returns the event that is to blame, if any.
+func (q *queue) died(w *worker) (run uint32, id uint64, blamed bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.idle = without(q.idle, w)
+	if j := w.job; j != nil {
+		if !j.left {
+			run = j.docket.run
+			if id, blamed = j.docket.blame(w.seat); !blamed {
+				j.deaths++
+			}
+		}
+		if j.deaths > maxBlamelessDeaths {
+			j.claimed, j.err = true, errors.New("judging processes keep dying with no event to blame")
+		}
+		q.release(w)
+	}
+	q.assign()
+	return run, id, blamed
+}
+
+func (q *queue) release(w *worker) {
+	j := w.job
+	w.job, q.busy = nil, without(q.busy, w)
+	switch j.workers--; {
+	case j.workers > 0:
+	case j.left:
+		q.free <- j.number
+	case j.claimed:
+		close(j.done)
+	}
+}
+
+func (q *queue) assign() {
+	for _, j := range q.jobs {
+		for len(q.idle) > 0 && len(q.busy) < q.limit && j.wantsWorker() {
+			w := q.idle[len(q.idle)-1]
+			q.idle, q.busy = q.idle[:len(q.idle)-1], append(q.busy, w)
+			w.job = j
+			j.workers++
+			w.order(j.number)
+		}
+	}
+}
+
+// assignment is a busy child, as the watchdog sees it.
+type assignment struct {
+	*worker
+	abandoned bool
+}
+
+func (q *queue) assignments(dst []assignment) []assignment {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, w := range q.busy {
+		dst = append(dst, assignment{w, w.job.left})
+	}
+	return dst
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

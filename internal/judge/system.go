@@ -1,0 +1,67 @@
+package judge
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// idleNice gives a child about 3% of a core that ordinary work wants in full.
+// SCHED_IDLE would give 0.3%, too little for the only thing that frees the buffer.
+const idleNice = 15
+
+// lowerPriority lowers each of this process's threads, since Linux keeps a
+// priority for each. New threads inherit it, and the second pass finds any that
+// began during the first.
+func lowerPriority() error {
+	for range 2 {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, err := strconv.Atoi(thread.Name())
+			if err == nil {
+				err = unix.Setpriority(unix.PRIO_PROCESS, id, idleNice)
+			}
+			// EACCES means that the priority is lower still, and ESRCH that the thread ended.
+			if err != nil && !errors.Is(err, unix.EACCES) && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ownCPU is the CPU time that this process has used.
+func ownCPU() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+// cpuOf is the CPU time that a process has used, or 0 if it is gone. The
+// clock's number is what clock_getcpuclockid(3) gives.
+func cpuOf(pid int) time.Duration { return readClock(^pid<<3 | 2) }
+
+func readClock(clock int) time.Duration {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clock), uintptr(unsafe.Pointer(&t)), 0)
+	return time.Duration(t.Nano())
+}
+
+// asleep reports whether all of a process's threads wait by their own choice:
+// none is running, short of a core, stopped by a signal or waiting for a disk.
+func asleep(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, path := range threads {
+		stat, err := os.ReadFile(path)
+		if err != nil || !bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" S")) {
+			return false
+		}
+	}
+	return len(threads) > 0
+}
