@@ -1,0 +1,151 @@
+package site
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/scenario"
+)
+
+// file is the YAML form of a site.
+type file struct {
+	Dir         string    `yaml:"dir"`
+	Credentials string    `yaml:"credentials"`
+	Racks       int       `yaml:"racks,omitempty"`
+	Readout     []group   `yaml:"readout"`
+	Farm        []group   `yaml:"farm"`
+	Store       []group   `yaml:"store"`
+	Control     []group   `yaml:"control"`
+	Scenario    yaml.Node `yaml:"scenario"`
+}
+
+// group is one entry of a role's list: like nodes on one or more hosts.
+type group struct {
+	Hosts   string `yaml:"hosts"`
+	Nodes   *int   `yaml:"nodes,omitempty"`
+	Port    int    `yaml:"port,omitempty"`
+	Rack    *int   `yaml:"rack,omitempty"`
+	Workers int    `yaml:"workers,omitempty"`
+	line    int
+}
+
+var groupKeys = []string{"hosts", "nodes", "port", "rack", "workers"}
+
+// UnmarshalYAML takes a bare host pattern or a mapping, and notes its line.
+func (g *group) UnmarshalYAML(n *yaml.Node) error {
+	g.line = n.Line
+	if n.Kind == yaml.ScalarNode {
+		g.Hosts = n.Value
+		return nil
+	}
+	for i := 0; n.Kind == yaml.MappingNode && i < len(n.Content); i += 2 {
+		if key := n.Content[i]; !slices.Contains(groupKeys, key.Value) {
+			return fmt.Errorf("line %d: unknown key %q (known: %s)", key.Line, key.Value, strings.Join(groupKeys, ", "))
+		}
+	}
+	type plain group
+	return n.Decode((*plain)(g))
+}
+
+func (f *file) groups() map[Role]*[]group {
+	return map[Role]*[]group{Readout: &f.Readout, Farm: &f.Farm, Store: &f.Store, Control: &f.Control}
+}
+
+// Load reads a site file. Paths in it are relative to the file's folder.
+func Load(path string) (*Site, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text)
+}
+
+// Parse is Load for text that has been read from path.
+func Parse(path string, text []byte) (*Site, error) {
+	base, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	f := file{Dir: ".", Credentials: "credentials", Racks: 3}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&f); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	s := &Site{Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}
+	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {
+		return nil, err
+	}
+	if err := s.layOut(&f); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+func resolve(base, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(base, path)
+}
+
+func readScenario(path, base string, n *yaml.Node) (scenario.Scenario, error) {
+	switch n.Kind {
+	case 0:
+		return scenario.Default(), nil
+	case yaml.ScalarNode:
+		sc, err := scenario.Load(resolve(base, n.Value))
+		if err != nil {
+			err = fmt.Errorf("%s: line %d: %w", path, n.Line, err)
+		}
+		return sc, err
+	}
+	var sc scenario.Scenario
+	if err := sc.UnmarshalYAML(n); err != nil {
+		return sc, fmt.Errorf("%s: %w", path, err)
+	}
+	for i, signal := range sc.Signal {
+		sc.Signal[i] = resolve(base, signal)
+	}
+	return sc, nil
+}
+
+// Save writes the site, scenario included, so that Load gives it back. Folders
+// beside the file are named relatively, so a local cluster can be moved whole.
+func (s *Site) Save(path string) error {
+	base, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	f := file{Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
+	if err := f.Scenario.Encode(s.Scenario); err != nil {
+		return err
+	}
+	groups := f.groups()
+	for _, n := range s.Nodes {
+		*groups[n.Role] = append(*groups[n.Role], group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers})
+	}
+	text, err := yaml.Marshal(&f)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(base, 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func relative(base, path string) string {
+	if rel, err := filepath.Rel(base, path); err == nil && filepath.IsLocal(rel) {
+		return rel
+	}
+	return path
+}

@@ -1,0 +1,127 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// layout numbers the nodes of a file and gives out default ports and racks.
+type layout struct {
+	racks int
+	ports portMap
+	nodes []Node
+	count map[Role]int
+	// rackOf keeps a machine in one rack, so that "two racks" never means one disk.
+	rackOf map[string]int
+	// turn counts the machines of each role that took a default rack.
+	turn map[Role]int
+}
+
+// layOut fills in s.Nodes from the file, and makes the scenario's cluster agree.
+func (s *Site) layOut(f *file) error {
+	if f.Racks < 1 {
+		return errors.New("racks must be at least 1")
+	}
+	l := layout{racks: f.Racks, ports: portMap{}, count: map[Role]int{}, rackOf: map[string]int{}, turn: map[Role]int{}}
+	groups := f.groups()
+	for _, role := range Roles {
+		if len(*groups[role]) == 0 {
+			return fmt.Errorf("no %s nodes: add a line such as \"%s: [127.0.0.1]\"", role, role)
+		}
+	}
+	// Where roles share hosts, stores and control choose the racks: they need the spread.
+	for _, role := range []Role{Store, Control, Readout, Farm} {
+		for _, g := range *groups[role] {
+			if err := l.add(role, g); err != nil {
+				return fmt.Errorf("line %d: %w", g.line, err)
+			}
+		}
+	}
+	slices.SortStableFunc(l.nodes, func(a, b Node) int { return slices.Index(Roles, a.Role) - slices.Index(Roles, b.Role) })
+	s.Nodes = l.nodes
+	if role, err := s.check(); err != nil {
+		return fmt.Errorf("line %d: %w", (*groups[role])[0].line, err)
+	}
+	c := &s.Scenario.Cluster
+	c.Readout, c.Farm, c.Store, c.Control = l.count[Readout], l.count[Farm], l.count[Store], l.count[Control]
+	for _, n := range s.Nodes {
+		c.Racks = max(c.Racks, n.Rack+1)
+	}
+	assignBoards(s.Nodes[:c.Readout], s.Scenario.BoardBytes())
+	return nil
+}
+
+func (l *layout) add(role Role, g group) error {
+	hosts, err := expandHosts(g.Hosts)
+	if err != nil {
+		return err
+	}
+	each := 1
+	if g.Nodes != nil {
+		each = *g.Nodes
+	}
+	if each < 1 || each > 1000 || len(l.nodes)+each*len(hosts) > maxNodes {
+		return fmt.Errorf("nodes must be from 1 to 1000 on a host, and at most %d in all", maxNodes)
+	}
+	for _, host := range hosts {
+		for k := range each {
+			n := Node{Role: role, Index: l.count[role], Host: host, Workers: g.Workers}
+			if g.Port != 0 {
+				n.Port = g.Port + k*PortsPerNode
+			}
+			if err := l.place(n, g.Rack); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *layout) place(n Node, rack *int) (err error) {
+	known, seen := l.rackOf[n.Host]
+	switch {
+	case rack != nil && seen && *rack != known:
+		return fmt.Errorf("%s cannot be in rack %d: another entry puts it in rack %d", n.Host, *rack, known)
+	case rack != nil:
+		n.Rack = *rack
+	case seen:
+		n.Rack = known
+	default:
+		n.Rack = l.turn[n.Role] % l.racks
+		l.turn[n.Role]++
+	}
+	if !n.Loopback() { // on loopback each node stands in for a machine
+		l.rackOf[n.Host] = n.Rack
+	}
+	if err := checkNode(n); err != nil {
+		return err
+	}
+	if n, err = l.ports.claim(n); err != nil {
+		return err
+	}
+	l.nodes = append(l.nodes, n)
+	l.count[n.Role]++
+	return nil
+}
+
+// check refuses a site that could not keep the promises, and names the role at fault.
+func (s *Site) check() (Role, error) {
+	if n := len(s.Of(Control)); n != 1 && n != 3 && n != 5 {
+		return Control, fmt.Errorf("control needs 1, 3 or 5 nodes, not %d", n)
+	}
+	if n, boards := len(s.Of(Readout)), s.Scenario.Detector.Boards; n > boards {
+		return Readout, fmt.Errorf("%d readouts are more than the detector's %d boards", n, boards)
+	}
+	stores := s.Of(Store)
+	if !slices.ContainsFunc(stores, func(n Node) bool { return n.Rack != stores[0].Rack }) {
+		return Store, errors.New("stores must be in at least two racks, since every event is kept in two")
+	}
+	for _, n := range s.Nodes {
+		if first := s.Nodes[0]; n.Loopback() != first.Loopback() {
+			return n.Role, fmt.Errorf("%s on %s and %s on %s cannot reach each other: use loopback for all nodes or for none",
+				n.Name(), n.Host, first.Name(), first.Host)
+		}
+	}
+	return "", nil
+}

@@ -1,0 +1,37 @@
+package site
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+
+	"valmont.example/kestrel/internal/scenario"
+)
+
+// Local lays the scenario's cluster out on this machine, with its files under dir.
+// Each node gets a loopback address of its own from a random part of 127/8, so that
+// clusters side by side do not collide and a node can be cut off by address.
+func Local(sc scenario.Scenario, dir string) *Site {
+	if abs, err := filepath.Abs(dir); err == nil {
+		dir = abs
+	}
+	s := &Site{Scenario: sc, Dir: dir, Credentials: filepath.Join(dir, "credentials")}
+	c := sc.Cluster
+	counts := map[Role]int{Readout: c.Readout, Farm: c.Farm, Store: c.Store, Control: c.Control}
+	a, b := 1+rand.IntN(254), rand.IntN(256)
+	for _, role := range Roles {
+		for i := range counts[role] {
+			k := len(s.Nodes)
+			n := Node{Role: role, Index: i, Port: defaultPort[role], Rack: i % max(c.Racks, 1)}
+			n.Host = fmt.Sprintf("127.%d.%d.%d", a, (b+k/254)%256, 1+k%254)
+			if role == Farm {
+				// One more than its share lets a node take up the slack of a dead one.
+				n.Workers = (runtime.GOMAXPROCS(0)+c.Farm-1)/c.Farm + 1
+			}
+			s.Nodes = append(s.Nodes, n)
+		}
+	}
+	assignBoards(s.Nodes[:c.Readout], sc.BoardBytes())
+	return s
+}

@@ -1,0 +1,151 @@
+// Package site describes where a cluster's nodes run: their hosts, ports, racks
+// and boards. Every machine reads the same file and derives the same table, so
+// nodes can start in any order.
+package site
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"valmont.example/kestrel/internal/scenario"
+)
+
+// Role is the job of one process.
+type Role string
+
+// The four roles.
+const (
+	Readout Role = "readout"
+	Farm    Role = "farm"
+	Store   Role = "store"
+	Control Role = "control"
+)
+
+// Roles lists the roles in the order in which data meets them.
+var Roles = []Role{Readout, Farm, Store, Control}
+
+// FileName is the name of the site file in a local cluster's folder.
+const FileName = "site.yaml"
+
+// PortsPerNode is how many consecutive ports a node owns, from Node.Port.
+const PortsPerNode = 4
+
+// defaultPort is the first port of a role on each host. All lie below the
+// kernel's ephemeral range, so that no outgoing connection can take the port of
+// a node that is restarting.
+var defaultPort = map[Role]int{Control: 11300, Store: 11400, Readout: 12000, Farm: 14000}
+
+// Node is one process. It listens on Host's address only, and dials from it.
+type Node struct {
+	Role  Role   `json:"role"`
+	Index int    `json:"index"`
+	Host  string `json:"host"`
+	Port  int    `json:"port"`
+	Rack  int    `json:"rack"`
+	// Workers is how many events a farm node judges at once; 0 means its cores.
+	Workers int `json:"workers,omitempty"`
+	// FirstBoard and Boards are the run of boards that a readout serves.
+	FirstBoard int `json:"first_board,omitempty"`
+	Boards     int `json:"boards,omitempty"`
+}
+
+// Name identifies the node in logs, folders and the ledger, as in "farm-3".
+func (n Node) Name() string { return string(n.Role) + "-" + strconv.Itoa(n.Index) }
+
+// DataAddr is where the node takes data links.
+func (n Node) DataAddr() string { return n.addr(0) }
+
+// TLSAddr is where the node takes mutual TLS: control's API, or a store's readers.
+func (n Node) TLSAddr() string { return n.addr(1) }
+
+// ExtraAddr is a readout's board feed, or a control member's etcd peer port.
+func (n Node) ExtraAddr() string { return n.addr(2) }
+
+// WebAddr is where a control member serves the control room.
+func (n Node) WebAddr() string { return n.addr(3) }
+
+func (n Node) addr(offset int) string {
+	return net.JoinHostPort(n.Host, strconv.Itoa(n.Port+offset))
+}
+
+// Loopback reports whether the node can be reached from its own machine only.
+func (n Node) Loopback() bool { return IsLoopback(n.Host) }
+
+// IsLoopback reports whether host is "localhost" or a loopback address. It looks
+// up no names, so every machine gives the same answer.
+func IsLoopback(host string) bool {
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// Site is a whole cluster. It is not changed once loaded.
+type Site struct {
+	// Nodes is ordered by role, as in Roles, and then by index.
+	Nodes []Node
+	// Scenario gives the detector, the buffer sizes and the generator's mix.
+	Scenario scenario.Scenario
+	// Dir holds one folder for each node on this machine.
+	Dir string
+	// Credentials is the folder of certificates and keys.
+	Credentials string
+}
+
+// Of returns the nodes of a role, by index.
+func (s *Site) Of(role Role) []Node {
+	return s.where(func(n Node) bool { return n.Role == role })
+}
+
+// OnHost returns the nodes that run on host, as the file spells it.
+func (s *Site) OnHost(host string) []Node {
+	return s.where(func(n Node) bool { return n.Host == host })
+}
+
+func (s *Site) where(keep func(Node) bool) []Node {
+	var nodes []Node
+	for _, n := range s.Nodes {
+		if keep(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Find returns the node with a name such as "store-2".
+func (s *Site) Find(name string) (Node, bool) {
+	i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name() == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return s.Nodes[i], true
+}
+
+// NodeDir is the folder in which n keeps its files.
+func (s *Site) NodeDir(n Node) string { return filepath.Join(s.Dir, n.Name()) }
+
+// Join completes and checks a farm node or store that the file does not list, so
+// that it can join a running cluster. An empty Host means loopback, and Port 0 the
+// role's first free port on that host. The site is unchanged: the others learn of
+// the node from its heartbeats.
+func (s *Site) Join(n Node) (Node, error) {
+	if n.Role != Farm && n.Role != Store {
+		return Node{}, fmt.Errorf("the site has no %s, and only farm nodes and stores can join without being listed", n.Name())
+	}
+	if _, listed := s.Find(n.Name()); listed || n.Index < 0 {
+		return Node{}, fmt.Errorf("%s cannot join under that name: use an index of %d or more", n.Name(), len(s.Of(n.Role)))
+	}
+	if n.Host == "" {
+		n.Host = "127.0.0.1"
+	}
+	ports := portMap{}
+	for _, listed := range s.OnHost(n.Host) {
+		if _, err := ports.claim(listed); err != nil {
+			return Node{}, err
+		}
+	}
+	if err := checkNode(n); err != nil {
+		return Node{}, err
+	}
+	return ports.claim(n)
+}
