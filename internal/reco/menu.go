@@ -1,0 +1,39 @@
+package reco
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+)
+
+//go:embed reference.yaml
+var referenceMenu []byte
+
+// UnbiasedShare is the share of all events that the reference menu's unbiased
+// line saves.
+const UnbiasedShare = 1.0 / 200_000
+
+const trapLine = `
+  # For fault drills: selects nothing, but breaks on spoiled events.
+  - name: trap
+    stream: unbiased
+    stage1:
+      - {algorithm: trap}
+`
+
+// ReferenceMenu returns the menu that the generator's mix is set for. Each
+// variant above 0 has its own name and slightly higher thresholds, all below
+// what the mix generates. With traps, the menu also runs the trap algorithm.
+func ReferenceMenu(variant int, traps bool) []byte {
+	text := bytes.Clone(referenceMenu)
+	if variant > 0 {
+		step := float64(1 + (variant-1)%10)
+		text = bytes.Replace(text, []byte("name: reference"), fmt.Appendf(nil, "name: reference-%d", variant), 1)
+		text = bytes.ReplaceAll(text, []byte("pt > 2.5"), fmt.Appendf(nil, "pt > %g", (250+float64(5*step))/100))
+		text = bytes.ReplaceAll(text, []byte("et > 50"), fmt.Appendf(nil, "et > %g", (500+float64(2*step))/10))
+	}
+	if traps {
+		text = append(text, trapLine...)
+	}
+	return text
+}
