@@ -1,0 +1,149 @@
+package ledger
+
+// The stored form is a set of keys and values:
+//
+//	head                  the ledger's name, term, menu, level, hold and scrub
+//	node/NAME             a node that joined, or whose standing or scrub changed
+//	menu/N, change/N      menus and history, in order
+//	run/RUN, claimed/RUN  a run, and the IDs that have been won in it
+//	block/RUN/N           a block whose range is known
+//	segment/ID            an accepted segment, until it is deleted
+//
+// Numbers in keys are 16 hex digits, so that keys sort. Each value is
+//
+//	+-----+-----+---------+---------------+---------------------------------+
+//	| 'K' | 'L' | version | record (JSON) | CRC-32C of key and all before it |
+//	+-----+-----+---------+---------------+---------------------------------+
+//	   1     1       1           n                 4, little endian
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/segment"
+)
+
+const (
+	magic         = "KL"
+	formatVersion = 1
+
+	headKey       = "head"
+	memberPrefix  = "node/"
+	menuPrefix    = "menu/"
+	changePrefix  = "change/"
+	runPrefix     = "run/"
+	claimedPrefix = "claimed/"
+	blockPrefix   = "block/"
+	segmentPrefix = "segment/"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func numberedKey(prefix string, n uint64) string { return fmt.Sprintf("%s%016x", prefix, n) }
+func segmentKey(id segment.ID) string            { return segmentPrefix + id.String() }
+
+func blockRecordKey(run uint32, block uint64) string {
+	return numberedKey(numberedKey(blockPrefix, uint64(run))+"/", block)
+}
+
+func (l *Ledger) saveHead()            { l.dirty[headKey] = &l.head }
+func (l *Ledger) saveMember(m *member) { l.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
+func (l *Ledger) saveRun(r *run)       { l.dirty[numberedKey(runPrefix, uint64(r.Number))] = &r.runRecord }
+
+func (l *Ledger) saveClaimed(r *run) {
+	l.dirty[numberedKey(claimedPrefix, uint64(r.Number))] = &r.claimed
+}
+
+func (l *Ledger) saveBlock(r *run, b *block) { l.dirty[blockRecordKey(r.Number, b.Block)] = b }
+
+func (l *Ledger) saveSegment(s *seg) {
+	if s.offer == nil {
+		l.dirty[segmentKey(s.id)] = s
+	}
+}
+
+// storedSeg is a segment's record, with the indexes of its stores.
+type storedSeg struct {
+	segRecord
+	Stores  []int `json:"s"`
+	Damaged []int `json:"damaged,omitempty"`
+}
+
+func (s *seg) stored() storedSeg {
+	out := storedSeg{segRecord: s.segRecord}
+	for _, c := range s.copies {
+		out.Stores = append(out.Stores, c.store.Node.Index)
+		if c.damaged {
+			out.Damaged = append(out.Damaged, c.store.Node.Index)
+		}
+	}
+	return out
+}
+
+// Pending is the number of keys that Changes would return.
+func (l *Ledger) Pending() int { return len(l.dirty) }
+
+// Changes returns what has changed since it was last called. It must be stored
+// atomically, and in order. If that fails, the Ledger must be thrown away.
+func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
+	puts = make(map[string][]byte, len(l.dirty))
+	for key, record := range l.dirty {
+		switch record := record.(type) {
+		case nil:
+			deletes = append(deletes, key)
+		case *seg:
+			puts[key] = encode(key, record.stored())
+		default:
+			puts[key] = encode(key, record)
+		}
+	}
+	slices.Sort(deletes)
+	l.dirty = map[string]any{}
+	return puts, deletes
+}
+
+func checksum(key string, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
+}
+
+func encode(key string, record any) []byte {
+	value := append(append([]byte(magic), formatVersion), mustJSON(record)...)
+	return binary.LittleEndian.AppendUint32(value, checksum(key, value))
+}
+
+func decode(key string, value []byte, record any) error {
+	end := len(value) - crc32.Size
+	switch {
+	case end <= len(magic) || !bytes.HasPrefix(value, []byte(magic)):
+		return errors.New("it is not a ledger record")
+	case value[len(magic)] != formatVersion:
+		return fmt.Errorf("it has format version %d, and this program reads version %d", value[len(magic)], formatVersion)
+	case binary.LittleEndian.Uint32(value[end:]) != checksum(key, value[:end]):
+		return errors.New("its checksum is wrong")
+	}
+	return json.Unmarshal(value[len(magic)+1:end], record)
+}
+
+// packedSet is a set that is stored in its binary form, at a few bytes a range.
+type packedSet struct{ ids.Set }
+
+func (p packedSet) IsZero() bool { return len(p.Set) == 0 }
+
+func (p packedSet) MarshalText() ([]byte, error) {
+	return base64.RawStdEncoding.AppendEncode(nil, p.Append(nil)), nil
+}
+
+func (p *packedSet) UnmarshalText(text []byte) error {
+	packed, err := base64.RawStdEncoding.AppendDecode(nil, text)
+	if err == nil {
+		p.Set, _, err = ids.Decode(packed)
+	}
+	return err
+}
