@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/menu"
 	"valmont.example/kestrel/internal/parcel"
 )
@@ -40,39 +41,55 @@ type tray struct {
 	Batch
 	dataAt, end int
 	out         []parcel.Outcome
+	missing     [trayEvents][]uint16
 	judged      chan error // nil unless the tray is with the pool
 }
 
-func trayBytes(boards int) int { return trayEvents*4*boards + trayFill + event.MaxEventBytes }
-
-// ConveyorBytes is the room in an arena that a conveyor needs to keep that many
-// workers busy. With events of ordinary size it touches a fifth of it.
-func ConveyorBytes(boards, workers int) int { return (min(workers, 16) + 3) * trayBytes(boards) }
-
-// NewConveyor makes a conveyor that owns ConveyorBytes of the pool's arena, from at.
-func NewConveyor(p *Pool, at int) *Conveyor {
-	boards := p.config.Boards
-	c := &Conveyor{pool: p, trays: make([]tray, ConveyorBytes(boards, p.config.Workers)/trayBytes(boards))}
-	for i := range c.trays {
-		t := &c.trays[i]
-		t.OffsetsAt, t.Full = at+i*trayBytes(boards), true
-		t.dataAt = t.OffsetsAt + trayEvents*4*boards
-		t.empty()
-	}
-	return c
+// Hall is a pool with an arena of its own, divided among conveyors.
+type Hall struct {
+	Conveyors []*Conveyor
+	pool      *Pool
 }
+
+// NewHall makes the arena, and so ignores config's. Each tray reserves about
+// 10 MB, of which events of ordinary size touch a fifth.
+func NewHall(config PoolConfig, conveyors, traysEach int) (_ *Hall, err error) {
+	tableBytes := trayEvents * 4 * config.Boards
+	trayBytes := tableBytes + trayFill + event.MaxEventBytes
+	if config.Arena, err = NewArena(conveyors * traysEach * trayBytes); err != nil {
+		return nil, err
+	}
+	h := &Hall{}
+	if h.pool, err = newPool(config, 0); err != nil {
+		return nil, errors.Join(err, config.Arena.Close())
+	}
+	for i := range conveyors {
+		c := &Conveyor{pool: h.pool, trays: make([]tray, traysEach)}
+		for j := range c.trays {
+			t := &c.trays[j]
+			t.OffsetsAt, t.Full = (i*traysEach+j)*trayBytes, true
+			t.dataAt = t.OffsetsAt + tableBytes
+			t.empty()
+		}
+		h.Conveyors = append(h.Conveyors, c)
+	}
+	return h, nil
+}
+
+// Close ends the children. No conveyor may be in use.
+func (h *Hall) Close() error { return errors.Join(h.pool.Close(), h.pool.config.Arena.Close()) }
 
 func (t *tray) empty() {
 	t.IDs, t.Skip, t.out = t.IDs[:0], t.Skip[:0], t.out[:0]
 	t.end, t.judged = t.dataAt, nil
 }
 
-// Judge calls produce, which adds events, and gives their outcomes to consume
+// Judge calls produce, which adds events, and gives a verdict on each to consume
 // in the same order and goroutine. An event's bytes are free when add returns.
 //
 // An outcome is final, or Suspect for an event that has killed or hung a fresh
 // child alone. An event whose bytes are not whole is Incomplete.
-func (c *Conveyor) Judge(ctx context.Context, produce func(add func(Case) error) error, consume func(run uint32, id uint64, o parcel.Outcome)) error {
+func (c *Conveyor) Judge(ctx context.Context, produce func(add func(Case) error) error, consume func(run uint32, v parcel.Verdict)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	advance := func() error {
@@ -113,13 +130,14 @@ func (c *Conveyor) load(t *tray, next *Case) {
 	from := t.end
 	to := from + copy(arena.Bytes[from:], next.Data)
 	t.end = (to + 7) &^ 7
-	whole := event.Index(arena.Bytes, from, to, next.Run, next.ID, 0, arena.Offsets(t.OffsetsAt+4*boards*len(t.IDs), boards))
+	i := len(t.IDs)
+	e := event.Event{Offsets: arena.Offsets(t.OffsetsAt+4*boards*i, boards)}
+	whole := event.Index(arena.Bytes, from, to, next.Run, next.ID, 0, e.Offsets)
 	t.Run, t.Menu, t.Level = next.Run, next.Menu, next.Level
 	t.IDs, t.Skip = append(t.IDs, next.ID), append(t.Skip, !whole || next.Suspect)
-	if whole {
-		t.out = append(t.out, parcel.Outcome{Reason: parcel.Suspect})
-	} else {
-		t.out = append(t.out, parcel.Outcome{Reason: parcel.Incomplete})
+	t.out, t.missing[i] = append(t.out, parcel.Outcome{Reason: parcel.Suspect}), nil // stays if skipped
+	if !whole {
+		t.out[i].Reason, t.missing[i] = parcel.Incomplete, e.Missing()
 	}
 }
 
@@ -141,7 +159,7 @@ func (c *Conveyor) send(ctx context.Context, t *tray) {
 }
 
 // unload waits for the tray to come back from the pool, and empties it.
-func (t *tray) unload(consume func(run uint32, id uint64, o parcel.Outcome)) error {
+func (t *tray) unload(consume func(run uint32, v parcel.Verdict)) error {
 	if t.judged == nil {
 		return nil
 	}
@@ -150,7 +168,7 @@ func (t *tray) unload(consume func(run uint32, id uint64, o parcel.Outcome)) err
 		return err
 	}
 	for i, id := range t.IDs {
-		consume(t.Run, id, t.out[i])
+		consume(t.Run, parcel.Verdict{Range: ids.One(id), Outcome: t.out[i], Boards: t.missing[i]})
 	}
 	return nil
 }

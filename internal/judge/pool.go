@@ -37,8 +37,7 @@ type PoolConfig struct {
 	// Workers is how many children may judge at once.
 	Workers int
 	Boards  int
-	// Idle makes the children yield nearly all of a core to other work. Such a
-	// pool is in no hurry, so it keeps no spare child.
+	// Idle makes the children yield nearly all of a core to other work.
 	Idle    bool
 	Cost    scenario.Cost
 	Metrics *telemetry.Set
@@ -87,13 +86,9 @@ type Pool struct {
 	stageNs  [2]*telemetry.Histogram
 }
 
-// NewPool starts the children, and returns once they are ready.
-func NewPool(config PoolConfig) (*Pool, error) {
-	if config.Idle {
-		return newPool(config, 0)
-	}
-	return newPool(config, 1)
-}
+// NewPool starts the children, and returns once they are ready. One more than
+// Workers is kept as a spare, so that no batch waits for a replacement to start.
+func NewPool(config PoolConfig) (*Pool, error) { return newPool(config, 1) }
 
 func newPool(config PoolConfig, spares int) (*Pool, error) {
 	switch {

@@ -19,7 +19,36 @@ func Parse(name string, text []byte) (*Menu, error) {
 	return m, nil
 }
 
-func parse(text []byte) (*Menu, *yaml.Node, error) {
+// ParseStored parses the text that was stored under a version, and fails unless
+// it means the same to this binary.
+func ParseStored(version string, text []byte) (*Menu, error) {
+	m, err := Parse("menu "+version, text)
+	if err == nil && m.Version != version {
+		return nil, fmt.Errorf("menu %s: to this binary its text means version %s", version, m.Version)
+	}
+	return m, err
+}
+
+// Outline reads the streams, prescales and lines of a stored menu, even one
+// whose algorithms this binary lacks. Its lines have no requirements, so it can
+// name the bits of an outcome but must not judge.
+func Outline(version string, text []byte) (*Menu, error) {
+	m, _, err := (&parser{outline: true}).parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("menu %s: %w", version, err)
+	}
+	m.Version = version
+	return m, nil
+}
+
+type parser struct {
+	reader
+	outline bool
+	menu    *Menu
+	pins    map[string]pin
+}
+
+func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 	if len(text) > MaxTextBytes {
 		return nil, nil, fmt.Errorf("a menu may be at most %d KiB long", MaxTextBytes>>10)
 	}
@@ -27,7 +56,7 @@ func parse(text []byte) (*Menu, *yaml.Node, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	p := parser{menu: &Menu{Text: slices.Clone(text), Calibration: map[string]float64{}}}
+	p.menu = &Menu{Text: slices.Clone(text), Calibration: map[string]float64{}}
 	if p.document(document.Content[0]); p.err != nil {
 		return nil, nil, p.err
 	}
@@ -35,16 +64,12 @@ func parse(text []byte) (*Menu, *yaml.Node, error) {
 	return p.menu, document, nil
 }
 
-type parser struct {
-	reader
-	menu *Menu
-	pins map[string]pin
-}
-
 func (p *parser) document(root *yaml.Node) {
 	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "streams", "lines")
 	p.menu.Name = p.text(p.required(root, fields, "name"), "name")
-	p.readPins(fields["algorithms"])
+	if !p.outline {
+		p.readPins(fields["algorithms"])
+	}
 	for i, e := range p.entries(fields["streams"], "streams") {
 		if i == MaxStreams {
 			p.failf(e.key, "a menu may have at most %d streams", MaxStreams)
@@ -58,7 +83,9 @@ func (p *parser) document(root *yaml.Node) {
 	if len(p.menu.Lines) == 0 && len(p.menu.Streams) > 0 {
 		p.failf(fields["streams"], "there are streams but no lines, so every event would be rejected")
 	}
-	p.calibrate(root, fields["calibration"])
+	if !p.outline {
+		p.calibrate(root, fields["calibration"])
+	}
 }
 
 func (p *parser) stream(e entry) Stream {
@@ -102,9 +129,11 @@ func (p *parser) line(n *yaml.Node) Line {
 		Name:   p.name(p.required(n, fields, "name"), "name"),
 		Stream: p.streamIndex(p.required(n, fields, "stream")),
 		Sample: uint64(p.count(fields["sample"], "sample")),
-		Stage1: p.requirements(fields["stage1"], 1),
-		Stage2: p.requirements(fields["stage2"], 2),
 	}
+	if p.outline {
+		return l
+	}
+	l.Stage1, l.Stage2 = p.requirements(fields["stage1"], 1), p.requirements(fields["stage2"], 2)
 	if slices.ContainsFunc(p.menu.Lines, func(other Line) bool { return other.Name == l.Name }) {
 		p.failf(n, "two trigger lines are named %q", l.Name)
 	}

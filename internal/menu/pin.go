@@ -12,7 +12,7 @@ import (
 // parsePinned parses text, and writes into it whatever this binary supplied
 // by default. Otherwise a later binary could give the stored text a new meaning.
 func parsePinned(text []byte) (*Menu, error) {
-	m, document, err := parse(text)
+	m, document, err := new(parser).parse(text)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func parsePinned(text []byte) (*Menu, error) {
 	if text, err = yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1)); err != nil {
 		return nil, err
 	}
-	pinned, _, err := parse(text)
+	pinned, _, err := new(parser).parse(text)
 	if err != nil || pinned.Version != m.Version {
 		return nil, errors.New("cannot add the algorithms' versions to this text; shorten it, or write `algorithms` and `calibration` as plain maps")
 	}

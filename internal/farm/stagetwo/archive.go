@@ -1,0 +1,36 @@
+package stagetwo
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/segment"
+)
+
+func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
+	inputs, shares := make([]input, len(task.Inputs)), make([][]parcel.Sheet, len(task.Inputs))
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i, source := range task.Inputs {
+		group.Go(func() error {
+			sheets, err := w.Stores.Sheets(reading, source.Segment, source.Stores)
+			for _, s := range sheets {
+				shares[i] = append(shares[i], shareOf(task, s))
+			}
+			inputs[i] = input{Source: source, held: heldBy(shares[i])}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return api.Commit{}, err
+	}
+	sheet, err := BlockSheet(task, slices.Concat(shares...))
+	if err != nil {
+		return api.Commit{}, err
+	}
+	return w.write(ctx, task, segment.Archive, []parcel.Sheet{sheet}, inputs)
+}

@@ -1,0 +1,133 @@
+package stagetwo
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/segment"
+)
+
+// This file says what a task makes of its sheets. It does no I/O.
+
+// Winning is the verdicts that count in one segment, as one sheet for each
+// block, in order of run and block.
+func Winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, error) {
+	byBlock := map[[2]uint64][]parcel.Sheet{}
+	for _, s := range parcel.Winners(sheets, lost) {
+		if key := [2]uint64{uint64(s.Run), s.Block}; len(s.Verdicts) > 0 {
+			byBlock[key] = append(byBlock[key], s)
+		}
+	}
+	var merged []parcel.Sheet
+	for _, key := range slices.SortedFunc(maps.Keys(byBlock), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
+		s, err := parcel.Merge(byBlock[key])
+		if err != nil {
+			return nil, err
+		}
+		merged = append(merged, s)
+	}
+	return merged, nil
+}
+
+// shadowed counts, for each event that a segment holds more than once, the
+// records that come before the one whose verdict counts. They may differ, as
+// when a weak sheet quarantines part of an event that a later one has whole.
+func shadowed(sheets []parcel.Sheet, lost map[uint32]ids.Set) map[api.EventRef]int {
+	counts, decided := map[api.EventRef]int{}, map[uint32]ids.Set{}
+	for i, won := range parcel.Winners(sheets, lost) {
+		run := decided[won.Run]
+		run.AddSet(won.IDs())
+		decided[won.Run] = run
+		for id := range each(sheets[i].Held().Minus(run).Minus(lost[won.Run])) {
+			counts[api.EventRef{Run: won.Run, ID: id}]++
+		}
+	}
+	return counts
+}
+
+// Decide returns the sheet with each undecided verdict replaced by what judged
+// says of the event, which must be final. Only what is saved or quarantined
+// stays held.
+func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
+	out := s
+	out.Verdicts = nil
+	for _, before := range s.Verdicts {
+		if before.Reason.Final() {
+			out.Add(before)
+			continue
+		}
+		for id := before.First; id < before.End; id++ {
+			v := judged(id)
+			if !v.Reason.Final() {
+				return parcel.Sheet{}, fmt.Errorf("event %d of run %d is parked, but its segment does not hold it", id, s.Run)
+			}
+			v.Range = ids.One(id)
+			v.Held = v.Reason.Decision() == parcel.DecisionSaved || v.Reason == parcel.Incomplete
+			v.Late = before.Reason != parcel.Parked && v.Reason != parcel.Debug
+			out.Add(v)
+		}
+	}
+	return out, nil
+}
+
+// BlockSheet is the sheet that an archive task makes of its inputs' sheets. It
+// fails unless that gives each ID of the block exactly one final verdict.
+func BlockSheet(task *api.Task, sheets []parcel.Sheet) (parcel.Sheet, error) {
+	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Menu: task.Cut.Menu, Level: task.Cut.Level}
+	for _, r := range task.Gone {
+		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
+	}
+	parts := []parcel.Sheet{gone}
+	for _, s := range sheets {
+		if s = shareOf(task, s); len(s.Verdicts) > 0 {
+			parts = append(parts, s)
+		}
+	}
+	merged, err := parcel.Merge(parts)
+	if err != nil {
+		return parcel.Sheet{}, err
+	}
+	final := merged.Select(func(v *parcel.Verdict) bool { return v.Reason.Final() })
+	if missing := final.Missing(task.Cut.Range()); len(missing) > 0 {
+		return parcel.Sheet{}, fmt.Errorf("run %d block %d has no final verdict on %v", task.Run, task.Block, missing[0])
+	}
+	return merged, nil
+}
+
+// shareOf is the part of a result's sheet that belongs in the task's block.
+func shareOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
+	if s.Run != task.Run {
+		return parcel.Sheet{}
+	}
+	return s.Restrict(task.Gone.Missing(task.Cut.Range()))
+}
+
+// CommitOf describes a task's output from the sheets that were written, and not
+// from what the task was given, so that the ledger's check means something.
+func CommitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []string) api.Commit {
+	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
+	for _, s := range sheets {
+		commit.Parts = append(commit.Parts, api.Part{Run: s.Run, Block: s.Block, IDs: s.IDs()})
+		if task.Kind == api.Archive {
+			commit.Counts.Add(s.Counts())
+		}
+	}
+	return commit
+}
+
+func each(set ids.Set) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, r := range set {
+			for id := r.First; id < r.End; id++ {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
