@@ -248,6 +248,19 @@ func (h *Hold) Released() ids.Set {
 	return h.book.Released.Clone()
 }
 
+// FirstUnreleased is the lowest ID of the run that has not been released.
+func (h *Hold) FirstUnreleased() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.book.Head.Started {
+		return 0
+	}
+	if waiting := h.book.Released.Missing(ids.Range{First: h.book.Boundaries[0], End: h.book.Head.NextID}); len(waiting) > 0 {
+		return waiting[0].First
+	}
+	return h.book.Head.NextID
+}
+
 // SpillFill is the share of SpillBytes in use, from 0 to 1. It is 1 while the
 // disk refuses what needs to be spilled.
 func (h *Hold) SpillFill() float64 {

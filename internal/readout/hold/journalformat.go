@@ -86,7 +86,7 @@ func (c *checkpoint) apply(body []byte, run uint32) error {
 		return fmt.Errorf("the journal is of run %d", other)
 	}
 	flags, kept, added := le.Uint32(body[4:]), le.Uint64(body[24:]), int(le.Uint32(body[32:]))
-	if kept > uint64(len(c.marks.Boundaries)) || added > (len(body)-journalFixedBytes)/8 {
+	if kept > uint64(len(c.marks.Boundaries)) || added > (len(body)-journalFixedBytes)/8 || flags != 0 && kept+uint64(added) == 0 {
 		return malformed
 	}
 	released, rest, err := ids.Decode(body[journalFixedBytes+8*added:])

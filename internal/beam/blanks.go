@@ -1,0 +1,98 @@
+package beam
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/event"
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	blankCRC   = crc32.Checksum(make([]byte, identityBytes), castagnoli)
+)
+
+const (
+	// identityBytes is the tail without its CRC: ID, time and run.
+	identityBytes = event.TailBytes - 4
+	// trapBytes is kept free in each fragment for collision.Trap to add.
+	trapBytes = 64
+	// margin lies before and after the records, for wide loads that overhang them.
+	margin = 256
+)
+
+// blanks holds each collision's record as it would be for run 0, ID 0 and time 0.
+//
+// A CRC is linear, and all of an event's fragments end in the same identity. So
+// the true CRC of each is the blank's CRC xor one number that depends on the
+// identity alone, and making a record is a copy with three words changed in each
+// fragment.
+type blanks struct {
+	bytes  []byte
+	starts []int // of each record, and the end of the last
+	// tails has a bit for each 8-byte word of bytes, set where a tail begins.
+	tails []byte
+}
+
+func newBlanks(collisions, firstBoard, boards int, payload func(collision, board int) []byte) (*blanks, error) {
+	b := &blanks{starts: []int{margin}}
+	for c := range collisions {
+		size := 0
+		for board := firstBoard; board < firstBoard+boards; board++ {
+			n := len(payload(c, board))
+			if size += event.MinFragmentBytes + (n+7)&^7; n > event.MaxPayloadBytes-trapBytes || size > event.MaxEventBytes-event.MaxFragmentBytes {
+				return nil, fmt.Errorf("collision %d is too large at board %d: a fragment may have %d bytes, and an event %d", c, board, event.MaxFragmentBytes, event.MaxEventBytes)
+			}
+		}
+		b.starts = append(b.starts, b.starts[c]+size)
+	}
+	total := b.starts[collisions] + margin
+	b.bytes, b.tails = allocateHuge(total), make([]byte, total/64+1)
+	filled := b.bytes[:margin]
+	for c := range collisions {
+		for board := firstBoard; board < firstBoard+boards; board++ {
+			filled = event.AppendFragment(filled, uint16(board), 0, 0, 0, payload(c, board))
+			word := (len(filled) - event.TailBytes) / 8
+			b.tails[word/8] |= 1 << (word % 8)
+		}
+	}
+	return b, nil
+}
+
+// allocateHuge asks for huge pages, since records are picked at random from far
+// more memory than the TLB covers.
+func allocateHuge(n int) []byte {
+	page := os.Getpagesize()
+	memory := make([]byte, n+page)
+	memory = memory[-int(uintptr(unsafe.Pointer(&memory[0])))&(page-1):][:n]
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only speed depends on it
+	return memory
+}
+
+func (b *blanks) record(collision int) []byte {
+	return b.bytes[b.starts[collision]:b.starts[collision+1]]
+}
+
+// fillIn copies a blank record to dst, which is as long, with the given identity.
+func fillIn(dst, blank []byte, run uint32, id uint64, beamNs int64) {
+	copy(dst, blank)
+	var change uint64
+	for end := 0; end < len(blank); {
+		first := end == 0
+		end += fragmentBytes(blank[end:])
+		tail := dst[end-event.TailBytes : end]
+		le.PutUint64(tail, id)
+		le.PutUint64(tail[8:], uint64(beamNs))
+		if first {
+			le.PutUint32(tail[16:], run)
+			change = uint64(run) | uint64(crc32.Checksum(tail[:identityBytes], castagnoli)^blankCRC)<<32
+		}
+		le.PutUint64(tail[16:], le.Uint64(blank[end-8:])^change)
+	}
+}

@@ -1,0 +1,34 @@
+//go:build !purego
+
+package beam
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
+
+var hasStream = cpu.X86.HasAVX512F && cpu.X86.HasSSE42 && cpu.X86.HasBMI2
+
+// minStreamBytes is where whole cache lines outweigh the two ragged ones at the ends.
+const minStreamBytes = 1024
+
+// stream does what fillIn does, in one pass and without reading dst into the
+// cache, and meanwhile fetches the next collision's record.
+//
+// It leaves out the store fence, which costs as much as several fragments: the
+// locked instruction in whatever hands dst to another goroutine does the same.
+func (b *blanks) stream(dst []byte, collision, next int, run uint32, id uint64, beamNs int64) {
+	place := int(uintptr(unsafe.Pointer(&dst[0])) % 64)
+	if !hasStream || len(dst) < minStreamBytes || place%8 != 0 {
+		fillIn(dst, b.record(collision), run, id, beamNs)
+		return
+	}
+	// The kernel works in the cache lines of dst, so all else starts as much earlier.
+	from := b.starts[collision] - place
+	word := from/8 - 2 // a tail that began two words before a line reaches into it
+	streamAVX512(&dst[0], len(dst), &b.bytes[from], &b.tails[word/8], word%8, &b.bytes[b.starts[next]], run, id, beamNs)
+}
+
+//go:noescape
+func streamAVX512(dst *byte, n int, src, tails *byte, shift int, next *byte, run uint32, id uint64, beamNs int64)

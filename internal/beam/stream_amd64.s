@@ -1,0 +1,77 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// LINE leaves in Z3 the next 64 bytes of the blank, with the identity filled in.
+// Bit i+2 of AX says that word i is an ID, bit i+1 that it is a time, and bit i
+// that it is a run and CRC.
+#define LINE \
+	MOVL       (BX), AX       \
+	SHRXL      CX, AX, AX     \
+	KMOVW      AX, K1         \
+	KSHIFTRW   $1, K1, K2     \
+	KSHIFTRW   $2, K1, K3     \
+	VMOVDQU64  (SI), Z3       \
+	VPXORQ     Z2, Z3, K1, Z3 \
+	VPXORQ     Z1, Z3, K2, Z3 \
+	VPXORQ     Z0, Z3, K3, Z3 \
+	PREFETCHT1 (R8)           \
+	ADDQ       $64, R8        \
+	ADDQ       $64, SI        \
+	INCQ       BX
+
+// func streamAVX512(dst *byte, n int, src, tails *byte, shift int, next *byte, run uint32, id uint64, beamNs int64)
+// dst and n are multiples of 8, and n is at least 128.
+TEXT ·streamAVX512(SB), NOSPLIT, $0-72
+	// Z0, Z1, Z2: the three words to xor into each tail.
+	MOVQ         id+56(FP), R9
+	MOVQ         beamNs+64(FP), R10
+	MOVL         run+48(FP), R11
+	XORL         AX, AX
+	CRC32Q       R9, AX
+	CRC32Q       R10, AX
+	CRC32L       R11, AX
+	SHLQ         $32, AX
+	ORQ          R11, AX
+	VPBROADCASTQ R9, Z0
+	VPBROADCASTQ R10, Z1
+	VPBROADCASTQ AX, Z2
+
+	MOVQ dst+0(FP), DI
+	MOVQ n+8(FP), DX
+	MOVQ src+16(FP), SI
+	MOVQ tails+24(FP), BX
+	MOVQ shift+32(FP), CX
+	MOVQ next+40(FP), R8
+
+	// K4 and K5: our words in the first and last lines, which neighbours share.
+	ADDQ  DI, DX
+	MOVL  $0xff, R9
+	MOVL  DI, AX
+	ANDL  $63, AX
+	SHRL  $3, AX
+	SHLXL AX, R9, AX
+	KMOVW AX, K4
+	MOVL  DX, AX
+	ANDL  $63, AX
+	SHRL  $3, AX
+	BZHIL AX, R9, AX
+	KMOVW AX, K5
+	ANDQ  $-64, DI
+	ANDQ  $-64, DX
+
+	LINE
+	VMOVDQA64 Z3, K4, (DI)
+	ADDQ      $64, DI
+
+whole:
+	LINE
+	VMOVNTDQ Z3, (DI)
+	ADDQ     $64, DI
+	CMPQ     DI, DX
+	JB       whole
+
+	LINE
+	VMOVDQA64 Z3, K5, (DI)
+	VZEROUPPER
+	RET
