@@ -45,6 +45,7 @@ func (s *Site) layOut(f *file) error {
 	}
 	c := &s.Scenario.Cluster
 	c.Readout, c.Farm, c.Store, c.Control = l.count[Readout], l.count[Farm], l.count[Store], l.count[Control]
+	c.Racks = 1
 	for _, n := range s.Nodes {
 		c.Racks = max(c.Racks, n.Rack+1)
 	}

@@ -138,8 +138,14 @@ func (s *Site) Join(n Node) (Node, error) {
 	if n.Host == "" {
 		n.Host = "127.0.0.1"
 	}
+	if n.Loopback() != s.Nodes[0].Loopback() {
+		return Node{}, fmt.Errorf("%s on %s could not reach the nodes on %s: give its own host", n.Name(), n.Host, s.Nodes[0].Host)
+	}
 	ports := portMap{}
 	for _, listed := range s.OnHost(n.Host) {
+		if n.Role == Store && !n.Loopback() && listed.Rack != n.Rack {
+			return Node{}, fmt.Errorf("%s is in rack %d, not %d", n.Host, listed.Rack, n.Rack)
+		}
 		if _, err := ports.claim(listed); err != nil {
 			return Node{}, err
 		}

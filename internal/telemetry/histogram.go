@@ -92,6 +92,23 @@ func (d Distribution) used(yield func(bucket int, count int64) bool) {
 	}
 }
 
+// Bin is one bucket: Count values from Low up to, but not including, High.
+type Bin struct {
+	Low   float64 `json:"low"`
+	High  float64 `json:"high"`
+	Count int64   `json:"count"`
+}
+
+// Bins returns the buckets that hold something, in rising order.
+func (d Distribution) Bins() []Bin {
+	var bins []Bin
+	for bucket, count := range d.used {
+		low, high := bounds(bucket)
+		bins = append(bins, Bin{Low: float64(low), High: float64(high) + 1, Count: count})
+	}
+	return bins
+}
+
 // Count returns how many values were recorded.
 func (d Distribution) Count() int64 {
 	var total int64

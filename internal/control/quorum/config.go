@@ -1,0 +1,100 @@
+package quorum
+
+import (
+	"crypto/tls"
+	"fmt"
+	"math"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"valmont.example/kestrel/internal/credentials"
+)
+
+const (
+	// A follower stands for election after one to two seconds of silence.
+	tick          = 100 * time.Millisecond
+	electionTicks = 10
+	leaderPoll    = 20 * time.Millisecond
+
+	// MaxCommitBytes bounds the keys and values of one Commit.
+	MaxCommitBytes = 32 << 20
+	quotaBytes     = 8 << 30
+	// Nobody reads old revisions, so they are kept only briefly.
+	keepRevisions = 30 * time.Second
+	// Log entries are large and the database small, so little log is kept: a member
+	// that falls further behind is sent the database.
+	entriesPerSnapshot = 2000
+	entriesForCatchUp  = 500
+)
+
+// serverConfig configures etcd's server directly. Its embed package would always
+// open a client port, own the peer port, and dial from no particular address.
+func (m *Member) serverConfig() (config.ServerConfig, error) {
+	self := m.config.Node
+	local, err := net.ResolveIPAddr("ip", self.Host)
+	if err != nil {
+		return config.ServerConfig{}, fmt.Errorf("address of %s: %w", self.Name(), err)
+	}
+	peers := types.URLsMap{}
+	for _, n := range m.members {
+		peers[n.Name()] = types.URLs{url.URL{Scheme: "https", Host: n.ExtraAddr()}}
+	}
+	pair, authority := m.config.Credentials.Files()
+	log := newEtcdLog().With(zap.String("node", self.Name()))
+	return config.ServerConfig{
+		Name:                self.Name(),
+		DataDir:             filepath.Join(m.config.Dir, "etcd"),
+		PeerURLs:            peers[self.Name()],
+		InitialPeerURLsMap:  peers,
+		InitialClusterToken: "kestrel",
+		NewCluster:          true, // counts only on an empty disk, which decide admits
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: pair, KeyFile: pair, TrustedCAFile: authority, Logger: log,
+			ServerName: credentials.ServerName, MinVersion: tls.VersionTLS13, LocalAddr: local.String(),
+		},
+
+		TickMs:                     uint(tick.Milliseconds()),
+		ElectionTicks:              electionTicks,
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+
+		SnapshotCount:                     entriesPerSnapshot,
+		SnapshotCatchUpEntries:            entriesForCatchUp,
+		MaxSnapFiles:                      2,
+		MaxWALFiles:                       2,
+		AutoCompactionMode:                "periodic",
+		AutoCompactionRetention:           keepRevisions,
+		QuotaBackendBytes:                 quotaBytes,
+		BackendFreelistType:               bolt.FreelistMapType,
+		BootstrapDefragThresholdMegabytes: 256,
+		MaxRequestBytes:                   MaxCommitBytes,
+		MaxTxnOps:                         math.MaxInt32,
+
+		Logger:                      log,
+		WarningApplyDuration:        time.Minute,
+		WarningUnaryRequestDuration: time.Minute,
+		DowngradeCheckTime:          time.Minute,
+		V2Deprecation:               config.V2DeprDefault,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(self.Name(), log),
+	}, nil
+}
+
+// newEtcdLog passes on etcd's errors, each message at most once a minute. Its
+// warnings are about peers that are down, which control reports itself.
+func newEtcdLog() *zap.Logger {
+	encoding := zap.NewProductionEncoderConfig()
+	encoding.TimeKey, encoding.EncodeTime = "time", zapcore.RFC3339TimeEncoder
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), zap.ErrorLevel)
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 1, 0)).Named("etcd")
+}

@@ -1,0 +1,87 @@
+package quorum
+
+import (
+	"cmp"
+	"slices"
+)
+
+// position is the end of a raft log. The zero position is a log under which no
+// leader was ever elected, or no log at all.
+type position struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// compare orders logs as raft's elections do.
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// state is what a member is doing, as far as a starting member can tell.
+type state string
+
+const (
+	silent     state = ""           // it did not answer
+	waiting    state = "waiting"    // it has started and takes no part yet
+	damaged    state = "damaged"    // waiting, with a log that cannot be read
+	leaderless state = "leaderless" // it votes, and knows of no leader
+	led        state = "led"        // it leads or follows
+)
+
+// report is a member's answer to one that is starting.
+type report struct {
+	State state    `json:"state"`
+	Log   position `json:"log"` // when waiting or leaderless
+}
+
+// action is what a starting member does next.
+type action string
+
+const (
+	copyState   action = "copying the state of a live quorum"
+	useOwnDisk  action = "starting from its own disk"
+	awaitAll    action = "waiting for a live quorum, or for all members to compare logs"
+	awaitLeader action = "waiting for the members with newer logs to elect a leader"
+)
+
+// decide is the rejoin rule, for the member whose own report is reports[self].
+//
+// Any starting member may have lost entries that it acknowledged, so its vote
+// could elect a leader that lacks committed entries. With a live quorum it copies
+// that quorum's state first. Without one it needs every member's log: while a
+// majority has kept its disks, the newest of them all holds every committed entry.
+//
+// Members that have the newest log may then vote. Those behind it are let in only
+// as far as a majority needs them, so that they can never be a majority by
+// themselves, and every election needs the vote of a member with the newest log.
+// The rest wait for that leader, and copy.
+func decide(self int, reports []report) action {
+	some := func(s state) bool {
+		return slices.ContainsFunc(reports, func(r report) bool { return r.State == s })
+	}
+	if some(led) {
+		return copyState
+	}
+	newest := slices.MaxFunc(reports, func(a, b report) int { return a.Log.compare(b.Log) }).Log
+	// An unreadable log may be the only trace of a cluster: never found a new one over it.
+	if some(silent) || some(damaged) && newest == (position{}) {
+		return awaitAll
+	}
+	voters := 0
+	var behind []int
+	for i, r := range reports {
+		switch {
+		case r.State == damaged:
+		case r.State == leaderless || r.Log == newest:
+			voters++
+		default:
+			behind = append(behind, i)
+		}
+	}
+	slices.SortStableFunc(behind, func(a, b int) int { return reports[b].Log.compare(reports[a].Log) })
+	needed := min(max(len(reports)/2+1-voters, 0), len(behind))
+	if own := reports[self]; own.State == waiting && own.Log == newest || slices.Contains(behind[:needed], self) {
+		return useOwnDisk
+	}
+	return awaitLeader
+}

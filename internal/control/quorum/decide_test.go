@@ -1,0 +1,75 @@
+package quorum
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestDecide(t *testing.T) {
+	old, recent := position{2, 90}, position{3, 40}
+	for name, c := range map[string]struct {
+		reports []report
+		want    action
+	}{
+		"alone":                  {[]report{{waiting, old}}, useOwnDisk},
+		"first start":            {[]report{{State: waiting}, {State: waiting}, {State: leaderless}}, useOwnDisk},
+		"empty, one unheard":     {[]report{{State: waiting}, {State: waiting}, {}}, awaitAll},
+		"empty beside damage":    {[]report{{State: waiting}, {State: waiting}, {State: damaged}}, awaitAll},
+		"empty beside two logs":  {[]report{{State: waiting}, {waiting, old}, {waiting, recent}}, awaitLeader},
+		"live quorum":            {[]report{{waiting, recent}, {}, {State: led}}, copyState},
+		"newest, one unheard":    {[]report{{waiting, recent}, {leaderless, old}, {}}, awaitAll},
+		"behind, and needed":     {[]report{{waiting, old}, {waiting, old}, {waiting, recent}}, useOwnDisk},
+		"behind, and not needed": {[]report{{waiting, old}, {leaderless, old}, {waiting, recent}}, awaitLeader},
+		"damaged":                {[]report{{State: damaged}, {waiting, old}, {waiting, recent}}, awaitLeader},
+	} {
+		if got := decide(0, c.reports); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+// For every mix of logs and of members already voting, the members that the rule
+// admits can elect a leader, and never one that lacks the newest log.
+func TestAdmittedMembersCanElectOnlyTheNewestLog(t *testing.T) {
+	var choices []report
+	for _, log := range []position{{}, {2, 9}, {2, 10}, {3, 5}} {
+		choices = append(choices, report{waiting, log}, report{leaderless, log})
+	}
+	var try func(reports []report, members int)
+	try = func(reports []report, members int) {
+		if len(reports) == members {
+			checkAdmitted(t, reports)
+			return
+		}
+		for _, r := range choices {
+			try(append(reports, r), members)
+		}
+	}
+	for _, members := range []int{1, 3, 5} {
+		try(nil, members)
+	}
+}
+
+func checkAdmitted(t *testing.T, reports []report) {
+	newest := slices.MaxFunc(reports, func(a, b report) int { return a.Log.compare(b.Log) }).Log
+	var voters, behind, admittedBehind int
+	for i, r := range reports {
+		admitted := r.State == waiting && decide(i, reports) == useOwnDisk
+		if admitted || r.State == leaderless {
+			voters++
+			if r.Log != newest {
+				behind++
+			}
+		}
+		if admitted && r.Log != newest {
+			admittedBehind++
+		}
+	}
+	majority := len(reports)/2 + 1
+	if voters < majority {
+		t.Fatalf("%v: only %d may vote", reports, voters)
+	}
+	if admittedBehind > 0 && behind >= majority {
+		t.Fatalf("%v: %d voters with old logs are a majority", reports, behind)
+	}
+}

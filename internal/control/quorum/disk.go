@@ -1,0 +1,198 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// disk is a member's etcd folder. Membership never changes, so the member and
+// cluster IDs always follow from the site's control addresses.
+type disk struct {
+	config  config.ServerConfig
+	cluster *membership.RaftCluster
+	self    uint64
+}
+
+// logInfo is what a write-ahead log says about its member.
+type logInfo struct {
+	end     position
+	term    uint64 // the latest in which it may have voted
+	cluster uint64
+}
+
+// openDisk inspects the member's folder, and sets what peers are told about it.
+func (m *Member) openDisk() (disk, error) {
+	c, err := m.serverConfig()
+	if err != nil {
+		return disk{}, err
+	}
+	cluster, err := membership.NewClusterFromURLsMap(c.Logger, c.InitialClusterToken, c.InitialPeerURLsMap)
+	if err != nil {
+		return disk{}, err
+	}
+	d := disk{config: c, cluster: cluster, self: uint64(cluster.MemberByName(c.Name).ID)}
+	if _, err := os.Stat(c.DataDir); errors.Is(err, fs.ErrNotExist) {
+		// Undo a replacement that was cut short, if there was one.
+		if err := os.Rename(d.previous(), c.DataDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return d, err
+		}
+	}
+	log, err := d.read()
+	switch {
+	case err != nil && len(m.members) == 1:
+		return d, fmt.Errorf("%s is damaged, and there is no other member to copy: %w", c.DataDir, err)
+	case err != nil:
+		m.config.Log.Error("the log is damaged; it will be replaced by the others' state", "err", err)
+		m.tell(report{State: damaged})
+	case log.end != position{} && log.cluster != uint64(cluster.ID()):
+		return d, fmt.Errorf("%s was written under other control hosts or ports: restore them in the site file", c.DataDir)
+	default:
+		m.tell(report{State: waiting, Log: log.end})
+	}
+	return d, nil
+}
+
+func (d disk) previous() string { return d.config.DataDir + ".previous" }
+
+// read reads the log without changing or locking it.
+func (d disk) read() (info logInfo, err error) {
+	defer func() {
+		if p := recover(); p != nil { // etcd panics on some damaged records
+			err = fmt.Errorf("%v", p)
+		}
+	}()
+	dir, log := d.config.WALDir(), d.config.Logger
+	if !wal.Exist(dir) {
+		return info, nil
+	}
+	snapshots, err := wal.ValidSnapshotEntries(log, dir)
+	if err != nil {
+		return info, err
+	}
+	start := &walpb.Snapshot{}
+	if len(snapshots) > 0 {
+		start = snapshots[len(snapshots)-1]
+	}
+	w, err := wal.OpenForRead(log, dir, start)
+	if err != nil {
+		return info, err
+	}
+	defer func() { _ = w.Close() }()
+	header, hard, entries, err := w.ReadAll()
+	var owner pb.Metadata
+	if err := errors.Join(err, proto.Unmarshal(header, &owner)); err != nil {
+		return info, err
+	}
+	info = logInfo{end: position{start.GetTerm(), start.GetIndex()}, term: hard.GetTerm(), cluster: owner.GetClusterID()}
+	if n := len(entries); n > 0 {
+		info.end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+	}
+	if info.end.Term <= 1 { // only the list of members, which each member writes for itself
+		info.end = position{}
+	}
+	return info, nil
+}
+
+// clear sets aside what an unfinished first start may have left.
+func (d disk) clear() error {
+	return d.replace(func(config.ServerConfig) error { return nil })
+}
+
+// install makes a database from another member this member's whole state, as raft
+// itself would with a leader's snapshot. It returns the position of that state.
+func (d disk) install(database io.Reader) (at position, err error) {
+	old, _ := d.read()
+	err = d.replace(func(draft config.ServerConfig) error {
+		if err := saveDatabase(draft.BackendPath(), io.LimitReader(database, 2*quotaBytes)); err != nil {
+			return err
+		}
+		db := backend.NewDefaultBackend(draft.Logger, draft.BackendPath())
+		at.Index, at.Term = schema.ReadConsistentIndex(db.ReadTx())
+		if err := db.Close(); err != nil {
+			return err
+		}
+		return d.writeLog(draft, at, max(at.Term, old.term))
+	})
+	if err == nil {
+		_ = os.RemoveAll(d.previous()) // the next replacement tries again
+	}
+	return at, err
+}
+
+func saveDatabase(path string, from io.Reader) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, from)
+	return errors.Join(err, f.Sync(), f.Close(), syncDir(filepath.Dir(path)))
+}
+
+// writeLog writes a log that holds nothing but a snapshot at the given position.
+// The member's vote in term is recorded as spent, since it may have been.
+func (d disk) writeLog(draft config.ServerConfig, at position, term uint64) error {
+	header, err := proto.Marshal(&pb.Metadata{NodeID: &d.self, ClusterID: new(uint64(d.cluster.ID()))})
+	if err != nil {
+		return err
+	}
+	w, err := wal.Create(draft.Logger, draft.WALDir(), header)
+	if err != nil {
+		return err
+	}
+	members := &raftpb.ConfState{}
+	for _, id := range d.cluster.MemberIDs() {
+		members.Voters = append(members.Voters, uint64(id))
+	}
+	return errors.Join(
+		w.SaveSnapshot(&walpb.Snapshot{Index: &at.Index, Term: &at.Term, ConfState: members}),
+		w.Save(&raftpb.HardState{Term: &term, Vote: &d.self, Commit: &at.Index}, nil),
+		w.Close())
+}
+
+// replace has fill make a new folder, and then puts that in place of the member's.
+// A crash at any point leaves the old state or the new for openDisk.
+func (d disk) replace(fill func(draft config.ServerConfig) error) error {
+	dir, draft := d.config.DataDir, d.config
+	draft.DataDir += ".draft"
+	if err := errors.Join(os.RemoveAll(draft.DataDir), os.MkdirAll(draft.DataDir, 0o700)); err != nil {
+		return err
+	}
+	if err := fill(draft); err != nil {
+		return err
+	}
+	if err := errors.Join(syncDir(draft.DataDir), os.RemoveAll(d.previous())); err != nil {
+		return err
+	}
+	if err := os.Rename(dir, d.previous()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(draft.DataDir, dir); err != nil {
+		return errors.Join(err, os.Rename(d.previous(), dir))
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

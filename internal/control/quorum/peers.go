@@ -1,0 +1,116 @@
+package quorum
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/link"
+)
+
+// The peer port carries etcd's own traffic and these two calls.
+const (
+	reportPath = "/kestrel/v1/report"
+	copyPath   = "/kestrel/v1/copy"
+
+	// barrierTimeout is short, because a donor whose leader has just died would
+	// otherwise keep the caller waiting for a proposal that was lost.
+	barrierTimeout = 3 * time.Second
+)
+
+// servePeers opens the peer port, to nodes only.
+func (m *Member) servePeers(d disk) (stop func(), err error) {
+	listener, err := link.ListenTLS(m.config.Node.ExtraAddr(), m.config.Credentials.ServerTLS())
+	if err != nil {
+		return nil, fmt.Errorf("peer port: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.report(d)) })
+	mux.HandleFunc("POST "+copyPath, m.serveCopy)
+	mux.HandleFunc("/", m.serveRaft)
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if credentials.Peer(r.TLS).Role != credentials.Node {
+				http.Error(w, "this port is for control members", http.StatusForbidden)
+				return
+			}
+			mux.ServeHTTP(w, r)
+		}),
+		ReadHeaderTimeout: time.Minute,
+		ErrorLog:          slog.NewLogLogger(m.config.Log.Handler(), slog.LevelWarn),
+	}
+	go func() { _ = server.Serve(listener) }() // ends only when closed
+	return func() {
+		_ = server.Close()
+		_ = listener.Close()
+	}, nil
+}
+
+func (m *Member) tell(r report) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.before = r
+}
+
+// report says what this member is doing. Without a leader its log stands still,
+// so the end can be read from the disk.
+func (m *Member) report(d disk) report {
+	m.mu.Lock()
+	before, server := m.before, m.server
+	m.mu.Unlock()
+	if server == nil {
+		return before
+	}
+	if server.Lead() != 0 {
+		return report{State: led}
+	}
+	log, err := d.read()
+	if err != nil {
+		return report{State: silent}
+	}
+	return report{State: leaderless, Log: log.end}
+}
+
+func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
+	m.mu.Lock()
+	raft := m.raft
+	m.mu.Unlock()
+	if raft == nil {
+		panic(http.ErrAbortHandler) // to etcd, a member that is still rejoining is simply down
+	}
+	raft.ServeHTTP(w, r)
+}
+
+// serveCopy sends this member's database, as of a barrier that it commits first.
+// The caller is not voting, so the barrier proves a live quorum without it, and
+// follows every entry that the caller acknowledged in any earlier life.
+func (m *Member) serveCopy(w http.ResponseWriter, r *http.Request) {
+	server := m.running()
+	if server == nil {
+		http.Error(w, "not running", http.StatusServiceUnavailable)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), barrierTimeout)
+	defer cancel()
+	// Unlike a put, a delete is taken even when the database is over its quota.
+	if _, err := server.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
+		http.Error(w, "no live quorum: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	server.KV().Commit()
+	snapshot := server.Backend().Snapshot()
+	defer func() { _ = snapshot.Close() }()
+	w.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
+	// An open snapshot pins the database's pages, so a hung caller must not keep it.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(copyIdle + time.Duration(snapshot.Size()>>20)*time.Second))
+	if _, err := snapshot.WriteTo(w); err != nil {
+		m.config.Log.Warn("could not send the state to a rejoining member", "err", err)
+	}
+}

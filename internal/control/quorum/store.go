@@ -1,0 +1,129 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+)
+
+// Store is the replicated state, as one spell of leadership sees it. After any
+// error the spell is over: the outcome of the call is unknown, every later call
+// fails, and the next Load, by whichever member, tells what happened.
+type Store interface {
+	// Load returns every key and value, as of all earlier commits by any leader.
+	Load(ctx context.Context) (map[string][]byte, error)
+	// Commit applies all of the change or none, and returns nil once a majority has
+	// synced it. It takes effect only if no later leader has begun. A key in both
+	// puts and deletes is put. An empty commit proves leadership and syncs nothing.
+	Commit(ctx context.Context, puts map[string][]byte, deletes []string) error
+}
+
+// ErrDeposed means that another spell of leadership has begun, or may have.
+var ErrDeposed = errors.New("this member no longer leads")
+
+const (
+	dataPrefix = "d/"
+	dataEnd    = "d0" // the first key after all those with dataPrefix
+	fenceKey   = "fence"
+	barrierKey = "barrier"
+	pageKeys   = 10_000
+)
+
+// fencedStore makes each call conditional on the fence key being as its spell
+// wrote it. Being raft's leader is not enough: etcd forwards the proposals of a
+// deposed leader to the new one.
+type fencedStore struct {
+	server *etcdserver.EtcdServer
+	fence  int64 // the revision that wrote the fence
+	spell  context.Context
+	end    context.CancelCauseFunc
+}
+
+func raiseFence(spell context.Context, end context.CancelCauseFunc, server *etcdserver.EtcdServer) (*fencedStore, error) {
+	put, err := server.Put(spell, &pb.PutRequest{Key: []byte(fenceKey), Value: []byte(server.Cfg.Name)})
+	if errors.Is(err, etcderrors.ErrNoSpace) {
+		err = errors.Join(err, makeRoom(spell, server))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &fencedStore{server: server, fence: put.Header.Revision, spell: spell, end: end}, nil
+}
+
+// makeRoom does what etcd leaves to an operator once the quota has been passed.
+// Compaction has gone on by itself; if that freed too little, the alarm returns.
+func makeRoom(ctx context.Context, server *etcdserver.EtcdServer) error {
+	err := server.Defragment()
+	for _, alarm := range server.Alarms() {
+		if err == nil && alarm.Alarm == pb.AlarmType_NOSPACE {
+			_, err = server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+		}
+	}
+	return err
+}
+
+// Load reads in pages. They are consistent with each other because the fence keeps
+// out every other writer, provided that the caller commits nothing meanwhile.
+func (s *fencedStore) Load(ctx context.Context) (map[string][]byte, error) {
+	all := map[string][]byte{}
+	for from := dataPrefix; ; {
+		request := &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(dataEnd), Limit: pageKeys}
+		reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
+		if err != nil {
+			return nil, fmt.Errorf("load control's state: %w", err)
+		}
+		page := reply.Responses[0].GetResponseRange()
+		for _, kv := range page.Kvs {
+			all[strings.TrimPrefix(string(kv.Key), dataPrefix)] = kv.Value
+		}
+		if !page.More {
+			return all, nil
+		}
+		from = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+	}
+}
+
+func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, deletes []string) error {
+	ops := make([]*pb.RequestOp, 0, len(puts)+len(deletes))
+	for _, key := range deletes {
+		if _, put := puts[key]; !put {
+			request := &pb.DeleteRangeRequest{Key: []byte(dataPrefix + key)}
+			ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
+		}
+	}
+	for key, value := range puts {
+		request := &pb.PutRequest{Key: []byte(dataPrefix + key), Value: value}
+		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+	}
+	if _, err := s.fenced(ctx, ops); err != nil {
+		return fmt.Errorf("commit: %w", err)
+	}
+	return nil
+}
+
+// fenced runs ops as one transaction behind the fence, and ends the spell on any failure.
+func (s *fencedStore) fenced(ctx context.Context, ops []*pb.RequestOp) (*pb.TxnResponse, error) {
+	if s.spell.Err() != nil {
+		return nil, ErrDeposed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.spell, cancel)()
+	intact := &pb.Compare{
+		Key: []byte(fenceKey), Target: pb.Compare_MOD, Result: pb.Compare_EQUAL,
+		TargetUnion: &pb.Compare_ModRevision{ModRevision: s.fence},
+	}
+	reply, err := s.server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{intact}, Success: ops})
+	if err == nil && !reply.Succeeded || err != nil && s.spell.Err() != nil {
+		err = ErrDeposed
+	}
+	if err != nil {
+		s.end(err)
+	}
+	return reply, err
+}

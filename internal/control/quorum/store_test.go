@@ -1,0 +1,130 @@
+package quorum
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/site"
+)
+
+func newLoneMember(t *testing.T, s *site.Site) *Member {
+	creds, err := credentials.Load(s.Credentials, credentials.Node)
+	must(t, err)
+	n := s.Of(site.Control)[0]
+	return New(Config{Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler)})
+}
+
+// spells runs a lone member, giving each spell of leadership to the next function.
+func spells(t *testing.T, m *Member, each ...func(context.Context, Store)) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	must(t, m.Run(ctx, func(ctx context.Context, store Store) error {
+		each[0](ctx, store)
+		if each = each[1:]; len(each) == 0 {
+			cancel()
+		}
+		return nil
+	}))
+}
+
+func TestLargeCommitSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	want := map[string][]byte{"": {1}, "\xff": {2}, fenceKey: {3}, "big": bytes.Repeat([]byte{7}, 6<<20)}
+	for i := range 2*pageKeys + 1 {
+		want[fmt.Sprint("key/", i)] = []byte{byte(i)}
+	}
+	m := newLoneMember(t, s)
+	spells(t, m, func(ctx context.Context, store Store) {
+		must(t, store.Commit(ctx, map[string][]byte{"gone": {1}, "big": {1}}, nil))
+		must(t, store.Commit(ctx, want, []string{"gone", "big", "never there"}))
+		must(t, store.Commit(ctx, nil, nil))
+		if m.Leader() != "control-0" {
+			t.Errorf("leader is %q", m.Leader())
+		}
+	})
+	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
+		got, err := store.Load(ctx)
+		must(t, err)
+		if !maps.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("loaded %d keys that differ from the %d committed", len(got), len(want))
+		}
+	})
+}
+
+func TestALaterFenceStopsEveryCall(t *testing.T) {
+	t.Parallel()
+	m := newLoneMember(t, newSite(t, 1))
+	deposed := func(puts map[string][]byte) func(context.Context, Store) {
+		return func(ctx context.Context, store Store) {
+			_, err := raiseFence(ctx, func(error) {}, m.running())
+			must(t, err)
+			if err := store.Commit(ctx, puts, nil); !errors.Is(err, ErrDeposed) || ctx.Err() == nil {
+				t.Errorf("commit of %d keys behind an old fence: %v, context %v", len(puts), err, ctx.Err())
+			}
+		}
+	}
+	oversized := func(ctx context.Context, store Store) {
+		if store.Commit(ctx, map[string][]byte{"huge": make([]byte, MaxCommitBytes+1)}, nil) == nil {
+			t.Error("an oversized commit was taken")
+		}
+	}
+	spells(t, m, deposed(map[string][]byte{"stale": {1}}), deposed(nil), oversized, func(ctx context.Context, store Store) {
+		if got, err := store.Load(ctx); err != nil || len(got) != 0 {
+			t.Errorf("state after refused commits: %d keys, %v", len(got), err)
+		}
+	})
+}
+
+func TestPeerPortRefusesUsers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	m := newLoneMember(t, s)
+	spells(t, m, func(ctx context.Context, _ Store) {
+		creds, err := credentials.Load(s.Credentials, credentials.Operator)
+		must(t, err)
+		user := New(Config{Site: s, Credentials: creds})
+		if _, err := user.request(ctx, http.MethodPost, m.config.Node, copyPath); err == nil || !strings.Contains(err.Error(), "403") {
+			t.Errorf("an operator asking for the database got %v", err)
+		}
+	})
+}
+
+// A copy that fell short of the donor's log would make the same leader's next
+// heartbeat crash the rejoined member.
+func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	m := newLoneMember(t, s)
+	spells(t, m, func(ctx context.Context, _ Store) {
+		copier := newLoneMember(t, s)
+		copier.config.Dir = t.TempDir()
+		d, err := copier.openDisk()
+		must(t, err)
+		before := m.running().CommittedIndex()
+		at, err := copier.copyFrom(ctx, m.config.Node, d)
+		must(t, err)
+		if log, err := d.read(); err != nil || log.end != at || at.Index <= before {
+			t.Errorf("copied up to %v after commit %d; the disk says %v, %v", at, before, log.end, err)
+		}
+	})
+}
+
+func TestMovedControlIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) { must(t, store.Commit(ctx, nil, nil)) })
+	s.Nodes[len(s.Nodes)-1].Port += site.PortsPerNode
+	if err := newLoneMember(t, s).Run(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "other control hosts or ports") {
+		t.Errorf("got %v", err)
+	}
+}

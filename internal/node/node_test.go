@@ -1,0 +1,43 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/site"
+)
+
+func TestMetricsAndProfilesOutliveEachBoot(t *testing.T) {
+	s := site.Local(scenario.Default(), t.TempDir())
+	n := s.Nodes[0]
+	if _, err := Start(s, n); err == nil {
+		t.Fatal("started without credentials")
+	}
+	if err := credentials.Create(s.Credentials); err != nil {
+		t.Fatal(err)
+	}
+	profiles := t.TempDir()
+	t.Setenv("KESTREL_PROFILE", profiles)
+	for _, events := range []int64{3, 4} {
+		e, err := Start(s, n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.Metrics.Counter("events_in").Add(events)
+		if err := e.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.WriteFile(filepath.Join(s.NodeDir(n), "metrics-1.json"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := ReadMetrics(s.NodeDir(n)); err != nil || got.Counters["events_in"] != 7 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if files, _ := os.ReadDir(profiles); len(files) != 2 {
+		t.Errorf("profiles: %v", files)
+	}
+}
