@@ -2,16 +2,101 @@
 // CMS open-data CSV, HepMC 2 and 3 text, and Les Houches events.
 package particles
 
-import "errors"
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"go-hep.org/x/hep/heppdt"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
 
 // Particle is a final-state particle, with its momentum in GeV.
 type Particle struct {
-	PDG        int
+	PDG        int // the Particle Data Group's code
 	Px, Py, Pz float64
 }
 
 // ChargeSign is -1, 0 or 1.
-func (p Particle) ChargeSign() int { return 0 }
+func (p Particle) ChargeSign() int { return cmp.Compare(heppdt.PID(p.PDG).Charge(), 0) }
 
-// ReadFile calls each with the particles of every collision in a file.
-func ReadFile(path string, each func([]Particle) error) error { return errors.ErrUnsupported }
+const (
+	maxTextBytes = 1 << 30
+	// maxCount bounds any count that a file declares, before memory is taken for it.
+	maxCount = 1 << 20
+	// maxMomentum, in GeV, is far above any collider's beam.
+	maxMomentum = 1e7
+	finalState  = 1 // the status code, in HepMC and LHE alike
+)
+
+// ReadFile calls each with the particles of every collision in a file. The
+// format is told from the content, which may be compressed with gzip.
+func ReadFile(path string, each func([]Particle) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // only read
+	if err := Read(file, each); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Read is ReadFile for a stream. It is an error if there is no collision.
+func Read(r io.Reader, each func([]Particle) error) error {
+	text, err := readText(r)
+	if err != nil {
+		return err
+	}
+	read := readCSV
+	switch head := text[:min(len(text), 4096)]; {
+	case bytes.Contains(head, []byte("HepMC::Asciiv3")):
+		read = readHepMC3
+	case bytes.Contains(head, []byte("HepMC::")):
+		read = readHepMC2
+	case bytes.Contains(head, []byte("<LesHouchesEvents")):
+		read = readLHE
+	}
+	count := 0
+	err = read(text, func(collision []Particle) error {
+		count++
+		for _, p := range collision {
+			if !(max(math.Abs(p.Px), math.Abs(p.Py), math.Abs(p.Pz)) < maxMomentum) {
+				return fmt.Errorf("collision %d has the impossible momentum (%g, %g, %g) GeV", count, p.Px, p.Py, p.Pz)
+			}
+		}
+		return each(collision)
+	})
+	if err == nil && count == 0 {
+		return errors.New("the file holds no collisions")
+	}
+	return err
+}
+
+// readText returns UTF-8 with a line feed at the end of each line.
+func readText(r io.Reader) ([]byte, error) {
+	buffered := bufio.NewReader(r)
+	r = buffered
+	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
+		var err error
+		if r, err = gzip.NewReader(buffered); err != nil {
+			return nil, err
+		}
+	}
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxTextBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxTextBytes {
+		return nil, errors.New("the file holds over 1 GiB of text: use a part of it")
+	}
+	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
+}

@@ -1,0 +1,5 @@
+//go:build !race
+
+package reco_test
+
+const raceDetector = false
