@@ -73,7 +73,7 @@ type Dispatcher struct {
 func New(c Config) *Dispatcher {
 	return &Dispatcher{
 		timing:   c.Timing,
-		sizer:    sizer{sliceBytes: max(c.Readouts*messageBytes, leastSliceBytes), eventBytes: float64(c.EventBytes)},
+		sizer:    sizer{sliceBytes: SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
 		retry:    retryState{budget: retryBurst},
 		attempts: map[uint64]*attempt{},
 	}

@@ -51,6 +51,9 @@ const (
 	splitBytes = 8 << 20
 )
 
+// SliceBytes is the size of a full slice, for a builder that can take it.
+func SliceBytes(readouts int) int { return max(readouts*messageBytes, leastSliceBytes) }
+
 // sizer learns what events weigh and cost, and sizes slices by it.
 type sizer struct {
 	sliceBytes     int

@@ -1,0 +1,26 @@
+// Package pace has waits that end with their context.
+package pace
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d, and reports whether ctx is still alive.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// Repeat calls fn until ctx ends, with a pause between calls. Each call gets a
+// context that ends when it returns.
+func Repeat(ctx context.Context, pause time.Duration, fn func(context.Context)) {
+	for alive := ctx.Err() == nil; alive; alive = Sleep(ctx, pause) {
+		call, done := context.WithCancel(ctx)
+		fn(call)
+		done()
+	}
+}

@@ -1,0 +1,146 @@
+package plan
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+)
+
+// readouts is keepers on a perfect network, but for those that are down.
+type readouts struct {
+	now     time.Time
+	run     api.Run
+	keepers []*Keeper
+	down    map[int]bool
+	spill   float64
+	boots   uint64
+}
+
+func newReadouts(n int) *readouts {
+	r := &readouts{now: time.Unix(1e9, 0), down: map[int]bool{}}
+	r.run = api.Run{Number: 1, Start: r.now, Block: time.Second}
+	for i := range n {
+		r.keepers = append(r.keepers, NewKeeper(r.now, i, n, 0, Record{}))
+	}
+	r.order("first")
+	r.pass(time.Second)
+	return r
+}
+
+func (r *readouts) order(menu string, absent ...int) {
+	for _, k := range r.keepers {
+		k.Obey(api.Orders{Run: &r.run, Menu: menu, MenuText: []byte(menu), Absent: absent})
+	}
+}
+
+// restart brings a readout back with the given disk, and with control down.
+func (r *readouts) restart(i int, disk Record) {
+	r.boots++
+	r.keepers[i], r.down[i] = NewKeeper(r.now, i, len(r.keepers), r.boots, disk), false
+}
+
+func (r *readouts) pass(d time.Duration) {
+	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(100 * time.Millisecond) {
+		for i, k := range r.keepers {
+			if r.down[i] {
+				continue
+			}
+			k.Step(r.now, Progress{Run: 1, BeamNs: int64(r.now.Sub(r.run.Start)), SpillFill: r.spill})
+			for j, other := range r.keepers {
+				if j != i && k.Calling() && !r.down[j] {
+					k.Hear(r.now, j, other.Answer(r.now, k.SyncFor(j)))
+				}
+			}
+		}
+	}
+}
+
+func (r *readouts) dispatching(t *testing.T, want int) *Plan {
+	t.Helper()
+	for i, k := range r.keepers {
+		if open := k.BlockLimit() == math.MaxUint64; !r.down[i] && open != (i == want) {
+			t.Fatalf("readout %d has block limit %d, and %d should dispatch", i, k.BlockLimit(), want)
+		}
+	}
+	return &r.keepers[want].record.Plan
+}
+
+func TestAChangeWaitsForEveryReadoutAndSparesOpenBlocks(t *testing.T) {
+	r := newReadouts(3)
+	r.down[2] = true
+	r.order("second")
+	r.pass(5 * time.Second)
+	if limit := r.keepers[0].BlockLimit(); limit != 2 {
+		t.Fatalf("blocks below %d may be given out; the change came in block 1", limit)
+	}
+	r.down[2] = false
+	r.pass(time.Second)
+	if p := r.dispatching(t, 0); p.SettingOf(1).Menu != "first" || p.SettingOf(2).Menu != "second" {
+		t.Errorf("settings %+v", p.Settings)
+	}
+}
+
+func TestAWipedDispatcherGetsThePlanBackWithControlDown(t *testing.T) {
+	r := newReadouts(3)
+	r.order("second")
+	r.pass(time.Second)
+	before := *r.dispatching(t, 0)
+	r.restart(0, Record{})
+	r.pass(time.Second)
+	p := r.dispatching(t, 0)
+	if len(p.Settings) != 2 || p.Settings[1] != before.Settings[1] || string(p.Menus["second"]) != "second" || p.Stamp.Term <= before.Stamp.Term {
+		t.Errorf("the plan was %+v and is %+v", before, p)
+	}
+}
+
+func TestADeadDispatcherIsWaitedForUntilAnOperatorSaysOtherwise(t *testing.T) {
+	r := newReadouts(4)
+	r.down[0] = true
+	r.pass(20 * time.Second)
+	if r.keepers[1].Calling() {
+		t.Fatal("readout 1 took over unasked")
+	}
+	r.order("first", 0)
+	r.pass(time.Second)
+	if !r.dispatching(t, 1).IsAbsent(0) {
+		t.Fatal("readout 0 is not recorded absent")
+	}
+	r.restart(0, r.keepers[0].Record())
+	r.order("first")
+	r.pass(time.Second)
+	for i, k := range r.keepers {
+		if k.record.Plan.IsAbsent(0) {
+			t.Errorf("readout %d still has readout 0 absent", i)
+		}
+	}
+}
+
+func TestSpillThatNearsFullEndsTheWait(t *testing.T) {
+	for _, dead := range []int{0, 2} {
+		r := newReadouts(4)
+		r.down[dead], r.spill = true, 0.85
+		r.pass(6 * time.Second)
+		leader := 1 - min(dead, 1)
+		if p := r.dispatching(t, leader); len(p.Absent) != 1 || !p.IsAbsent(dead) {
+			t.Fatalf("with %d dead, absent: %+v", dead, p.Absent)
+		}
+		r.down[dead], r.spill = false, 0
+		r.pass(2 * time.Second)
+		if p := r.dispatching(t, leader); len(p.Absent) != 0 {
+			t.Errorf("with %d back, absent: %+v", dead, p.Absent)
+		}
+	}
+}
+
+func TestAMinorityNeverDispatches(t *testing.T) {
+	r := newReadouts(5)
+	r.down[0], r.down[1], r.down[2], r.spill = true, true, true, 1
+	r.pass(30 * time.Second)
+	for _, k := range r.keepers[3:] {
+		if k.BlockLimit() != 0 {
+			t.Error("two of five readouts dispatch by themselves")
+		}
+	}
+}
