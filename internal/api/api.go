@@ -10,13 +10,12 @@ package api
 // Access is the least credential that a call needs.
 type Access int
 
-// Any member of the cluster may read. Only nodes may make node calls, and only
-// operators may change how the experiment runs.
+// Any member of the cluster may read. Operators may also change how the experiment
+// runs. Nodes may do both, and only they may make node calls.
 const (
 	ForReaders Access = iota
 	ForNodes
 	ForOperators
-	ForNodesAndOperators
 )
 
 // Call ties a path to its request and reply, so that client and server agree.
@@ -54,7 +53,7 @@ var (
 	CallHoldStageTwo = Call[Hold, None]{"/v1/stage2/hold", ForOperators}
 	CallSetStanding  = Call[SetStanding, None]{"/v1/nodes/standing", ForOperators}
 	CallScrub        = Call[None, uint64]{"/v1/scrub", ForOperators}
-	CallPutNote      = Call[Note, None]{"/v1/notes/put", ForNodesAndOperators}
+	CallPutNote      = Call[Note, None]{"/v1/notes/put", ForOperators}
 )
 
 // Headers that go with calls.

@@ -84,13 +84,18 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 		return api.Run{}, err
 	}
 	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: api.Run{
-		Number: uint32(len(l.runs)) + 1, Start: now.Add(api.StartLead).UTC(), Block: request.Block,
+		Number: uint32(len(l.runs)) + 1, Start: now.Add(l.startLead()).UTC(), Block: request.Block,
 		External: request.External, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Level: l.head.Level,
 	}})
 	l.noteAbsent(r)
 	l.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
 	l.reviseOrders()
 	return r.Run, nil
+}
+
+// startLead grows for the largest sites, whose heartbeats are up to 2 s apart.
+func (l *Ledger) startLead() time.Duration {
+	return api.StartLead + time.Duration(min(max(len(l.members)-1000, 0), 1000))*time.Millisecond
 }
 
 // noteAbsent adds the readouts that are absent now to the run's record.
