@@ -1,0 +1,193 @@
+// Package account is a store's side of api.StoreSync: what it has told the
+// ledger, and what the ledger has asked of it. It does no I/O and reads no
+// clock. Its shell reports what happens on disk and does the work it hands out.
+package account
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/segment"
+)
+
+type state uint8
+
+const (
+	listed      state = iota // found at start; waits for an inventory
+	undescribed              // to be offered, once its sheets have been read
+	unsettled
+	accepted
+	damaged
+	doomed // to be deleted
+	deleted
+)
+
+type entry struct {
+	state   state
+	parts   []api.Part // while unsettled
+	changed uint64     // the last request built before its state was set
+	sent    uint64     // the last request that carried it in this state
+}
+
+// Account is safe for concurrent use.
+type Account struct {
+	mu       sync.Mutex
+	seq      uint64
+	segments map[segment.ID]*entry
+	// active is the segments that are neither listed nor accepted, so that a call
+	// costs nothing for the many that are.
+	active map[segment.ID]*entry
+	open   map[string]bool
+	news   bool // there is something to say that no request has carried
+
+	inventory inventory
+	round     round
+	copies    copies
+
+	scrub, scrubbed uint64
+}
+
+// New returns the account of an empty store.
+func New() *Account {
+	return &Account{segments: make(map[segment.ID]*entry), active: make(map[segment.ID]*entry), open: make(map[string]bool)}
+}
+
+func (a *Account) set(id segment.ID, s state, parts []api.Part) {
+	e := &entry{state: s, parts: parts, changed: a.seq}
+	a.segments[id] = e
+	if s == listed || s == accepted {
+		delete(a.active, id)
+	} else {
+		a.active[id] = e
+	}
+	a.news = a.news || s == unsettled || s == damaged || s == deleted
+}
+
+func (a *Account) is(id segment.ID, states ...state) bool {
+	e := a.segments[id]
+	return e != nil && slices.Contains(states, e.state)
+}
+
+// Found notes a segment that was on disk at start.
+func (a *Account) Found(id segment.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.set(id, listed, nil)
+}
+
+// Sealed notes a segment that was just sealed, copied, mended or verified. That
+// overrides an earlier order to delete it, which the ledger will repeat if it stands.
+func (a *Account) Sealed(id segment.ID, parts []api.Part) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.set(id, unsettled, parts)
+}
+
+// Damaged notes a failed checksum, and reports whether that is news.
+func (a *Account) Damaged(id segment.ID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.is(id, listed, undescribed, unsettled, accepted) {
+		return false
+	}
+	a.set(id, damaged, nil)
+	return true
+}
+
+// IsDamaged reports whether the segment is known to be damaged.
+func (a *Account) IsDamaged(id segment.ID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.is(id, damaged)
+}
+
+// Doomed reports whether the segment is to be deleted.
+func (a *Account) Doomed(id segment.ID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.is(id, doomed)
+}
+
+// Deleted notes that a doomed segment is gone.
+func (a *Account) Deleted(id segment.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.set(id, deleted, nil)
+}
+
+// Described gives the parts of a segment that ToDescribe named.
+func (a *Account) Described(id segment.ID, parts []api.Part) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.is(id, undescribed) {
+		a.set(id, unsettled, parts)
+	}
+}
+
+// Opened notes a file that may hold acknowledged parcels and is not yet sealed.
+func (a *Account) Opened(file string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.open[file] = true
+}
+
+// Closed notes that all of such a file's parcels are in sealed segments.
+func (a *Account) Closed(file string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.open, file)
+}
+
+// ToDescribe is the segments whose sheets must be read before they can be offered.
+func (a *Account) ToDescribe() []segment.ID { return a.list(undescribed) }
+
+// ToDelete is the doomed segments.
+func (a *Account) ToDelete() []segment.ID { return a.list(doomed) }
+
+func (a *Account) list(s state) []segment.ID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.inState(s)
+}
+
+// inState lists active segments, those sent longest ago first.
+func (a *Account) inState(s state) []segment.ID {
+	var list []segment.ID
+	for id, e := range a.active {
+		if e.state == s {
+			list = append(list, id)
+		}
+	}
+	slices.SortFunc(list, func(x, y segment.ID) int {
+		return cmp.Or(cmp.Compare(a.active[x].sent, a.active[y].sent), compare(x, y))
+	})
+	return list
+}
+
+// compare gives IDs an order, so that no output depends on that of a map.
+func compare(x, y segment.ID) int {
+	return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.Name, y.Name), cmp.Compare(x.Bytes, y.Bytes))
+}
+
+// Scrub is the number of the full scrub that was last ordered, and whether it is unfinished.
+func (a *Account) Scrub() (number uint64, due bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.scrub, a.scrub != a.scrubbed
+}
+
+// Scrubbed notes that every segment was read after Scrub gave this number.
+func (a *Account) Scrubbed(number uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.scrubbed, a.news = number, true
+}
+
+// News reports whether the next request should go sooner than api.SyncPeriod.
+func (a *Account) News() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.news
+}

@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Direct is a real folder whose files bypass the page cache where the file
+// system allows it. That halves the CPU for each byte, and means that a scrub
+// reads the disk rather than memory.
+type Direct string
+
+func (d Direct) path(name string) string { return filepath.Join(string(d), name) }
+
+// MakeDir makes dir, and the store's own folder, durably.
+func (d Direct) MakeDir(dir string) error {
+	if err := os.MkdirAll(d.path(dir), 0o750); err != nil {
+		return err
+	}
+	return errors.Join(d.SyncDir("."), d.SyncDir(".."))
+}
+
+// List gives the plain files in dir.
+func (d Direct) List(dir string) ([]Entry, error) {
+	found, err := os.ReadDir(d.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	var entries []Entry
+	for _, e := range found {
+		info, err := e.Info()
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		case info.Mode().IsRegular():
+			entries = append(entries, Entry{e.Name(), info.Size()})
+		}
+	}
+	return entries, nil
+}
+
+// SyncDir makes the names in dir durable.
+func (d Direct) SyncDir(dir string) error {
+	f, err := os.Open(d.path(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Create makes a new file.
+func (d Direct) Create(path string) (File, error) {
+	return d.open(path, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
+}
+
+// Open opens a file for reading.
+func (d Direct) Open(path string) (File, error) { return d.open(path, unix.O_RDONLY) }
+
+func (d Direct) open(path string, flags int) (File, error) {
+	f, err := os.OpenFile(d.path(path), flags, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	// A file system without direct I/O refuses this, and works as well through its cache.
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return directFile{f}, nil
+}
+
+// Rename replaces to, if it exists.
+func (d Direct) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+// Remove deletes a file.
+func (d Direct) Remove(path string) error { return os.Remove(d.path(path)) }
+
+// FreeBytes is the space left to an ordinary user.
+func (d Direct) FreeBytes() (int64, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(string(d), &stat)
+	return int64(stat.Bavail) * stat.Bsize, err
+}
+
+type directFile struct{ *os.File }
+
+// Sync is fdatasync, which covers the file's length but not its times.
+func (f directFile) Sync() error {
+	for {
+		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync", err)
+		}
+	}
+}
+
+// ReadAt stops at a read that ends inside a block. That is the file's end, and
+// reading on from there, as os.File does, would be unaligned.
+func (f directFile) ReadAt(p []byte, offset int64) (int, error) {
+	n := 0
+	for n < len(p) {
+		got, err := unix.Pread(int(f.Fd()), p[n:], offset+int64(n))
+		switch {
+		case errors.Is(err, unix.EINTR):
+		case err != nil:
+			return n, &fs.PathError{Op: "read", Path: f.Name(), Err: err}
+		case got == 0 || got%BlockBytes != 0:
+			return n + got, io.EOF
+		default:
+			n += got
+		}
+	}
+	return n, nil
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Rates in bytes a second. Copies and ordered scrubs share one, which depends on
+// how the live writes are doing, and is never zero: repair must not starve.
+const (
+	idleRate    = 1 << 30
+	beamRate    = 96 << 20
+	strainRate  = 16 << 20
+	patrolRate  = 8 << 20   // the background scrub
+	userRate    = 400 << 20 // all users' reads together
+	burstBytes  = 2 << 20
+	strainedLag = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
+	paceMemory  = time.Second
+)
+
+// pace keeps other work on the disk behind the live writes.
+type pace struct {
+	start                 time.Time
+	liveUntil, tightUntil atomic.Int64 // since start
+	repair, patrol, users *rate.Limiter
+}
+
+func newPace() *pace {
+	return &pace{
+		start: time.Now(), repair: rate.NewLimiter(idleRate, burstBytes),
+		patrol: rate.NewLimiter(patrolRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
+	}
+}
+
+// liveSync notes a sync of a builder's segment.
+func (p *pace) liveSync(began time.Time, took time.Duration) {
+	until := int64(began.Sub(p.start) + took + paceMemory)
+	p.liveUntil.Store(until)
+	if took >= strainedLag {
+		p.tightUntil.Store(until)
+	}
+}
+
+// repairRead waits until a copy or an ordered scrub may move that many bytes.
+func (p *pace) repairRead(ctx context.Context, bytes int) error {
+	switch now := int64(time.Since(p.start)); {
+	case now < p.tightUntil.Load():
+		p.repair.SetLimit(strainRate)
+	case now < p.liveUntil.Load():
+		p.repair.SetLimit(beamRate)
+	default:
+		p.repair.SetLimit(idleRate)
+	}
+	return wait(ctx, p.repair, bytes)
+}
+
+func (p *pace) patrolRead(ctx context.Context, bytes int) error { return wait(ctx, p.patrol, bytes) }
+func (p *pace) userRead(ctx context.Context, bytes int) error   { return wait(ctx, p.users, bytes) }
+
+func wait(ctx context.Context, limiter *rate.Limiter, bytes int) error {
+	for ; bytes > 0; bytes -= burstBytes {
+		if err := limiter.WaitN(ctx, min(bytes, burstBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/store/shelf"
+)
+
+// copiers is how many copies are made at once, so that one dead source holds up no others.
+const copiers = 4
+
+// copyOrdered carries out copy orders until there are none.
+func (s *Store) copyOrdered(ctx context.Context) error {
+	for ctx.Err() == nil {
+		order, ok := s.account.NextCopy()
+		if !ok {
+			break
+		}
+		if err := s.obtain(ctx, order); err != nil {
+			s.account.CopyEnded(order.Segment, &api.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)})
+			return fmt.Errorf("copying %v: %w", order.Segment, err)
+		}
+		s.account.CopyEnded(order.Segment, nil)
+	}
+	return nil
+}
+
+var errUnmendable = errors.New("no intact copy can be put together")
+
+// obtain leaves the store with an intact copy, which the account then offers.
+func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
+	id, intact := order.Segment, false
+	err := s.inspect(ctx, id, s.pace.repairRead, func(r *segment.Reader) error {
+		if err := r.Verify(); err != nil {
+			return err
+		}
+		parts, err := shelf.Parts(r)
+		if intact = err == nil; intact {
+			s.shelf.MarkIntact(id, parts)
+		}
+		return err
+	})
+	if err != nil || intact {
+		return err
+	}
+	s.Peers.Know(order.From)
+	names := make([]string, len(order.From))
+	for i, n := range order.From {
+		names[i] = n.Name()
+	}
+	return s.Peers.Read(ctx, id, names, func(r *segment.Reader) error { return s.rebuild(ctx, r) })
+}
+
+// rebuild writes the segment afresh, each record from whichever copy has it
+// intact, this store's damaged one included.
+func (s *Store) rebuild(ctx context.Context, r *segment.Reader) error {
+	purpose := shelf.Whole
+	if s.shelf.Has(r.ID) {
+		purpose = shelf.Replacement
+	}
+	switch own, err := s.shelf.Read(r.ID); {
+	case err == nil:
+		defer func() { _ = own.Close() }() // only read
+		r.Copies = append(r.Copies, disk.Unaligned{File: own})
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	for i, source := range r.Copies {
+		r.Copies[i] = paced{ctx, s.pace.repairRead, source}
+	}
+	draft, err := s.shelf.Create(r.ID.Kind, r.ID.Name, purpose)
+	if err != nil {
+		return err
+	}
+	if err := pour(r, draft); err != nil {
+		draft.Discard()
+		return err
+	}
+	if _, err := draft.Seal(); err != nil {
+		return err
+	}
+	s.Metrics.Counter("repaired_segments").Add(1)
+	return nil
+}
+
+// pour feeds records to draft until sealing it would give the reader's ID. The
+// index is thus made anew, and need not be intact anywhere.
+func pour(r *segment.Reader, draft *shelf.Draft) error {
+	if draft.ID() == r.ID {
+		return nil // a segment with no parcel
+	}
+	for record, err := range r.Records() {
+		if errors.Is(err, segment.ErrDamaged) {
+			return fmt.Errorf("%w: %w", errUnmendable, err)
+		}
+		if err == nil {
+			_, err = draft.Write(record)
+		}
+		if err != nil || draft.ID() == r.ID {
+			return err
+		}
+	}
+	return errors.New("the records do not add up to the segment's length")
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+// patrolRest is the pause before each pass of the background scrub.
+const patrolRest = 30 * time.Second
+
+// pacer waits until that many bytes may be read.
+type pacer func(ctx context.Context, bytes int) error
+
+// paced is a copy of a segment that is read no faster than a pacer allows.
+type paced struct {
+	ctx  context.Context
+	wait pacer
+	io.ReaderAt
+}
+
+func (p paced) ReadAt(b []byte, offset int64) (int, error) {
+	if err := p.wait(p.ctx, len(b)); err != nil {
+		return 0, err
+	}
+	return p.ReaderAt.ReadAt(b, offset)
+}
+
+var windows = sync.Pool{New: func() any { return new([]byte) }}
+
+// inspect lends look a reader of this store's copy alone. If the copy proves
+// damaged, unreadable or missing, it is marked so, and that is no error.
+func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look func(*segment.Reader) error) error {
+	f, err := s.shelf.Read(id)
+	if err == nil {
+		window := windows.Get().(*[]byte)
+		defer windows.Put(window)
+		r := &segment.Reader{ID: id, Copies: []io.ReaderAt{paced{ctx, wait, disk.Unaligned{File: f}}}, Window: *window}
+		err = errors.Join(look(r), f.Close())
+		*window = r.Window
+	}
+	switch {
+	case errors.Is(err, segment.ErrDamaged) || errors.Is(err, syscall.EIO):
+		s.shelf.MarkDamaged(id, err)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	return nil
+}
+
+func (s *Store) verify(ctx context.Context, id segment.ID, wait pacer) error {
+	if s.account.IsDamaged(id) || s.account.Doomed(id) {
+		return nil
+	}
+	return s.inspect(ctx, id, wait, (*segment.Reader).Verify)
+}
+
+// scrub reads everything, when the ledger has ordered that.
+func (s *Store) scrub(ctx context.Context) error {
+	number, due := s.account.Scrub()
+	if !due {
+		return nil
+	}
+	for _, id := range s.shelf.List() {
+		if latest, _ := s.account.Scrub(); latest != number {
+			return nil
+		}
+		if err := s.verify(ctx, id, s.pace.repairRead); err != nil {
+			return err
+		}
+	}
+	s.account.Scrubbed(number)
+	return nil
+}
+
+// patrol is the background scrub. Its order is random, so that restarts do not
+// keep it from ever reaching some segments.
+func (s *Store) patrol(ctx context.Context) {
+	for sleep(ctx, patrolRest) {
+		list := s.shelf.List()
+		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		for _, id := range list {
+			if !s.verifyOrLog(ctx, id, s.pace.patrolRead) {
+				return
+			}
+		}
+	}
+}
+
+// suspect queues a segment for checking. If the queue is full, the next reader reports it again.
+func (s *Store) suspect(id segment.ID) {
+	select {
+	case s.suspects <- id:
+	default:
+	}
+}
+
+func (s *Store) checkSuspects(ctx context.Context) {
+	for {
+		select {
+		case id := <-s.suspects:
+			s.verifyOrLog(ctx, id, s.pace.repairRead)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// verifyOrLog reports whether the store is still running.
+func (s *Store) verifyOrLog(ctx context.Context, id segment.ID, wait pacer) bool {
+	if err := s.verify(ctx, id, wait); err != nil && ctx.Err() == nil {
+		s.Log.Warn("cannot verify a segment", "segment", id, "error", err)
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/store/protocol"
+	"valmont.example/kestrel/internal/store/shelf"
+)
+
+const (
+	// idleTimeout ends a connection on which no request comes.
+	idleTimeout = time.Minute
+	// sendTimeout ends one whose client takes no reply.
+	sendTimeout = 10 * time.Second
+)
+
+// session is one client's connection.
+type session struct {
+	*Store
+	protocol.Conn
+	socket net.Conn
+	isNode bool
+}
+
+func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) {
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		sessions.Go(func() {
+			hangUp := func() { _ = socket.Close() }
+			defer hangUp()
+			defer context.AfterFunc(ctx, hangUp)()
+			c := session{Store: s, Conn: protocol.Conn{Stream: socket}, socket: socket, isNode: isNode}
+			if err := c.serve(ctx); errors.Is(err, protocol.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {
+				s.Log.Warn("dropped a client", "client", socket.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// serve answers reads until the client leaves. A write takes the rest of the connection.
+func (c *session) serve(ctx context.Context) error {
+	for {
+		c.readUntil(time.Now().Add(idleTimeout))
+		request, err := c.Request()
+		switch {
+		case err != nil:
+		case request.Op == protocol.Read:
+			err = c.read(ctx, request)
+		case request.Op == protocol.Check:
+			c.suspect(request.Segment)
+		case !c.isNode:
+			return c.reply(protocol.Refused, 0)
+		case request.Op == protocol.Append:
+			return c.append(request)
+		default:
+			return c.put(request)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readUntil sets the deadline of reads. If that fails, so does the next read.
+func (c *session) readUntil(t time.Time) { _ = c.socket.SetReadDeadline(t) }
+
+func (c *session) reply(status protocol.Status, bytes int64) error {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return err
+	}
+	fill, room := c.shelf.Offer()
+	return c.SendReply(protocol.Reply{Status: status, Fill: float32(fill), Bytes: bytes, Room: room})
+}
+
+// refuse tells the client why its request ends, if it is still there, and returns cause.
+func (c *session) refuse(cause error) error {
+	status := protocol.DiskFailed
+	switch {
+	case errors.As(cause, &status):
+	case errors.Is(cause, shelf.ErrFull):
+		status = protocol.Full
+	case errors.Is(cause, segment.ErrDamaged):
+		status = protocol.BadData
+	}
+	return errors.Join(cause, c.reply(status, 0))
+}
+
+func (c *session) read(ctx context.Context, request protocol.Request) error {
+	if !c.isNode {
+		c.userReads <- struct{}{}
+		defer func() { <-c.userReads }()
+		if err := c.pace.userRead(ctx, request.Length); err != nil {
+			return err
+		}
+	}
+	buffer := disk.NewBuffer()
+	defer buffer.Free()
+	span, err := c.readSpan(request, buffer)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return c.reply(protocol.NotHere, 0)
+	case err != nil:
+		c.suspect(request.Segment)
+		return c.refuse(err)
+	}
+	if err = c.reply(protocol.OK, int64(len(span))); err == nil {
+		_, err = c.socket.Write(span)
+	}
+	return err
+}
+
+func (s *Store) readSpan(request protocol.Request, buffer *disk.Buffer) ([]byte, error) {
+	s.diskReads <- struct{}{}
+	defer func() { <-s.diskReads }()
+	f, err := s.shelf.Read(request.Segment)
+	if err != nil {
+		return nil, err
+	}
+	span, err := disk.ReadSpan(f, buffer[:], request.Offset, request.Length)
+	return span, errors.Join(err, f.Close())
+}

@@ -1,0 +1,37 @@
+package shelf
+
+import (
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/segment"
+)
+
+// partList is the IDs of a buffer segment's sheets, as the ledger wants them.
+type partList []api.Part
+
+func (l *partList) add(sheet *parcel.Sheet) {
+	set := sheet.IDs()
+	if len(set) == 0 {
+		return
+	}
+	for i := len(*l) - 1; i >= 0; i-- {
+		if p := &(*l)[i]; p.Run == sheet.Run && p.Block == sheet.Block && p.Weak == sheet.Weak {
+			p.IDs.AddSet(set)
+			return
+		}
+	}
+	*l = append(*l, api.Part{Run: sheet.Run, Block: sheet.Block, Weak: sheet.Weak, IDs: set})
+}
+
+// Parts reads what the ledger needs to know of a sealed segment.
+func Parts(r *segment.Reader) ([]api.Part, error) {
+	if r.ID.Kind != segment.Buffer {
+		return nil, nil
+	}
+	sheets, err := r.Sheets(segment.Everything)
+	var parts partList
+	for i := range sheets {
+		parts.add(&sheets[i])
+	}
+	return parts, err
+}

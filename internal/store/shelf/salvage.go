@@ -1,0 +1,132 @@
+package shelf
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+// maxSalvageBytes bounds the memory for one file. Writers move on at a fraction of it.
+const maxSalvageBytes = 2 << 30
+
+// abandoned is a Live file that a crash or a disk error left unsealed.
+type abandoned struct {
+	path      string
+	opened    string // as the Observer knows it
+	name      uint64
+	fileBytes int64 // how far it may hold parcels
+	charged   int64
+}
+
+func parseOpenName(file string) (name uint64, ok bool) {
+	var unique uint32
+	const format = "buffer/%016x-%08x" + openSuffix
+	_, err := fmt.Sscanf(file, format, &name, &unique)
+	return name, err == nil && file == fmt.Sprintf(format, name, unique)
+}
+
+func (s *Shelf) abandon(files ...abandoned) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.abandoned = append(s.abandoned, files...)
+}
+
+// Tend measures the disk, tries it again if it has failed, and salvages
+// abandoned files. Call it a few times a second, from one goroutine.
+func (s *Shelf) Tend() error {
+	s.measureDisk()
+	if s.room.isFailing() {
+		if err := s.probe(); err != nil {
+			return err
+		}
+		s.room.setFailing(false)
+		s.Log.Info("the disk takes writes again")
+	}
+	s.mu.Lock()
+	files := s.abandoned
+	s.abandoned = nil
+	s.mu.Unlock()
+	var failures []error
+	for _, f := range files {
+		if err := s.salvage(f); err != nil {
+			s.abandon(f)
+			failures = append(failures, fmt.Errorf("salvaging %s: %w", f.path, err))
+			continue
+		}
+		s.room.add(-f.charged)
+		s.Observer.Closed(f.opened)
+	}
+	return errors.Join(failures...)
+}
+
+// probe writes and syncs a scratch file.
+func (s *Shelf) probe() error {
+	d, err := s.create(segment.Result, 0, Whole)
+	if err != nil {
+		return err
+	}
+	defer d.Discard()
+	return d.Sync()
+}
+
+// salvage copies a file's intact parcels to a new one, and seals that. Syncing
+// the old file would prove nothing: after a failed sync the kernel may go on
+// serving pages that the disk never got, even to a later process.
+func (s *Shelf) salvage(f abandoned) error {
+	data, err := s.readAll(f)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err = errors.Join(err, segment.CheckVersion(data)); err != nil {
+		return err
+	}
+	found := segment.Salvage(f.name, data)
+	var id segment.ID
+	if len(found.Parcels) > 0 {
+		if id, err = s.rewrite(f.name, found); err != nil {
+			return err
+		}
+		s.Log.Info("salvaged an open segment", "segment", id, "parcels", len(found.Parcels), "ending", found.Ending)
+	}
+	if found.Ending == segment.Corrupt {
+		s.Metrics.Counter("damaged_segments").Add(1)
+		s.Log.Error("an open segment was corrupt; its damaged parcels are left to the other copy", "file", f.path)
+	}
+	if f.path != Path(id) {
+		s.remove(f.path)
+	}
+	return nil
+}
+
+func (s *Shelf) readAll(f abandoned) ([]byte, error) {
+	if f.fileBytes > maxSalvageBytes {
+		return nil, fmt.Errorf("it has %d bytes, more than any writer sends", f.fileBytes)
+	}
+	file, err := s.FS.Open(f.path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := disk.ReadSpan(file, disk.Aligned(int(f.fileBytes)), 0, int(f.fileBytes))
+	return data, errors.Join(err, file.Close())
+}
+
+func (s *Shelf) rewrite(name uint64, found segment.Salvaged) (segment.ID, error) {
+	if found.Gaps {
+		name = rand.Uint64()
+	}
+	d, err := s.Create(segment.Buffer, name, Replacement)
+	if err != nil {
+		return segment.ID{}, err
+	}
+	for _, records := range found.Parcels {
+		if _, err := d.Write(records); err != nil {
+			d.Discard()
+			return segment.ID{}, err
+		}
+	}
+	return d.Seal()
+}

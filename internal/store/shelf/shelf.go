@@ -1,0 +1,203 @@
+// Package shelf keeps one store's segment files: it writes, seals, salvages and
+// deletes them, and accounts for their room. It knows nothing of the network.
+//
+// In the folder of each kind:
+//
+//	ID.seg        sealed; synced before it got this name
+//	NAME-x.open   a writer's buffer segment; salvaged after a crash
+//	NAME-x.tmp    anything else being written; removed after a crash
+package shelf
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path"
+	"strings"
+	"sync"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/telemetry"
+)
+
+const sealedSuffix, openSuffix, scratchSuffix = ".seg", ".open", ".tmp"
+
+// Path is where a sealed segment lies in a store's folder.
+func Path(id segment.ID) string { return path.Join(id.Kind.String(), id.String()+sealedSuffix) }
+
+// Observer is told what the shelf holds. Calls about one segment come in the
+// order in which its file changed.
+type Observer interface {
+	// Found and Sealed announce a segment from before the start, and a new one.
+	Found(id segment.ID)
+	Sealed(id segment.ID, parts []api.Part)
+	Damaged(id segment.ID)
+	Deleted(id segment.ID)
+	// Opened and Closed enclose the time in which a file may hold acknowledged
+	// parcels that are in no sealed segment.
+	Opened(path string)
+	Closed(path string)
+}
+
+// Config is what a Shelf needs.
+type Config struct {
+	FS          disk.FS
+	BufferBytes int64
+	Observer    Observer
+	Metrics     *telemetry.Set
+	Log         *slog.Logger
+}
+
+// Shelf is safe for concurrent use.
+type Shelf struct {
+	Config
+	written *telemetry.Counter
+	room    room
+	// changing orders changes to a sealed file with the Observer's news of them.
+	changing [64]sync.Mutex
+
+	mu        sync.Mutex
+	sealed    map[segment.ID]bool
+	abandoned []abandoned
+}
+
+// Open takes stock of a folder. Files that a crash left open wait for Tend.
+func Open(c Config) (*Shelf, error) {
+	s := &Shelf{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool)}
+	s.room.init(c.BufferBytes, c.Metrics)
+	for kind := segment.Buffer; kind.Valid(); kind++ {
+		if err := s.load(kind.String()); err != nil {
+			return nil, fmt.Errorf("opening the store's %s folder: %w", kind, err)
+		}
+	}
+	s.measureDisk()
+	return s, nil
+}
+
+func (s *Shelf) load(dir string) error {
+	if err := s.FS.MakeDir(dir); err != nil {
+		return err
+	}
+	// The last process may have died between a rename and its sync.
+	if err := s.FS.SyncDir(dir); err != nil {
+		return err
+	}
+	entries, err := s.FS.List(dir)
+	for _, e := range entries {
+		file := path.Join(dir, e.Name)
+		id, notSealed := segment.ParseID(strings.TrimSuffix(e.Name, sealedSuffix))
+		name, isOpen := parseOpenName(file)
+		switch {
+		case notSealed == nil && file == Path(id):
+			s.enter(id)
+			s.Observer.Found(id)
+			if e.Bytes < id.Bytes {
+				s.Observer.Damaged(id)
+			}
+		case isOpen:
+			s.room.add(e.Bytes)
+			s.Observer.Opened(file)
+			s.abandon(abandoned{path: file, opened: file, name: name, fileBytes: e.Bytes, charged: e.Bytes})
+		case path.Ext(file) == scratchSuffix:
+			s.remove(file)
+		default:
+			s.Log.Warn("ignoring a file that is no segment", "file", file)
+		}
+	}
+	return err
+}
+
+// enter counts a sealed segment, unless it replaces a copy of itself.
+func (s *Shelf) enter(id segment.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.sealed[id] && id.Kind == segment.Buffer {
+		s.room.add(id.Bytes)
+	}
+	s.sealed[id] = true
+}
+
+// Has reports whether the segment is sealed here.
+func (s *Shelf) Has(id segment.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sealed[id]
+}
+
+// List is all the sealed segments, in no order.
+func (s *Shelf) List() []segment.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	list := make([]segment.ID, 0, len(s.sealed))
+	for id := range s.sealed {
+		list = append(list, id)
+	}
+	return list
+}
+
+// Read opens a sealed segment. The error is fs.ErrNotExist if it is not here.
+func (s *Shelf) Read(id segment.ID) (disk.File, error) {
+	if !s.Has(id) {
+		return nil, fs.ErrNotExist
+	}
+	f, err := s.FS.Open(Path(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		s.MarkDamaged(id, err)
+	}
+	return f, err
+}
+
+func (s *Shelf) lock(id segment.ID) (unlock func()) {
+	mu := &s.changing[id.Name%uint64(len(s.changing))]
+	mu.Lock()
+	return mu.Unlock
+}
+
+// MarkDamaged reports a sealed segment as damaged, unless it has been deleted.
+func (s *Shelf) MarkDamaged(id segment.ID, cause error) {
+	defer s.lock(id)()
+	if s.Has(id) {
+		s.Log.Error("a segment is damaged", "segment", id, "cause", cause)
+		s.Observer.Damaged(id)
+	}
+}
+
+// MarkIntact announces afresh a sealed segment that has passed Verify.
+func (s *Shelf) MarkIntact(id segment.ID, parts []api.Part) {
+	defer s.lock(id)()
+	if s.Has(id) {
+		s.Observer.Sealed(id, parts)
+	}
+}
+
+// Delete removes a segment, if doomed still says so once nothing else can touch
+// the file. The removal is not synced: a file that returns is deleted again.
+func (s *Shelf) Delete(id segment.ID, doomed func(segment.ID) bool) error {
+	defer s.lock(id)()
+	if !doomed(id) {
+		return nil
+	}
+	if s.Has(id) {
+		if err := s.FS.Remove(Path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.mu.Lock()
+		delete(s.sealed, id)
+		s.mu.Unlock()
+		if id.Kind == segment.Buffer {
+			s.room.add(-id.Bytes)
+		}
+	}
+	s.Observer.Deleted(id)
+	return nil
+}
+
+// remove deletes a file that holds nothing of value. If it stays, the next start removes it.
+func (s *Shelf) remove(file string) {
+	if err := s.FS.Remove(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.Log.Warn("cannot remove a file", "file", file, "error", err)
+	}
+}

@@ -1,0 +1,162 @@
+// Package store is the node that keeps segments: it takes builders' parcels and
+// stage two's results, serves them to readers, and copies, scrubs and deletes
+// them as the ledger orders.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/telemetry"
+)
+
+// Run is the store node. It returns when ctx ends, with its open segments sealed.
+func Run(ctx context.Context, env node.Env) error {
+	// Listening comes first: a second process for this node must not touch the folder.
+	data, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
+	if err != nil {
+		return err
+	}
+	users, err := link.ListenTLS(env.Node.TLSAddr(), env.Credentials.ServerTLS())
+	if err != nil {
+		return errors.Join(err, data.Close())
+	}
+	peers := storeclient.New(storeclient.ForNode(env))
+	defer peers.Close()
+	s, err := Open(Config{
+		Node: env.Node, Boot: env.Boot, FS: disk.Direct(env.Dir), BufferBytes: int64(env.Site.Scenario.BufferBytes),
+		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
+	})
+	if err != nil {
+		return errors.Join(err, data.Close(), users.Close())
+	}
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	beating.Go(func() { env.Heartbeats(ctx, nil, nil) })
+	s.Serve(ctx, data, users)
+	return nil
+}
+
+// Ledger is the part of control that a store talks to.
+type Ledger interface {
+	StoreSync(context.Context, api.StoreSync) (api.StoreOrders, error)
+}
+
+// Config is what a Store needs.
+type Config struct {
+	Node        site.Node
+	Boot        uint64
+	FS          disk.FS
+	BufferBytes int64
+	Ledger      Ledger
+	Peers       *storeclient.Client // for copies
+	Metrics     *telemetry.Set
+	Log         *slog.Logger
+}
+
+// Store is one node's segments and the work on them.
+type Store struct {
+	Config
+	shelf    *shelf.Shelf
+	account  *account.Account
+	ledgerID string // used only by the goroutine that calls the ledger
+	pace     *pace
+	suspects chan segment.ID // readers found these bad
+	// diskReads and userReads hold a token for each read in progress, which keeps
+	// the disk's queue short for the live writes.
+	diskReads, userReads chan struct{}
+}
+
+// Open takes stock of the store's disk.
+func Open(c Config) (*Store, error) {
+	s := &Store{
+		Config: c, account: account.New(), pace: newPace(), suspects: make(chan segment.ID, 256),
+		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
+	}
+	var err error
+	watcher := observer{s.account, c.Metrics.Counter("damaged_segments")}
+	if s.shelf, err = shelf.Open(shelf.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log}); err != nil {
+		return nil, err
+	}
+	if s.ledgerID, err = s.shelf.Ledger(); err != nil {
+		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)
+	}
+	return s, nil
+}
+
+// observer passes the shelf's news to the account, and counts damage.
+type observer struct {
+	*account.Account
+	damaged *telemetry.Counter
+}
+
+func (o observer) Damaged(id segment.ID) {
+	if o.Account.Damaged(id) {
+		o.damaged.Add(1)
+	}
+}
+
+// chorePeriod is how often idle background work looks for more.
+const chorePeriod = 50 * time.Millisecond
+
+// Serve works until ctx ends, and closes the listeners. Nodes connect to data,
+// and users, who may only read, to users.
+func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.accept(ctx, data, true) })
+	running.Go(func() { s.accept(ctx, users, false) })
+	running.Go(func() { s.reportToLedger(ctx) })
+	running.Go(func() { s.patrol(ctx) })
+	running.Go(func() { s.checkSuspects(ctx) })
+	chores := []func(context.Context) error{s.tend, s.deleteDoomed, s.describe, s.scrub}
+	for range copiers {
+		chores = append(chores, s.copyOrdered)
+	}
+	for _, chore := range chores {
+		running.Go(func() { s.repeat(ctx, chore) })
+	}
+}
+
+// repeat does a chore again and again, and logs the first of each run of failures.
+func (s *Store) repeat(ctx context.Context, chore func(context.Context) error) {
+	for failing := false; ; {
+		err := chore(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.Log.Warn("background work failed; it will be tried again", "error", err)
+		}
+		pause := chorePeriod
+		if failing = err != nil; failing {
+			pause *= 5
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (s *Store) tend(context.Context) error { return s.shelf.Tend() }
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// hedge is how long an opening waits before it asks one more store.
+	hedge = 40 * time.Millisecond
+	// eagerLegs may be asked without that wait, so that a few refusals cost nothing.
+	eagerLegs = 5
+	// maxOpeningLegs bounds the stores that are being asked at once.
+	maxOpeningLegs = 6
+	// openTimeout frees the place of a leg that got no answer.
+	openTimeout = 3 * time.Second
+)
+
+// opening is the search for the next lane. It asks two stores for a file, then
+// one more after each hedge, and the first two in different racks to answer win.
+type opening struct {
+	lane
+	asked   int
+	askedAt time.Duration
+}
+
+// open carries the search on, and returns two ready legs once there are such.
+func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
+	if m.next == nil {
+		m.next = &opening{lane: lane{name: m.random.Uint64()}}
+	}
+	o := m.next
+	m.dropLegs(&o.lane, func(g *leg) bool {
+		late := !g.ready && now-g.since >= openTimeout
+		if late {
+			m.stores.shun(now, g.store)
+		}
+		return late || !m.stores.listed(g.store)
+	})
+	if a, b = o.pair(); a != nil {
+		return a, b
+	}
+	for len(o.legs) < maxOpeningLegs && (len(o.legs) < 2 && o.asked < eagerLegs || now-o.askedAt >= hedge) {
+		store, ok := m.stores.choose(now, o.legs, m.random)
+		if !ok {
+			break
+		}
+		m.lastLeg++
+		o.legs = append(o.legs, &leg{id: m.lastLeg, store: store, since: now})
+		o.asked, o.askedAt = o.asked+1, now
+		m.actions = append(m.actions, Action{Verb: Open, Leg: m.lastLeg, Store: store.Index, Name: o.name, Need: need})
+	}
+	return nil, nil
+}
+
+func (o *opening) pair() (a, b *leg) {
+	for _, g := range o.legs {
+		switch {
+		case !g.ready:
+		case a == nil:
+			a = g
+		case g.store.Rack != a.store.Rack:
+			return a, g
+		}
+	}
+	return nil, nil
+}
+
+func (m *Machine) stopOpening() {
+	if m.next != nil {
+		m.dropLegs(&m.next.lane, every)
+		m.next = nil
+	}
+}
+
+// fit says how well a store would go with the legs of an opening: 0 is best, and
+// ok is false if it could not complete a pair.
+func fit(store Store, legs []*leg) (cost float64, ok bool) {
+	sameRack := func(g *leg) bool { return g.store.Rack == store.Rack }
+	if slices.ContainsFunc(legs, func(g *leg) bool { return g.store == store || g.ready && sameRack(g) }) {
+		return 0, false
+	}
+	if slices.ContainsFunc(legs, sameRack) {
+		return sameRackCost, true
+	}
+	return 0, true
+}

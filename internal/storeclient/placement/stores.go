@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// shunFor is how long a store that failed is asked only for want of others. It
+	// can be short, since asking a dead store delays no parcel.
+	shunFor = time.Second
+	// retryGap is the least time between two requests to a store that failed.
+	retryGap = 100 * time.Millisecond
+
+	// A store's cost is its fill, from 0 to 1, plus these.
+	noiseCost    = 0.05 // at most; keeps writers from all choosing the same store
+	shunnedCost  = 3
+	sameRackCost = 6
+	// restingFill stands in for the fill of a store that was used a moment ago, so
+	// that an empty one gets about twice its share of the writers, not all of them.
+	restingFill = 0.9
+)
+
+type storeState struct {
+	Store
+	fill      float64
+	heardMove int // the value of moves when fill was heard
+	restUntil int // a value of moves
+	shunned   bool
+	shunnedAt time.Duration
+	askedAt   time.Duration
+}
+
+// stores is what a writer knows of the stores that take writes.
+type stores struct {
+	list      []*storeState
+	byIndex   map[int]*storeState
+	moves     int
+	fillInUse float64
+}
+
+func (s *stores) set(list []Store) {
+	old := s.byIndex
+	s.list, s.byIndex = nil, make(map[int]*storeState, len(list))
+	for _, store := range list {
+		state := old[store.Index]
+		if state == nil || state.Store != store {
+			state = &storeState{Store: store}
+		}
+		s.list, s.byIndex[store.Index] = append(s.list, state), state
+	}
+}
+
+func (s *stores) listed(store Store) bool {
+	state := s.byIndex[store.Index]
+	return state != nil && state.Store == store
+}
+
+func (s *stores) heard(store Store, fill float64) {
+	if state := s.byIndex[store.Index]; state != nil {
+		state.fill, state.heardMove = fill, s.moves
+	}
+}
+
+// moved notes the stores of a new lane, which are listed.
+func (s *stores) moved(a, b Store) {
+	s.moves++
+	s.byIndex[a.Index].restUntil = s.moves + len(s.list)/4
+	s.byIndex[b.Index].restUntil = s.moves + len(s.list)/4
+}
+
+func (s *stores) shun(now time.Duration, store Store) {
+	if state := s.byIndex[store.Index]; state != nil {
+		state.shunned, state.shunnedAt = true, now
+	}
+}
+
+// choose picks the store to ask next: the emptiest, give or take some noise.
+func (s *stores) choose(now time.Duration, legs []*leg, random *rand.Rand) (Store, bool) {
+	var best *storeState
+	least := math.Inf(1)
+	for _, state := range s.list {
+		cost, ok := fit(state.Store, legs)
+		state.shunned = state.shunned && now-state.shunnedAt < shunFor
+		if !ok || state.shunned && now-state.askedAt < retryGap {
+			continue
+		}
+		switch {
+		case state.shunned: // these take turns
+			cost += shunnedCost - min(1, (now-state.askedAt).Minutes())
+		case s.moves < state.restUntil:
+			cost += max(state.fill, restingFill) + noiseCost*random.Float64()
+		case s.moves-state.heardMove <= 2*len(s.list): // older news is dropped, so that every store is visited
+			cost += state.fill + noiseCost*random.Float64()
+		default:
+			cost += noiseCost * random.Float64()
+		}
+		if cost < least {
+			best, least = state, cost
+		}
+	}
+	if best == nil {
+		return Store{}, false
+	}
+	best.askedAt = now
+	return best.Store, true
+}
