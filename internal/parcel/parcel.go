@@ -14,3 +14,7 @@ type Parcel struct {
 	Sheet  Sheet
 	Events []Stored
 }
+
+// Events calls add for each event of a sequence, until add fails. An event's
+// Data is valid only during add.
+type Events func(add func(Stored) error) error

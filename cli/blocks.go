@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/archive"
+)
+
+func init() { commands = append(commands, newBlocksCommand) }
+
+func newBlocksCommand(o *options) *cobra.Command {
+	var chosen selection
+	var countOpen bool
+	cmd := &cobra.Command{
+		Use:   "blocks",
+		Short: "List a run's blocks, with their counts and prescales",
+		Long: `List the blocks of a run whose beam time is over.
+
+The ledger counts a block's decisions when the block closes. Until then all its
+events show as undecided, unless --count-open reads them from the stores.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+				q.Sources = countOpen
+				list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED")
+				return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce,
+					func(ctx context.Context, b api.Block) (archive.Summary, error) { return r.Summary(ctx, b, countOpen) },
+					func(s archive.Summary) error { return list.add(s, func() []any { return blockCells(s) }) }))
+			})
+		},
+	}
+	chosen.addRunAndBlocks(cmd)
+	cmd.Flags().BoolVar(&countOpen, "count-open", false, "count the decisions of open blocks too, from the stores")
+	return cmd
+}
+
+func blockCells(s archive.Summary) []any {
+	cells := []any{s.Block, s.First, s.Last, s.State, s.Menu, s.Level,
+		s.Rejected, s.Saved, s.Undecided, s.DeadTime, s.Stage1Passed, s.Incomplete, countsCell(s.Prescales, 1), countsCell(s.Prescaled, 0)}
+	if s.Events == 0 {
+		cells[1], cells[2] = "-", "-"
+	}
+	return cells
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/archive"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
+)
+
+func init() { commands = append(commands, newDecisionsCommand) }
+
+func newDecisionsCommand(o *options) *cobra.Command {
+	var chosen selection
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "decisions [ID]",
+		Short: "List a run's decisions, or explain the one on an event",
+		Long: `List the final decisions of a run as ranges of IDs, or explain one event's.
+
+IDs that are undecided or dead time are neither rejected nor saved. They are
+summed up on standard error, and asking for one of them fails, unless --all
+lists them too.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+					return listDecisions(cmd, o, r, q, all)
+				})
+			}
+			id, err := strconv.ParseUint(args[0], 10, 64)
+			if err != nil {
+				return fmt.Errorf("%q is not an event ID, which is a whole number from 0", args[0])
+			}
+			if chosen.blocks != "" {
+				return fmt.Errorf("give an event ID or --block, not both")
+			}
+			return o.withReader(cmd, func(r *archive.Reader) error { return explainDecision(cmd, o, r, chosen.run, id, all) })
+		},
+	}
+	chosen.addRunAndBlocks(cmd)
+	cmd.Flags().BoolVar(&all, "all", false, "include IDs that are undecided or dead time")
+	return cmd
+}
+
+func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, all bool) error {
+	list := o.newListing(cmd, "FIRST\tLAST\tDECISION\tREASON\tMENU\tDETAIL")
+	var undecided uint64
+	var dead ids.Set
+	read := func(ctx context.Context, b api.Block) (*archive.Contents, error) { return r.Read(ctx, b, b.Range()) }
+	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce, read, func(c *archive.Contents) error {
+		for d := range c.Decisions(c.Block.Range()) {
+			switch {
+			case all || d.Final():
+				if err := list.add(d, func() []any { return []any{d.First, d.Last, d.Decision, d.Reason, d.Menu, decisionDetail(d)} }); err != nil {
+					return err
+				}
+			case d.Decision == parcel.DecisionDeadTime:
+				dead.Add(ids.Range{First: d.First, End: d.Last + 1})
+			default:
+				undecided += d.Last - d.First + 1
+			}
+		}
+		return nil
+	}))
+	if undecided > 0 {
+		notice(cmd, "%d events in open blocks are still undecided; --all lists them.", undecided)
+	}
+	if len(dead) > 0 {
+		notice(cmd, "DEAD TIME: %d events were lost and have no decision (IDs %s); --all lists them.", dead.Len(), rangesText(dead))
+	}
+	return err
+}
+
+func decisionDetail(d archive.Decision) string {
+	switch {
+	case len(d.Boards) > 0:
+		return "boards " + boardsText(d.Boards)
+	case len(d.DroppedFrom) > 0:
+		return "dropped from " + listCell(d.DroppedFrom)
+	case len(d.Fired) > 0:
+		return listCell(d.Fired) + " to " + listCell(d.Streams)
+	case len(d.Passed) > 0:
+		return "passed stage one: " + listCell(d.Passed)
+	}
+	return "-"
+}
+
+// explanations has a sentence for each reason.
+var explanations = map[string]string{
+	parcel.Stage1.String():     "no line passed stage one",
+	parcel.Stage2.String():     "it passed stage one, but no line passed stage two",
+	parcel.Prescaled.String():  "it passed stage one only for low-priority streams, whose prescales dropped it",
+	parcel.Incomplete.String(): "fragments were missing or damaged",
+	parcel.NoMenu.String():     "the menu has no lines",
+	parcel.Saved.String():      "it passed both stages",
+	parcel.Debug.String():      "it crashed or hung an algorithm",
+	parcel.DeadTime.String():   "nothing of it survived at the readout",
+	parcel.Parked.String():     "it is parked, waiting for stage two",
+	parcel.Unjudged.String():   "it is parked, waiting for both stages",
+	parcel.Suspect.String():    "it killed or hung a process, and is waiting to be judged alone",
+	archive.ReasonInFlight:     "no result for it has been committed yet",
+	archive.ReasonDestroyed:    "its record was destroyed with all its copies",
+}
+
+func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run uint32, id uint64, all bool) error {
+	d, err := r.Lookup(cmd.Context(), run, id)
+	if err != nil {
+		return err
+	}
+	sentence := fmt.Sprintf("event %d of run %d is %s: %s", id, d.Run, strings.ReplaceAll(string(d.Decision), "_", " "), explanations[d.Reason])
+	if !d.Final() && !all {
+		return fmt.Errorf("%s", sentence)
+	}
+	if o.json {
+		return printJSON(cmd, d)
+	}
+	text := sentence + "\n"
+	add := func(shown bool, name string, value any) {
+		if shown {
+			text += fmt.Sprintf("  %-18s %v\n", name, value)
+		}
+	}
+	add(true, "reason", d.Reason)
+	add(d.Stage > 0, "decided in stage", d.Stage)
+	add(len(d.Passed) > 0, "passed stage one", listCell(d.Passed))
+	add(len(d.Fired) > 0, "lines fired", listCell(d.Fired))
+	add(len(d.Streams) > 0, "streams", listCell(d.Streams))
+	add(len(d.DroppedFrom) > 0, "dropped from", listCell(d.DroppedFrom))
+	add(len(d.Boards) > 0, "missing boards", boardsText(d.Boards))
+	add(d.Quarantined, "quarantine", "holds what did arrive")
+	add(true, "block", d.Block)
+	add(true, "menu", d.Menu)
+	add(true, "prescale level", d.Level)
+	_, err = io.WriteString(cmd.OutOrStdout(), text)
+	return err
+}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/archive"
+)
+
+func init() { commands = append(commands, newEventsCommand) }
+
+func newEventsCommand(o *options) *cobra.Command {
+	var chosen selection
+	var quarantine bool
+	cmd := &cobra.Command{
+		Use:   "events",
+		Short: "Read and list a run's saved events",
+		Long: `Read every copy of each saved event, verify it, and list the event with the stores
+that gave it. A copy that cannot be read is reported on standard error.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if quarantine {
+				chosen.stream = archive.QuarantineStream
+			}
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+				return listEvents(cmd, o, r, q, chosen.stream)
+			})
+		},
+	}
+	chosen.addRunAndBlocks(cmd)
+	chosen.addStream(cmd)
+	cmd.Flags().BoolVar(&quarantine, "quarantine", false, "list what is kept of incomplete events instead")
+	cmd.MarkFlagsMutuallyExclusive("stream", "quarantine")
+	return cmd
+}
+
+func listEvents(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, stream string) error {
+	list := o.newListing(cmd, "ID\tBLOCK\tSTREAMS\tMENU\tFRAGMENTS\tBYTES\tSHA256\tSTORES")
+	read := func(ctx context.Context, b api.Block) (archive.Listing, error) { return r.Events(ctx, b, stream) }
+	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce, read, func(block archive.Listing) error {
+		for _, fault := range block.Faults {
+			notice(cmd, "warning: %v", fault)
+		}
+		for _, e := range block.Events {
+			err := list.add(e, func() []any {
+				return []any{e.ID, e.Block, listCell(e.Streams), e.Menu, e.Fragments, e.Bytes, e.SHA256[:16] + "...", strings.Join(e.Stores, ",")}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+}

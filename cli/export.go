@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/archive"
+	"valmont.example/kestrel/internal/export"
+)
+
+func init() { commands = append(commands, newExportCommand) }
+
+func newExportCommand(o *options) *cobra.Command {
+	var chosen selection
+	var c export.Config
+	cmd := &cobra.Command{
+		Use:   "export",
+		Short: "Write a run's saved events as ROOT, Parquet or raw files",
+		Long: `Write one file for each closed block. ROOT and Parquet files have reconstructed
+objects, lines fired, menu version and prescales. Raw files have the events'
+bytes, and can be replayed.
+
+A file appears only when it is whole. Run the command again to resume.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if c.Blocks, err = archive.ParseBlocks(chosen.blocks); err != nil {
+				return err
+			}
+			if c.Workers < 1 || c.Workers > maxWorkers {
+				return fmt.Errorf("--workers must be from 1 to %d", maxWorkers)
+			}
+			c.Run, c.Stream = chosen.run, chosen.stream
+			return o.withReader(cmd, func(r *archive.Reader) error {
+				c.Reader = r
+				return runExport(cmd, o, c)
+			})
+		},
+	}
+	chosen.addRunAndBlocks(cmd)
+	chosen.addStream(cmd)
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&c.Format), "format", string(export.ROOT), "root, parquet or raw")
+	flags.StringVarP(&c.Dir, "out", "o", "export", "`folder` for the files")
+	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
+	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce, "blocks to export at a time")
+	cobra.CheckErr(cmd.MarkFlagDirname("out"))
+	return cmd
+}
+
+func runExport(cmd *cobra.Command, o *options, c export.Config) error {
+	var done uint64
+	var printed error
+	c.Progress = func(f export.File) {
+		if f.State != api.Open {
+			done++
+		}
+		switch {
+		case o.json:
+			printed = errors.Join(printed, printJSON(cmd, f))
+		case f.State == api.Open && c.Follow:
+			notice(cmd, "block %d is still open; waiting for it", f.Block)
+		case f.Resumed:
+			notice(cmd, "[%d/%d] %s is there already", done, f.Of, f.Path)
+		case f.State != api.Open:
+			notice(cmd, "[%d/%d] %s: %d events, %.1f MB", done, f.Of, f.Path, f.Events, float64(f.Bytes)/1e6)
+		}
+	}
+	result, err := export.Run(cmd.Context(), c)
+	if err = errors.Join(err, printed); err != nil {
+		return err
+	}
+	notice(cmd, "Wrote %d events in %d files to %s; %d files were there already.", result.Events, result.Written, c.Dir, result.Resumed)
+	if len(result.Damaged) > 0 {
+		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", rangesText(result.Damaged))
+	}
+	if len(result.Open) > 0 {
+		notice(cmd, "Still open, and so not exported: blocks %s.", rangesText(result.Open))
+	}
+	if len(result.Open) == 0 && !result.Live {
+		return nil
+	}
+	if done == 0 {
+		return errors.New("none of the chosen blocks has closed yet: try later, or add --follow")
+	}
+	notice(cmd, "The run is not finished. Export again later for the rest, or add --follow.")
+	return nil
+}

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/archive"
+	"valmont.example/kestrel/internal/ids"
+)
+
+// selection holds the flags with which the reading commands choose their data.
+type selection struct {
+	run    uint32
+	blocks string
+	stream string
+}
+
+func (s *selection) addRun(cmd *cobra.Command) {
+	cmd.Flags().Uint32Var(&s.run, "run", 0, "run `number` (default: the newest)")
+}
+
+func (s *selection) addRunAndBlocks(cmd *cobra.Command) {
+	s.addRun(cmd)
+	cmd.Flags().StringVar(&s.blocks, "block", "", "a block or a `range` of them, such as 7, 7-12 or 7- (default: all)")
+}
+
+func (s *selection) addStream(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.stream, "stream", "", "`name` of a menu's stream, debug or quarantine (default: every saved event)")
+}
+
+// withReader calls fn with a reader of the cluster.
+func (o *options) withReader(cmd *cobra.Command, fn func(*archive.Reader) error) error {
+	s, err := o.loadSite()
+	if err != nil {
+		return err
+	}
+	r, err := archive.Open(cmd.Context(), s)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return fn(r)
+}
+
+// withSelection is withReader once the run, blocks and stream are known to exist.
+func (o *options) withSelection(cmd *cobra.Command, s *selection, fn func(*archive.Reader, api.RunInfo, archive.Query) error) error {
+	blocks, err := archive.ParseBlocks(s.blocks)
+	if err != nil {
+		return err
+	}
+	return o.withReader(cmd, func(r *archive.Reader) error {
+		run, err := r.Run(cmd.Context(), s.run)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(archive.CheckBlocks(run, blocks), r.CheckStream(cmd.Context(), run, s.stream)); err != nil {
+			return err
+		}
+		return fn(r, run, archive.Query{Run: run.Number, Blocks: blocks, Sources: true})
+	})
+}
+
+// listing prints a list of any length, as JSON lines or as a table.
+type listing struct {
+	out     *bufio.Writer
+	encoder *json.Encoder // nil for a table
+	table   *tabwriter.Writer
+	heading string
+	rows    int
+}
+
+// listingPage is the rows that are aligned together, under one heading.
+const listingPage = 1000
+
+func (o *options) newListing(cmd *cobra.Command, heading string) *listing {
+	l := &listing{out: bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), heading: heading}
+	l.table = tabwriter.NewWriter(l.out, 0, 0, 2, ' ', 0)
+	if o.json {
+		l.encoder = json.NewEncoder(l.out)
+	}
+	return l
+}
+
+// add prints value as JSON, or else the table row that cells gives.
+func (l *listing) add(value any, cells func() []any) error {
+	if l.encoder != nil {
+		return l.encoder.Encode(value)
+	}
+	var text []string
+	for _, cell := range cells() {
+		text = append(text, fmt.Sprint(cell))
+	}
+	row := strings.Join(text, "\t") + "\n"
+	if l.rows%listingPage == 0 {
+		row = l.heading + "\n" + row
+	}
+	_, err := io.WriteString(l.table, row)
+	if l.rows++; err == nil && l.rows%listingPage == 0 {
+		return l.table.Flush()
+	}
+	return err
+}
+
+// finish prints what is buffered, even after a failure, and returns err or its own.
+func (l *listing) finish(err error) error {
+	if flushed := errors.Join(l.table.Flush(), l.out.Flush()); err == nil {
+		return flushed
+	}
+	return err
+}
+
+// notice tells the user something beside a command's output.
+func notice(cmd *cobra.Command, format string, args ...any) {
+	_, _ = fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) // nowhere to report it
+}
+
+// listCell joins names for a table.
+func listCell(names []string) string {
+	if len(names) == 0 {
+		return "-"
+	}
+	return strings.Join(names, ",")
+}
+
+// countsCell lists the entries that are above floor, as name=value.
+func countsCell(counts map[string]uint64, floor uint64) string {
+	var entries []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if counts[name] > floor {
+			entries = append(entries, fmt.Sprintf("%s=%d", name, counts[name]))
+		}
+	}
+	return listCell(entries)
+}
+
+// rangesText writes a set as inclusive ranges, the first few only.
+func rangesText(set ids.Set) string {
+	const shown = 10
+	var parts []string
+	for _, r := range set[:min(len(set), shown)] {
+		if r.Len() == 1 {
+			parts = append(parts, fmt.Sprint(r.First))
+		} else {
+			parts = append(parts, fmt.Sprintf("%d-%d", r.First, r.End-1))
+		}
+	}
+	if len(set) > shown {
+		parts = append(parts, "...")
+	}
+	return strings.Join(parts, ",")
+}
+
+func boardsText(boards []uint16) string {
+	var set ids.Set
+	for _, board := range boards {
+		set.Add(ids.One(uint64(board)))
+	}
+	return rangesText(set)
+}

@@ -1,0 +1,96 @@
+package audit
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/beam"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/trigger"
+)
+
+// checkVerdict checks what needs no judging.
+func (b *blockAudit) checkVerdict(v *parcel.Verdict) {
+	saved := v.Reason.Decision() == parcel.DecisionSaved
+	switch {
+	case !v.Reason.Final():
+		b.violate("events %v are still %v in a closed block", v.Range, v.Reason)
+	case saved && !v.Held:
+		b.violate("events %v are saved, but their bytes are not held", v.Range)
+	case v.Held && !saved && v.Reason != parcel.Incomplete:
+		b.violate("events %v are held, though neither saved nor quarantined", v.Range)
+	case v.Reason == parcel.Incomplete && len(v.Boards) == 0:
+		b.violate("events %v are incomplete, but name no board", v.Range)
+	case v.Reason == parcel.NoMenu && len(b.menu.Lines) > 0:
+		b.violate("events %v were rejected unseen, though the menu has lines", v.Range)
+	case v.Reason == parcel.Prescaled:
+		b.checkDrop(v)
+	}
+	if inBlock := v.Clip(b.block.Range()); b.source != nil && v.Reason != parcel.DeadTime {
+		for id := inBlock.First; id < inBlock.End; id++ {
+			b.checkInjection(id, v)
+		}
+	}
+}
+
+func (b *blockAudit) checkDrop(v *parcel.Verdict) {
+	for bit, stream := range b.menu.Streams {
+		selected := v.Streams>>bit&1 != 0
+		for line := range parcel.Bits(v.Passed) {
+			selected = selected || line < len(b.menu.Lines) && b.menu.Lines[line].Stream == bit
+		}
+		switch {
+		case selected && stream.Protected:
+			b.violate("events %v were dropped, though protected stream %s selected them", v.Range, stream.Name)
+		case selected && b.menu.Prescale(bit, b.block.Level) == 1:
+			b.violate("events %v were dropped from stream %s, which has no prescale at level %d", v.Range, stream.Name, b.block.Level)
+		}
+	}
+}
+
+// checkInjection makes sure that an event is incomplete or in debug exactly if
+// the generator spoiled it that way.
+func (b *blockAudit) checkInjection(id uint64, v *parcel.Verdict) {
+	bad := b.source.Bad(id)
+	broken := bad.Kind == beam.Corrupt || bad.Kind == beam.Missing
+	trapped := (bad.Kind == beam.Poison || bad.Kind == beam.Fatal) &&
+		slices.ContainsFunc(b.menu.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" })
+	switch {
+	case v.Reason == parcel.Incomplete:
+		b.checkIncomplete(id, v, broken, uint16(bad.Board))
+	case broken:
+		b.violate("event %d is %v, though its fragment from board %d was spoiled", id, v.Reason, bad.Board)
+	case trapped && v.Reason != parcel.Debug:
+		b.violate("event %d is %v, though it was made to break an algorithm", id, v.Reason)
+	case !trapped && v.Reason == parcel.Debug:
+		b.violate("event %d is in debug, though it was not made to break an algorithm", id)
+	}
+}
+
+func (b *blockAudit) checkIncomplete(id uint64, v *parcel.Verdict, broken bool, board uint16) {
+	want := b.lostBoards(v)
+	if len(want) == 0 && !v.Held {
+		b.violate("event %d is incomplete, but not in quarantine", id)
+	}
+	if at, found := slices.BinarySearch(want, board); broken && !found {
+		want = slices.Insert(want, at, board)
+	}
+	if !slices.Equal(v.Boards, want) {
+		b.violate("event %d is incomplete in boards %v, but those spoiled or lost are %v", id, v.Boards, want)
+	}
+}
+
+// lostBoards is the boards of every readout that v lacks altogether, if readouts were lost.
+func (b *blockAudit) lostBoards(v *parcel.Verdict) (boards []uint16) {
+	if !b.ReadoutLost {
+		return nil
+	}
+	for _, n := range b.Reader.Site.Of(site.Readout) {
+		from, _ := slices.BinarySearch(v.Boards, uint16(n.FirstBoard))
+		if to := from + n.Boards; to > from && to <= len(v.Boards) && int(v.Boards[to-1]) == n.FirstBoard+n.Boards-1 {
+			boards = append(boards, v.Boards[from:to]...)
+		}
+	}
+	slices.Sort(boards)
+	return boards
+}

@@ -1,0 +1,241 @@
+// Package export writes closed blocks as files for physicists, one file for each
+// block. A file appears whole or not at all, and a closed block never changes,
+// so an export resumes by skipping the files that are there.
+package export
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/archive"
+	"valmont.example/kestrel/internal/export/raw"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/parcel"
+)
+
+// Format is a kind of file, and its extension.
+type Format string
+
+// The formats.
+const (
+	ROOT    Format = "root"
+	Parquet Format = "parquet"
+	Raw     Format = "raw"
+)
+
+// followPeriod is how often a following export asks for new blocks.
+const followPeriod = 500 * time.Millisecond
+
+// Config says what to export, and where to.
+type Config struct {
+	Reader *archive.Reader
+	Run    uint32    // 0: the newest
+	Blocks ids.Range // block numbers
+	Stream string    // see archive.Contents.InStream
+	Format Format
+	Dir    string
+	// Follow waits for blocks to close, until the chosen ones or the run are done.
+	Follow  bool
+	Workers int // blocks at a time
+	// Progress is called in one goroutine: once for each block that is open when
+	// it is first seen, and once when its file is there.
+	Progress func(File)
+}
+
+// File is the state of one block's export.
+type File struct {
+	Run     uint32         `json:"run"`
+	Block   uint64         `json:"block"`
+	State   api.BlockState `json:"state"`
+	Path    string         `json:"file,omitempty"`    // none while the block is open
+	Resumed bool           `json:"resumed,omitempty"` // the file was there already
+	Events  uint64         `json:"events"`            // written now
+	Bytes   int64          `json:"bytes"`
+	Of      uint64         `json:"of"` // chosen blocks that the run has so far
+}
+
+// Result sums up an export. The sets hold block numbers.
+type Result struct {
+	Written, Resumed, Events uint64
+	Open, Damaged            ids.Set
+	Live                     bool // the run may yet add chosen blocks
+}
+
+// Run exports the chosen blocks that are closed.
+func Run(ctx context.Context, c Config) (Result, error) {
+	e := exporter{Config: c}
+	if err := e.prepare(ctx); err != nil {
+		return Result{}, err
+	}
+	for {
+		if err := e.pass(ctx); err != nil || !c.Follow || !e.result.Live && len(e.result.Open) == 0 {
+			return e.result, err
+		}
+		if !pace.Sleep(ctx, followPeriod) {
+			return e.result, ctx.Err()
+		}
+	}
+}
+
+type exporter struct {
+	Config
+	done   ids.Set
+	result Result
+}
+
+func (e *exporter) prepare(ctx context.Context) error {
+	switch {
+	case e.Format != ROOT && e.Format != Parquet && e.Format != Raw:
+		return fmt.Errorf("unknown format %q: choose root, parquet or raw", e.Format)
+	case e.Stream == archive.QuarantineStream && e.Format != Raw:
+		return errors.New("quarantined events are incomplete, so they can be exported only as raw")
+	}
+	run, err := e.Reader.Run(ctx, e.Run)
+	if err != nil {
+		return err
+	}
+	e.Run = run.Number
+	if !e.Follow || run.Ended {
+		if err := archive.CheckBlocks(run, e.Blocks); err != nil {
+			return err
+		}
+	}
+	if err := e.Reader.CheckStream(ctx, run, e.Stream); err != nil {
+		return err
+	}
+	return claimDir(e.Dir, run.Run)
+}
+
+// claimDir notes in dir when the run started. Every cluster numbers its runs
+// from 1, so without this an export could take another's files for its own.
+func claimDir(dir string, run api.Run) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, fmt.Sprintf(".run%06d.start", run.Number))
+	start := run.Start.UTC().Format(time.RFC3339Nano) + "\n"
+	noted, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return renameio.WriteFile(path, []byte(start), 0o644, renameio.WithTempDir(dir))
+	}
+	if err == nil && string(noted) != start {
+		return fmt.Errorf("%s holds run %d of another cluster, according to %s: choose another folder", dir, run.Number, path)
+	}
+	return err
+}
+
+// pass exports the chosen blocks that are closed by now.
+func (e *exporter) pass(ctx context.Context) error {
+	run, err := e.Reader.Run(ctx, e.Run)
+	if err != nil {
+		return e.unlessFollowing(err)
+	}
+	e.result.Live = !run.Ended && e.Blocks.End > run.Blocks
+	known := e.Blocks.Clip(ids.Range{End: run.Blocks})
+	query := archive.Query{Run: e.Run, Blocks: e.done.Missing(known).Span()}
+	return e.unlessFollowing(archive.Map(ctx, e.Reader, query, e.Workers, e.block, func(f File) error {
+		f.Of = known.Len()
+		e.record(f)
+		return nil
+	}))
+}
+
+// unlessFollowing lets a following export outlast an outage of control.
+func (e *exporter) unlessFollowing(err error) error {
+	if e.Follow && errors.Is(err, api.ErrUnavailable) {
+		e.result.Live = true
+		return nil
+	}
+	return err
+}
+
+func (e *exporter) record(f File) {
+	r, block := &e.result, ids.One(f.Block)
+	switch {
+	case e.done.Has(f.Block), f.State == api.Open && r.Open.Has(f.Block):
+		return
+	case f.State == api.Open:
+		r.Open.Add(block)
+		e.Progress(f)
+		return
+	case f.Resumed:
+		r.Resumed++
+	default:
+		r.Written++
+	}
+	if f.State == api.Damaged {
+		r.Damaged.Add(block)
+	}
+	r.Events += f.Events
+	r.Open.Remove(block)
+	e.done.Add(block)
+	e.Progress(f)
+}
+
+// block makes sure that a closed block's file is there.
+func (e *exporter) block(ctx context.Context, b api.Block) (File, error) {
+	f := File{Run: b.Run, Block: b.Block, State: b.State}
+	if b.State == api.Open {
+		return f, nil
+	}
+	name := fmt.Sprintf("run%06d-block%06d", b.Run, b.Block)
+	if e.Stream != "" {
+		name += "-" + e.Stream
+	}
+	f.Path = filepath.Join(e.Dir, name+"."+string(e.Format))
+	info, err := os.Stat(f.Path)
+	if f.Resumed = err == nil; errors.Is(err, fs.ErrNotExist) {
+		if f.Events, err = e.write(ctx, b, f.Path); err == nil {
+			info, err = os.Stat(f.Path)
+		}
+	}
+	if err == nil {
+		f.Bytes = info.Size()
+	}
+	return f, err
+}
+
+func (e *exporter) write(ctx context.Context, b api.Block, path string) (events uint64, err error) {
+	c, err := e.Reader.Read(ctx, b, b.Range())
+	if err != nil {
+		return 0, err
+	}
+	want := c.InStream(e.Stream)
+	front := raw.Front{
+		Header: raw.Header{Summary: archive.Summarize(b, c.Menu, b.Counts), Stream: e.Stream, Boards: e.Reader.Boards()},
+		Menu:   c.Menu.Text,
+		Sheet:  c.Sheet.Restrict(want),
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.Dir), renameio.WithPermissions(0o644))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if stored := e.Reader.Scan(ctx, c, want); e.Format == Raw {
+		err = writeRaw(file.File, front, stored)
+	} else {
+		err = writeTable(file.File, e.Format, front, stored)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return want.Len(), file.CloseAtomicallyReplace()
+}
+
+func writeRaw(file *os.File, front raw.Front, events parcel.Events) error {
+	w := bufio.NewWriterSize(file, 1<<20)
+	if err := raw.Write(w, front, events); err != nil {
+		return err
+	}
+	return w.Flush()
+}
