@@ -1,0 +1,147 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/judge"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/wire"
+)
+
+const (
+	// leastJudging is what stage one gets even for a slice that is late already.
+	leastJudging = 150 * time.Millisecond
+	// parkingCap is the buffer fill past which events are no longer parked
+	// unjudged: that takes 30 times the room, and only stage two frees any.
+	parkingCap = 0.5
+)
+
+type stage uint8
+
+const (
+	fetching stage = iota
+	judging
+	writing
+)
+
+// attempt is this builder's try at one slice.
+type attempt struct {
+	wire.Assign
+	terms    *terms
+	collided time.Time // the slice's first event
+	cancel   context.CancelFunc
+
+	// The shift's lock guards these.
+	stage stage
+	since time.Time
+}
+
+// try takes an attempt to its end. Cancelling building stops it until its parcel
+// is handed to the writer; after that only the end of the shift does.
+func (s *shift) try(shift, building context.Context, a *attempt) wire.Result {
+	result := wire.Result{Attempt: a.Attempt, Ending: wire.Dropped}
+	durable, err := s.build(building, a, &result)
+	switch {
+	case err == nil:
+		s.advance(a, writing)
+		select {
+		case err := <-durable:
+			if err == nil {
+				result.Ending = wire.Durable
+			}
+		case <-shift.Done():
+		}
+	case errors.Is(err, fetch.ErrTooLarge):
+		result.Ending = wire.TooLarge
+	case errors.Is(err, fetch.ErrDeposed):
+		s.out.Close()
+	case building.Err() == nil && !errors.Is(err, fetch.ErrReleased) && !errors.Is(err, fetch.ErrSourceLost):
+		s.Log.Error("dropped a slice", "ids", a.Range, "error", err)
+	}
+	return result
+}
+
+// build fetches and judges the slice, and hands its parcel to the writer.
+func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-chan error, error) {
+	slot, err := s.slots.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer s.slots.give(slot)
+
+	boards := s.Site.Scenario.Detector.Boards
+	entries := int(a.Range.Len()) * boards
+	if result.Bytes = 4 * entries; result.Bytes > s.sliceBytes {
+		return nil, fetch.ErrTooLarge
+	}
+	job := &fetch.Job{
+		Term: uint64(a.terms.Stamp.Term), Run: a.terms.Run.Number, Range: a.Range, Release: a.Release, Absent: a.terms.absent,
+		Data: s.slots.arena.Bytes, From: slot.from + (4*entries+63)&^63, To: slot.to, Offsets: s.slots.arena.Offsets(slot.from, entries),
+	}
+	err = s.fetcher.Fetch(ctx, job)
+	result.Bytes, result.Released = result.Bytes+job.Bytes, job.Released
+	setting := a.terms.SettingOf(a.Block)
+	built := newSlice(job, s.readouts, parcel.Sheet{Run: job.Run, Block: a.Block, Menu: setting.Menu, Level: setting.Level})
+	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {
+		s.Log.Error("an event is too large to build, and is dead time", "id", a.Range.First, "bytes", job.Bytes)
+		return s.writer.Write(built.dead()), nil
+	} else if err != nil {
+		return nil, err
+	}
+
+	s.advance(a, judging)
+	began := time.Now()
+	outcomes, err := s.judge(ctx, a, built, slot.from)
+	if err != nil {
+		return nil, err
+	}
+	result.Judging = time.Since(began)
+	p := built.pack(outcomes, &slot.held)
+	s.count(job, outcomes, p)
+	return s.writer.Write(p), nil
+}
+
+// judge runs stage one. What it has not reached by the slice's deadline stays Unjudged.
+func (s *shift) judge(ctx context.Context, a *attempt, built *slice, offsetsAt int) ([]parcel.Outcome, error) {
+	m := a.terms.menus[built.sheet.Menu]
+	if m == nil {
+		return nil, fmt.Errorf("the plan has no menu for block %d", a.Block)
+	}
+	outcomes := make([]parcel.Outcome, a.Range.Len())
+	if len(m.Lines) == 0 {
+		for i := range outcomes {
+			outcomes[i].Reason = parcel.NoMenu
+		}
+		return outcomes, nil
+	}
+	batch := judge.Batch{Menu: m, Level: built.sheet.Level, Run: built.Run, OffsetsAt: offsetsAt, Skip: built.flawed()}
+	batch.IDs = make([]uint64, len(outcomes))
+	for i := range batch.IDs {
+		batch.IDs[i] = a.Range.First + uint64(i)
+	}
+	inTime := ctx
+	if a.Age < s.timing.Live && s.writer.Fill() < parkingCap {
+		var cancel context.CancelFunc
+		inTime, cancel = context.WithTimeout(ctx, max(leastJudging, time.Until(a.collided.Add(s.timing.Park))))
+		defer cancel()
+	}
+	if _, err := s.pool.Judge(inTime, batch, outcomes); err != nil {
+		return nil, err
+	}
+	return outcomes, ctx.Err()
+}
+
+func (b *Builder) count(job *fetch.Job, outcomes []parcel.Outcome, p *parcel.Parcel) {
+	b.built.Add(int64(len(outcomes)))
+	b.builtBytes.Add(int64(job.Bytes))
+	b.parked.Add(int64(len(p.Events)))
+	for _, v := range p.Sheet.Verdicts {
+		if v.Reason == parcel.Unjudged {
+			b.unjudged.Add(int64(v.Len()))
+		}
+	}
+}

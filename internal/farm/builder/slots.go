@@ -1,0 +1,61 @@
+package builder
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/judge"
+)
+
+// slot is one slice's memory, in the arena that the judging processes can read.
+type slot struct {
+	from, to int
+	held     []byte // the parked events of its last slice, end to end
+}
+
+// slots hands out the slot that was used last, which is likeliest to be in cache.
+type slots struct {
+	arena *judge.Arena
+	count *semaphore.Weighted
+	mu    sync.Mutex
+	free  []*slot
+}
+
+// newSlots makes room for slices of up to sliceBytes, with as much again for
+// uneven events and refetching. Only what usual slices need is touched, and so paid for.
+func newSlots(sliceBytes, usualBytes int) (*slots, error) {
+	const count = dispatch.Depth + 1 // a cancelled slice may linger
+	size := 2*sliceBytes + 2*event.MaxEventBytes
+	arena, err := judge.NewArena(count * size)
+	if err != nil {
+		return nil, err
+	}
+	s := &slots{arena: arena, count: semaphore.NewWeighted(count)}
+	for i := range count {
+		s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size})
+		clear(arena.Bytes[i*size:][:usualBytes+usualBytes/8])
+	}
+	return s, nil
+}
+
+func (s *slots) take(ctx context.Context) (*slot, error) {
+	if err := s.count.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := s.free[len(s.free)-1]
+	s.free = s.free[:len(s.free)-1]
+	return taken, nil
+}
+
+func (s *slots) give(taken *slot) {
+	s.mu.Lock()
+	s.free = append(s.free, taken)
+	s.mu.Unlock()
+	s.count.Release(1)
+}

@@ -1,0 +1,168 @@
+// Package fetch builds slices: it grants each readout its turn to send, keeps
+// the bytes under way within what this node's switch port can hold, and verifies
+// every fragment as it lands.
+package fetch
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/site"
+)
+
+// stallTimeout is how long a readout may owe an answer before its connection is made anew.
+const stallTimeout = time.Second
+
+// Fetcher has a connection to every readout. It is safe for concurrent use.
+type Fetcher struct {
+	env     node.Env
+	boards  int
+	sources []*source
+	dialing chan struct{} // bounds the handshakes under way
+
+	mu      sync.Mutex
+	window  window
+	jobs    []*Job  // oldest first
+	reads   []*read // of stage two, waiting for room
+	reading int     // bytes of the window that reads hold
+	turn    int     // the readout that is granted first in the next job
+}
+
+// New makes a fetcher, which connects once Run is called.
+func New(env node.Env) *Fetcher {
+	f := &Fetcher{env: env, boards: env.Site.Scenario.Detector.Boards, dialing: make(chan struct{}, 32), window: newWindow()}
+	boardBytes := env.Site.Scenario.BoardBytes()
+	for _, n := range env.Site.Of(site.Readout) {
+		s := &source{Node: n}
+		for _, b := range boardBytes[n.FirstBoard:][:n.Boards] {
+			s.eventBytes += b
+		}
+		f.sources = append(f.sources, s)
+	}
+	f.turn = rand.N(len(f.sources))
+	return f
+}
+
+// Run keeps the connections up until ctx ends.
+func (f *Fetcher) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	// Builders that start together must not all call the same readout first.
+	for _, i := range rand.Perm(len(f.sources)) {
+		links.Go(func() { f.keepConnected(ctx, f.sources[i]) })
+	}
+	for pace.Sleep(ctx, stallTimeout/8) {
+		f.change(func() {
+			for _, s := range f.sources {
+				if len(s.granted) > 0 && time.Since(s.owingSince) > stallTimeout {
+					_ = s.conn.Close()
+				}
+			}
+		})
+	}
+}
+
+// Connected reports whether every readout but the absent ones can be asked.
+func (f *Fetcher) Connected(absent []int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !slices.ContainsFunc(f.sources, func(s *source) bool { return s.conn == nil && !slices.Contains(absent, s.Index) })
+}
+
+// Fetch builds the job's slice. Jobs are served oldest first.
+func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
+	j.done = make(chan struct{})
+	for _, readout := range j.Absent {
+		for id := j.Range.First; id < j.Range.End; id++ {
+			markAbsent(f.row(j, f.sources[readout], id))
+		}
+	}
+	f.change(func() {
+		j.waiting = make([]request, 0, len(f.sources))
+		for i := range f.sources {
+			if s := f.sources[(f.turn+i)%len(f.sources)]; !slices.Contains(j.Absent, s.Index) {
+				j.waiting = append(j.waiting, request{job: j, source: s, ids: j.Range})
+				j.left += j.Range.Len()
+			}
+		}
+		f.turn++
+		f.jobs = append(f.jobs, j)
+	})
+	select {
+	case <-j.done:
+	case <-ctx.Done():
+	}
+	f.change(func() {
+		j.finish(ctx.Err())
+		f.jobs = slices.DeleteFunc(f.jobs, func(other *Job) bool { return other == j })
+	})
+	j.filling.Wait()
+	return j.err
+}
+
+// row is the part of the job's offsets for one event and one readout's boards.
+func (f *Fetcher) row(j *Job, s *source, id uint64) []uint32 {
+	return j.Offsets[int(id-j.Range.First)*f.boards+s.FirstBoard:][:s.Boards]
+}
+
+func markAbsent(row []uint32) {
+	for i := range row {
+		row[i] = event.Absent
+	}
+}
+
+// change calls fn under the lock, then sends every grant that there is now room for.
+func (f *Fetcher) change(fn func()) {
+	granted := make([]*source, 0, 16)
+	f.mu.Lock()
+	fn()
+	f.admitReads(false)
+	for _, j := range f.jobs {
+		for len(j.waiting) > 0 {
+			s, ok := f.grantNext(j)
+			if !ok {
+				break
+			}
+			granted = append(granted, s)
+		}
+		if len(j.waiting) > 0 {
+			break
+		}
+	}
+	f.admitReads(!slices.ContainsFunc(f.jobs, func(j *Job) bool { return len(j.waiting) > 0 }))
+	f.mu.Unlock()
+	for _, s := range granted {
+		f.flush(s)
+	}
+}
+
+// grantNext grants one piece of the job's first waiting request, if the window has room.
+// The rest of the request goes to the back, so that a hot readout takes turns with the others.
+func (f *Fetcher) grantNext(j *Job) (*source, bool) {
+	r := j.waiting[0]
+	s := r.source
+	if s.conn == nil {
+		j.finish(ErrSourceLost)
+		return nil, false
+	}
+	pieces := 1 + uint64(float64(r.ids.Len())*s.eventBytes)/uint64(f.window.pieceBytes())
+	rest := ids.Range{First: r.ids.First + (r.ids.Len()+pieces-1)/pieces, End: r.ids.End}
+	r.ids.End = rest.First
+	r.bytes = int(float64(r.ids.Len()) * (s.eventBytes + 4))
+	if !f.window.take(r.bytes) {
+		return nil, false
+	}
+	j.waiting = j.waiting[1:]
+	if !rest.Empty() {
+		j.waiting = append(j.waiting, request{job: j, source: s, ids: rest, vouch: r.vouch})
+	}
+	s.grant(r)
+	return s, true
+}

@@ -1,0 +1,74 @@
+package fetch
+
+import (
+	"errors"
+	"sync"
+
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/wire"
+)
+
+// The reasons for which a slice cannot be built.
+var (
+	ErrReleased   = errors.New("some of the slice is released already")
+	ErrTooLarge   = errors.New("the slice does not fit its buffer")
+	ErrDeposed    = errors.New("the slice's dispatcher or run has been replaced")
+	ErrSourceLost = errors.New("a readout's connection broke")
+)
+
+// Flaw is a readout's word that its record of an event is not whole.
+type Flaw struct {
+	ID      uint64
+	Readout int
+	// Entry is hold.Lost, hold.Overflow or the record's length.
+	Entry uint32
+	// Record is what did arrive, in the job's memory.
+	Record []byte
+}
+
+// Job is the building of one slice. Its memory is the fetcher's until Fetch returns.
+type Job struct {
+	Term    uint64
+	Run     uint32
+	Range   ids.Range
+	Release wire.Release
+	// Absent lists the readouts that are not asked.
+	Absent []int
+	// Records are put into Data[From:To]. Offsets has a row for each event and a
+	// column for each board, and gets each verified fragment's place in Data.
+	Data     []byte
+	From, To int
+	Offsets  []uint32
+
+	// Flaws is every record that is not whole, in no order.
+	Flaws []Flaw
+	// Bytes is how much the readouts sent, or wanted to.
+	Bytes int
+	// Released comes with ErrReleased.
+	Released ids.Set
+
+	// The fetcher's lock guards the rest, and Flaws and Bytes until the job is over.
+	waiting []request
+	left    uint64 // records not yet in place
+	over    bool
+	err     error
+	done    chan struct{}
+	filling sync.WaitGroup // readers that are writing to Data and Offsets
+}
+
+// request is a part of a job that one readout is to send.
+type request struct {
+	job    *Job
+	source *source
+	ids    ids.Range
+	vouch  bool
+	bytes  int // as expected, and counted against the window
+}
+
+// finish ends the job, unless it is over already.
+func (j *Job) finish(err error) {
+	if !j.over {
+		j.over, j.err, j.waiting = true, err, nil
+		close(j.done)
+	}
+}

@@ -1,0 +1,167 @@
+package fetch
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/wire"
+)
+
+// askAgainAfter is the pause before a readout that has not got so far is asked again.
+const askAgainAfter = 20 * time.Millisecond
+
+// receiver reads the answers on one connection.
+type receiver struct {
+	*Fetcher
+	source *source
+	in     *wire.Reader
+	piece  wire.Piece
+	flaws  []Flaw
+}
+
+// receive takes the answer to the oldest grant.
+func (r *receiver) receive() error {
+	body, err := r.in.Expect(wire.KindPiece)
+	if err != nil {
+		return err
+	}
+	if err := r.piece.Decode(body); err != nil {
+		return err
+	}
+	asked, at, err := r.place()
+	if err != nil {
+		return err
+	}
+	if at < 0 {
+		if err := r.in.Skip(r.piece.Bytes); err != nil {
+			return err
+		}
+		r.change(func() { r.answered(); r.refused(asked) })
+		return nil
+	}
+	j := asked.job
+	defer j.filling.Done()
+	if err := r.in.Fill(j.Data[at:][:r.piece.Bytes]); err != nil {
+		return err
+	}
+	// The port is free again, so the next grant goes out before this piece is verified.
+	r.change(r.answered)
+	doubtful := r.verify(asked, at)
+	r.change(func() { r.landed(asked, doubtful) })
+	return nil
+}
+
+// place checks the piece against its grant, and finds it room in the job's
+// memory. The place is negative if the piece is not to be kept.
+func (r *receiver) place() (asked request, at int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.source.granted) == 0 {
+		return asked, 0, fmt.Errorf("%w: a piece that was not granted", wire.ErrMalformed)
+	}
+	asked = r.source.granted[0]
+	p, j := &r.piece, asked.job
+	total := 0
+	for _, entry := range p.Index {
+		total += recordBytes(entry)
+	}
+	if total != p.Bytes || p.Answer == wire.Sent && uint64(len(p.Index)) != asked.ids.Len() {
+		return asked, 0, fmt.Errorf("%w: a piece that does not match its grant", wire.ErrMalformed)
+	}
+	if j.over || p.Answer != wire.Sent {
+		return asked, -1, nil
+	}
+	r.source.eventBytes += (float64(p.Bytes)/float64(len(p.Index)) - r.source.eventBytes) / 8
+	j.Bytes += p.Bytes
+	if j.From+p.Bytes > j.To {
+		return asked, -1, nil
+	}
+	at = j.From
+	j.From += (p.Bytes + 63) &^ 63
+	j.filling.Add(1)
+	return asked, at, nil
+}
+
+func recordBytes(entry uint32) int {
+	if entry == hold.Lost || entry == hold.Overflow {
+		return 0
+	}
+	return int(entry)
+}
+
+func (r *receiver) answered() {
+	s := r.source
+	r.window.give(s.granted[0].bytes)
+	s.granted, s.owingSince = s.granted[1:], time.Now()
+}
+
+// refused handles a piece that was not kept.
+func (r *receiver) refused(asked request) {
+	j := asked.job
+	if j.over {
+		return
+	}
+	switch r.piece.Answer {
+	case wire.Sent:
+		j.finish(ErrTooLarge)
+	case wire.Released:
+		j.Released = r.piece.Released
+		j.finish(ErrReleased)
+	case wire.Deposed:
+		j.finish(ErrDeposed)
+	case wire.NotYet:
+		time.AfterFunc(askAgainAfter, func() { r.change(func() { askAgain(asked) }) })
+	}
+}
+
+func askAgain(r request) {
+	if !r.job.over {
+		r.job.waiting = append(r.job.waiting, r)
+	}
+}
+
+// verify indexes the piece's records, and returns the span of those that must be
+// fetched again. A bad record counts as a flaw only on the readout's word: the
+// index is in a checksummed frame, and a hash vouches for the bytes.
+func (r *receiver) verify(asked request, at int) (doubtful ids.Range) {
+	j, s := asked.job, r.source
+	vouched := asked.vouch && xxh3.Hash(j.Data[at:][:r.piece.Bytes]) == r.piece.Hash
+	r.flaws = r.flaws[:0]
+	for i, entry := range r.piece.Index {
+		id, end := asked.ids.First+uint64(i), at+recordBytes(entry)
+		switch whole := event.Index(j.Data, at, end, j.Run, id, s.FirstBoard, r.row(j, s, id)); {
+		case whole:
+		case at == end || vouched:
+			r.flaws = append(r.flaws, Flaw{ID: id, Readout: s.Index, Entry: entry, Record: j.Data[at:end]})
+		case doubtful.Empty():
+			doubtful = ids.One(id)
+		default:
+			doubtful.End = id + 1
+		}
+		at = end
+	}
+	return doubtful
+}
+
+func (r *receiver) landed(asked request, doubtful ids.Range) {
+	j := asked.job
+	if j.over {
+		return
+	}
+	for _, flaw := range r.flaws {
+		if !doubtful.Has(flaw.ID) {
+			j.Flaws = append(j.Flaws, flaw)
+		}
+	}
+	if !doubtful.Empty() {
+		askAgain(request{job: j, source: r.source, ids: doubtful, vouch: true})
+	}
+	if j.left -= asked.ids.Len() - doubtful.Len(); j.left == 0 {
+		j.finish(nil)
+	}
+}

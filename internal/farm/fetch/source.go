@@ -1,0 +1,106 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/wire"
+)
+
+// source is the link to one readout.
+type source struct {
+	site.Node
+
+	sending sync.Mutex // keeps grants in order on the socket, and guards spare
+	spare   []byte
+
+	// The fetcher's lock guards the rest.
+	conn       *net.TCPConn // nil while there is none
+	granted    []request    // in the order of their answers
+	owingSince time.Time
+	unsent     []byte
+	eventBytes float64 // the mean record
+	told       releaseMark
+}
+
+// releaseMark names a release, so that a readout is not sent the same one twice.
+type releaseMark struct {
+	run          uint32
+	term, serial uint64
+}
+
+func (s *source) grant(r request) {
+	j := r.job
+	g := wire.Grant{Term: j.Term, Run: j.Run, Range: r.ids, Vouch: r.vouch}
+	if mark := (releaseMark{j.Run, j.Term, j.Release.Serial}); mark != s.told {
+		g.Release, s.told = j.Release, mark
+	}
+	if len(s.granted) == 0 {
+		s.owingSince = time.Now()
+	}
+	s.granted = append(s.granted, r)
+	s.unsent = g.Append(s.unsent)
+}
+
+// flush writes the grants that are queued for s. The window keeps them too few to fill a socket.
+func (f *Fetcher) flush(s *source) {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	f.mu.Lock()
+	conn := s.conn
+	s.unsent, s.spare = s.spare[:0], s.unsent
+	f.mu.Unlock()
+	if conn != nil && len(s.spare) > 0 {
+		if _, err := conn.Write(s.spare); err != nil {
+			_ = conn.Close()
+		}
+	}
+}
+
+// keepConnected dials s again whenever its connection fails, less often the more readouts there are.
+func (f *Fetcher) keepConnected(ctx context.Context, s *source) {
+	const least = 20 * time.Millisecond
+	most := max(200*time.Millisecond, time.Duration(len(f.sources))*4*time.Millisecond)
+	for pause := least; ; pause = min(2*pause, most) {
+		if f.connect(ctx, s) {
+			pause = least
+		}
+		if !pace.Sleep(ctx, pause/2+rand.N(pause)) {
+			return
+		}
+	}
+}
+
+// connect serves one connection until it fails, and reports whether there was one.
+func (f *Fetcher) connect(ctx context.Context, s *source) bool {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	f.dialing <- struct{}{}
+	conn, err := wire.Dial(ctx, f.env.Node, s.Node, f.env.Credentials.DataKey, wire.Hello{Purpose: wire.ForGrants})
+	<-f.dialing
+	if err != nil {
+		return false
+	}
+	f.change(func() { s.conn, s.told = conn, releaseMark{} })
+	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn)}
+	for err == nil {
+		err = r.receive()
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		f.env.Log.Warn("dropped a connection", "to", s.Name(), "error", err)
+	}
+	f.change(func() {
+		for _, r := range s.granted {
+			f.window.give(r.bytes)
+			r.job.finish(ErrSourceLost)
+		}
+		s.conn, s.granted, s.unsent = nil, nil, nil
+	})
+	return true
+}

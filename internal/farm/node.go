@@ -1,0 +1,47 @@
+// Package farm is the farm node: a builder with stage one, and stage two on the
+// processor time that they leave. It keeps nothing, so any number may be lost.
+package farm
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/farm/builder"
+	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/farm/stagetwo"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/storeclient"
+)
+
+// Run is one farm node, until ctx ends.
+func Run(ctx context.Context, env node.Env) error {
+	workers := cmp.Or(env.Node.Workers, runtime.NumCPU())
+	fetcher := fetch.New(env)
+	config := storeclient.ForNode(env)
+	config.Admit, config.PieceBytes = fetcher.Admit, fetcher.PieceBytes
+	stores := storeclient.New(config)
+	defer stores.Close()
+	b, err := builder.New(env, workers, fetcher, stores)
+	if err != nil {
+		return err
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { fetcher.Run(ctx); return nil })
+	group.Go(func() error { return b.Run(ctx) })
+	group.Go(func() error {
+		return stagetwo.Run(ctx, stagetwo.Config{
+			Site: env.Site, Node: env.Node, Control: env.Control, Stores: stores, Workers: workers, Metrics: env.Metrics,
+		})
+	})
+	group.Go(func() error {
+		env.Heartbeats(ctx, b.Ready, func(o api.Orders) { b.Retire(slices.Contains(o.Retired, env.Node.Index)) })
+		return nil
+	})
+	return group.Wait()
+}

@@ -1,0 +1,189 @@
+package readout
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/wire"
+)
+
+const stepEvery = 100 * time.Millisecond
+
+// view is the keeper's state at one moment, published after its record was synced.
+type view struct {
+	plan.Record
+	calling, leading bool
+	blockLimit       uint64
+	superseded       chan struct{} // closed when there is a newer view
+}
+
+// agreement runs a plan.Keeper on the disk and the network.
+type agreement struct {
+	node.Env
+	intake  *intake
+	current atomic.Pointer[view]
+	nudges  []chan struct{} // by readout: call it now
+
+	mu      sync.Mutex
+	keeper  *plan.Keeper
+	unsaved bool
+}
+
+func newAgreement(env node.Env, in *intake) (*agreement, error) {
+	record, err := loadRecord(env.Dir)
+	if errors.Is(err, errRecordDamaged) {
+		env.Log.Error("taking the plan from the other readouts", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	readouts := len(env.Site.Of(site.Readout))
+	a := &agreement{Env: env, intake: in, keeper: plan.NewKeeper(time.Now(), env.Node.Index, readouts, env.Boot, record)}
+	a.current.Store(&view{Record: record, superseded: make(chan struct{})})
+	for range readouts {
+		a.nudges = append(a.nudges, make(chan struct{}, 1))
+	}
+	return a, nil
+}
+
+func (a *agreement) view() *view { return a.current.Load() }
+
+// update applies change to the keeper, lets it step, syncs its record and publishes the result.
+func (a *agreement) update(change func(k *plan.Keeper, now time.Time)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now, k, old := time.Now(), a.keeper, a.view()
+	change(k, now)
+	k.Step(now, a.intake.progress())
+	v := &view{Record: k.Record(), calling: k.Calling(), leading: k.Leading(), blockLimit: k.BlockLimit()}
+	rewritten := v.Promised != old.Promised || v.Plan.Stamp != old.Plan.Stamp
+	if rewritten || a.unsaved {
+		a.save(v.Record)
+	}
+	if rewritten || v.calling != old.calling || v.leading != old.leading || v.blockLimit != old.blockLimit {
+		v.superseded = make(chan struct{})
+		a.current.Store(v)
+		close(old.superseded)
+	}
+	if rewritten {
+		a.nudge()
+	}
+}
+
+// save syncs the record. A readout whose disk fails goes on like one whose disk
+// was wiped: the others keep the plan, and the beam is not stopped for it.
+func (a *agreement) save(record plan.Record) {
+	err := saveRecord(a.Dir, record)
+	if err != nil && !a.unsaved {
+		a.Log.Error("cannot write the plan; only the other readouts will remember it", "error", err)
+	}
+	a.unsaved = err != nil
+}
+
+// nudge has every readout called now.
+func (a *agreement) nudge() {
+	for _, n := range a.nudges {
+		select {
+		case n <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (a *agreement) obey(orders api.Orders) {
+	a.update(func(k *plan.Keeper, _ time.Time) { k.Obey(orders) })
+}
+
+// run steps the keeper, and calls the other readouts for as long as it asks for that.
+func (a *agreement) run(ctx context.Context) {
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	for ctx.Err() == nil {
+		a.stepWhile(ctx, false)
+		calls, stop := context.WithCancel(ctx)
+		for _, peer := range a.Site.Of(site.Readout) {
+			if peer.Index != a.Node.Index {
+				callers.Go(func() { pace.Repeat(calls, 50*time.Millisecond, func(ctx context.Context) { _ = a.call(ctx, peer) }) })
+			}
+		}
+		a.stepWhile(ctx, true)
+		stop()
+	}
+}
+
+func (a *agreement) stepWhile(ctx context.Context, calling bool) {
+	for a.view().calling == calling && ctx.Err() == nil {
+		a.update(func(*plan.Keeper, time.Time) {})
+		pace.Sleep(ctx, stepEvery)
+	}
+}
+
+// call keeps one readout in step until the connection fails.
+func (a *agreement) call(ctx context.Context, peer site.Node) error {
+	conn, err := wire.Dial(ctx, a.Node, peer, a.Credentials.DataKey, wire.Hello{Purpose: wire.ForPlans})
+	if err != nil {
+		return err
+	}
+	in := wire.NewReader(conn)
+	// The period keeps the dispatcher's calls to about 500 a second on the largest site.
+	period := time.NewTicker(max(2*stepEvery, time.Duration(len(a.nudges))*2*time.Millisecond))
+	defer period.Stop()
+	for {
+		call, calling := a.syncFor(peer.Index)
+		if !calling {
+			return nil
+		}
+		if err := errors.Join(wire.Send(conn, wire.JSON(wire.KindSync, call), callTimeout), conn.SetReadDeadline(time.Now().Add(callTimeout))); err != nil {
+			return err
+		}
+		status, err := wire.ReadJSON[plan.Status](in, wire.KindStatus)
+		if err != nil {
+			return err
+		}
+		a.intake.release(status.Progress.Run, status.Progress.Released)
+		a.update(func(k *plan.Keeper, now time.Time) { k.Hear(now, peer.Index, status) })
+		if v := a.view(); v.leading && call.Plan == nil && status.Stamp != v.Plan.Stamp {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-period.C:
+		case <-a.nudges[peer.Index]:
+		}
+	}
+}
+
+func (a *agreement) syncFor(readout int) (plan.Sync, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	call := a.keeper.SyncFor(readout)
+	call.Progress = a.intake.progress()
+	return call, a.keeper.Calling()
+}
+
+// serve answers a dispatcher's calls.
+func (a *agreement) serve(conn net.Conn, in *wire.Reader) error {
+	for {
+		call, err := wire.ReadJSON[plan.Sync](in, wire.KindSync)
+		if err != nil {
+			return err
+		}
+		a.intake.release(call.Progress.Run, call.Progress.Released)
+		var status plan.Status
+		a.update(func(k *plan.Keeper, now time.Time) { status = k.Answer(now, call) })
+		// Read after the promise is published, so that it covers every grant answered before it.
+		status.Progress = a.intake.progress()
+		if err := wire.Send(conn, wire.JSON(wire.KindStatus, status), callTimeout); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package readout
+
+import (
+	"context"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/readout/hold"
+)
+
+const reportEvery = 50 * time.Millisecond
+
+// reportBlocks tells the ledger each block's IDs and setting, whenever control
+// can be reached, and finishes the run once the ledger has them all.
+func (s *session) reportBlocks(ctx context.Context, run uint32) {
+	var next uint64
+	for pace.Sleep(ctx, reportEvery) {
+		report := s.blocksFrom(run, next)
+		if len(report.Blocks) == 0 && !report.Ended {
+			continue
+		}
+		lacking, err := s.Control.ReportBlocks(ctx, report)
+		if err != nil {
+			if ctx.Err() == nil {
+				s.Log.Warn("cannot report blocks", "run", run, "error", err)
+			}
+			continue
+		}
+		if next = lacking; report.Ended && next >= report.Total {
+			s.agreement.update(func(k *plan.Keeper, _ time.Time) { k.Finish(run) })
+			return
+		}
+	}
+}
+
+// blocksFrom lists the closed and settled blocks from the given one on. It says
+// that the run has ended only when all is released, since another may then start.
+func (s *session) blocksFrom(run uint32, from uint64) api.BlockReport {
+	report := api.BlockReport{Run: run}
+	var drained bool
+	s.act(func(d *dispatch.Dispatcher, _ time.Duration) {
+		drained, report.Total = d.Drained(), max(d.Blocks(), 1)-1
+	})
+	var boundaries []uint64
+	s.intake.with(run, func(h *hold.Hold) { boundaries = h.Boundaries(from) })
+	// The view is read last: a change made after it is for a block beyond these boundaries.
+	v := s.agreement.view()
+	if v.Plan.Run.Number != run {
+		return report
+	}
+	for i := 0; i+1 < len(boundaries) && i < api.MaxBlockCuts && from+uint64(i) < v.blockLimit; i++ {
+		block := from + uint64(i)
+		setting := v.Plan.SettingOf(block)
+		report.Blocks = append(report.Blocks, api.BlockCut{
+			Block: block, First: boundaries[i], End: boundaries[i+1], Menu: setting.Menu, Level: setting.Level,
+		})
+	}
+	report.Ended = drained && from+uint64(len(report.Blocks)) >= report.Total
+	return report
+}

@@ -1,0 +1,156 @@
+package readout
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/wire"
+)
+
+const (
+	// aheadWait is how long a grant that came ahead of its data waits for it.
+	aheadWait = 50 * time.Millisecond
+	// maxVectors is the most buffers that one writev takes.
+	maxVectors = 1024
+)
+
+var padding [wire.MaxProbeBytes]byte
+
+// sender answers the grants of one builder, one at a time.
+type sender struct {
+	*readout
+	socket  syscall.RawConn
+	scratch hold.Scratch
+	lagging bool // the last wait for data was in vain
+	frame   []byte
+	vectors [][]byte
+	unsent  []byte // what the socket had no room for
+}
+
+func (r *readout) serveGrants(ctx context.Context, conn *net.TCPConn, in *wire.Reader) error {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	s := &sender{readout: r, socket: socket}
+	for {
+		body, err := in.Expect(wire.KindGrant)
+		if err != nil {
+			return err
+		}
+		grant, err := wire.DecodeGrant(body)
+		if err == nil {
+			err = s.answer(ctx, &grant)
+		}
+		if err == nil && len(s.unsent) > 0 {
+			err = wire.Send(conn, s.unsent, callTimeout)
+			s.unsent = s.unsent[:0]
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
+	if g.ProbeBytes > 0 {
+		return s.send(&wire.Piece{Bytes: g.ProbeBytes}, [][]byte{padding[:g.ProbeBytes]})
+	}
+	if err := s.intake.releaseRiding(g); err != nil {
+		return err
+	}
+	refusal, err := wire.Piece{Answer: wire.NotYet}, error(nil)
+	s.intake.with(g.Run, func(h *hold.Hold) {
+		if !s.await(h, g.Range.End) || s.deposed(g) {
+			return
+		}
+		refusal.Answer = wire.Sent
+		err = h.Read(ctx, g.Range, &s.scratch, func(index []uint32, data [][]byte) error { return s.sendRecords(g, index, data) })
+		if errors.Is(err, hold.ErrReleased) {
+			refusal, err = wire.Piece{Answer: wire.Released, Released: h.Released()}, nil
+		}
+	})
+	if refusal.Answer == wire.Sent {
+		return err
+	}
+	if s.deposed(g) {
+		refusal = wire.Piece{Answer: wire.Deposed}
+	}
+	return s.send(&refusal, nil)
+}
+
+// deposed reports whether the grant comes from an earlier term or run than this readout has moved on to.
+func (s *sender) deposed(g *wire.Grant) bool {
+	v := s.agreement.view()
+	return plan.Term(g.Term) < v.Promised || g.Run < v.Plan.Run.Number || g.Run == v.Plan.Run.Number && v.Plan.Finished
+}
+
+// await reports whether the events below end have arrived, waiting a little if they are due.
+func (s *sender) await(h *hold.Hold, end uint64) bool {
+	var timeout <-chan time.Time
+	for {
+		head, moved := h.Head()
+		if head.Ended || head.NextID >= end {
+			s.lagging = false
+			return true
+		}
+		if s.lagging {
+			return false
+		}
+		if timeout == nil {
+			timeout = time.After(aheadWait)
+		}
+		select {
+		case <-moved:
+		case <-timeout:
+			s.lagging = true
+		}
+	}
+}
+
+func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error {
+	piece := wire.Piece{Index: index}
+	for _, d := range data {
+		piece.Bytes += len(d)
+	}
+	if g.Vouch {
+		hash := xxh3.New()
+		for _, d := range data {
+			_, _ = hash.Write(d)
+		}
+		piece.Hash = hash.Sum64()
+	}
+	return s.send(&piece, data)
+}
+
+// send never blocks. It copies to unsent what the socket cannot take at once,
+// so that a hung builder pins no readout memory.
+func (s *sender) send(piece *wire.Piece, data [][]byte) error {
+	s.frame = piece.Append(s.frame[:0])
+	s.vectors = append(append(s.vectors[:0], s.frame), data...)
+	var written int
+	var failure error
+	err := s.socket.Control(func(fd uintptr) {
+		written, failure = unix.Writev(int(fd), s.vectors[:min(len(s.vectors), maxVectors)])
+	})
+	if errors.Is(failure, unix.EAGAIN) || errors.Is(failure, unix.EINTR) {
+		written, failure = 0, nil
+	}
+	if err := errors.Join(err, failure); err != nil {
+		return err
+	}
+	for _, v := range s.vectors {
+		skip := min(written, len(v))
+		s.unsent = append(s.unsent, v[skip:]...)
+		written -= skip
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package readout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/beam"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/readout/feed"
+	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/wire"
+)
+
+// spareBytes comes on top of the readout buffer, for pages that are partly filled.
+const spareBytes = 16 << 20
+
+// intake opens a hold for each run that the plan names, and has it fed.
+type intake struct {
+	node.Env
+	memory *hold.Memory
+	source *beam.Source
+	boards *feed.Server
+
+	mu   sync.RWMutex // held for reading while the hold is in use
+	run  uint32       // 0 between runs
+	hold *hold.Hold
+
+	merged atomic.Pointer[releaseMark]
+}
+
+// releaseMark names the last release that came with a grant.
+type releaseMark struct {
+	run          uint32
+	term, serial uint64
+}
+
+func newIntake(env node.Env) (*intake, error) {
+	in := &intake{Env: env, boards: feed.NewServer(env.Node.FirstBoard, env.Node.Boards, env.Metrics)}
+	in.merged.Store(&releaseMark{})
+	var err error
+	if in.source, err = beam.NewSource(env.Site.Scenario, env.Node.FirstBoard, env.Node.Boards); err != nil {
+		return nil, err
+	}
+	sc := env.Site.Scenario
+	in.memory, err = hold.NewMemory(spareBytes + int64(in.source.MeanBytes()*sc.PeakRate()*sc.ReadoutBuffer.Seconds()))
+	return in, err
+}
+
+// with calls use on the run's hold, and reports whether there is one.
+func (in *intake) with(run uint32, use func(*hold.Hold)) bool {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	if in.hold == nil || in.run != run {
+		return false
+	}
+	use(in.hold)
+	return true
+}
+
+func (in *intake) progress() plan.Progress {
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	if in.hold == nil {
+		return plan.Progress{}
+	}
+	head, _ := in.hold.Head()
+	return plan.Progress{
+		Run: in.run, NextID: head.NextID, BeamNs: head.BeamNs, Ended: head.Ended,
+		SpillFill: in.hold.SpillFill(), Released: in.hold.Released(),
+	}
+}
+
+func (in *intake) release(run uint32, durable ids.Set) {
+	in.with(run, func(h *hold.Hold) { h.Release(durable) })
+}
+
+// releaseRiding takes the release on a grant, unless another grant has brought it or a newer one.
+func (in *intake) releaseRiding(g *wire.Grant) error {
+	last := in.merged.Load()
+	if g.Release.Serial == 0 || last.run == g.Run && last.term == g.Term && last.serial >= g.Release.Serial {
+		return nil
+	}
+	in.merged.Store(&releaseMark{g.Run, g.Term, g.Release.Serial})
+	durable, _, err := ids.Decode(g.Release.Set)
+	if err != nil {
+		return errors.Join(wire.ErrMalformed, err)
+	}
+	in.release(g.Run, durable)
+	return nil
+}
+
+// follow takes each run that the agreed plan names, until ctx ends.
+func (in *intake) follow(ctx context.Context, a *agreement) error {
+	for ctx.Err() == nil {
+		v := a.view()
+		if v.Plan.Active() {
+			if err := in.take(ctx, a, v.Plan.Run); err != nil {
+				return fmt.Errorf("run %d: %w", v.Plan.Run.Number, err)
+			}
+			continue
+		}
+		if v.Plan.Finished {
+			in.sweep(v.Plan.Run.Number)
+		}
+		select {
+		case <-ctx.Done():
+		case <-v.superseded:
+		}
+	}
+	return nil
+}
+
+func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.Sprintf("run-%d", run)) }
+
+// sweep deletes the files of runs up to the given one, which are all released.
+func (in *intake) sweep(finished uint32) {
+	for run := finished; run > 0; run-- {
+		if err := os.RemoveAll(in.runDir(run)); err != nil {
+			in.Log.Warn("cannot delete a finished run's files", "error", err)
+		}
+	}
+}
+
+// take holds and feeds one run until the plan has moved past it.
+func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
+	in.sweep(run.Number - 1)
+	h, err := hold.Open(hold.Config{
+		Dir: in.runDir(run.Number), Run: run.Number, Start: run.Start, Block: run.Block,
+		Buffer: in.Site.Scenario.ReadoutBuffer, SpillBytes: int64(in.Site.Scenario.SpillBytes),
+		Memory: in.memory, Metrics: in.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	in.set(run.Number, h)
+	in.Log.Info("taking a run", "run", run.Number)
+
+	feeding, stop := context.WithCancelCause(ctx)
+	stopBlock := func() uint64 { return a.view().Plan.StopBlock }
+	var generator sync.WaitGroup
+	if run.External {
+		in.boards.Attach(h, run, stopBlock)
+	} else {
+		generator.Go(func() {
+			if err := feed.Generate(feeding, h, in.source, run, stopBlock); err != nil {
+				stop(err)
+			}
+		})
+	}
+	for v := a.view(); feeding.Err() == nil && v.Plan.Active() && v.Plan.Run.Number == run.Number; v = a.view() {
+		select {
+		case <-feeding.Done():
+		case <-v.superseded:
+		}
+	}
+	if ctx.Err() == nil {
+		err = context.Cause(feeding)
+	}
+	if p := &a.view().Plan; p.Finished || p.Run.Number != run.Number {
+		head, _ := h.Head()
+		h.Release(ids.Of(ids.Range{End: head.NextID})) // the plan can overtake the last release
+	}
+	stop(nil)
+	generator.Wait()
+	in.boards.Attach(nil, api.Run{}, nil)
+	in.set(0, nil)
+	return errors.Join(err, h.Close())
+}
+
+func (in *intake) set(run uint32, h *hold.Hold) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.run, in.hold = run, h
+}

@@ -1,0 +1,106 @@
+// Package readout is the readout node. It holds its boards' fragments until they
+// are durable elsewhere, sends them on builders' grants, keeps the run's plan
+// with the other readouts and, when that falls to it, hosts the dispatcher.
+package readout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/wire"
+)
+
+// callTimeout bounds a write to a peer, and the wait for an answer that needs no work.
+const callTimeout = 2 * time.Second
+
+type readout struct {
+	node.Env
+	readouts  []site.Node
+	timing    dispatch.Timing
+	intake    *intake
+	agreement *agreement
+	session   atomic.Pointer[session] // nil unless this readout dispatches
+}
+
+// Run is one readout node, until ctx ends.
+func Run(ctx context.Context, env node.Env) error {
+	r := &readout{Env: env, readouts: env.Site.Of(site.Readout)}
+	r.timing = dispatch.TimingFor(len(r.readouts), env.Site.Scenario.ReadoutBuffer)
+	var err error
+	if r.intake, err = newIntake(env); err != nil {
+		return err
+	}
+	if r.agreement, err = newAgreement(env, r.intake); err != nil {
+		return err
+	}
+	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
+	if err != nil {
+		return err
+	}
+	boards, err := link.Listen(env.Node.ExtraAddr(), env.Credentials.BoardKey)
+	if err != nil {
+		return errors.Join(err, peers.Close())
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { _ = peers.Close() })
+	group.Go(func() error { return r.intake.boards.Serve(ctx, boards) })
+	group.Go(func() error { return r.intake.follow(ctx, r.agreement) })
+	group.Go(func() error { r.agreement.run(ctx); return nil })
+	group.Go(func() error { r.hostDispatcher(ctx); return nil })
+	group.Go(func() error { env.Heartbeats(ctx, r.ready, r.agreement.obey); return nil })
+	group.Go(func() error { r.accept(ctx, peers); return nil })
+	return group.Wait()
+}
+
+// ready reports whether a run could start: some readout has been agreed on as dispatcher.
+func (r *readout) ready() bool { return r.agreement.view().Plan.Stamp.Term != 0 }
+
+func (r *readout) accept(ctx context.Context, l net.Listener) {
+	for {
+		conn, err := l.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer func() { _ = conn.Close() }()
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+			if err := r.serve(ctx, conn.(*net.TCPConn)); errors.Is(err, wire.ErrMalformed) {
+				r.Log.Warn("dropped a connection", "from", conn.RemoteAddr(), "error", err)
+			}
+		}()
+	}
+}
+
+func (r *readout) serve(ctx context.Context, conn *net.TCPConn) error {
+	in := wire.NewReader(conn)
+	hello, err := wire.ReadJSON[wire.Hello](in, wire.KindHello)
+	if err != nil {
+		return err
+	}
+	if hello.Version != wire.Version {
+		return fmt.Errorf("%w: %s speaks version %d, and this node %d", wire.ErrMalformed, hello.From, hello.Version, wire.Version)
+	}
+	switch hello.Purpose {
+	case wire.ForGrants:
+		return r.serveGrants(ctx, conn, in)
+	case wire.ForPlans:
+		return r.agreement.serve(conn, in)
+	case wire.ForSlices:
+		if s := r.session.Load(); s != nil {
+			return s.serve(conn, in, hello)
+		}
+		return wire.Send(conn, wire.JSON(wire.KindRedirect, r.agreement.view().Promised.Readout()), callTimeout)
+	}
+	return fmt.Errorf("%w: unknown purpose %q", wire.ErrMalformed, hello.Purpose)
+}
