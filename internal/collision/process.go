@@ -126,7 +126,7 @@ func (g *generator) add(species Species, charge, pt, cot, spread float64) {
 // softJets adds the recoil, on the far side from the hard process.
 func (g *generator) softJets() {
 	opposite := g.phi + math.Pi
-	for range 3 {
+	for range 2 {
 		g.phi = opposite + g.between(-2, 2)
 		cot := g.cot(2.2)
 		for range 2 {

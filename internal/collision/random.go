@@ -48,7 +48,7 @@ func scaleTo(hash uint64, n int) int {
 }
 
 func (r *random) between(low, high float64) float64 {
-	return low + exact.Mul(high-low, float64(int64(r.next()>>11))*0x1p-53)
+	return low + exact.Mul(high-low, exact.Mul(float64(int64(r.next()>>11)), 0x1p-53))
 }
 
 // spread draws from a triangle between -limit and limit. Its tails end, so a

@@ -114,10 +114,15 @@ func (r *reader) find(found []detector.Hit, layer detector.Layer, w window) []de
 }
 
 func (r *reader) appendRange(found []detector.Hit, layer detector.Layer, from, to int, w window) []detector.Hit {
-	for board, last := r.layout.Board(layer, from), r.layout.Board(layer, to-1); board <= last; board++ {
+	first, last := r.layout.Board(layer, from), r.layout.Board(layer, to-1)
+	for board := first; board <= last; board++ {
 		hits := r.board(board)
-		hits = hits[countBelow(hits, from):]
-		hits = hits[:countBelow(hits, to)]
+		if board == first {
+			hits = hits[countBelow(hits, from):]
+		}
+		if board == last {
+			hits = hits[:countBelow(hits, to)]
+		}
 		r.work += uint64(len(hits))
 		found = appendWithinZ(found, hits, w.z-w.dZ, 2*w.dZ)
 	}

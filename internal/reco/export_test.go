@@ -1,0 +1,3 @@
+package reco
+
+const WorkLimit = workLimit
