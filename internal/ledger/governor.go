@@ -8,10 +8,10 @@ import (
 const (
 	// ShedAbove is the buffer's fill at and below which prescales never rise.
 	ShedAbove = 0.60
-	// shedBand is the stretch of fill over which the levels are spread. It is
-	// narrow because what lies above it is all the room that the protected
-	// streams have, and nobody knows how long stage two will stay behind.
-	shedBand = 0.10
+	// shedBand is the stretch of fill over which the levels are spread. A
+	// narrower one swings between levels. A wider one takes room from the protected
+	// streams, and nobody knows how long stage two will stay behind.
+	shedBand = 0.20
 	// shedSlack keeps a buffer that hovers at a level's threshold from flipping it.
 	shedSlack = 0.03
 	// trendWindow is the time over which the buffer's trend is taken. Stage two

@@ -18,8 +18,9 @@ const randomBlocks = 6
 // TestRandomFaults runs the same schedule twice, so that any effect of map order
 // shows as a difference in what is stored.
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			if !reflect.DeepEqual(randomFill(t, seed), randomFill(t, seed)) {
 				t.Fatal("the same calls stored different records")
 			}

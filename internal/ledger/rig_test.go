@@ -66,8 +66,8 @@ func (r *rig) addDisk(node site.Node) {
 }
 
 func (r *rig) must(err error) {
-	r.Helper()
 	if err != nil {
+		r.Helper()
 		r.Fatal(err)
 	}
 }
@@ -112,7 +112,7 @@ func (r *rig) pass(d time.Duration) {
 }
 
 func (d *disk) sorted() []segment.ID {
-	return slices.SortedFunc(maps.Keys(d.files), func(a, b segment.ID) int { return cmp.Compare(a.String(), b.String()) })
+	return slices.SortedFunc(maps.Keys(d.files), func(a, b segment.ID) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name)) })
 }
 
 // call sends a store's report. The reply is lost unless it is passed to obey.
