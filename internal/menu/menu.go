@@ -63,6 +63,8 @@ type Line struct {
 	Stream int
 	// Sample is N if the line looks at only one event in N, at every level.
 	Sample uint64
+	// Blind means that the line has no requirements, so what it saves is unbiased.
+	Blind bool
 	// Stage1 and Stage2 are tried in order, as far as the first that fails.
 	Stage1, Stage2 []Requirement
 }

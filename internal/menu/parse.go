@@ -130,6 +130,7 @@ func (p *parser) line(n *yaml.Node) Line {
 		Stream: p.streamIndex(p.required(n, fields, "stream")),
 		Sample: uint64(p.count(fields["sample"], "sample")),
 	}
+	l.Blind = len(p.list(fields["stage1"], "stage1", maxRequirements))+len(p.list(fields["stage2"], "stage2", maxRequirements)) == 0
 	if p.outline {
 		return l
 	}

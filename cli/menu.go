@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/reco"
+	"valmont.example/kestrel/trigger"
+)
+
+func init() { commands = append(commands, newMenuCommand) }
+
+const menuArgumentHelp = "\n\nMENU is a file, the version of a stored menu (or the start of one), " +
+	"`current` for the menu in force, or `reference` for the built-in one."
+
+func newMenuCommand(o *options) *cobra.Command {
+	return commandGroup("menu", "Check, try, compare and switch trigger menus",
+		newMenuCheckCommand(o), newMenuListCommand(o), newMenuShowCommand(o), newMenuSwitchCommand(o),
+		newMenuDiffCommand(o), newMenuTryCommand(o), newMenuAlgorithmsCommand(o))
+}
+
+var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
+
+// menuText finds the menu that an argument stands for. Its version is set only
+// if it is a stored one.
+func (o *options) menuText(ctx context.Context, argument string) (api.Menu, error) {
+	text, fileErr := os.ReadFile(argument)
+	version := argument
+	switch {
+	case fileErr == nil:
+		return api.Menu{Text: text}, nil
+	case argument == "reference":
+		return api.Menu{Text: reco.ReferenceMenu(0, false)}, nil
+	case argument == "current":
+		version = ""
+	case !errors.Is(fileErr, fs.ErrNotExist) || !versionPrefix.MatchString(argument):
+		return api.Menu{}, fileErr
+	}
+	c, err := o.connect()
+	if err != nil {
+		return api.Menu{}, err
+	}
+	defer c.Control.Close()
+	return c.Control.Menu(ctx, version)
+}
+
+func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, error) {
+	found, err := o.menuText(ctx, argument)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.Version != "":
+		return menu.ParseStored(found.Version, found.Text)
+	}
+	return menu.Parse(argument, found.Text)
+}
+
+func newMenuCheckCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "check MENU",
+		Short: "Check a menu against this binary, and print its version",
+		Long:  "Check a menu against this binary's algorithms, and print its version." + menuArgumentHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			m, err := o.loadMenu(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			streams, lines := m.StreamNames(^uint32(0)), m.LineNames(^uint64(0))
+			return o.say(cmd, map[string]any{"version": m.Version, "name": m.Name, "streams": streams, "lines": lines, "levels": m.Levels()},
+				"menu %s is good: version %s; lines %d, streams %d, prescale levels %d", m.Name, m.Version, len(lines), len(streams), m.Levels())
+		},
+	}
+}
+
+func newMenuListCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the stored menus",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			menus, err := c.Control.Menus(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return printRows(o, cmd, menus, "VERSION\tNAME\tSTATE\tADDED\tBY\tSTREAMS", func(m api.Menu) []any {
+				state := "stored"
+				if m.InForce {
+					state = "in force"
+				}
+				return []any{m.Version, m.Name, state, m.Added.Local().Format(time.DateTime), m.AddedBy, strings.Join(m.Streams, ", ")}
+			})
+		}),
+	}
+}
+
+func newMenuShowCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:     "show [MENU]",
+		Short:   "Print a menu as it is stored (default: the one in force)",
+		Long:    "Print a menu as it is stored, with its algorithms' versions and all its calibration." + menuArgumentHelp,
+		Example: "  kestrel menu show reference > mine.yaml",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			argument := append(args, "current")[0]
+			found, err := o.menuText(cmd.Context(), argument)
+			if err != nil {
+				return err
+			}
+			if found.Version == "" { // a stored menu is shown even if this binary lacks its algorithms
+				m, err := menu.Parse(argument, found.Text)
+				if err != nil {
+					return err
+				}
+				found = api.Menu{Version: m.Version, Name: m.Name, Text: m.Text}
+			}
+			return o.say(cmd, map[string]string{"version": found.Version, "name": found.Name, "text": string(found.Text)},
+				"%s", strings.TrimSuffix(string(found.Text), "\n"))
+		},
+	}
+}
+
+func newMenuSwitchCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "switch MENU",
+		Short: "Put a menu in force, from a coming block boundary",
+		Long:  "Store a menu and put it in force, from a coming block boundary. Events already parked keep their menu." + menuArgumentHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
+			found, err := o.menuText(cmd.Context(), args[0])
+			if err == nil && found.Version == "" {
+				found, err = c.Control.PutMenu(cmd.Context(), args[0], found.Text)
+			}
+			if err == nil {
+				found, err = c.Control.SwitchMenu(cmd.Context(), found.Version)
+			}
+			if err != nil {
+				return err
+			}
+			found.Text = nil
+			return o.say(cmd, found, "menu %s (%s) is in force for coming blocks", found.Version, found.Name)
+		}),
+	}
+}
+
+func newMenuDiffCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "diff [OLD] NEW",
+		Short: "List how two menus differ in meaning (default OLD: the one in force)",
+		Long:  "List how two menus differ in meaning. Layout and comments do not count." + strings.Replace(menuArgumentHelp, "MENU", "Each", 1),
+		Args:  cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				args = []string{"current", args[0]}
+			}
+			from, err := o.loadMenu(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			to, err := o.loadMenu(cmd.Context(), args[1])
+			if err != nil {
+				return err
+			}
+			if !o.json && from.Version == to.Version {
+				return o.say(cmd, nil, "both are version %s", from.Version)
+			}
+			for _, change := range menu.Diff(from, to) {
+				if err := o.say(cmd, change, "%s%s%s", change.What, diffLine("-", change.Old), diffLine("+", change.New)); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+}
+
+func diffLine(sign, text string) string {
+	if text == "" {
+		return ""
+	}
+	return "\n  " + sign + " " + text
+}
+
+func newMenuAlgorithmsCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "algorithms",
+		Short: "List this binary's algorithms, with their columns",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, s := range trigger.All() {
+				value := map[string]any{
+					"name": s.Name, "version": s.Version, "stage": s.Stage, "doc": s.Doc,
+					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration,
+				}
+				if err := o.say(cmd, value, "%s", describeAlgorithm(s)); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+}
+
+func describeAlgorithm(s trigger.Spec) string {
+	text := fmt.Sprintf("%s (version %d, stage %d)\n  %s\n  columns: %s\n", s.Name, s.Version, s.Stage, s.Doc, strings.Join(s.Columns, ", "))
+	if len(s.Needs) > 0 {
+		text += "  needs: " + strings.Join(s.Needs, ", ") + "\n"
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Calibration)) {
+		text += fmt.Sprintf("  calibration: %s (default %g)\n", name, s.Calibration[name])
+	}
+	return text
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/archive"
+	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/trial"
+)
+
+// trialSample says which events a menu is tried on.
+type trialSample struct {
+	files    []string
+	recorded bool
+	run      uint32
+	stream   string
+	scenario string
+	limit    int
+}
+
+func newMenuTryCommand(o *options) *cobra.Command {
+	var sample trialSample
+	var rate float64
+	cmd := &cobra.Command{
+		Use:   "try MENU [RAW-FILE...]",
+		Short: "Measure each line's rate, overlaps, efficiency and CPU on a sample",
+		Long: "Measure each line's rate, overlaps, efficiency and CPU time on a sample: the generator's collisions, " +
+			"a run's unbiased stream, or exported raw files. Only --run needs a cluster." + menuArgumentHelp,
+		Example: "  kestrel menu try mine.yaml\n  kestrel menu try mine.yaml --run 1",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sample.files, sample.recorded = args[1:], cmd.Flags().Changed("run") || cmd.Flags().Changed("stream")
+			if sample.limit < 1 || !(rate >= 0 && rate <= 1e12) {
+				return errors.New("--events and --rate must be positive numbers")
+			}
+			m, err := o.loadMenu(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			report, err := sample.try(cmd.Context(), o, m)
+			if err != nil {
+				return err
+			}
+			if rate > 0 && report.Unbiased {
+				report.Rate = rate
+			}
+			return o.say(cmd, report, "%s", report)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&sample.scenario, "scenario", "", "generate the sample from this scenario `file`")
+	flags.Uint32Var(&sample.run, "run", 0, "take the sample from this run (0: the newest)")
+	flags.StringVar(&sample.stream, "stream", "unbiased", "the run's stream to take it from")
+	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files")
+	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's or run's)")
+	return cmd
+}
+
+func (s trialSample) try(ctx context.Context, o *options, m *menu.Menu) (trial.Report, error) {
+	switch fromFiles, fromScenario := len(s.files) > 0, s.scenario != ""; {
+	case fromFiles && (s.recorded || fromScenario) || s.recorded && fromScenario:
+		return trial.Report{}, errors.New("give one sample: raw files, --run and --stream, or --scenario")
+	case fromFiles:
+		return trial.Files(ctx, m, s.files, s.limit)
+	case s.recorded:
+		return s.tryRun(ctx, o, m)
+	case fromScenario:
+		sc, err := scenario.Load(s.scenario)
+		if err != nil {
+			return trial.Report{}, err
+		}
+		return trial.Generated(ctx, m, sc)
+	}
+	return trial.Generated(ctx, m, scenario.Default())
+}
+
+func (s trialSample) tryRun(ctx context.Context, o *options, m *menu.Menu) (trial.Report, error) {
+	site, err := o.loadSite()
+	if err != nil {
+		return trial.Report{}, err
+	}
+	reader, err := archive.Open(ctx, site)
+	if err != nil {
+		return trial.Report{}, err
+	}
+	defer reader.Close()
+	return trial.Run(ctx, m, reader, s.run, s.stream, s.limit)
+}

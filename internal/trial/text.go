@@ -1,0 +1,105 @@
+package trial
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// String lays the report out for a terminal.
+func (r Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Menu %s on %d events. ", r.Menu, r.Events)
+	switch {
+	case !r.Unbiased:
+		b.WriteString("A menu chose them, so these are shares of the sample and not of the beam.\n")
+	case r.Rate > 0:
+		fmt.Fprintf(&b, "Rates are for an input of %s events/s.\n", significant(r.Rate))
+	default:
+		b.WriteString("Give --rate to see rates in place of shares.\n")
+	}
+	for _, rows := range [][]string{r.lineRows(), r.overlapRows(), r.streamRows(), r.levelRows(), r.classRows()} {
+		if len(rows) > 1 {
+			table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+			_, _ = fmt.Fprintf(table, "\n%s\n", strings.Join(rows, "\n")) // a Builder cannot fail
+			_ = table.Flush()
+		}
+	}
+	if r.Panics > 0 {
+		fmt.Fprintf(&b, "\n%d events would go to debug. On the first, %s\n", r.Panics, r.FirstPanic)
+	}
+	return strings.TrimSuffix(b.String(), "\n")
+}
+
+func (r Report) lineRows() []string {
+	rows := []string{"LINE\tSTAGE ONE\tSAVED\tBY IT ALONE\tSAMPLE EVENTS\tSTAGE-ONE CPU\tSTAGE-TWO CPU"}
+	for _, l := range append(slices.Clip(r.Lines), r.Total) {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.1f µs\t%.0f µs",
+			l.Name, r.amount(l.Passed), r.amount(l.Saved), r.amount(l.Alone), l.SavedEvents, l.Stage1Micros, l.Stage2Micros))
+	}
+	return rows
+}
+
+// overlapRows lists the pairs of lines that share 0.1% of the rarer one. It leaves
+// out lines that would take any event, since they overlap only by chance.
+func (r Report) overlapRows() []string {
+	rows := []string{"OVERLAP\tSAVED BY BOTH\tOF THE FIRST\tOF THE SECOND"}
+	for i, a := range r.Lines {
+		for j, b := range r.Lines[i+1:] {
+			if both := a.Overlaps[i+1+j]; both > 0.001*min(a.Saved, b.Saved) && a.SavedEvents < r.Events && b.SavedEvents < r.Events {
+				rows = append(rows, fmt.Sprintf("%s, %s\t%s\t%s\t%s", a.Name, b.Name, r.amount(both), percent(both/a.Saved), percent(both/b.Saved)))
+			}
+		}
+	}
+	return rows
+}
+
+func (r Report) streamRows() []string {
+	rows := []string{"STREAM\tSAVED"}
+	for _, s := range r.Streams {
+		rows = append(rows, s.Name+"\t"+r.amount(s.Saved))
+	}
+	return rows
+}
+
+func (r Report) levelRows() []string {
+	levels, parked := "PRESCALE LEVEL", "parked"
+	for level, share := range r.ParkedByLevel {
+		levels, parked = levels+"\t"+strconv.Itoa(level), parked+"\t"+r.amount(share)
+	}
+	return []string{levels, parked}
+}
+
+func (r Report) classRows() []string {
+	var rows []string
+	for _, c := range r.Classes {
+		var lines []string
+		for i, share := range c.Lines {
+			if share >= 0.001 {
+				lines = append(lines, r.Lines[i].Name+" "+percent(share))
+			}
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%.1f%%\t%.1f%%\t%s", c.Name, c.Events, 100*c.Passed, 100*c.Saved, strings.Join(lines, ", ")))
+	}
+	slices.Sort(rows)
+	return append([]string{"EFFICIENCY FOR\tSAMPLE EVENTS\tSTAGE ONE\tSAVED\tBY LINE"}, rows...)
+}
+
+func (r Report) amount(share float64) string {
+	if r.Rate > 0 {
+		return significant(share*r.Rate) + "/s"
+	}
+	return percent(share)
+}
+
+func percent(share float64) string { return significant(100*share) + "%" }
+
+// significant writes three digits or the whole part, whichever is more.
+func significant(f float64) string {
+	if f >= 999.5 {
+		return strconv.FormatFloat(f, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(f, 'g', 3, 64)
+}
