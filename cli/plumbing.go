@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// commandGroup is a command that only holds others. Unlike a bare cobra command,
+// it fails on a subcommand that it does not have.
+func commandGroup(name, short string, members ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(members...)
+	return group
+}
+
+// connected makes a command's action of one that needs the cluster.
+func (o *options) connected(action func(*cobra.Command, *connection, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		c, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Control.Close()
+		return action(cmd, c, args)
+	}
+}
+
+// say prints a line of text or, with --json, value.
+func (o *options) say(cmd *cobra.Command, value any, format string, args ...any) error {
+	if o.json {
+		return printJSON(cmd, value)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	return err
+}
+
+// printRows prints a table or, with --json, each row's value.
+func printRows[Row any](o *options, cmd *cobra.Command, rows []Row, heading string, cells func(Row) []any) error {
+	if o.json {
+		for _, row := range rows {
+			if err := printJSON(cmd, row); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var text strings.Builder
+	text.WriteString(heading + "\n")
+	for _, row := range rows {
+		values := cells(row)
+		fmt.Fprintf(&text, strings.Repeat("%v\t", len(values)-1)+"%v\n", values...)
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	if _, err := table.Write([]byte(text.String())); err != nil {
+		return err
+	}
+	return table.Flush()
+}
+
+// pollUntil calls check a few times a second, until it is done or fails.
+func pollUntil(ctx context.Context, check func() (done bool, err error)) error {
+	for {
+		if done, err := check(); done || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}

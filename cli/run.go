@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/reco"
+	"valmont.example/kestrel/internal/scenario"
+)
+
+func init() { commands = append(commands, newRunCommand) }
+
+func newRunCommand(o *options) *cobra.Command {
+	return commandGroup("run", "Start, stop and list runs", newRunStartCommand(o), newRunStopCommand(o), newRunListCommand(o))
+}
+
+func newRunStartCommand(o *options) *cobra.Command {
+	request := api.StartRun{Token: rand.Text()}
+	var menuName string
+	var length, wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "start",
+		Short: "Start a run, once the nodes are ready",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) (err error) {
+			if length != 0 {
+				request.Beam = []scenario.Phase{{For: length, Rate: 1}}
+			}
+			if request.Menu, err = menuForRun(cmd.Context(), c, menuName); err != nil {
+				return err
+			}
+			var run api.Run
+			giveUp := time.Now().Add(wait)
+			err = pollUntil(cmd.Context(), func() (bool, error) {
+				run, err = c.Control.StartRun(cmd.Context(), request)
+				if errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp) {
+					return false, nil
+				}
+				return true, err
+			})
+			if err != nil {
+				return err
+			}
+			return o.say(cmd, run, "run %d starts at %s with menu %s", run.Number, run.Start.Local().Format(time.TimeOnly), run.Menu)
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&menuName, "menu", "", "a menu's `file or version` (default: the one in force, or else the reference menu)")
+	flags.BoolVar(&request.External, "boards", false, "take fragments from outside feeders, not from the generator")
+	flags.Float64Var(&request.Rate, "rate", 0, "events a second from the generator (default: the site's)")
+	flags.DurationVar(&length, "for", 0, "end after this much beam (default: run until stopped)")
+	flags.DurationVar(&request.Block, "block", 0, "beam time in a block (default: the site's)")
+	flags.BoolVar(&request.Partial, "partial", false, "start without waiting for every farm node and store")
+	flags.DurationVar(&wait, "wait", 30*time.Second, "how long to wait for the nodes")
+	cmd.MarkFlagsMutuallyExclusive("boards", "rate")
+	cmd.MarkFlagsMutuallyExclusive("boards", "for")
+	return cmd
+}
+
+// menuForRun returns the version of the menu that name stands for, storing the
+// menu first if need be.
+func menuForRun(ctx context.Context, c *connection, name string) (string, error) {
+	text, fileErr := os.ReadFile(name)
+	if fileErr != nil {
+		stored, err := c.Control.Menu(ctx, name)
+		switch sc := c.Site.Scenario; {
+		case !errors.Is(err, api.ErrNotFound):
+			return stored.Version, err
+		case name != "":
+			return "", fmt.Errorf("%w, and it is no file either: %w", err, fileErr)
+		case sc.Menu.None:
+			name, text = "none", menu.None
+		default:
+			name, text = "reference", reco.ReferenceMenu(0, sc.Bad.Traps())
+		}
+	}
+	stored, err := c.Control.PutMenu(ctx, name, text)
+	return stored.Version, err
+}
+
+func newRunStopCommand(o *options) *cobra.Command {
+	var drain bool
+	cmd := &cobra.Command{
+		Use:   "stop",
+		Short: "End the run at a block boundary",
+		Long:  "End the run at a block boundary, and wait until it has ended. Stage two goes on with its backlog.",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			run, err := c.Control.StopRun(cmd.Context(), 0)
+			if err != nil {
+				return err
+			}
+			var info api.RunInfo
+			err = pollUntil(cmd.Context(), func() (bool, error) {
+				runs, err := c.Control.Runs(cmd.Context())
+				if err != nil {
+					return true, err
+				}
+				info = runs[run.Number-1]
+				return info.Drained || info.Ended && !drain, nil
+			})
+			if err != nil {
+				return err
+			}
+			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open",
+				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged)
+		}),
+	}
+	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until none of its blocks is open")
+	return cmd
+}
+
+func newRunListCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the runs",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			runs, err := c.Control.Runs(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tSTARTED BY", func(r api.RunInfo) []any {
+				return []any{r.Number, runState(r), r.Start.Local().Format(time.DateTime), r.IDs.Len(),
+					r.Totals.Saved, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.StartedBy}
+			})
+		}),
+	}
+}
+
+func runState(r api.RunInfo) string {
+	switch {
+	case r.Drained:
+		return "done"
+	case r.Ended:
+		return "draining"
+	case r.Stop:
+		return "stopping"
+	}
+	return "running"
+}

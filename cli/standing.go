@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/api"
+)
+
+func init() { commands = append(commands, newStandingCommand) }
+
+func newStandingCommand(o *options) *cobra.Command {
+	set := func(verb string, standing api.Standing, short, long string) *cobra.Command {
+		return &cobra.Command{
+			Use:     verb + " NODE",
+			Short:   short,
+			Long:    short + ".\n\n" + long,
+			Example: "  kestrel node " + verb + " store-2",
+			Args:    cobra.ExactArgs(1),
+			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
+				if err := c.Control.SetStanding(cmd.Context(), args[0], standing); err != nil {
+					return err
+				}
+				if standing == api.Retired {
+					if err := awaitEmpty(cmd, c, args[0]); err != nil {
+						return err
+					}
+				}
+				return o.say(cmd, api.SetStanding{Node: args[0], Standing: standing}, "%s is %s", args[0], standing)
+			}),
+		}
+	}
+	return commandGroup("node", "Retire a node, or record it as absent or present",
+		set("retire", api.Retired, "Take a farm node or store out of use, without loss",
+			"A store's data is first copied to other stores. The command returns when the store\ncan be switched off; if it is interrupted, the move goes on."),
+		set("absent", api.Absent, "Stop waiting for a readout or store that will not come back soon",
+			"Events are built without an absent readout, so none is whole. The copies on an absent\nstore count as destroyed: a block that has no other copy ends as damaged."),
+		set("present", api.Present, "Take back a node that was retired or absent", "A store's disk is checked against the ledger."))
+}
+
+// awaitEmpty waits until a node holds nothing. It must stay so for a while, since
+// segments that were open when the store retired are offered a little later.
+func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
+	const settledPolls = 15
+	shown, emptyPolls := 0, 0
+	return pollUntil(cmd.Context(), func() (bool, error) {
+		status, err := c.Control.Status(cmd.Context())
+		at := slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
+		if at < 0 {
+			return true, err
+		}
+		left := status.Nodes[at].Segments
+		if left == 0 {
+			emptyPolls++
+			return emptyPolls >= settledPolls, nil
+		}
+		if emptyPolls = 0; shown == 0 || left <= shown/2 {
+			shown = left
+			cmd.PrintErrf("%s has %d segments left to move\n", name, left)
+		}
+		return false, nil
+	})
+}

@@ -1,0 +1,60 @@
+// Package control is the control node: a member of the quorum that, while it
+// leads, keeps the ledger and answers the calls of package api.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/control/quorum"
+	"valmont.example/kestrel/internal/control/web"
+	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/node"
+)
+
+// Run is a control node. It returns when ctx ends.
+func Run(ctx context.Context, env node.Env) error {
+	listener, err := link.ListenTLS(env.Node.TLSAddr(), env.Credentials.ServerTLS())
+	if err != nil {
+		return fmt.Errorf("%s: %w", env.Node.Name(), err)
+	}
+	member := quorum.New(quorum.Config{Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log})
+	s := &server{site: env.Site, node: env.Node, log: env.Log, hint: member.Leader}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.serve(ctx, listener) })
+	group.Go(func() error { return member.Run(ctx, s.lead) })
+	group.Go(func() error {
+		return web.Serve(ctx, web.Config{Node: env.Node, Credentials: env.Credentials, Log: env.Log, Status: env.Control.Status})
+	})
+	group.Go(func() error {
+		env.Heartbeats(ctx, nil, nil)
+		return nil
+	})
+	return group.Wait()
+}
+
+// serve answers calls on a TLS listener until ctx ends.
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	httpServer := &http.Server{
+		Handler:           s.routes(),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

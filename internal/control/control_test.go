@@ -1,0 +1,271 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/telemetry"
+)
+
+// memory is a quorum.Store that a test can depose.
+type memory struct {
+	mu      sync.Mutex
+	records map[string][]byte
+	refuse  func(puts map[string][]byte) bool
+}
+
+func (m *memory) Load(context.Context) (map[string][]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.records), nil
+}
+
+func (m *memory) Commit(_ context.Context, puts map[string][]byte, deletes []string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.refuse != nil && m.refuse(puts) {
+		m.refuse = nil
+		return errors.New("deposed")
+	}
+	maps.Copy(m.records, puts)
+	for _, key := range deletes {
+		delete(m.records, key)
+	}
+	return nil
+}
+
+// cluster is three members on real sockets. The last leads first, and each one
+// that is deposed hands over to the one before it.
+type cluster struct {
+	*testing.T
+	site                   *site.Site
+	store                  *memory
+	node, operator, reader *api.Client
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newCluster(t *testing.T) *cluster {
+	sc := scenario.Default()
+	sc.Cluster = scenario.Cluster{Readout: 2, Farm: 2, Store: 2, Control: 3, Racks: 2}
+	c := &cluster{T: t, site: site.Local(sc, t.TempDir()), store: &memory{records: map[string][]byte{}}}
+	c.want(credentials.Create(c.site.Credentials), nil)
+	client := func(role credentials.Role) *api.Client {
+		client := api.NewClient(c.site, must(credentials.Load(c.site.Credentials, role)), site.Node{})
+		t.Cleanup(client.Close)
+		return client
+	}
+	c.node, c.operator, c.reader = client(credentials.Node), client(credentials.Operator), client(credentials.Reader)
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var servers []*server
+	for _, n := range c.site.Of(site.Control) {
+		s := &server{site: c.site, node: n, log: slog.New(slog.DiscardHandler), hint: func() string { return "control-0" }}
+		listener := must(link.ListenTLS(n.TLSAddr(), must(credentials.Load(c.site.Credentials, credentials.Node)).ServerTLS()))
+		running.Go(func() { _ = s.serve(t.Context(), listener) })
+		servers = append(servers, s)
+	}
+	running.Go(func() {
+		for i := len(servers) - 1; i >= 0 && t.Context().Err() == nil; i-- {
+			_ = servers[i].lead(t.Context(), c.store)
+		}
+	})
+	return c
+}
+
+func (c *cluster) want(err, want error) {
+	c.Helper()
+	if !errors.Is(err, want) {
+		c.Fatalf("got error %v, want %v", err, want)
+	}
+}
+
+func (c *cluster) beat(role site.Role, metrics telemetry.Snapshot) {
+	for _, n := range c.site.Of(role) {
+		must(c.node.Heartbeat(c.Context(), api.Heartbeat{Node: n, Ready: true, Metrics: metrics}))
+	}
+}
+
+func (c *cluster) startRun() api.Run {
+	for _, role := range site.Roles {
+		c.beat(role, telemetry.Snapshot{})
+	}
+	none := must(c.operator.PutMenu(c.Context(), "none", menu.None))
+	return must(c.operator.StartRun(c.Context(), api.StartRun{Menu: none.Version}))
+}
+
+func TestEachCredentialMayDoOnlyItsPart(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	for _, change := range []func(*api.Client) error{
+		func(c *api.Client) error { _, err := c.StartRun(ctx, api.StartRun{}); return err },
+		func(c *api.Client) error { _, err := c.StopRun(ctx, 0); return err },
+		func(c *api.Client) error { _, err := c.PutMenu(ctx, "none", menu.None); return err },
+		func(c *api.Client) error { _, err := c.SwitchMenu(ctx, "a"); return err },
+		func(c *api.Client) error { _, err := c.Scrub(ctx); return err },
+		func(c *api.Client) error { return c.HoldStageTwo(ctx, true) },
+		func(c *api.Client) error { return c.SetStanding(ctx, "farm-0", api.Retired) },
+		func(c *api.Client) error { return c.PutNote(ctx, api.Note{}) },
+	} {
+		c.want(change(c.reader), api.ErrForbidden)
+	}
+	for _, nodeCall := range []func(*api.Client) error{
+		func(c *api.Client) error { _, err := c.Heartbeat(ctx, api.Heartbeat{}); return err },
+		func(c *api.Client) error { _, err := c.ReportBlocks(ctx, api.BlockReport{}); return err },
+		func(c *api.Client) error { _, err := c.StoreSync(ctx, api.StoreSync{}); return err },
+		func(c *api.Client) error { _, err := c.Lease(ctx, "farm-0"); return err },
+		func(c *api.Client) error { return c.Renew(ctx, 1) },
+		func(c *api.Client) error { return c.Commit(ctx, api.Commit{}) },
+		func(c *api.Client) error { return c.Fail(ctx, api.Failure{}) },
+	} {
+		c.want(nodeCall(c.reader), api.ErrForbidden)
+		c.want(nodeCall(c.operator), api.ErrForbidden)
+	}
+	if history := must(c.reader.History(ctx)); len(history) != 0 {
+		t.Fatalf("something changed: %+v", history)
+	}
+}
+
+func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	for cause, err := range map[string]error{
+		"at most 4096 bytes": errOf(c.reader.Menu(ctx, strings.Repeat("a", 5000))),
+		"bad.yaml":           errOf(c.operator.PutMenu(ctx, "bad.yaml", []byte("nonsense: 1"))),
+		"rate":               errOf(c.operator.StartRun(ctx, api.StartRun{Rate: -1})),
+		"no menu":            errOf(c.operator.StartRun(ctx, api.StartRun{})),
+		"no run":             errOf(c.reader.Blocks(ctx, api.BlockQuery{Run: 1})),
+		"farm-9":             c.operator.SetStanding(ctx, "farm-9", api.Retired),
+		"site file":          errOf(c.node.Heartbeat(ctx, api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 5, Host: "h"}})),
+	} {
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want an error that says %q", err, cause)
+		}
+	}
+}
+
+func errOf[T any](_ T, err error) error { return err }
+
+func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	request := api.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
+	c.beat(site.Readout, telemetry.Snapshot{})
+	c.beat(site.Store, telemetry.Snapshot{})
+	_, err := c.operator.StartRun(ctx, request)
+	if c.want(err, api.ErrNotReady); err.Error() != "not ready: farm-0, farm-1" {
+		t.Fatalf("got %q", err)
+	}
+	c.beat(site.Farm, telemetry.Snapshot{})
+	run := must(c.operator.StartRun(ctx, request))
+	if again := must(c.operator.StartRun(ctx, request)); again.Number != 1 || !again.Start.Equal(run.Start) {
+		t.Fatalf("the repeat gave %+v, after %+v", again, run)
+	}
+
+	beat := api.Heartbeat{Node: c.site.Of(site.Readout)[0]}
+	orders := must(c.node.Heartbeat(ctx, beat))
+	if orders.Run.Number != 1 || string(orders.MenuText) != string(menu.None) {
+		t.Fatalf("the orders are %+v", orders)
+	}
+	beat.Seen = orders.Version
+	if orders = must(c.node.Heartbeat(ctx, beat)); orders != nil {
+		t.Fatalf("orders came twice: %+v", orders)
+	}
+}
+
+func TestNothingIsSaidToBeDoneUntilItIsCommitted(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	first := must(c.reader.Status(ctx)).Leader
+	c.store.mu.Lock()
+	c.store.refuse = func(puts map[string][]byte) bool { return len(puts) > 0 }
+	c.store.mu.Unlock()
+	c.want(c.operator.HoldStageTwo(ctx, true), nil)
+	if status := must(c.reader.Status(ctx)); !status.Backlog.Held || status.Leader == first {
+		t.Fatalf("%s leads after %s, and held is %v", status.Leader, first, status.Backlog.Held)
+	}
+	if history := must(c.reader.History(ctx)); len(history) != 1 || !strings.HasPrefix(history[0].Who, "operator") {
+		t.Fatalf("the history is %+v", history)
+	}
+}
+
+func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	c.startRun()
+	tasks := make(chan *api.Task, 1)
+	go func() {
+		defer close(tasks)
+		for {
+			if task, err := c.node.Lease(ctx, "farm-1"); task != nil || err != nil {
+				tasks <- task
+				return
+			}
+		}
+	}()
+	offer := api.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []api.Part{{Run: 1, IDs: ids.Of(ids.One(3))}}}
+	for i, n := range c.site.Of(site.Store) {
+		page := &api.InventoryPage{Number: must(c.node.StoreSync(ctx, api.StoreSync{Node: n})).Inventory, Last: true}
+		orders := must(c.node.StoreSync(ctx, api.StoreSync{Node: n, Seq: 1, Inventory: page, Offers: []api.Offer{offer}}))
+		if len(orders.Accepted) != i {
+			t.Fatalf("copy %d was answered with %+v", i+1, orders)
+		}
+	}
+	if task := <-tasks; task == nil || task.Inputs[0].Segment != offer.Segment {
+		t.Fatalf("the task is %+v", task)
+	}
+	c.want(c.node.Renew(ctx, 1), api.ErrLeaseLost)
+}
+
+func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	c.startRun()
+	metrics := telemetry.NewSet()
+	metrics.Histogram("dimuon_mass_mev").Record(91_000, 3)
+	c.beat(site.Farm, metrics.Snapshot())
+	c.beat(site.Readout, telemetry.Snapshot{Counters: map[string]int64{"events_in": 500, "dead_time_events": 4}})
+	c.want(c.operator.HoldStageTwo(ctx, true), nil)
+
+	status := must(c.reader.Status(ctx))
+	if n := status.Metrics.Histograms["dimuon_mass_mev"].Count(); n != 6 || status.Rates.Input <= 0 || status.DeadTimeEvents != 4 || len(status.Nodes) != 9 {
+		t.Errorf("%d dimuons, in status %+v", n, status)
+	}
+	if a := status.Alarms; len(a) < 2 || a[0].Name != "dead_time" || a[len(a)-1].Name != "stage2_held" {
+		t.Errorf("the alarms are %+v", a)
+	}
+}
+
+func TestNotesAreReplacedAndBounded(t *testing.T) {
+	var n notes
+	now, big := time.Unix(0, 0), make([]byte, api.MaxNoteBytes)
+	for range 1000 {
+		if err := n.put(api.Note{Topic: "a", Host: "h", Data: big}, now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var err error
+	for host := 0; err == nil && host < 1000; host++ {
+		err = n.put(api.Note{Topic: "b", Host: string(rune(host)), Data: big}, now)
+	}
+	if !errors.Is(err, api.ErrConflict) || len(n.get("a")) != 1 {
+		t.Fatalf("got %v, with %d notes on the first topic", err, len(n.get("a")))
+	}
+	if err := n.put(api.Note{Topic: "c", Data: big}, now.Add(2*noteLife)); err != nil {
+		t.Fatalf("old notes did not make room: %v", err)
+	}
+}

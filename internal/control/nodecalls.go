@@ -1,0 +1,98 @@
+package control
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ledger"
+)
+
+func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
+	committed := l.apply(func(book *ledger.Ledger, now time.Time) {
+		orders, err = book.Orders(), book.Join(beat.Node, now)
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.roster.hear(beat, time.Now())
+	if orders.Version == beat.Seen {
+		return nil, nil
+	}
+	return orders, l.await(c.ctx, committed)
+}
+
+func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.ReportBlocks(report, now) })
+}
+
+// maxPending keeps a commit well within quorum.MaxCommitBytes when a whole rack
+// returns with its inventories.
+const maxPending = 50_000
+
+func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error) {
+	for {
+		taken := false
+		orders, err := durably(l, c, func(book *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
+			if taken = book.Pending() < maxPending; !taken {
+				return api.StoreOrders{}, nil
+			}
+			return book.StoreSync(sync, now)
+		})
+		if taken || err != nil {
+			return orders, err
+		}
+	}
+}
+
+// lease waits for a task. Callers queue on tasksWaiting, so a new task wakes one
+// or two of them, and not the whole farm.
+func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
+	timeout := time.NewTimer(api.LeaseWait)
+	defer timeout.Stop()
+	for {
+		var task *api.Task
+		var passedOver bool
+		committed := l.apply(func(book *ledger.Ledger, now time.Time) {
+			task = book.Lease(request.Node, now)
+			passedOver = book.HasTasks()
+		})
+		if task != nil {
+			return task, l.await(c.ctx, committed)
+		}
+		wake, retry := l.tasksWaiting, (<-chan time.Time)(nil)
+		if passedOver { // the tasks are not for this node, which would only wake itself
+			wake, retry = nil, time.After(ledger.TickPeriod)
+		}
+		select {
+		case <-wake:
+		case <-retry:
+		case <-timeout.C:
+			return nil, nil
+		case <-l.ended:
+			return nil, api.ErrNotLeader
+		case <-c.ctx.Done():
+			return nil, c.ctx.Err()
+		}
+	}
+}
+
+// renew waits for no commit. A renewal promises nothing, since the task's own
+// commit is what is fenced.
+func (l *leader) renew(_ caller, renewal api.Renewal) (_ api.None, err error) {
+	l.apply(func(book *ledger.Ledger, now time.Time) { err = book.Renew(renewal.Lease, now) })
+	return api.None{}, err
+}
+
+func (l *leader) commit(c caller, commit api.Commit) (api.None, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+		return api.None{}, book.Commit(commit, now)
+	})
+}
+
+func (l *leader) fail(c caller, failure api.Failure) (api.None, error) {
+	l.log.Info("task failed", "lease", failure.Lease, "reason", failure.Reason, "strikes", len(failure.Strikes))
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+		book.Fail(failure, now)
+		return api.None{}, nil
+	})
+}

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+)
+
+const (
+	maxNotesBytes = 128 << 20 // all together, so that any topic fits a reply
+	noteOverhead  = 512       // counted for each note, and a bound on its names
+	noteLife      = 30 * time.Minute
+)
+
+// notes holds the messages between the machines of a fill.
+type notes struct {
+	mu     sync.Mutex
+	topics map[string]*topic
+	bytes  int
+}
+
+type topic struct {
+	byHost  map[string]api.Note
+	bytes   int
+	written time.Time
+}
+
+func (l *leader) putNote(_ caller, note api.Note) (api.None, error) {
+	return api.None{}, l.notes.put(note, time.Now())
+}
+
+func (l *leader) getNotes(_ caller, query api.NoteQuery) ([]api.Note, error) {
+	return l.notes.get(query.Topic), nil
+}
+
+func (n *notes) put(note api.Note, now time.Time) error {
+	if len(note.Data) > api.MaxNoteBytes || len(note.Topic)+len(note.Host) > noteOverhead {
+		return api.ErrInvalid.With("a note may have %d bytes, and %d more for its topic and host", api.MaxNoteBytes, noteOverhead)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.expire(now)
+	t := cmp.Or(n.topics[note.Topic], &topic{byHost: map[string]api.Note{}})
+	growth := len(note.Data) + noteOverhead
+	if old, ok := t.byHost[note.Host]; ok {
+		growth = len(note.Data) - len(old.Data)
+	}
+	if n.bytes+growth > maxNotesBytes {
+		return api.ErrConflict.With("the leader already holds %d bytes of notes", n.bytes)
+	}
+	if n.topics == nil {
+		n.topics = map[string]*topic{}
+	}
+	n.topics[note.Topic], t.byHost[note.Host], t.written = t, note, now
+	t.bytes += growth
+	n.bytes += growth
+	return nil
+}
+
+// expire drops the topics that nobody writes to any more.
+func (n *notes) expire(now time.Time) {
+	for name, t := range n.topics {
+		if now.Sub(t.written) > noteLife {
+			n.bytes -= t.bytes
+			delete(n.topics, name)
+		}
+	}
+}
+
+func (n *notes) get(name string) []api.Note {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	t := n.topics[name]
+	if t == nil {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(t.byHost), func(a, b api.Note) int { return cmp.Compare(a.Host, b.Host) })
+}

@@ -1,0 +1,136 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"unicode"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/site"
+)
+
+// maxReaderBytes bounds the requests that anyone may send, which are all small.
+const maxReaderBytes = 4 << 10
+
+// server is the HTTP side of a member.
+type server struct {
+	site   *site.Site
+	node   site.Node
+	log    *slog.Logger
+	hint   func() string          // the member that seems to lead
+	leader atomic.Pointer[leader] // nil unless this one does
+}
+
+// caller is who made a request, as the history records it.
+type caller struct {
+	ctx context.Context
+	who string
+}
+
+func (s *server) routes() http.Handler {
+	mux := http.NewServeMux()
+	route(mux, s, api.CallHeartbeat, (*leader).heartbeat)
+	route(mux, s, api.CallReportBlocks, (*leader).reportBlocks)
+	route(mux, s, api.CallStoreSync, (*leader).storeSync)
+	route(mux, s, api.CallLease, (*leader).lease)
+	route(mux, s, api.CallRenew, (*leader).renew)
+	route(mux, s, api.CallCommit, (*leader).commit)
+	route(mux, s, api.CallFail, (*leader).fail)
+
+	route(mux, s, api.CallStatus, (*leader).status)
+	route(mux, s, api.CallRuns, (*leader).runs)
+	route(mux, s, api.CallBlocks, (*leader).blocks)
+	route(mux, s, api.CallStores, (*leader).stores)
+	route(mux, s, api.CallMenu, (*leader).menu)
+	route(mux, s, api.CallMenus, (*leader).menus)
+	route(mux, s, api.CallHistory, (*leader).history)
+	route(mux, s, api.CallNotes, (*leader).getNotes)
+
+	route(mux, s, api.CallStartRun, (*leader).startRun)
+	route(mux, s, api.CallStopRun, (*leader).stopRun)
+	route(mux, s, api.CallPutMenu, (*leader).putMenu)
+	route(mux, s, api.CallSwitchMenu, (*leader).switchMenu)
+	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
+	route(mux, s, api.CallSetStanding, (*leader).setStanding)
+	route(mux, s, api.CallScrub, (*leader).scrub)
+	route(mux, s, api.CallPutNote, (*leader).putNote)
+	return mux
+}
+
+// route serves one call: it checks the caller, bounds and decodes the request,
+// and hands it to the leader.
+func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Request, Reply], handle func(*leader, caller, Request) (Reply, error)) {
+	limit := int64(api.MaxRequestBytes)
+	if call.Access == api.ForReaders {
+		limit = maxReaderBytes
+	}
+	answer := func(w http.ResponseWriter, r *http.Request) (any, error) {
+		peer := credentials.Peer(r.TLS)
+		if !allowed(call.Access, peer) {
+			return nil, api.ErrForbidden.With("%s credentials may not call %s", peer.Role, call.Path)
+		}
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+		if errors.As(err, new(*http.MaxBytesError)) {
+			return nil, api.ErrInvalid.With("a request to %s may have at most %d bytes", call.Path, limit)
+		} else if err != nil {
+			return nil, err
+		}
+		l := s.leader.Load()
+		if l == nil {
+			return nil, api.ErrNotLeader
+		}
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil && len(body) > 0 {
+			return nil, api.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
+		}
+		return handle(l, caller{r.Context(), describe(peer, r)}, request)
+	}
+	mux.HandleFunc("POST "+call.Path, func(w http.ResponseWriter, r *http.Request) {
+		reply, err := answer(w, r)
+		s.respond(w, reply, err)
+	})
+}
+
+func allowed(access api.Access, peer credentials.Identity) bool {
+	switch access {
+	case api.ForNodes:
+		return peer.Role == credentials.Node
+	case api.ForOperators:
+		return peer.CanOperate()
+	}
+	return peer.Role != ""
+}
+
+// describe names a caller by its certificate, then by its own word.
+func describe(peer credentials.Identity, r *http.Request) string {
+	user, err := url.PathUnescape(r.Header.Get(api.UserHeader))
+	if err != nil || user == "" || user == peer.Name || len(user) > 64 || strings.ContainsFunc(user, unicode.IsControl) {
+		return peer.Name
+	}
+	return peer.Name + " (" + user + ")"
+}
+
+func (s *server) respond(w http.ResponseWriter, reply any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		// Anything but a refusal leaves the outcome unknown, so the caller must ask again.
+		refusal := api.ErrNotLeader
+		errors.As(err, &refusal)
+		if errors.Is(refusal, api.ErrNotLeader) {
+			w.Header().Set(api.LeaderHeader, s.hint())
+		}
+		w.WriteHeader(refusal.HTTPStatus())
+		reply = refusal
+	}
+	if err := json.NewEncoder(w).Encode(reply); err != nil {
+		s.log.Debug("reply not sent", "error", err)
+	}
+}

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ledger"
+	"valmont.example/kestrel/internal/menu"
+)
+
+const (
+	maxTokenBytes = 128
+	maxPhases     = 4096
+)
+
+func (l *leader) runs(c caller, _ api.None) ([]api.RunInfo, error) {
+	return read(l, c, (*ledger.Ledger).Runs)
+}
+
+func (l *leader) menus(c caller, _ api.None) ([]api.Menu, error) {
+	return read(l, c, (*ledger.Ledger).Menus)
+}
+
+func (l *leader) stores(c caller, _ api.None) (api.StoreList, error) {
+	return read(l, c, func(book *ledger.Ledger) api.StoreList { return book.Orders().AllStores })
+}
+
+func (l *leader) history(c caller, query api.HistoryQuery) ([]api.Change, error) {
+	return read(l, c, func(book *ledger.Ledger) []api.Change { return book.History(query.After) })
+}
+
+func (l *leader) blocks(c caller, query api.BlockQuery) (api.BlockPage, error) {
+	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.BlockPage, error) { return book.Blocks(query) })
+}
+
+func (l *leader) menu(c caller, ref api.MenuRef) (api.Menu, error) {
+	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.Menu, error) { return book.Menu(ref.Version) })
+}
+
+func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
+	if len(file.Text) > api.MaxMenuBytes {
+		return api.Menu{}, api.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), api.MaxMenuBytes)
+	}
+	parsed, err := menu.Parse(cmp.Or(file.Name, "menu"), file.Text)
+	if err != nil {
+		return api.Menu{}, api.ErrInvalid.With("%v", err)
+	}
+	stored := api.Menu{Version: parsed.Version, Name: parsed.Name, Text: parsed.Text, Levels: parsed.Levels()}
+	for _, stream := range parsed.Streams {
+		stored.Streams = append(stored.Streams, stream.Name)
+	}
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
+		return book.PutMenu(c.who, stored, now), nil
+	})
+}
+
+func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
+		if err := checkRunnable(book, ref.Version); err != nil {
+			return api.Menu{}, err
+		}
+		return book.SwitchMenu(c.who, ref.Version, now)
+	})
+}
+
+// checkRunnable refuses a menu that was stored by a program with other algorithms.
+func checkRunnable(book *ledger.Ledger, version string) error {
+	stored, err := book.Menu(version)
+	if err != nil {
+		return err
+	}
+	parsed, err := menu.Parse(stored.Name, stored.Text)
+	if err != nil {
+		return api.ErrConflict.With("this program cannot run menu %s: %v", stored.Version, err)
+	}
+	if parsed.Version != stored.Version {
+		return api.ErrConflict.With("the algorithms of menu %s have changed since it was stored; put its file again", stored.Version)
+	}
+	return nil
+}
+
+func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
+	sc := l.site.Scenario
+	request.Rate, request.Block = cmp.Or(request.Rate, sc.Rate), cmp.Or(request.Block, sc.Block)
+	sc.Rate, sc.Block, sc.Steps = request.Rate, request.Block, nil
+	if len(request.Beam) > 0 {
+		sc.Beam = request.Beam
+	}
+	if len(request.Token) > maxTokenBytes || len(request.Beam) > maxPhases {
+		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes and %d phases of beam", maxTokenBytes, maxPhases)
+	}
+	if err := sc.Check(); err != nil {
+		return api.Run{}, api.ErrInvalid.With("%v", err)
+	}
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
+		notReady := cmp.Or(checkRunnable(book, request.Menu), l.roster.checkReady(book.Members(), request.Partial, now))
+		run, err := book.StartRun(c.who, request, notReady, now)
+		if err == nil {
+			l.roster.beginRun(run.Number)
+		}
+		return run, err
+	})
+}
+
+func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
+		return book.StopRun(c.who, request.Run, now)
+	})
+}
+
+func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+		book.HoldStageTwo(c.who, hold.Held, now)
+		return api.None{}, nil
+	})
+}
+
+func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+		return api.None{}, book.SetStanding(c.who, request, now)
+	})
+}
+
+func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.Scrub(c.who, now), nil })
+}
