@@ -101,7 +101,7 @@ func (o *options) localDir() string {
 // replaces the folder in which the site's nodes keep their files.
 func (o *options) loadSite() (*site.Site, error) {
 	if o.siteFile == "" {
-		s, err := site.Load(filepath.Join(o.localDir(), "site.yaml"))
+		s, err := site.Load(filepath.Join(o.localDir(), site.FileName))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("no cluster in %s: name one with --dir or --site, or start one with `kestrel up`", o.localDir())
 		}
@@ -128,10 +128,7 @@ func (o *options) connect() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	creds, err := credentials.Load(s.Credentials, credentials.Operator)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		creds, err = credentials.Load(s.Credentials, credentials.Reader)
-	}
+	creds, err := credentials.LoadUser(s.Credentials)
 	if err != nil {
 		return nil, err
 	}

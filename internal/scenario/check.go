@@ -105,7 +105,7 @@ func (s Scenario) checkCluster(c *checker) {
 	within(c, "cluster.farm", n.Farm, 1, maxNodes)
 	c.require(n.Store >= 2, "cluster.store", "two copies need at least 2 stores")
 	within(c, "cluster.store", n.Store, 2, maxNodes)
-	within(c, "cluster.control", n.Control, 1, 7)
+	c.require(n.Control == 1 || n.Control == 3 || n.Control == 5, "cluster.control", "a quorum has 1, 3 or 5 nodes, not %d", n.Control)
 	c.require(n.Racks >= 2, "cluster.racks", "two copies need at least 2 racks")
 	within(c, "cluster.racks", n.Racks, 2, maxNodes)
 }

@@ -13,6 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/fill/firewall"
 	"valmont.example/kestrel/internal/fill/supervise"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/scenario"
 	"valmont.example/kestrel/internal/site"
 )
@@ -52,16 +53,16 @@ func (in *Injector) Run(ctx context.Context, plan Plan, start time.Time) {
 	var wg sync.WaitGroup
 	for _, f := range plan {
 		f.Nodes = slices.DeleteFunc(slices.Clone(f.Nodes), func(n site.Node) bool { return in.Processes[n] == nil })
-		if len(f.Nodes) > 0 && !f.Missed(start) {
+		if len(f.Nodes) > 0 && !f.missed(start) {
 			wg.Go(func() { in.run(ctx, f, start) })
 		}
 	}
 	wg.Wait()
 }
 
-// Missed reports whether it is too late for the fault, as it is for a machine
+// missed reports whether it is too late for the fault, as it is for a machine
 // that was off at the time.
-func (f Fault) Missed(start time.Time) bool {
+func (f Fault) missed(start time.Time) bool {
 	const lateness = 2 * time.Second // at which a machine may hear of a run's start
 	now := time.Since(start)
 	return now > f.At+lateness && !f.InForce(now)
@@ -162,9 +163,9 @@ func slow(ctx context.Context, p *supervise.Process, factor float64) {
 	running := time.Duration(float64(period) / factor)
 	for ctx.Err() == nil {
 		resume := p.Pause()
-		SleepUntil(ctx, time.Now().Add(period-running))
+		pace.Sleep(ctx, period-running)
 		resume()
-		SleepUntil(ctx, time.Now().Add(running))
+		pace.Sleep(ctx, running)
 	}
 }
 
@@ -213,11 +214,7 @@ func (p Plan) CheckCuts(s *site.Site, wall *firewall.Firewall) error {
 
 // SleepUntil reports whether t came before ctx ended.
 func SleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-	return ctx.Err() == nil
+	return pace.Sleep(ctx, time.Until(t))
 }
 
 // Since returns the seconds since start, to the millisecond.

@@ -72,10 +72,18 @@ func (p *Process) FillDisk() (undo func(), err error) {
 	change := func(by int) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.diskFull += by
+		p.diskFull = max(0, p.diskFull+by)
 		return p.limitFiles()
 	}
 	return func() { _ = change(-1) }, change(+1)
+}
+
+// FreeDisk undoes every FillDisk in force.
+func (p *Process) FreeDisk() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.diskFull = 0
+	_ = p.limitFiles() // it succeeded when the limit was set
 }
 
 func (p *Process) limitFiles() error {

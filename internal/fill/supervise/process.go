@@ -221,10 +221,12 @@ func (p *Process) Deaths() []string {
 }
 
 // Close asks the process to end, kills it if it has not within grace, and
-// returns when its whole group is gone. Call it once.
+// returns when its whole group is gone.
 func (p *Process) Close(grace time.Duration) {
 	p.mu.Lock()
-	close(p.closing)
+	if !p.isClosing() {
+		close(p.closing)
+	}
 	p.killed = true
 	if p.pid != 0 {
 		_ = unix.Kill(p.pid, unix.SIGTERM)

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/control"
+	"valmont.example/kestrel/internal/farm"
+	"valmont.example/kestrel/internal/fill/janitor"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/readout"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store"
+)
+
+func init() {
+	commands = append(commands,
+		nodeCommand(site.Readout, readout.Run, "Run one readout node, which holds fragments until their events are judged"),
+		nodeCommand(site.Farm, farm.Run, "Run one farm node, which builds and judges events"),
+		nodeCommand(site.Store, store.Run, "Run one store, which keeps parked and saved events"),
+		nodeCommand(site.Control, control.Run, "Run one control node, which keeps the ledger and serves the control room"),
+		newJanitorCommand)
+}
+
+func nodeCommand(role site.Role, run func(context.Context, node.Env) error, short string) func(*options) *cobra.Command {
+	return func(o *options) *cobra.Command {
+		asked := site.Node{Role: role}
+		cmd := &cobra.Command{
+			Use:     string(role),
+			Short:   short,
+			Example: fmt.Sprintf("  kestrel %s --site site.yaml --index 2", role),
+			Args:    cobra.NoArgs,
+			RunE: func(cmd *cobra.Command, _ []string) error {
+				s, err := o.loadSite()
+				if err != nil {
+					return err
+				}
+				n, listed := s.Find(asked.Name())
+				if joins := cmd.Flags().Changed("host") || cmd.Flags().Changed("port") || cmd.Flags().Changed("rack"); !listed || joins {
+					if n, err = s.Join(asked); err != nil {
+						return err
+					}
+				}
+				return runNode(cmd.Context(), s, n, run)
+			},
+		}
+		cmd.Flags().IntVar(&asked.Index, "index", 0, "which node of this role to be, from 0")
+		if role == site.Farm || role == site.Store {
+			cmd.Flags().StringVar(&asked.Host, "host", "", "`address` of a node that joins without being in the site file (default 127.0.0.1)")
+			cmd.Flags().IntVar(&asked.Port, "port", 0, "first port of such a node")
+			cmd.Flags().IntVar(&asked.Rack, "rack", 0, "rack of such a node")
+		}
+		return cmd
+	}
+}
+
+func runNode(ctx context.Context, s *site.Site, n site.Node, run func(context.Context, node.Env) error) error {
+	env, err := node.Start(s, n)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(env.Log)
+	if err = run(ctx, env); ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = nil // being asked to stop is a node's normal end
+	}
+	return errors.Join(err, env.Close())
+}
+
+func newJanitorCommand(*options) *cobra.Command {
+	return &cobra.Command{
+		Use:    janitor.Command,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return janitor.Run(cmd.InOrStdin()) },
+	}
+}

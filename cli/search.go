@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/fill"
+	"valmont.example/kestrel/internal/scenario"
+)
+
+func init() { commands = append(commands, newSearchCommand) }
+
+func newSearchCommand(o *options) *cobra.Command {
+	var search fill.Search
+	cmd := &cobra.Command{
+		Use:   "search SCENARIO",
+		Short: "Find the highest rate at which a scenario passes every time",
+		Long: `Takes the scenario's fill again and again on this machine, each time in a new
+temporary folder (set TMPDIR to choose the disk), and prints the highest rate
+that passed --repeats times out of --repeats.`,
+		Example:           "  kestrel search reference.yaml --rate 50000",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeScenario,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sc, err := readScenario(cmd, args, scenario.Scenario{})
+			if err != nil {
+				return err
+			}
+			if search.Repeats < 1 || !(search.Precision > 0) {
+				return errors.New("--repeats and --precision must be above 0")
+			}
+			search.Start = sc.Rate
+			search.Try = func(rate float64) (bool, error) {
+				sc.Rate = rate
+				return o.tryRate(cmd, sc)
+			}
+			best, failed, err := search.Run()
+			if err != nil {
+				return err
+			}
+			if o.json {
+				return printJSON(cmd, map[string]any{"highest_rate": best, "repeats": search.Repeats, "lowest_failing_rate": failed})
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "highest rate: %s events/s passed %d of %[2]d; %s failed\n",
+				humanize.Commaf(best), search.Repeats, humanize.Commaf(failed))
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.Float64("rate", 0, "events a second to start from, in place of the scenario's")
+	flags.Uint64("seed", 0, "seed, in place of the scenario's")
+	flags.IntVar(&search.Repeats, "repeats", 3, "passes in a row that a rate needs")
+	flags.Float64Var(&search.Precision, "precision", 0.05, "stop when the failing rate is within this share of the passing one")
+	return cmd
+}
+
+// tryRate takes one fill of a search, and prints a line on it.
+func (o *options) tryRate(cmd *cobra.Command, sc scenario.Scenario) (passed bool, err error) {
+	if err := sc.Check(); err != nil {
+		return false, err
+	}
+	result, err := fill.Run(cmd.Context(), fill.Config{Scenario: sc})
+	report := result.Report
+	if errors.Is(err, fill.ErrMemory) {
+		report = &fill.Report{Name: sc.Name, Seed: sc.Seed, Rate: sc.Rate, Violations: []string{err.Error()}}
+	} else if err != nil {
+		return false, err
+	}
+	if o.json {
+		return result.Passed, printJSON(cmd, report)
+	}
+	outcome := fmt.Sprintf("passed: worst residence %.0f ms, drain %.1f s", report.ResidenceMs.Max, report.DrainS)
+	if !result.Passed {
+		outcome = "failed: " + strings.Join(report.Violations[:min(3, len(report.Violations))], "; ")
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s events/s %s\n", humanize.Commaf(sc.Rate), outcome)
+	return result.Passed, err
+}

@@ -1,0 +1,92 @@
+package fill
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
+
+	"valmont.example/kestrel/internal/site"
+)
+
+// cores is how many processors this machine lets us use, container limits included.
+func cores() int { return runtime.GOMAXPROCS(0) }
+
+// shareOfCores is the GOMAXPROCS of one of several processes of a role. Were each
+// to take the whole machine, their idle threads would spin against each other.
+// The one extra lets a process take up the slack of a dead one.
+func shareOfCores(cores, processes int) int {
+	return max(2, min(cores, cores/processes+1))
+}
+
+// ErrMemory refuses a rate that is too high for this machine.
+var ErrMemory = errors.New("not enough memory")
+
+// processBytes is about what a node needs apart from a readout's buffer.
+const processBytes = 48 << 20
+
+// checkMemory refuses a fill whose readout buffers cannot fit, before the kernel
+// refuses it by killing something.
+func checkMemory(s *site.Site, nodes []site.Node, available uint64) error {
+	sc, boardBytes := s.Scenario, s.Scenario.BoardBytes()
+	var eventBytes float64
+	for _, n := range nodes {
+		for _, bytes := range boardBytes[n.FirstBoard : n.FirstBoard+n.Boards] {
+			eventBytes += bytes
+		}
+	}
+	buffers := uint64(eventBytes * sc.PeakRate() * sc.ReadoutBuffer.Seconds())
+	if need := buffers + uint64(len(nodes))*processBytes; need > available {
+		return fmt.Errorf("%w: this machine has %s free and needs %s, of which %s hold %v of beam at %s events/s; lower the rate or readout_buffer",
+			ErrMemory, humanize.IBytes(available), humanize.IBytes(need), humanize.IBytes(buffers), sc.ReadoutBuffer, humanize.Commaf(sc.PeakRate()))
+	}
+	return nil
+}
+
+// availableMemory is what the machine has free, or the container's limit if that
+// is less. It is unbounded if neither can be read.
+func availableMemory() uint64 {
+	available := ^uint64(0)
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := proc.Meminfo(); err == nil && info.MemAvailableBytes != nil {
+			available = *info.MemAvailableBytes
+		}
+	}
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // absent, or "max", if there is no limit
+	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		available = min(available, limit)
+	}
+	return available
+}
+
+// tcpCounts is the kernel's tally for a whole network namespace, other programs'
+// connections included.
+type tcpCounts struct {
+	Namespace   string `json:"namespace"` // so that hosts which share one are counted once
+	Retransmits uint64 `json:"retransmits"`
+	Timeouts    uint64 `json:"timeouts"`
+}
+
+// readTCPCounts gives zero for what the kernel does not tell.
+func readTCPCounts() tcpCounts {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, _ := os.Readlink("/proc/self/ns/net")
+	hostname, _ := os.Hostname() // machines cloned while running have one boot ID
+	counts := tcpCounts{Namespace: hostname + " " + strings.TrimSpace(string(boot)) + " " + namespace}
+	self, err := procfs.Self()
+	if err != nil {
+		return counts
+	}
+	if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {
+		counts.Retransmits = uint64(*snmp.RetransSegs)
+	}
+	if netstat, err := self.Netstat(); err == nil && netstat.TCPTimeouts != nil {
+		counts.Timeouts = uint64(*netstat.TCPTimeouts)
+	}
+	return counts
+}
