@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/pace"
 )
 
 // heartbeatPeriod keeps control's load near a thousand heartbeats a second until
@@ -40,10 +41,8 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 			}
 		}
 		// The jitter spreads out nodes that a power cut or an election lined up.
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, period*3/4+rand.N(period/4)) {
 			return
-		case <-time.After(period*3/4 + rand.N(period/4)):
 		}
 	}
 }

@@ -176,3 +176,13 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestWarnings(t *testing.T) {
+	if got := parse(t, string(Example)).Warnings(); got != nil {
+		t.Errorf("the example draws warnings: %q", got)
+	}
+	got := parse(t, strings.Replace(string(Example), "racks: 3", "racks: 2", 1)).Warnings()
+	if len(got) != 2 || !strings.Contains(got[1], "rack 0 has 2 of the 3") {
+		t.Errorf("with two racks: %q", got)
+	}
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/control/view"
+	"valmont.example/kestrel/internal/control/web"
+	"valmont.example/kestrel/internal/pace"
+)
+
+func init() { commands = append(commands, newStatusCommand) }
+
+// watchPatience is how long --watch leaves a status on the screen unconfirmed.
+const watchPatience = 4 * time.Second
+
+func newStatusCommand(o *options) *cobra.Command {
+	var watch, nodes bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show rates, margins, alarms and nodes, as the control room does",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			show := func(s api.Status) error { return printStatus(o, cmd, c, s) }
+			if nodes {
+				show = func(s api.Status) error { return printNodes(o, cmd, s.Nodes) }
+			}
+			if watch {
+				return watchStatus(o, cmd, c.Control, show)
+			}
+			s, err := c.Control.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return show(s)
+		}),
+	}
+	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second, until interrupted")
+	cmd.Flags().BoolVar(&nodes, "nodes", false, "list every node instead")
+	return cmd
+}
+
+func printStatus(o *options, cmd *cobra.Command, c *connection, s api.Status) error {
+	text := view.Of(s).Text()
+	if leader, ok := c.Site.Find(s.Leader); ok {
+		text += "\nControl room: " + web.URL(leader)
+	}
+	return o.say(cmd, s, "%s", text)
+}
+
+func printNodes(o *options, cmd *cobra.Command, nodes []api.NodeStatus) error {
+	return printRows(o, cmd, nodes, "NODE\tSTATE\tDETAIL", func(n api.NodeStatus) []any {
+		cell := view.NodeOf(n)
+		return []any{view.Printable(cell.Name), cell.State, view.Printable(cell.Detail)}
+	})
+}
+
+// watchStatus outlives control's outages. It never leaves old figures standing as
+// if they were current.
+func watchStatus(o *options, cmd *cobra.Command, control *api.Client, show func(api.Status) error) error {
+	screen, _ := cmd.OutOrStdout().(*os.File)
+	redraw := screen != nil && !o.json && term.IsTerminal(int(screen.Fd()))
+	heard := time.Now()
+	for alive := true; alive; alive = pace.Sleep(cmd.Context(), time.Second) {
+		ctx, cancel := context.WithTimeout(cmd.Context(), watchPatience)
+		s, err := control.Status(ctx)
+		cancel()
+		if cmd.Context().Err() != nil {
+			break
+		}
+		if redraw {
+			_, _ = fmt.Fprint(screen, "\x1b[H\x1b[2J") // a broken screen fails the next write too
+		}
+		if err != nil {
+			cmd.PrintErrf("STALE: no status for %v: %v\n", time.Since(heard).Round(time.Second), err)
+			continue
+		}
+		heard = time.Now()
+		if err := show(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}

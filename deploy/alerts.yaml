@@ -1,0 +1,42 @@
+# Prometheus alert rules. Every control member exports the whole cluster, so each
+# rule first merges the members. Control decides what is an alarm; the control room
+# and `kestrel status` say what to do about each.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelCritical
+        expr: max without (instance) (kestrel_alarm{severity="critical"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Data is being lost, or soon will be: {{ $labels.name }}"
+          description: Run `kestrel status` for what to do.
+      - alert: KestrelWarning
+        expr: max without (instance) (kestrel_alarm{severity="warning"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A fault has not cleared by itself: {{ $labels.name }}"
+          description: Run `kestrel status` for what to do.
+      - alert: KestrelNoLeader
+        expr: max without (instance) (kestrel_control_up) == 0 or absent(kestrel_control_up)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No control leader answers, so stage two has stopped and the buffer is filling.
+          description: Start every control node. One that restarts with no leader alive waits for all the others.
+      - alert: KestrelResidenceHigh
+        expr: >
+          max without (instance, of) (kestrel_residence_seconds{of="p99"})
+          > 0.5 * max without (instance, of) (kestrel_residence_seconds{of="limit"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Events stay in the readouts for over half of the time that their memory allows.
+          description: Look for slow or silent farm nodes and stores, or lower the rate.
+      - alert: KestrelBufferFullWithinAnHour
+        expr: max without (instance) (predict_linear(kestrel_buffer_fill_ratio[15m], 3600) > 1 and kestrel_buffer_fill_ratio > 0.3)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: At this pace the buffer fills within an hour.
+          description: Resume stage two if it is held, add farm nodes or stores, or switch to a tighter menu.

@@ -1,0 +1,91 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Role is the nodes of one role, by rack, so that a rack's failure shows as one.
+type Role struct {
+	Name    site.Role `json:"name"`
+	Summary string    `json:"summary"` // names the nodes that are not up
+	Racks   []Rack    `json:"racks"`
+}
+
+// Rack is a role's nodes in one rack.
+type Rack struct {
+	Number int    `json:"number"`
+	Nodes  []Node `json:"nodes"`
+}
+
+// Node is one cell of the map.
+type Node struct {
+	Name   string `json:"name"`
+	State  string `json:"state"` // up, starting, silent, absent or retired
+	Detail string `json:"detail"`
+}
+
+const namesShown = 6
+
+func roles(nodes []api.NodeStatus) []Role {
+	var list []Role
+	for _, name := range site.Roles {
+		racks, byState := map[int][]Node{}, map[string][]string{}
+		total := 0
+		for _, n := range nodes {
+			if n.Role == name {
+				cell := NodeOf(n)
+				racks[n.Rack] = append(racks[n.Rack], cell)
+				byState[cell.State] = append(byState[cell.State], n.Name)
+				total++
+			}
+		}
+		role := Role{Name: name, Summary: summary(byState, total), Racks: []Rack{}}
+		for _, number := range slices.Sorted(maps.Keys(racks)) {
+			role.Racks = append(role.Racks, Rack{Number: number, Nodes: racks[number]})
+		}
+		list = append(list, role)
+	}
+	return list
+}
+
+func summary(byState map[string][]string, total int) string {
+	text := fmt.Sprintf("%s of %s up", count(len(byState["up"])), count(total))
+	for _, state := range []string{"silent", "absent", "starting", "retired"} {
+		names := byState[state]
+		if len(names) > 0 {
+			text += fmt.Sprintf("; %s: %s", state, strings.Join(names[:min(len(names), namesShown)], ", "))
+		}
+		if len(names) > namesShown {
+			text += fmt.Sprintf(" and %d more", len(names)-namesShown)
+		}
+	}
+	return text
+}
+
+// NodeOf describes one node.
+func NodeOf(n api.NodeStatus) Node {
+	cell := Node{Name: n.Name, State: "up", Detail: fmt.Sprintf("%s, rack %d", n.Host, n.Rack)}
+	switch {
+	case cmp.Or(n.Standing, api.Present) != api.Present:
+		cell.State = string(n.Standing)
+	case !n.Alive:
+		cell.State = "silent"
+		cell.Detail += ", unheard for " + span(n.SilentS)
+	case !n.Ready:
+		cell.State = "starting"
+	}
+	if n.Role == site.Store {
+		cell.Detail += ", segments " + count(n.Segments)
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.Metrics)) {
+		cell.Detail += ", " + name + " " + threeDigits(n.Metrics[name])
+	}
+	return cell
+}

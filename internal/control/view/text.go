@@ -1,0 +1,58 @@
+package view
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+)
+
+// Text lays the view out for a terminal.
+func (v View) Text() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	row := func(cells ...string) {
+		for i := range cells {
+			cells[i] = Printable(cells[i])
+		}
+		_, _ = fmt.Fprintln(table, strings.Join(cells, "\t")) // a Builder takes everything
+	}
+	row(v.Headline)
+	row(v.Run)
+	row(v.Menu)
+	for _, a := range v.Alarms {
+		row()
+		row(strings.ToUpper(string(a.Severity)) + ": " + a.Message)
+		row("  " + a.Action)
+	}
+	for _, figures := range [][]Figure{v.Flow, v.Health} {
+		row()
+		for _, f := range figures {
+			row(f.Label, f.Text, f.Detail)
+		}
+	}
+	for i, s := range v.Streams {
+		if i == 0 {
+			row()
+			row("STREAM", "RATE", "SAVED", "DROP RATE", "DROPPED")
+		}
+		row(s.Name, s.Rate, s.Saved, s.DropRate, s.Dropped)
+	}
+	row()
+	for _, r := range v.Roles {
+		row(string(r.Name), r.Summary)
+	}
+	row("leader", v.Leader)
+	_ = table.Flush()
+	return text.String()
+}
+
+// Printable replaces the characters with which a name could steer a terminal.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, text)
+}

@@ -1,0 +1,68 @@
+// @ts-check
+// Everything on the page is built here, and strings only ever become text nodes.
+
+/**
+ * @param {string} tag
+ * @param {string} className
+ * @param {...(Node|string)} children
+ * @returns {HTMLElement}
+ */
+export function html(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string|number>} attributes
+ * @param {...(Node|string)} children
+ * @returns {SVGElement}
+ */
+export function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} id
+ * @returns {HTMLElement}
+ */
+export function byId(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no #${id}`);
+  return element;
+}
+
+/**
+ * Makes parent's children look like the given ones, keeping the nodes that it can,
+ * so that a tooltip or a selection survives each refresh.
+ * @param {Node} parent
+ * @param {Array<Node|string>} children
+ * @returns {void}
+ */
+export function show(parent, children) {
+  const old = [...parent.childNodes];
+  children.forEach((child, i) => {
+    const wanted = typeof child === "string" ? document.createTextNode(child) : child;
+    const have = old[i];
+    if (!have) parent.appendChild(wanted);
+    else if (have instanceof Element && wanted instanceof Element && have.tagName === wanted.tagName) update(have, wanted);
+    else if (!have.isEqualNode(wanted)) have.replaceWith(wanted);
+  });
+  for (const extra of old.slice(children.length)) extra.remove();
+}
+
+/**
+ * @param {Element} have
+ * @param {Element} wanted
+ * @returns {void}
+ */
+function update(have, wanted) {
+  for (const name of have.getAttributeNames()) if (!wanted.hasAttribute(name)) have.removeAttribute(name);
+  for (const { name, value } of wanted.attributes) if (have.getAttribute(name) !== value) have.setAttribute(name, value);
+  show(have, [...wanted.childNodes]);
+}
