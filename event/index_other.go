@@ -1,0 +1,6 @@
+//go:build !amd64 || purego
+
+package event
+
+// indexInOrder leaves every record to indexAnyOrder.
+func indexInOrder([]byte, int, uint32, uint64, int, []uint32) bool { return false }

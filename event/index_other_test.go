@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package event
+
+func kernels() map[string]kernel { return nil }
