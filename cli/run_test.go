@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/control"
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/site"
+)
+
+// startControlAlone runs a real control node, among nodes that only send heartbeats.
+// Their readout ends a run as soon as it is asked to.
+func startControlAlone(t *testing.T) (dir string) {
+	sc := scenario.Default()
+	sc.Cluster = scenario.Cluster{Readout: 1, Farm: 1, Store: 2, Control: 1, Racks: 2}
+	dir = t.TempDir()
+	s := site.Local(sc, dir)
+	if err := credentials.Create(s.Credentials); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Save(filepath.Join(dir, site.FileName)); err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, n := range s.Nodes {
+		env, err := node.Start(s, n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		running.Go(func() {
+			defer func() { _ = env.Close() }()
+			if err := actAs(t.Context(), env); err != nil && t.Context().Err() == nil {
+				t.Error(err)
+			}
+		})
+	}
+	return dir
+}
+
+func actAs(ctx context.Context, env node.Env) (err error) {
+	if env.Node.Role == site.Control {
+		return control.Run(ctx, env)
+	}
+	env.Heartbeats(ctx, nil, func(orders api.Orders) {
+		if run := orders.Run; env.Node.Role == site.Readout && run != nil && run.Stop {
+			_, err = env.Control.ReportBlocks(ctx, api.BlockReport{Run: run.Number, Blocks: []api.BlockCut{{}}, Ended: true, Total: 1})
+		}
+	})
+	return err
+}
+
+func TestRunControlCommands(t *testing.T) {
+	dir := startControlAlone(t)
+	for _, step := range []struct {
+		command, says string
+		fails         bool
+	}{
+		{"run stop", "no run yet", true},
+		{"run start --menu nowhere.yaml", "no file either", true},
+		{"run start --rate -5", "rate", true},
+		{"run strat", "unknown command", true},
+		{"run start --boards --json", `"external":true`, false},
+		{"run start", "run 1 has not ended", true},
+		{"stage2 hold", "held", false},
+		{"node retire store-0", "two racks", true},
+		{"node absent readout-0", "last readout", true},
+		{"run stop --drain", "run 1 has ended", false},
+		{"run start --for 1s", "run 2 starts", false},
+		{"run list", "done", false},
+		{"history", "stage2 hold", false},
+	} {
+		var out bytes.Buffer
+		root := newRootCommand()
+		root.SetOut(&out)
+		root.SetArgs(append(strings.Fields(step.command), "--dir", dir))
+		err := root.ExecuteContext(t.Context())
+		if err != nil {
+			out.WriteString(err.Error())
+		}
+		if (err != nil) != step.fails || !strings.Contains(out.String(), step.says) {
+			t.Fatalf("%s: error %v, output %q; want %q", step.command, err, out.String(), step.says)
+		}
+	}
+}
