@@ -26,7 +26,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	var sample trialSample
 	var rate float64
 	cmd := &cobra.Command{
-		Use:   "try MENU [RAW-FILE...]",
+		Use:   "try MENU [RAW-FILE-OR-FOLDER...]",
 		Short: "Measure each line's rate, overlaps, efficiency and CPU on a sample",
 		Long: "Measure each line's rate, overlaps, efficiency and CPU time on a sample: the generator's collisions, " +
 			"a run's unbiased stream, or exported raw files. Only --run needs a cluster." + menuArgumentHelp,
@@ -65,7 +65,11 @@ func (s trialSample) try(ctx context.Context, o *options, m *menu.Menu) (trial.R
 	case fromFiles && (s.recorded || fromScenario) || s.recorded && fromScenario:
 		return trial.Report{}, errors.New("give one sample: raw files, --run and --stream, or --scenario")
 	case fromFiles:
-		return trial.Files(ctx, m, s.files, s.limit)
+		paths, err := rawFiles(s.files)
+		if err != nil {
+			return trial.Report{}, err
+		}
+		return trial.Files(ctx, m, paths, s.limit)
 	case s.recorded:
 		return s.tryRun(ctx, o, m)
 	case fromScenario:

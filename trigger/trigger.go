@@ -11,7 +11,11 @@
 // processors, such as Exp, Log and Pow.
 package trigger
 
-import "valmont.example/kestrel/event"
+import (
+	"slices"
+
+	"valmont.example/kestrel/event"
+)
 
 // Spec describes one version of an algorithm.
 type Spec struct {
@@ -77,7 +81,12 @@ type Input struct {
 type Table struct {
 	Width  int
 	Values []float64
+	// Columns is the Spec's, in any table that Kestrel passes to an algorithm.
+	Columns []string
 }
+
+// Column is the index in a row of the named column, or -1.
+func (t *Table) Column(name string) int { return slices.Index(t.Columns, name) }
 
 // Add appends a row. It panics unless the row has a value for each column.
 func (t *Table) Add(row ...float64) {

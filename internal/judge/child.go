@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -200,8 +199,11 @@ func (c *child) endStage(d *docket, r *result, work uint64, start time.Duration)
 // noteMasses takes what the menu has already reconstructed. To run an algorithm
 // just for a plot could hang, and so change the decision.
 func (r *result) noteMasses(ev *menu.Evaluator) {
-	dimuons, columns := ev.Filled("dimuons")
-	if column := slices.Index(columns, "mass"); column >= 0 {
+	dimuons := ev.Filled("dimuons")
+	if dimuons == nil {
+		return
+	}
+	if column := dimuons.Column("mass"); column >= 0 {
 		for i := range min(dimuons.Len(), len(r.massesMeV)) {
 			r.massesMeV[i] = int32(min(1000*dimuons.Row(i)[column], 1e9))
 		}

@@ -1,6 +1,10 @@
 package judge
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/pace"
+)
 
 // CPULimit is the CPU time after which an algorithm is taken to hang. It is
 // never wall time, which passes too when a node is stopped or short of CPU.
@@ -39,15 +43,8 @@ func (s *stall) look(progress uint64, cpu time.Duration, asleep func() bool) tim
 
 // watch kills children that pass their limit, until the pool closes.
 func (p *Pool) watch() {
-	ticker := time.NewTicker(watchPeriod)
-	defer ticker.Stop()
 	var busy []assignment
-	for {
-		select {
-		case <-p.closed.Done():
-			return
-		case <-ticker.C:
-		}
+	for pace.Sleep(p.closed, watchPeriod) {
 		busy = p.queue.assignments(busy[:0])
 		for _, a := range busy {
 			pid := a.process.Pid

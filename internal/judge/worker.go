@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"valmont.example/kestrel/internal/pace"
 )
 
 const restartPause = 200 * time.Millisecond // after a child that never became ready
@@ -44,10 +46,7 @@ func (p *Pool) supervise(seat int, started chan<- error) {
 			p.serve(w)
 		} else if p.closed.Err() == nil {
 			slog.Warn("cannot start a judging process", "error", err)
-			select {
-			case <-time.After(restartPause):
-			case <-p.closed.Done():
-			}
+			pace.Sleep(p.closed, restartPause)
 		}
 		if p.closed.Err() != nil {
 			return

@@ -2,7 +2,6 @@ package menu
 
 import (
 	"math"
-	"slices"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/parcel"
@@ -54,7 +53,7 @@ func (ev *Evaluator) compile(requirements []Requirement) []requirement {
 	for _, r := range requirements {
 		next := requirement{table: ev.named(r.Algorithm), count: r.Count}
 		for _, c := range r.Cuts {
-			next.cuts = append(next.cuts, cut{slices.Index(next.table.spec.Columns, c.Column), c.Abs, relations[c.Op], c.Value})
+			next.cuts = append(next.cuts, cut{next.table.Column(c.Column), c.Abs, relations[c.Op], c.Value})
 		}
 		compiled = append(compiled, next)
 	}

@@ -34,7 +34,7 @@ func newTables(m *Menu, boards int) tables {
 	for i := range ts.all {
 		t := &ts.all[i]
 		t.spec = &m.Algorithms[i]
-		t.Width = len(t.spec.Columns)
+		t.Width, t.Columns = len(t.spec.Columns), t.spec.Columns
 		for _, name := range t.spec.Needs {
 			need := ts.named(name)
 			t.needs = append(t.needs, need)
@@ -76,13 +76,12 @@ func (ts *tables) Table(algorithm string) *trigger.Table {
 	return &t.Table
 }
 
-// Filled is an algorithm's table and its columns, or nil unless the algorithm
-// has already run on the current event.
-func (ts *tables) Filled(algorithm string) (*trigger.Table, []string) {
+// Filled is like Table, but nil unless the algorithm has already run.
+func (ts *tables) Filled(algorithm string) *trigger.Table {
 	if t := ts.named(algorithm); t != nil && ts.event != nil && t.serial == ts.serial {
-		return &t.Table, t.spec.Columns
+		return &t.Table
 	}
-	return nil, nil
+	return nil
 }
 
 func (ts *tables) fill(t *table) {

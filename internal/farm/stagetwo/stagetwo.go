@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/judge"
 	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
@@ -90,10 +91,7 @@ func (w *worker) lane(ctx context.Context, conveyor *judge.Conveyor) {
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("stage two will try again", "error", err)
-			select {
-			case <-time.After(troublePause):
-			case <-ctx.Done():
-			}
+			pace.Sleep(ctx, troublePause)
 		}
 	}
 }
@@ -122,18 +120,12 @@ func (w *worker) hold(ctx context.Context, task *api.Task, conveyor *judge.Conve
 // renew returns when the lease is lost or ctx ends. While control is out of
 // reach the work goes on, since only the commit needs a live lease.
 func (w *worker) renew(ctx context.Context, lease uint64) error {
-	ticker := time.NewTicker(api.RenewPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-			if err := w.Control.Renew(ctx, lease); errors.Is(err, api.ErrLeaseLost) {
-				return err
-			}
+	for pace.Sleep(ctx, api.RenewPeriod) {
+		if err := w.Control.Renew(ctx, lease); errors.Is(err, api.ErrLeaseLost) {
+			return err
 		}
 	}
+	return ctx.Err()
 }
 
 func (w *worker) do(ctx context.Context, task *api.Task, conveyor *judge.Conveyor) (api.Commit, error) {

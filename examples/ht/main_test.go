@@ -1,0 +1,43 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/trigger"
+)
+
+// asCommand makes the test binary act as the example's command.
+const asCommand = "HT_TEST_AS_COMMAND"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asCommand) != "" {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+func TestSumLeavesOutSoftClusters(t *testing.T) {
+	clusters := &trigger.Table{Width: 2, Columns: []string{"eta", "et"}, Values: []float64{1, 70, 1, 4, 1, 60}}
+	out := trigger.Table{Width: 2}
+	newHT(trigger.Setup{Calibration: map[string]float64{"ht_min_et": 5}}).Run(&trigger.Input{Needs: []*trigger.Table{clusters}}, &out)
+	if !slices.Equal(out.Values, []float64{130, 2}) {
+		t.Errorf("got %v", out.Values)
+	}
+}
+
+func TestLineSavesJets(t *testing.T) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "menu", "try", "ht.yaml", "--json")
+	cmd.Env, cmd.Stderr = append(os.Environ(), asCommand+"=1"), os.Stderr
+	out, err := cmd.Output()
+	var report struct{ Total struct{ Saved float64 } }
+	if err == nil {
+		err = json.Unmarshal(out, &report)
+	}
+	if err != nil || report.Total.Saved == 0 || report.Total.Saved > 0.01 {
+		t.Errorf("the line saves a share of %g; error %v", report.Total.Saved, err)
+	}
+}

@@ -1,0 +1,314 @@
+package stagetwo
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/judge"
+	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/menu/menutest"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/storeclient"
+)
+
+func TestMain(m *testing.M) {
+	judge.ChildMain()
+	os.Exit(m.Run())
+}
+
+type toy = menutest.Event
+
+var (
+	keeper = toy{Pt: []float64{30}}
+	dud    = toy{Pt: []float64{15}}
+
+	saved    = parcel.Outcome{Reason: parcel.Saved, Passed: menutest.Hard, Fired: menutest.Hard, Streams: menutest.Physics}
+	failed   = parcel.Outcome{Reason: parcel.Stage2, Passed: menutest.Hard}
+	rejected = parcel.Outcome{Reason: parcel.Stage1}
+	debug    = parcel.Outcome{Reason: parcel.Debug}
+)
+
+// node is stage two on real stores, under a ledger that the test plays.
+type node struct {
+	t       *testing.T
+	cluster *storetest.Cluster
+	stores  *storeclient.Client
+	menu    *menu.Menu
+	tasks   chan *api.Task
+	answers chan any // a Commit or a Failure
+	serial  uint64
+	renewed atomic.Bool // and so told that the lease is lost, if revoke is set
+	revoke  atomic.Bool
+}
+
+func (n *node) Lease(ctx context.Context, _ string) (*api.Task, error) {
+	select {
+	case task := <-n.tasks:
+		return task, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *node) Renew(context.Context, uint64) error {
+	if n.renewed.Store(true); n.revoke.Load() {
+		return api.ErrLeaseLost
+	}
+	return api.ErrUnavailable // which must not stop the work
+}
+
+func (n *node) Commit(_ context.Context, c api.Commit) error { n.answers <- c; return nil }
+func (n *node) Fail(_ context.Context, f api.Failure) error  { n.answers <- f; return nil }
+
+func (n *node) Menu(_ context.Context, version string) (api.Menu, error) {
+	if version == n.menu.Version {
+		return api.Menu{Text: n.menu.Text}, nil
+	}
+	return api.Menu{Text: []byte(menutest.Text + "algorithms: {toy_sum: 2}")}, nil
+}
+
+// start runs the node farm-0.
+func start(t *testing.T) *node {
+	t.Parallel()
+	n := &node{t: t, cluster: storetest.Start(t, 3), menu: menutest.Parse(t, menutest.Text), tasks: make(chan *api.Task), answers: make(chan any, 8)}
+	n.stores = n.cluster.Client()
+	s := &site.Site{}
+	s.Scenario.Detector.Boards = menutest.Boards
+	ended := make(chan error)
+	go func() {
+		ended <- Run(t.Context(), Config{Site: s, Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2})
+	}()
+	t.Cleanup(func() { n.check(<-ended) })
+	return n
+}
+
+func (n *node) check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// built is a builder's parcel for a range: events parked for a reason, and the rest rejected.
+func (n *node) built(run uint32, block uint64, r ids.Range, reason parcel.Reason, events map[uint64]toy) *parcel.Parcel {
+	p := &parcel.Parcel{Sheet: parcel.Sheet{Run: run, Block: block, Menu: n.menu.Version}}
+	for id := range each(ids.Of(r)) {
+		v := parcel.Verdict{Range: ids.One(id), Outcome: rejected}
+		if e, ok := events[id]; ok {
+			v.Outcome, v.Held = parcel.Outcome{Reason: reason}, true
+			p.Events = append(p.Events, parcel.Stored{ID: id, Data: e.Bytes(run, id)})
+		}
+		p.Sheet.Add(v)
+	}
+	return p
+}
+
+func (n *node) put(parcels ...*parcel.Parcel) api.Source {
+	n.serial++
+	id, stores, err := n.stores.Put(n.t.Context(), segment.Result, n.serial, func(add func(*parcel.Parcel) error) (err error) {
+		for i := 0; i < len(parcels) && err == nil; i++ {
+			err = add(parcels[i])
+		}
+		return err
+	})
+	n.check(err)
+	return api.Source{Segment: id, Stores: stores}
+}
+
+// do gives out a task and returns the node's answer, which must be an Answer.
+func do[Answer api.Commit | api.Failure](n *node, task api.Task) Answer {
+	n.t.Helper()
+	n.serial++
+	task.Lease = n.serial
+	n.tasks <- &task
+	got := <-n.answers
+	answer, ok := got.(Answer)
+	if !ok {
+		n.t.Fatalf("the task ended with %T %+v", got, got)
+	}
+	return answer
+}
+
+func judging(source api.Source, strikes ...api.Strike) api.Task {
+	return api.Task{Kind: api.Judge, Inputs: []api.Source{source}, Strikes: strikes}
+}
+
+// output is a committed segment, as read from a store.
+type output struct {
+	t      *testing.T
+	sheets []parcel.Sheet
+	order  []uint64
+	events map[api.EventRef][]byte
+}
+
+func (n *node) read(c api.Commit) output {
+	o := output{t: n.t, events: map[api.EventRef][]byte{}}
+	var err error
+	o.sheets, err = n.stores.Sheets(n.t.Context(), c.Segment, c.Stores)
+	n.check(err)
+	n.check(n.stores.Scan(n.t.Context(), c.Segment, c.Stores, nil, func(run uint32, e parcel.Stored) error {
+		o.order, o.events[api.EventRef{Run: run, ID: e.ID}] = append(o.order, e.ID), slices.Clone(e.Data)
+		return nil
+	}))
+	return o
+}
+
+// expect checks an event's verdict, and its bytes if there should be any.
+func (o output) expect(run uint32, id uint64, outcome parcel.Outcome, late bool, data []byte) {
+	o.t.Helper()
+	var got []parcel.Verdict
+	for _, s := range o.sheets {
+		if v, ok := s.Find(id); ok && s.Run == run {
+			got = append(got, v)
+		}
+	}
+	if len(got) != 1 || got[0].Outcome != outcome || got[0].Late != late || got[0].Held != (data != nil) {
+		o.t.Errorf("event %d of run %d has verdicts %#v", id, run, got)
+	}
+	if !bytes.Equal(o.events[api.EventRef{Run: run, ID: id}], data) {
+		o.t.Errorf("event %d of run %d has the wrong bytes", id, run)
+	}
+}
+
+func span(first, end uint64) ids.Range { return ids.Range{First: first, End: end} }
+
+func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
+	n := start(t)
+	poison := toy{Pt: []float64{30}, Fault: menutest.Panic}
+	quarantine := n.built(1, 1, span(40, 42), parcel.Incomplete, map[uint64]toy{40: {}, 41: {}})
+	quarantine.Sheet.Weak = true
+	source := n.put(
+		n.built(1, 0, span(10, 20), parcel.Unjudged, map[uint64]toy{11: keeper, 12: dud, 13: {}, 14: poison}),
+		n.built(1, 0, span(0, 10), parcel.Parked, map[uint64]toy{1: keeper, 2: dud, 5: {Fault: menutest.Exit}}),
+		quarantine,
+		n.built(1, 1, span(41, 43), parcel.Parked, map[uint64]toy{41: keeper}),
+		n.built(1, 1, span(41, 43), parcel.Parked, map[uint64]toy{41: dud}),
+		n.built(2, 0, span(0, 10), parcel.Suspect, map[uint64]toy{1: dud, 5: keeper}),
+	)
+	source.Lost = map[uint32]ids.Set{1: {span(4, 7)}}
+	n.cluster.Stop(slices.IndexFunc(n.cluster.Nodes, func(s site.Node) bool { return s.Name() == source.Stores[0] }))
+
+	commit := do[api.Commit](n, judging(source))
+	want := []api.Part{
+		{Run: 1, Block: 0, IDs: ids.Set{span(0, 4), span(7, 20)}}, {Run: 1, Block: 1, IDs: ids.Set{span(40, 43)}}, {Run: 2, IDs: ids.Set{span(0, 10)}},
+	}
+	if !reflect.DeepEqual(commit.Parts, want) || commit.Segment.Kind != segment.Result || commit.Segment.Name != commit.Lease {
+		t.Errorf("committed %+v", commit)
+	}
+	o := n.read(commit)
+	o.expect(1, 0, rejected, false, nil)
+	o.expect(1, 1, saved, false, keeper.Bytes(1, 1))
+	o.expect(1, 2, failed, false, nil)
+	o.expect(1, 11, saved, true, keeper.Bytes(1, 11))
+	o.expect(1, 12, failed, true, nil)
+	o.expect(1, 13, rejected, true, nil)
+	o.expect(1, 14, debug, false, poison.Bytes(1, 14))
+	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
+	o.expect(1, 41, saved, false, keeper.Bytes(1, 41))
+	o.expect(2, 1, failed, true, nil)
+	o.expect(2, 5, saved, true, keeper.Bytes(2, 5))
+	if len(o.order) != 6 {
+		t.Errorf("the result holds events %v", o.order)
+	}
+}
+
+// Rule 6, and field reports 4 and 5.
+func TestDebugNeedsTwoNodes(t *testing.T) {
+	for name, fault := range map[string]menutest.Fault{"exit": menutest.Exit, "hang": menutest.Sleep} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, api.EventRef{Run: 1, ID: 3}
+			source := n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: keeper, 3: killer, 4: dud}))
+			for _, task := range []api.Task{judging(source), judging(source, api.Strike{EventRef: event, Nodes: []string{"farm-0"}})} {
+				if failure := do[api.Failure](n, task); !slices.Equal(failure.Strikes, []api.EventRef{event}) {
+					t.Errorf("one node reported %+v", failure)
+				}
+			}
+			elsewhere := []string{"farm-1"}
+			o := n.read(do[api.Commit](n, judging(source, api.Strike{EventRef: event, Nodes: elsewhere}, api.Strike{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: elsewhere})))
+			o.expect(1, 2, saved, false, keeper.Bytes(1, 2))
+			o.expect(1, 3, debug, false, killer.Bytes(1, 3))
+			o.expect(1, 4, failed, false, nil) // one strike is not enough
+		})
+	}
+}
+
+func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
+	n := start(t)
+	n.revoke.Store(true)
+	source := n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{3: {Fault: menutest.Sleep}}))
+	for range lanes + 1 { // the last is taken only when a lane has given up
+		task := judging(source)
+		n.tasks <- &task
+	}
+	time.Sleep(api.RenewPeriod / 2)
+	if !n.renewed.Load() || len(n.answers) > 0 {
+		t.Errorf("renewed: %v; answers: %d", n.renewed.Load(), len(n.answers))
+	}
+}
+
+func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
+	n := start(t)
+	foreign, hollow := n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper}), n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper})
+	foreign.Sheet.Menu, hollow.Events = "0123456789abcdef", nil
+	for want, task := range map[string]api.Task{
+		"which this binary lacks": judging(n.put(foreign)),
+		"does not hold it":        judging(n.put(hollow)),
+		"no final verdict on [9,10)": {
+			Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
+		},
+		"has two verdicts": {
+			Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version},
+			Inputs: []api.Source{n.put(n.built(1, 0, span(0, 5), 0, nil)), n.put(n.built(1, 0, span(4, 9), 0, nil))},
+		},
+	} {
+		if failure := do[api.Failure](n, task); !strings.Contains(failure.Reason, want) || len(failure.Strikes) > 0 {
+			t.Errorf("got %+v, want %q", failure, want)
+		}
+	}
+}
+
+func TestArchiveMergesInIDOrder(t *testing.T) {
+	for name, size := range map[string]struct{ padding, sheets int }{"one sheet": {0, 1}, "too large for one parcel": {60000, 2}} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			big, all := toy{Pt: []float64{30}, Padding: size.padding}, map[uint64]toy{}
+			for id := range uint64(1000) {
+				all[id] = big
+			}
+			var halves [2][]*parcel.Parcel
+			for i := range uint64(10) {
+				halves[i%2] = append(halves[i%2], n.built(1, i/7, span(100*i, 100*i+100), parcel.Parked, all))
+			}
+			task := api.Task{Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
+			for _, parcels := range [][]*parcel.Parcel{halves[1], halves[0][1:], {n.built(2, 0, span(0, 700), parcel.Parked, map[uint64]toy{200: keeper})}} {
+				result := do[api.Commit](n, judging(n.put(parcels...)))
+				task.Inputs = append(task.Inputs, api.Source{Segment: result.Segment, Stores: result.Stores})
+			}
+			commit := do[api.Commit](n, task)
+			if c := commit.Counts; c.Saved != 600 || c.DeadTime != 100 || c.Events() != 700 || !reflect.DeepEqual(commit.Parts, []api.Part{{Run: 1, IDs: ids.Set{span(0, 700)}}}) {
+				t.Errorf("committed %+v", commit)
+			}
+			o := n.read(commit)
+			if len(o.sheets) != size.sheets || len(o.order) != 600 || !slices.IsSorted(o.order) {
+				t.Errorf("%d sheets, and events %v", len(o.sheets), o.order)
+			}
+			o.expect(1, 99, parcel.Outcome{Reason: parcel.DeadTime}, false, nil)
+			for id := range each(ids.Set{span(100, 700)}) {
+				o.expect(1, id, saved, false, big.Bytes(1, id))
+			}
+		})
+	}
+}
