@@ -17,6 +17,7 @@ import (
 
 	"valmont.example/kestrel/internal/credentials"
 	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -111,10 +112,7 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 			c.leader.CompareAndSwap(at, c.after(at, hint, try))
 		}
 		if try%len(c.members) == 0 {
-			select {
-			case <-ctx.Done():
-			case <-time.After(retryPause):
-			}
+			pace.Sleep(ctx, retryPause)
 		}
 		if caller.Err() != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, caller.Err())

@@ -28,7 +28,7 @@ const (
 	Judge TaskKind = "judge"
 	// Archive has as inputs the result segments with verdicts in one block. The
 	// node merges their verdicts and events that are of Run and lie in Cut's
-	// range, and writes them as an Archive segment with one sheet.
+	// range, and writes them as an Archive segment, whose sheets are in ID order.
 	Archive TaskKind = "archive"
 )
 
