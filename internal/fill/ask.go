@@ -40,7 +40,10 @@ func (l *lead) publish(ctx context.Context) {
 	}
 }
 
+// postBulletin posts one at a time, so that an old one cannot overtake the verdict.
 func (l *lead) postBulletin(ctx context.Context) error {
+	l.posting.Lock()
+	defer l.posting.Unlock()
 	l.bulletinMu.Lock()
 	b := l.bulletin
 	l.bulletinMu.Unlock()

@@ -14,7 +14,8 @@ const (
 	// beyond shareSigmas standard deviations of chance.
 	shareTolerance = 0.2
 	shareSigmas    = 4.5
-	// shedAbove is the fill of the buffer below which prescales must not rise.
+	// shedAbove is the fill of the buffer below which prescales must not rise. It
+	// is not taken from the ledger, which it is there to check.
 	shedAbove = 0.6
 )
 

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/fill/fault"
 	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/site"
 )
 
 // errLeadSilent tells a machine that it is its turn to lead.
@@ -60,6 +61,7 @@ func (f *fill) follow(ctx context.Context) (verdict, error) {
 		}
 		switch silence := min(time.Since(heard), time.Since(reached)); {
 		case last.Verdict != nil:
+			f.linger(ctx)
 			return *last.Verdict, nil
 		case rank > slices.Index(f.leads(), last.Lead) && silence > time.Duration(rank+1)*f.config.Patience/4:
 			return verdict{}, errLeadSilent
@@ -81,6 +83,13 @@ func (f *fill) follow(ctx context.Context) (verdict, error) {
 		}
 	}
 	return verdict{}, ctx.Err()
+}
+
+// linger keeps this machine's control nodes up until all have heard the verdict.
+func (f *fill) linger(ctx context.Context) {
+	if len(f.ownOf(site.Control)) > 0 {
+		pace.Sleep(ctx, 2*time.Second+3*f.pollPeriod())
+	}
 }
 
 func (q *question) asks(host string) bool {

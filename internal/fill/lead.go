@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -29,6 +28,7 @@ type lead struct {
 	bulletinMu sync.Mutex
 	bulletin   bulletin
 	changed    chan struct{}
+	posting    sync.Mutex
 }
 
 func newLead(f *fill) *lead {
@@ -61,7 +61,8 @@ func (l *lead) finish(ctx context.Context) (*Report, error) {
 		return nil, ctx.Err()
 	}
 	if l.announce(func(b *bulletin) { b.Verdict = &verdict{len(report.Violations)} }); !alone {
-		pace.Sleep(ctx, time.Second+3*l.pollPeriod()) // for all to hear, while this machine's nodes still run
+		_ = l.postBulletin(ctx) // if control is down, the others give up by themselves
+		l.linger(ctx)
 	}
 	return report, l.keep(report)
 }

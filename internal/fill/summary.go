@@ -18,7 +18,7 @@ const shortList = 12
 
 func describeBeam(sc scenario.Scenario) string {
 	return fmt.Sprintf("%v of beam at up to %s events/s (%s/s)", sc.Length(),
-		humanize.CommafWithDigits(sc.PeakRate(), 3), humanize.Bytes(uint64(sc.PeakRate()*float64(sc.Detector.EventBytes))))
+		humanize.Commaf(round(sc.PeakRate())), humanize.Bytes(uint64(sc.PeakRate()*float64(sc.Detector.EventBytes))))
 }
 
 // Summary is the report for a person to read. Its last lines give the verdict.
