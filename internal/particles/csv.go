@@ -137,14 +137,14 @@ func (t *table) particle(suffix string) (p Particle, err error) {
 	if t.has(suffix, "pid") {
 		code := number("pid")
 		if err == nil && (code != math.Trunc(code) || math.Abs(code) > math.MaxInt32) {
-			return p, fmt.Errorf("PID%s is %g, which is no particle's code", suffix, code)
+			return p, fmt.Errorf("column PID%s is %g, which is no particle's code", suffix, code)
 		}
 		p.PDG = int(code)
 		return p, err
 	}
 	charge := number("q")
 	if err == nil && math.Abs(charge) != 1 {
-		return p, fmt.Errorf("Q%s is %g, and a muon's charge is 1 or -1", suffix, charge)
+		return p, fmt.Errorf("column Q%s is %g, and a muon's charge is 1 or -1", suffix, charge)
 	}
 	p.PDG = -muonPDG * int(charge)
 	return p, err

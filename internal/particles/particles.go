@@ -58,6 +58,8 @@ func Read(r io.Reader, each func([]Particle) error) error {
 	}
 	read := readCSV
 	switch head := text[:min(len(text), 4096)]; {
+	case len(head) == 0:
+		return errors.New("the file is empty")
 	case bytes.Contains(head, []byte("HepMC::Asciiv3")):
 		read = readHepMC3
 	case bytes.Contains(head, []byte("HepMC::")):

@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/menu"
 	"valmont.example/kestrel/internal/reco"
 	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/trigger"
 )
 
 // sample is a scenario with its whole library.
@@ -93,10 +94,10 @@ func referenceMenu(t testing.TB, variant int, traps bool) *menu.Menu {
 // column lists one column of an algorithm's table for the evaluator's event.
 func column(ev *menu.Evaluator, algorithm, name string) []float64 {
 	table := ev.Table(algorithm)
-	_, columns := ev.Filled(algorithm)
+	spec, _ := trigger.Lookup(algorithm)
 	values := make([]float64, table.Len())
 	for i := range values {
-		values[i] = table.Row(i)[slices.Index(columns, name)]
+		values[i] = table.Row(i)[slices.Index(spec.Columns, name)]
 	}
 	return values
 }
