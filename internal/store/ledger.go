@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/store/shelf"
 )
@@ -28,7 +29,7 @@ func (s *Store) reportToLedger(ctx context.Context) {
 		}
 		failing = err != nil
 		for waited := time.Duration(0); waited == 0 || waited < api.SyncPeriod && (failing || !s.account.News()); waited += newsGap {
-			if !sleep(ctx, newsGap) {
+			if !pace.Sleep(ctx, newsGap) {
 				return
 			}
 		}
@@ -67,7 +68,7 @@ func (s *Store) deleteDoomed(ctx context.Context) (err error) {
 // describe reads the sheets of segments from before the start, so that they can be offered.
 func (s *Store) describe(ctx context.Context) (err error) {
 	for _, id := range s.account.ToDescribe() {
-		err = errors.Join(err, s.inspect(ctx, id, s.pace.repairRead, func(r *segment.Reader) error {
+		err = errors.Join(err, s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
 			parts, err := shelf.Parts(r)
 			if err == nil {
 				s.account.Described(id, parts)

@@ -36,7 +36,7 @@ var errUnmendable = errors.New("no intact copy can be put together")
 // obtain leaves the store with an intact copy, which the account then offers.
 func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	id, intact := order.Segment, false
-	err := s.inspect(ctx, id, s.pace.repairRead, func(r *segment.Reader) error {
+	err := s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
 		if err := r.Verify(); err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader) error {
 		return err
 	}
 	for i, source := range r.Copies {
-		r.Copies[i] = paced{ctx, s.pace.repairRead, source}
+		r.Copies[i] = paced{ctx, s.throttle.repairRead, source}
 	}
 	draft, err := s.shelf.Create(r.ID.Kind, r.ID.Name, purpose)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/store/disk"
 )
@@ -73,7 +74,7 @@ func (s *Store) scrub(ctx context.Context) error {
 		if latest, _ := s.account.Scrub(); latest != number {
 			return nil
 		}
-		if err := s.verify(ctx, id, s.pace.repairRead); err != nil {
+		if err := s.verify(ctx, id, s.throttle.repairRead); err != nil {
 			return err
 		}
 	}
@@ -84,11 +85,11 @@ func (s *Store) scrub(ctx context.Context) error {
 // patrol is the background scrub. Its order is random, so that restarts do not
 // keep it from ever reaching some segments.
 func (s *Store) patrol(ctx context.Context) {
-	for sleep(ctx, patrolRest) {
+	for pace.Sleep(ctx, patrolRest) {
 		list := s.shelf.List()
 		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		for _, id := range list {
-			if !s.verifyOrLog(ctx, id, s.pace.patrolRead) {
+			if !s.verifyOrLog(ctx, id, s.throttle.patrolRead) {
 				return
 			}
 		}
@@ -107,7 +108,7 @@ func (s *Store) checkSuspects(ctx context.Context) {
 	for {
 		select {
 		case id := <-s.suspects:
-			s.verifyOrLog(ctx, id, s.pace.repairRead)
+			s.verifyOrLog(ctx, id, s.throttle.repairRead)
 		case <-ctx.Done():
 			return
 		}

@@ -102,7 +102,7 @@ func (c *session) read(ctx context.Context, request protocol.Request) error {
 	if !c.isNode {
 		c.userReads <- struct{}{}
 		defer func() { <-c.userReads }()
-		if err := c.pace.userRead(ctx, request.Length); err != nil {
+		if err := c.throttle.userRead(ctx, request.Length); err != nil {
 			return err
 		}
 	}

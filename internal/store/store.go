@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/account"
@@ -74,7 +75,7 @@ type Store struct {
 	shelf    *shelf.Shelf
 	account  *account.Account
 	ledgerID string // used only by the goroutine that calls the ledger
-	pace     *pace
+	throttle *throttle
 	suspects chan segment.ID // readers found these bad
 	// diskReads and userReads hold a token for each read in progress, which keeps
 	// the disk's queue short for the live writes.
@@ -84,7 +85,7 @@ type Store struct {
 // Open takes stock of the store's disk.
 func Open(c Config) (*Store, error) {
 	s := &Store{
-		Config: c, account: account.New(), pace: newPace(), suspects: make(chan segment.ID, 256),
+		Config: c, account: account.New(), throttle: newThrottle(), suspects: make(chan segment.ID, 256),
 		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
 	}
 	var err error
@@ -143,20 +144,10 @@ func (s *Store) repeat(ctx context.Context, chore func(context.Context) error) {
 		if failing = err != nil; failing {
 			pause *= 5
 		}
-		if !sleep(ctx, pause) {
+		if !pace.Sleep(ctx, pause) {
 			return
 		}
 	}
 }
 
 func (s *Store) tend(context.Context) error { return s.shelf.Tend() }
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -121,7 +121,7 @@ func (a *appender) sync(now time.Time) error {
 	if err := a.draft.Sync(); err != nil {
 		return err
 	}
-	a.pace.liveSync(now, time.Since(now))
+	a.throttle.liveSync(now, time.Since(now))
 	a.acked, a.syncedAt = a.draft.Taken(), now
 	return a.reply(protocol.OK, a.acked)
 }

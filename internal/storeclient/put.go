@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
@@ -42,10 +43,7 @@ func (c *Client) Put(ctx context.Context, kind segment.Kind, name uint64, write 
 		case attempt == putAttempts:
 			return segment.ID{}, nil, fmt.Errorf("writing %s segment %x, %d times: %w", kind, name, attempt, p.failure)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Duration(attempt) * putPause):
-		}
+		pace.Sleep(ctx, time.Duration(attempt)*putPause)
 	}
 }
 

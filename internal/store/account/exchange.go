@@ -35,13 +35,12 @@ func (a *Account) Request() api.StoreSync {
 	a.seq++
 	a.news = false
 	a.advanceRound()
-	r := api.StoreSync{
+	return api.StoreSync{
 		Seq: a.seq, Offers: a.offers(), Inventory: a.page(),
 		Damaged: a.next(damaged), Deleted: a.next(deleted),
 		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), api.MaxOffers)]),
 		Offered: a.round.finished, Scrubbed: a.scrubbed,
 	}
-	return r
 }
 
 // next takes the segments in a state whose turn it is to be sent.

@@ -129,6 +129,9 @@ func (d *Draft) Advance(n int) error {
 	}
 	d.filled += n
 	fed, err := d.builder.Feed(d.buffer[d.ready:d.filled])
+	if err != nil { // what was refused must be neither written nor acknowledged
+		fed = int(max(0, d.builder.Committed()-d.base-int64(d.ready)))
+	}
 	d.ready += fed
 	if err != nil || d.builder.Ended() {
 		d.filled = d.ready

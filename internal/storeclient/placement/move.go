@@ -23,7 +23,8 @@ func (m *Machine) Tick(now time.Duration) {
 			need = 0 // any lane will do: parcels without events must keep flowing
 		}
 		a, b := m.open(now, need)
-		if a != nil && (worn || m.held > 0 || silence >= patience) {
+		planned := (worn || m.held > 0) && len(m.lanes) <= maxLanes
+		if a != nil && (planned || m.current == nil || silence >= patience) {
 			m.move(now, a, b, patience)
 			m.send(now)
 		}

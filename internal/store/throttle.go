@@ -18,26 +18,26 @@ const (
 	userRate    = 400 << 20 // all users' reads together
 	burstBytes  = 2 << 20
 	strainedLag = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
-	paceMemory  = time.Second
+	memory      = time.Second
 )
 
-// pace keeps other work on the disk behind the live writes.
-type pace struct {
+// throttle keeps other work on the disk behind the live writes.
+type throttle struct {
 	start                 time.Time
 	liveUntil, tightUntil atomic.Int64 // since start
 	repair, patrol, users *rate.Limiter
 }
 
-func newPace() *pace {
-	return &pace{
+func newThrottle() *throttle {
+	return &throttle{
 		start: time.Now(), repair: rate.NewLimiter(idleRate, burstBytes),
 		patrol: rate.NewLimiter(patrolRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
 	}
 }
 
 // liveSync notes a sync of a builder's segment.
-func (p *pace) liveSync(began time.Time, took time.Duration) {
-	until := int64(began.Sub(p.start) + took + paceMemory)
+func (p *throttle) liveSync(began time.Time, took time.Duration) {
+	until := int64(began.Sub(p.start) + took + memory)
 	p.liveUntil.Store(until)
 	if took >= strainedLag {
 		p.tightUntil.Store(until)
@@ -45,7 +45,7 @@ func (p *pace) liveSync(began time.Time, took time.Duration) {
 }
 
 // repairRead waits until a copy or an ordered scrub may move that many bytes.
-func (p *pace) repairRead(ctx context.Context, bytes int) error {
+func (p *throttle) repairRead(ctx context.Context, bytes int) error {
 	switch now := int64(time.Since(p.start)); {
 	case now < p.tightUntil.Load():
 		p.repair.SetLimit(strainRate)
@@ -57,8 +57,10 @@ func (p *pace) repairRead(ctx context.Context, bytes int) error {
 	return wait(ctx, p.repair, bytes)
 }
 
-func (p *pace) patrolRead(ctx context.Context, bytes int) error { return wait(ctx, p.patrol, bytes) }
-func (p *pace) userRead(ctx context.Context, bytes int) error   { return wait(ctx, p.users, bytes) }
+func (p *throttle) patrolRead(ctx context.Context, bytes int) error {
+	return wait(ctx, p.patrol, bytes)
+}
+func (p *throttle) userRead(ctx context.Context, bytes int) error { return wait(ctx, p.users, bytes) }
 
 func wait(ctx context.Context, limiter *rate.Limiter, bytes int) error {
 	for ; bytes > 0; bytes -= burstBytes {

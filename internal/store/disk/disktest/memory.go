@@ -1,0 +1,272 @@
+// Package disktest is a file system in memory that fails on demand and can lose power.
+package disktest
+
+import (
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+const sectorBytes = 512
+
+// Op is a kind of change to the disk.
+type Op string
+
+// The changes that a hook sees.
+const (
+	Create   Op = "create"
+	Write    Op = "write"
+	Truncate Op = "truncate"
+	Sync     Op = "sync"
+	Rename   Op = "rename"
+	Remove   Op = "remove"
+	SyncDir  Op = "syncdir"
+)
+
+// Memory is a disk.FS as harsh as Linux may be. A failed Write leaves half its
+// bytes behind. A failed Sync goes on showing its data to readers but never
+// stores it, even if the next Sync succeeds.
+type Memory struct {
+	mu      sync.Mutex
+	hook    func(Op) error
+	free    int64
+	names   map[string]*inode
+	durable map[string]*inode
+	pending []change // to names, since their folder was synced
+}
+
+// change is a creation (no from), a removal (no to) or a rename.
+type change struct {
+	from, to string
+	file     *inode
+}
+
+func (c change) dir() string { return path.Dir(max(c.from, c.to)) }
+
+func (c change) apply(names map[string]*inode) {
+	delete(names, c.from)
+	if c.to != "" {
+		names[c.to] = c.file
+	}
+}
+
+type inode struct {
+	data, stored []byte
+	dirty        map[int]bool // sectors
+}
+
+// store returns the file as it is on disk if the dirty sectors that lands picks get there.
+func (n *inode) store(size int, lands func() bool) []byte {
+	stored := resize(slices.Clone(n.stored), size)
+	for _, sector := range slices.Sorted(maps.Keys(n.dirty)) {
+		if at := sector * sectorBytes; at < min(size, len(n.data)) && lands() {
+			copy(stored[at:], n.data[at:min(at+sectorBytes, len(n.data))])
+		}
+	}
+	return stored
+}
+
+func resize(b []byte, size int) []byte {
+	return append(b, make([]byte, max(0, size-len(b)))...)[:size]
+}
+
+// New returns an empty disk.
+func New() *Memory {
+	return &Memory{free: 1 << 40, names: make(map[string]*inode), durable: make(map[string]*inode)}
+}
+
+// SetHook has hook called before each change, which fails if it returns an
+// error. The hook may block, and may call PowerCut.
+func (m *Memory) SetHook(hook func(Op) error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.hook = hook
+}
+
+// SetFree sets what FreeBytes returns.
+func (m *Memory) SetFree(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.free = bytes
+}
+
+// PowerCut returns a disk as this one could be found if power went now: it has
+// all that was synced, and a random part of the rest.
+func (m *Memory) PowerCut(random *rand.Rand) *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	names := maps.Clone(m.durable)
+	for _, c := range m.pending[:random.IntN(len(m.pending)+1)] {
+		c.apply(names)
+	}
+	after := New()
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		n, luck := names[name], [...]float64{0, 0.5, 0.99, 1}[random.IntN(4)]
+		stored := n.store([...]int{len(n.stored), len(n.data)}[random.IntN(2)], func() bool { return random.Float64() < luck })
+		after.names[name] = &inode{data: slices.Clone(stored), stored: stored}
+	}
+	after.durable = maps.Clone(after.names)
+	return after
+}
+
+// do asks the hook, and then runs step with the disk locked.
+func (m *Memory) do(op Op, step func(fault error) error) error {
+	m.mu.Lock()
+	hook := m.hook
+	m.mu.Unlock()
+	var fault error
+	if hook != nil {
+		fault = hook(op)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return step(fault)
+}
+
+func (m *Memory) rename(op Op, c change) error {
+	return m.do(op, func(fault error) error {
+		switch {
+		case fault != nil:
+			return fault
+		case op == Create && m.names[c.to] != nil:
+			return fs.ErrExist
+		case op != Create && m.names[c.from] == nil:
+			return fs.ErrNotExist
+		case op != Create:
+			c.file = m.names[c.from]
+		}
+		c.apply(m.names)
+		m.pending = append(m.pending, c)
+		return nil
+	})
+}
+
+// Create makes a new file.
+func (m *Memory) Create(name string) (disk.File, error) {
+	n := &inode{dirty: make(map[int]bool)}
+	if err := m.rename(Create, change{to: name, file: n}); err != nil {
+		return nil, err
+	}
+	return file{m, n}, nil
+}
+
+// Rename moves a file within its folder.
+func (m *Memory) Rename(from, to string) error { return m.rename(Rename, change{from: from, to: to}) }
+
+// Remove deletes a file.
+func (m *Memory) Remove(name string) error { return m.rename(Remove, change{from: name}) }
+
+// MakeDir does nothing: every folder exists.
+func (m *Memory) MakeDir(string) error { return nil }
+
+// SyncDir makes the names in dir durable.
+func (m *Memory) SyncDir(dir string) error {
+	return m.do(SyncDir, func(fault error) error {
+		m.pending = slices.DeleteFunc(m.pending, func(c change) bool {
+			if fault != nil || c.dir() != dir {
+				return false
+			}
+			c.apply(m.durable)
+			return true
+		})
+		return fault
+	})
+}
+
+// List gives the files in dir, by name.
+func (m *Memory) List(dir string) ([]disk.Entry, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var entries []disk.Entry
+	for _, name := range slices.Sorted(maps.Keys(m.names)) {
+		if path.Dir(name) == dir {
+			entries = append(entries, disk.Entry{Name: path.Base(name), Bytes: int64(len(m.names[name].data))})
+		}
+	}
+	return entries, nil
+}
+
+// Open opens a file for reading.
+func (m *Memory) Open(name string) (disk.File, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.names[name] == nil {
+		return nil, fs.ErrNotExist
+	}
+	return file{m, m.names[name]}, nil
+}
+
+// FreeBytes is what SetFree set.
+func (m *Memory) FreeBytes() (int64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.free, nil
+}
+
+type file struct {
+	m *Memory
+	*inode
+}
+
+func aligned(p []byte, offset int64) bool {
+	return (int64(len(p))|offset|int64(uintptr(unsafe.Pointer(unsafe.SliceData(p)))))%disk.BlockBytes == 0 || len(p) == 0
+}
+
+func (f file) ReadAt(p []byte, offset int64) (int, error) {
+	f.m.mu.Lock()
+	defer f.m.mu.Unlock()
+	if !aligned(p, offset) {
+		return 0, syscall.EINVAL
+	}
+	if n := copy(p, f.data[min(int(offset), len(f.data)):]); n < len(p) {
+		return n, io.EOF
+	}
+	return len(p), nil
+}
+
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	if !aligned(p, offset) {
+		return 0, syscall.EINVAL
+	}
+	err := f.m.do(Write, func(fault error) error {
+		if fault != nil {
+			p = p[:len(p)/2]
+		}
+		f.data = resize(f.data, max(len(f.data), int(offset)+len(p)))
+		for at := 0; at < len(p); at += sectorBytes {
+			f.dirty[(int(offset)+at)/sectorBytes] = true
+		}
+		copy(f.data[offset:], p)
+		return fault
+	})
+	return len(p), err
+}
+
+func (f file) Truncate(size int64) error {
+	return f.m.do(Truncate, func(fault error) error {
+		if fault == nil {
+			f.data = resize(f.data, int(size))
+		}
+		return fault
+	})
+}
+
+func (f file) Sync() error {
+	return f.m.do(Sync, func(fault error) error {
+		if fault == nil {
+			f.stored = f.store(len(f.data), func() bool { return true })
+		}
+		clear(f.dirty)
+		return fault
+	})
+}
+
+func (f file) Close() error { return nil }

@@ -1,0 +1,210 @@
+package store_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store"
+	"valmont.example/kestrel/internal/store/storetest"
+)
+
+// fakeLedger gives each store the orders that a test sets, and keeps its requests.
+type fakeLedger struct {
+	mu       sync.Mutex
+	orders   [3]api.StoreOrders
+	requests [3][]api.StoreSync
+}
+
+func (l *fakeLedger) join(c *store.Config) { c.Ledger = l }
+
+func (l *fakeLedger) StoreSync(_ context.Context, r api.StoreSync) (api.StoreOrders, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := r.Node.Index
+	l.requests[i] = append(l.requests[i], r)
+	orders := l.orders[i]
+	l.orders[i].Copy = nil
+	if orders.Ledger == "" {
+		orders.Ledger = "first"
+	}
+	return orders, nil
+}
+
+func (l *fakeLedger) order(i int, orders api.StoreOrders) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.orders[i], l.requests[i] = orders, nil
+}
+
+func (l *fakeLedger) since(i int) []api.StoreSync {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.requests[i])
+}
+
+func (l *fakeLedger) last(i int) (r api.StoreSync) {
+	if all := l.since(i); len(all) > 0 {
+		r = all[len(all)-1]
+	}
+	return r
+}
+
+// await returns the first request of store i, since its last orders, that is wanted.
+func (l *fakeLedger) await(t *testing.T, i int, what string, wanted func(api.StoreSync) bool) api.StoreSync {
+	t.Helper()
+	eventually(t, what, func() bool { return slices.ContainsFunc(l.since(i), wanted) })
+	all := l.since(i)
+	return all[slices.IndexFunc(all, wanted)]
+}
+
+func offers(r api.StoreSync) bool  { return len(r.Offers) > 0 }
+func damage(r api.StoreSync) bool  { return len(r.Damaged) > 0 }
+func failure(r api.StoreSync) bool { return len(r.Failed) > 0 }
+func listing(r api.StoreSync) bool { return r.Inventory != nil }
+
+func copyOrder(id segment.ID, from ...site.Node) api.StoreOrders {
+	return api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: from}}}
+}
+
+// twoCopies starts three stores, with one segment on the first two.
+func twoCopies(t *testing.T, kind segment.Kind) (c *storetest.Cluster, ledger *fakeLedger, id segment.ID, file []byte) {
+	t.Parallel()
+	ledger = new(fakeLedger)
+	c = storetest.Start(t, 3, ledger.join)
+	client := c.Client()
+	client.SetStores(c.Nodes[:2])
+	id, _, err := client.Put(t.Context(), kind, 42, parcels(60))
+	if err == nil {
+		file, err = os.ReadFile(c.Path(0, id))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c, ledger, id, file
+}
+
+func holds(t *testing.T, path string, want []byte) {
+	t.Helper()
+	eventually(t, path+" is intact", func() bool {
+		got, err := os.ReadFile(path)
+		return err == nil && bytes.Equal(got, want)
+	})
+}
+
+func TestCopyIsOfferedAsTheOriginalIsAndAgainAfterARestart(t *testing.T) {
+	c, ledger, id, file := twoCopies(t, segment.Buffer)
+	original := ledger.await(t, 0, "the segment is offered", offers).Offers
+	if p := original[0].Parts; len(p) != 6 || !reflect.DeepEqual(p[5], api.Part{Run: 7, Block: 5, IDs: ids.Set{{First: 5000, End: 6000}}}) {
+		t.Fatalf("offered %+v", original)
+	}
+	c.Stop(0)
+	ledger.order(2, copyOrder(id, c.Nodes[:2]...))
+	copied := ledger.await(t, 2, "the copy is offered", offers).Offers
+	holds(t, c.Path(2, id), file)
+	ledger.order(0, api.StoreOrders{Inventory: 1, Round: 1})
+	c.Restart(0)
+	again := ledger.await(t, 0, "the round is finished", func(r api.StoreSync) bool { return r.Offered == 1 })
+	if !reflect.DeepEqual(copied, original) || !reflect.DeepEqual(again.Offers, original) || again.Room.UsedBytes != id.Bytes {
+		t.Errorf("offered %+v, then %+v", copied, again)
+	}
+}
+
+func TestScrubFindsDamageAndTwoBadCopiesMendEachOther(t *testing.T) {
+	c, ledger, id, file := twoCopies(t, segment.Archive)
+	flip(t, c.Path(0, id), 3, 500, 2_500_000, id.Bytes-1)
+	flip(t, c.Path(1, id), 900, 30_000, id.Bytes-1)
+	for i := range 2 {
+		ledger.order(i, api.StoreOrders{Scrub: 5})
+		if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) || offers(r) {
+			t.Fatalf("after the scrub: %+v", r)
+		}
+	}
+	for i := range 2 {
+		ledger.order(i, copyOrder(id, c.Nodes[1-i]))
+		ledger.await(t, i, "the mended copy is offered", offers)
+		holds(t, c.Path(i, id), file)
+		eventually(t, "the repair is counted", func() bool { return c.Metrics(i).Counter("repaired_segments").Value() == 1 })
+	}
+}
+
+func TestReaderMakesAStoreCheckItsCopy(t *testing.T) {
+	c, ledger, id, _ := twoCopies(t, segment.Result)
+	flip(t, c.Path(0, id), 1000)
+	if got, err := scan(c.Client(), id, []string{"store-0", "store-1"}, nil); err != nil || len(got) != 180 {
+		t.Fatalf("read %d events: %v", len(got), err)
+	}
+	if ledger.await(t, 0, "the damage is reported", damage); damage(ledger.last(1)) {
+		t.Error("the good copy was reported too")
+	}
+}
+
+func TestUnmendableOnlyWhenEveryCopyAnswered(t *testing.T) {
+	c, ledger, id, _ := twoCopies(t, segment.Archive)
+	flip(t, c.Path(0, id), 1000)
+	flip(t, c.Path(1, id), 1000)
+	for _, unmendable := range []bool{true, false} {
+		ledger.order(2, copyOrder(id, c.Nodes[:2]...))
+		if r := ledger.await(t, 2, "the copy fails", failure); r.Failed[0].Unmendable != unmendable || len(c.Sealed(2)) > 0 {
+			t.Fatalf("got %+v", r.Failed)
+		}
+		c.Stop(1)
+	}
+}
+
+func TestInventorySaysOnlyWhatIsThere(t *testing.T) {
+	c, ledger, id, file := twoCopies(t, segment.Buffer)
+	for i, lose := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 5000) }} {
+		c.Stop(i)
+		if err := lose(c.Path(i, id)); err != nil {
+			t.Fatal(err)
+		}
+		ledger.order(i, api.StoreOrders{Inventory: 1})
+		c.Restart(i)
+		if r := ledger.await(t, i, "the inventory comes", listing); len(r.Inventory.Segments) != i || len(r.Damaged) != i || offers(r) {
+			t.Fatalf("store %d says %+v", i, r)
+		}
+		ledger.order(i, copyOrder(id, c.Nodes[1-i]))
+		ledger.await(t, i, "the copy is offered", offers)
+		holds(t, c.Path(i, id), file)
+	}
+}
+
+func TestStoreObeysOnlyItsFirstLedger(t *testing.T) {
+	c, ledger, id, _ := twoCopies(t, segment.Archive)
+	ledger.await(t, 0, "the ledger is recorded", func(r api.StoreSync) bool { return r.Ledger == "first" })
+	c.Stop(0)
+	ledger.order(0, api.StoreOrders{Ledger: "second", Delete: []segment.ID{id}})
+	c.Restart(0)
+	if r := ledger.await(t, 0, "it calls again", func(r api.StoreSync) bool { return r.Seq >= 3 }); r.Ledger != "first" || len(c.Sealed(0)) != 1 {
+		t.Fatalf("it now has ledger %q and segments %v", r.Ledger, c.Sealed(0))
+	}
+	ledger.order(0, api.StoreOrders{Delete: []segment.ID{id}})
+	if ledger.await(t, 0, "it deletes", func(r api.StoreSync) bool { return len(r.Deleted) == 1 }); len(c.Sealed(0)) != 0 {
+		t.Errorf("it still has %v", c.Sealed(0))
+	}
+}
+
+func TestRoundWaitsForAnOpenSegment(t *testing.T) {
+	t.Parallel()
+	ledger := new(fakeLedger)
+	c := storetest.Start(t, 2, ledger.join)
+	w := c.Client().NewWriter(time.Hour)
+	write(t, w, 0, 3)
+	ledger.order(0, api.StoreOrders{Round: 1})
+	eventually(t, "the store has had the order for a while", func() bool { return len(ledger.since(0)) >= 3 })
+	early := ledger.last(0)
+	w.Close()
+	if r := ledger.await(t, 0, "the round ends", func(r api.StoreSync) bool { return r.Offered == 1 }); early.Offered != 0 || !offers(r) {
+		t.Errorf("said %+v, then %+v", early, r)
+	}
+}
