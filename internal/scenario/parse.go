@@ -51,7 +51,7 @@ func parse(text []byte) (Scenario, error) {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			return s, nil
 		} else if err != nil {
-			return s, syntaxError(err)
+			return s, fmt.Errorf("%w%s", syntaxError(err), pasteHint(text))
 		}
 		if len(document.Content) == 0 || isNull(document.Content[0]) {
 			continue
@@ -75,6 +75,20 @@ func syntaxError(err error) error {
 		return fmt.Errorf("line %d: %s, %s on line %d", load.Mark.Line, load.Message, load.ContextMsg, load.ContextMark.Line)
 	}
 	return fmt.Errorf("line %d: %s", load.Mark.Line, load.Message)
+}
+
+// pasteHint points out what copying from a web page leaves in a file, which YAML's
+// own messages do not make plain.
+func pasteHint(text []byte) string {
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		switch line, _, _ = bytes.Cut(line, []byte("#")); {
+		case bytes.HasPrefix(line, []byte("```")):
+			return fmt.Sprintf("; remove the Markdown fence on line %d", i+1)
+		case bytes.ContainsRune(line, '\u00a0'):
+			return fmt.Sprintf("; line %d has a no-break space, which YAML does not take for a space", i+1)
+		}
+	}
+	return ""
 }
 
 // UnmarshalYAML fills in defaults and checks limits, so that a scenario inside

@@ -91,6 +91,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"expect: {spill: required}":                 "line 1: expect.spill:",
 		"name: a\n---\nname: b":                     "second document",
 		"name: a\nbeam:\n\t- {for: 1s}":             "line 3",
+		"name:\u00a0a\nseed: 1":                     "line 1 has a no-break space",
+		"```yaml\nseed: 1\n```":                     "fence on line 1",
 		"- a":                                       "line 1: expected `key: value`",
 	} {
 		if _, err := Parse("s.yaml", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), "s.yaml: ") || !strings.Contains(err.Error(), want) {
