@@ -161,10 +161,10 @@ func TestEmptyStoreIsNotSwamped(t *testing.T) {
 // Field report 10: later data must not hold back what lets earlier data finish.
 func TestVerdictsPassParcelsThatWaitForRoom(t *testing.T) {
 	seeds(t, func(w *world) {
+		w.run(50*ms, 0)
 		for _, s := range w.stores {
 			s.capacity = s.used
 		}
-		w.run(time.Second, 0)
 		f := w.writers[0]
 		waiting, before := f.add(size, true), len(f.confirmed)
 		w.run(2*time.Second, 50)
@@ -173,7 +173,7 @@ func TestVerdictsPassParcelsThatWaitForRoom(t *testing.T) {
 			t.Fatalf("seed %d: %d verdicts confirmed, after %v at worst, at fill %v", w.seed, len(f.confirmed)-before, f.worst, f.Fill())
 		}
 		w.stores[1].capacity, w.stores[5].capacity = 1<<40, 1<<40
-		w.expect(3*time.Second, 0)
+		w.expect(2500*ms, 2*size) // the first pair refused it
 	})
 }
 
