@@ -8,10 +8,11 @@ pyarrow. If there are both, it first checks that they agree in every column.
 import argparse
 import sys
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import awkward as ak
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import uproot
 from matplotlib.figure import Figure
@@ -33,29 +34,40 @@ class Peak(NamedTuple):
 PEAKS = [Peak("J/psi", "J/ψ", 2.9, 3.3, 3.095), Peak("Z", "Z", 80.0, 100.0, 90.70)]
 
 
-def read(path: Path) -> ak.Array:
-    """Return the events of one exported file."""
+def read(path: Path) -> dict[str, NDArray[Any]]:
+    """Return each column of an exported file, with the objects of all events end to end."""
     if path.suffix == ".root":
         with uproot.open(path) as file:
-            return file["events"].arrays()
-    return ak.from_arrow(pq.read_table(path))
+            events = file["events"].arrays()
+            return {name: flat_branch(events[name]) for name in events.fields}
+    table = pq.read_table(path)
+    return {name: flat_column(table[name].combine_chunks()) for name in table.column_names}
+
+
+def flat_branch(branch: ak.Array) -> NDArray[Any]:
+    """Return a ROOT branch's values."""
+    return np.asarray(ak.flatten(branch) if branch.ndim > 1 else branch.to_list())
+
+
+def flat_column(column: pa.Array) -> NDArray[Any]:
+    """Return a Parquet column's values."""
+    return np.asarray(column.flatten() if pa.types.is_list(column.type) else column.to_pylist())
 
 
 def check_same(root: Path, parquet: Path) -> None:
     """Exit unless the two files of a block have the same columns and values."""
     a, b = read(root), read(parquet)
-    if a.fields != b.fields:
+    if list(a) != list(b):
         sys.exit(f"{root} and {parquet} have different columns")
-    for column in a.fields:
-        if a[column].to_list() != b[column].to_list():
+    for column in a:
+        if not np.array_equal(a[column], b[column]):
             sys.exit(f"{root} and {parquet} differ in {column}")
 
 
 def masses(path: Path) -> Floats:
     """Return the masses of the opposite-charge muon pairs in one file."""
-    events = read(path)
-    pairs = events["dimuons_mass"][events["dimuons_charge"] == 0]
-    return np.asarray(ak.flatten(pairs), dtype=np.float64)
+    columns = read(path)
+    return np.asarray(columns["dimuons_mass"][columns["dimuons_charge"] == 0], dtype=np.float64)
 
 
 def in_window(mass: Floats, peak: Peak) -> Floats:

@@ -53,8 +53,10 @@ func writeTable(file *os.File, format Format, front raw.Front, events parcel.Eve
 	return writeParquet(file, r.columns, notes, fill)
 }
 
+// writeROOT does not compress. When a basket all but fails to shrink, as measured
+// values do, groot v0.32.1 writes one that cannot be read back, with no error.
 func writeROOT(path string, columns []column, notes []note, fill fillFunc) (err error) {
-	file, err := riofs.Create(path)
+	file, err := riofs.Create(path, riofs.WithoutCompression())
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package replay
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -72,7 +73,7 @@ func (f *files) replay(ctx context.Context, path string) error {
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return errors.Unwrap(err) // the caller names the file
 	}
 	defer func() { _ = file.Close() }() // only read
 	r, err := raw.NewReader(bufio.NewReader(file))
