@@ -195,6 +195,9 @@ func (a *agent) collect(ctx context.Context) (*measurements, error) {
 }
 
 func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
+	// An audit shows no progress, so it gets far longer than it should ever need.
+	ctx, cancel := context.WithTimeout(ctx, 10*(time.Minute+a.site.Scenario.Length()))
+	defer cancel()
 	reader, err := archive.Open(ctx, a.site)
 	if err != nil {
 		return nil, err

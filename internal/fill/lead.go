@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/scenario"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -105,6 +106,9 @@ func (l *lead) examine(ctx context.Context, drained bool) *Report {
 // readoutLost reports whether a readout may have lost fragments that it held.
 func (l *lead) readoutLost(e evidence) bool {
 	lost := len(e.run.Absent) > 0
+	for _, f := range l.plan.Of(scenario.CorruptDisk) { // spill has one copy
+		lost = lost || f.Role == string(site.Readout)
+	}
 	for _, n := range l.site.Of(site.Readout) {
 		mark, measured := e.seen[l.hostOf(n)].Readouts[n.Name()]
 		lost = lost || mark.Restarted || !measured

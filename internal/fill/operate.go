@@ -28,7 +28,7 @@ func (l *lead) holdStageTwo(ctx context.Context) {
 		}
 	}
 	slices.SortStableFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
-	applied := map[int]fault.Applied{}
+	missed := holds.Where(func(h fault.Fault) bool { return h.Missed(l.run.Start) }) // before this machine led
 	for _, e := range edges {
 		if !fault.SleepUntil(ctx, l.run.Start.Add(e.at)) {
 			return
@@ -37,22 +37,21 @@ func (l *lead) holdStageTwo(ctx context.Context) {
 			now := max(e.at, time.Since(l.run.Start))
 			return l.control.HoldStageTwo(ctx, slices.ContainsFunc(holds, func(h fault.Fault) bool { return h.InForce(now) }))
 		})
-		record, undone := applied[e.hold.Number]
-		if !undone {
-			record = l.applied(e.hold, err)
-		} else {
+		switch record, begun := l.recorded(e.hold); {
+		case begun && e.at > e.hold.At && record.UndoneS == 0:
 			record.UndoneS = fault.Since(l.run.Start)
+			l.record(record)
+		case !begun && !slices.ContainsFunc(missed, func(h fault.Fault) bool { return h.Number == e.hold.Number }):
+			l.record(l.applied(e.hold, err))
 		}
-		applied[e.hold.Number] = record
-		l.record(record)
 	}
 }
 
 // switchMenus puts each of the plan's menus in force as soon as control can.
 func (l *lead) switchMenus(ctx context.Context) {
-	switches := l.plan.Of(scenario.SwitchMenu)
-	for i, step := range switches {
-		if l.hasApplied(step) || !fault.SleepUntil(ctx, l.run.Start.Add(step.At)) {
+	late := time.Now().After(l.beamEnd()) // this machine has taken over
+	for i, step := range l.plan.Of(scenario.SwitchMenu) {
+		if _, done := l.recorded(step); done || late && step.Missed(l.run.Start) || !fault.SleepUntil(ctx, l.run.Start.Add(step.At)) {
 			continue
 		}
 		var stored api.Menu
@@ -68,10 +67,15 @@ func (l *lead) switchMenus(ctx context.Context) {
 	}
 }
 
-func (l *lead) hasApplied(step fault.Fault) bool {
+func (l *lead) recorded(step fault.Fault) (fault.Applied, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.seen.Faults, func(f fault.Applied) bool { return f.Number == step.Number })
+	for _, record := range l.seen.Faults {
+		if record.Number == step.Number {
+			return record, true
+		}
+	}
+	return fault.Applied{}, false
 }
 
 func (l *lead) applied(step fault.Fault, err error) fault.Applied {

@@ -99,7 +99,8 @@ func (l *lead) undrained(s api.Status) string {
 // unsettled says which steps are still to come, and which nodes that they hit
 // have yet to return. A scrub passes over stores that are away.
 func (l *lead) unsettled(s api.Status) string {
-	if left := l.plan.End() - time.Since(l.run.Start); left > 0 {
+	const margin = 250 * time.Millisecond // for the last step to take effect
+	if left := l.plan.End() + margin - time.Since(l.run.Start); left > 0 {
 		return fmt.Sprintf("the scenario's steps end in %.0f s", math.Ceil(left.Seconds()))
 	}
 	expected := map[string]bool{}

@@ -53,16 +53,16 @@ func (in *Injector) Run(ctx context.Context, plan Plan, start time.Time) {
 	var wg sync.WaitGroup
 	for _, f := range plan {
 		f.Nodes = slices.DeleteFunc(slices.Clone(f.Nodes), func(n site.Node) bool { return in.Processes[n] == nil })
-		if len(f.Nodes) > 0 && !f.missed(start) {
+		if len(f.Nodes) > 0 && !f.Missed(start) {
 			wg.Go(func() { in.run(ctx, f, start) })
 		}
 	}
 	wg.Wait()
 }
 
-// missed reports whether it is too late for the fault, as it is for a machine
+// Missed reports whether it is too late for the fault, as it is for a machine
 // that was off at the time.
-func (f Fault) missed(start time.Time) bool {
+func (f Fault) Missed(start time.Time) bool {
 	const lateness = 2 * time.Second // at which a machine may hear of a run's start
 	now := time.Since(start)
 	return now > f.At+lateness && !f.InForce(now)
