@@ -192,8 +192,8 @@ func TestNothingIsConfirmedBeforeTheSecondSync(t *testing.T) {
 	done := w.Write(segmenttest.Parcel(0, 1, eventBytes))
 	<-syncing
 	select {
-	case <-done:
-		t.Error("confirmed with one copy")
+	case err := <-done:
+		t.Errorf("with one copy, the parcel got %v", err)
 		close(resume)
 	case <-time.After(300 * time.Millisecond):
 		close(resume)
@@ -341,18 +341,19 @@ func TestUsersReadButCannotWrite(t *testing.T) {
 func TestReadsStayInsideTheWindow(t *testing.T) {
 	c := storetest.Start(t, 2)
 	id, stores := put(t, c, segment.Result, 5)
-	config, inFlight, total := c.Config(), 0, 0
+	config, admitted := c.Config(), 0
+	var returned atomic.Int64
 	config.PieceBytes = func() int { return 10_000 }
 	config.Admit = func(_ context.Context, bytes int) (func(), error) {
-		if inFlight, total = inFlight+bytes, total+bytes; inFlight > 10_000 {
-			t.Errorf("%d bytes in flight", inFlight)
+		if admitted += bytes; admitted-int(returned.Load()) > 10_000 {
+			t.Errorf("%d bytes in flight", admitted-int(returned.Load()))
 		}
-		return func() { inFlight -= bytes }, nil
+		return func() { returned.Add(int64(bytes)) }, nil
 	}
 	client := storeclient.New(config)
 	defer client.Close()
-	if got, err := scan(client, id, stores, nil); err != nil || len(got) != 15 || total < 15*eventBytes {
-		t.Errorf("read %d events in %d admitted bytes: %v", len(got), total, err)
+	if got, err := scan(client, id, stores, nil); err != nil || len(got) != 15 || admitted < 15*eventBytes {
+		t.Errorf("read %d events in %d admitted bytes: %v", len(got), admitted, err)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	// answerTimeout is how long a read or a Put waits for a store's next step.
 	answerTimeout = 3 * time.Second
 	// doubtFor is how long reads and Puts try a store last after it failed them.
-	doubtFor = 3 * time.Second
+	doubtFor = 10 * time.Second
 	// A connection is kept for more reads only briefly, as a cut may have killed it.
 	maxIdle, idleFor = 8, 5 * time.Second
 )

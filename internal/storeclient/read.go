@@ -7,11 +7,13 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/store/protocol"
+	"valmont.example/kestrel/internal/storeclient/placement"
 )
 
 // minPieceBytes keeps a tiny window from turning a read into thousands of exchanges.
@@ -97,7 +99,10 @@ func (r remoteCopy) piece(p []byte, offset int64) error {
 			if err != nil {
 				return err
 			}
+			// A store that has stopped is sending nothing, and must not keep the beam's window.
+			done = sync.OnceFunc(done)
 			defer done()
+			defer time.AfterFunc(placement.MinPatience, done).Stop()
 			store.allow(answerTimeout)
 		}
 		if err := store.SendRequest(protocol.Request{Op: protocol.Read, Segment: r.id, Offset: offset, Length: len(p)}); err != nil {
