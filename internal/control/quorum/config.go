@@ -22,9 +22,10 @@ import (
 )
 
 const (
-	// A follower stands for election after one to two seconds of silence.
-	tick          = 100 * time.Millisecond
-	electionTicks = 10
+	// A follower stands for election after one to two seconds of silence. Its wait is
+	// a random number of ticks, so short ticks make a split vote less likely.
+	tick          = 50 * time.Millisecond
+	electionTicks = 20
 	leaderPoll    = 20 * time.Millisecond
 
 	// MaxCommitBytes bounds the keys and values of one Commit.

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -32,6 +33,14 @@ const (
 type report struct {
 	State state    `json:"state"`
 	Log   position `json:"log"` // when waiting or leaderless
+}
+
+// String is for logs.
+func (r report) String() string {
+	if r.State == waiting || r.State == leaderless {
+		return fmt.Sprintf("%s@%d/%d", r.State, r.Log.Term, r.Log.Index)
+	}
+	return cmp.Or(string(r.State), "silent")
 }
 
 // action is what a starting member does next.

@@ -12,12 +12,14 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/site"
 )
 
 const (
 	surveyPause   = 100 * time.Millisecond
 	surveyTimeout = 3 * time.Second
+	copyPause     = time.Second
 	// copyIdle is how long a donor may send nothing, its barrier included.
 	copyIdle = 10 * time.Second
 )
@@ -57,8 +59,9 @@ func (m *Member) rejoin(ctx context.Context, d disk) error {
 				return nil
 			}
 			m.config.Log.Warn("could not copy the quorum's state", "from", donor.Name(), "err", err)
+			pace.Sleep(ctx, copyPause)
 		}
-		time.Sleep(surveyPause)
+		pace.Sleep(ctx, surveyPause)
 	}
 	return nil
 }

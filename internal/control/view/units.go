@@ -10,15 +10,17 @@ import (
 
 func count[N int | uint64](n N) string { return humanize.Comma(int64(n)) }
 
-// threeDigits writes x to three significant digits, with no exponent.
-func threeDigits(x float64) string {
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
-	return strconv.FormatFloat(rounded, 'f', -1, 64)
+// rounded keeps three significant digits.
+func rounded(x float64) float64 {
+	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
+	return x
 }
+
+func threeDigits(x float64) string { return strconv.FormatFloat(rounded(x), 'f', -1, 64) }
 
 func scaled(x float64, unit string) string {
 	prefix := ""
-	if x >= 1000 {
+	if x = rounded(x); x >= 1000 {
 		x, prefix = humanize.ComputeSI(x)
 	}
 	return threeDigits(x) + " " + prefix + unit
