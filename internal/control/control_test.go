@@ -238,6 +238,7 @@ func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
 	metrics := telemetry.NewSet()
 	metrics.Histogram("dimuon_mass_mev").Record(91_000, 3)
 	c.beat(site.Farm, metrics.Snapshot())
+	c.beat(site.Readout, telemetry.Snapshot{})
 	c.beat(site.Readout, telemetry.Snapshot{Counters: map[string]int64{"events_in": 500, "dead_time_events": 4}})
 	c.want(c.operator.HoldStageTwo(ctx, true), nil)
 

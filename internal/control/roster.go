@@ -32,6 +32,9 @@ type roster struct {
 // pulse is a node's last heartbeat, and earlier ones to take rates from.
 type pulse struct {
 	last, recent, base heard // base is between one and two windows old
+	// first means that last is the first heard. It may have been made long before,
+	// and retried through an election, so no rate is taken from it.
+	first bool
 }
 
 type heard struct {
@@ -48,6 +51,8 @@ func (r *roster) hear(beat api.Heartbeat, now time.Time) {
 	p, ok := r.nodes[name]
 	switch {
 	case !ok || p.last.Boot != beat.Boot:
+		p = pulse{recent: news, base: news, first: true}
+	case p.first:
 		p = pulse{recent: news, base: news}
 	case now.Sub(p.recent.at) >= rateWindow:
 		p.base, p.recent = p.recent, news
