@@ -25,16 +25,21 @@ events show as undecided, unless --count-open reads them from the stores.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
 				q.Sources = countOpen
-				list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED")
-				return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce,
-					func(ctx context.Context, b api.Block) (archive.Summary, error) { return r.Summary(ctx, b, countOpen) },
-					func(s archive.Summary) error { return list.add(s, func() []any { return blockCells(s) }) }))
+				return listBlocks(cmd, o, r, q)
 			})
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
 	cmd.Flags().BoolVar(&countOpen, "count-open", false, "count the decisions of open blocks too, from the stores")
 	return cmd
+}
+
+// listBlocks counts open blocks too if q asks for their sources.
+func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query) error {
+	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED")
+	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce,
+		func(ctx context.Context, b api.Block) (archive.Summary, error) { return r.Summary(ctx, b, q.Sources) },
+		func(s archive.Summary) error { return list.add(s, func() []any { return blockCells(s) }) }))
 }
 
 func blockCells(s archive.Summary) []any {

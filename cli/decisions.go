@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -40,7 +41,7 @@ lists them too.`,
 				return fmt.Errorf("%q is not an event ID, which is a whole number from 0", args[0])
 			}
 			if chosen.blocks != "" {
-				return fmt.Errorf("give an event ID or --block, not both")
+				return errors.New("give an event ID or --block, not both")
 			}
 			return o.withReader(cmd, func(r *archive.Reader) error { return explainDecision(cmd, o, r, chosen.run, id, all) })
 		},
@@ -117,7 +118,7 @@ func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run uint
 	}
 	sentence := fmt.Sprintf("event %d of run %d is %s: %s", id, d.Run, strings.ReplaceAll(string(d.Decision), "_", " "), explanations[d.Reason])
 	if !d.Final() && !all {
-		return fmt.Errorf("%s", sentence)
+		return errors.New(sentence)
 	}
 	if o.json {
 		return printJSON(cmd, d)
