@@ -15,9 +15,6 @@ const minStreamBytes = 1024
 
 // stream does what fillIn does, in one pass and without reading dst into the
 // cache, and meanwhile fetches the next collision's record.
-//
-// It leaves out the store fence, which costs as much as several fragments: the
-// locked instruction in whatever hands dst to another goroutine does the same.
 func (b *blanks) stream(dst []byte, collision, next int, run uint32, id uint64, beamNs int64) {
 	place := int(uintptr(unsafe.Pointer(&dst[0])) % 64)
 	if !hasStream || len(dst) < minStreamBytes || place%8 != 0 {

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/beam"
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/readout/hold"
 )
 
@@ -56,8 +57,8 @@ func Generate(ctx context.Context, h *hold.Hold, src *beam.Source, run api.Run, 
 			w.Close()
 		}
 	}()
-	if err := sleep(ctx, time.Until(run.Start)); err != nil {
-		return err
+	if !pace.Sleep(ctx, time.Until(run.Start)) {
+		return ctx.Err()
 	}
 	if !head.Started {
 		if err := h.Mark(0, 0); err != nil {
@@ -74,7 +75,7 @@ func Generate(ctx context.Context, h *hold.Hold, src *beam.Source, run api.Run, 
 			return err
 		}
 		if caughtUp {
-			_ = sleep(ctx, time.Duration(g.atNs-g.nowNs())+g.tick()) // the loop looks at ctx
+			pace.Sleep(ctx, time.Duration(g.atNs-g.nowNs())+g.tick())
 		}
 	}
 	return ctx.Err()
@@ -157,17 +158,4 @@ func (g *generator) team(n int) []*hold.Writer {
 func (g *generator) tick() time.Duration {
 	comingBytes := float64(g.idsUntil(g.atNs+int64(maxTick)).Len()) * g.source.MeanBytes()
 	return max(time.Duration(float64(maxTick)*tickBytes/max(comingBytes, tickBytes)), minTick)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/telemetry"
 )
@@ -24,8 +25,6 @@ const (
 type Server struct {
 	firstBoard, boards int
 	metrics            *telemetry.Set
-	// The patience constants, which tests shorten.
-	absentPatience, silentPatience time.Duration
 
 	// turn is held while the run or the feeder is changed, which waits for the old
 	// feeder to stop writing.
@@ -46,7 +45,7 @@ type attached struct {
 
 // NewServer returns a server with no run.
 func NewServer(firstBoard, boards int, m *telemetry.Set) *Server {
-	return &Server{firstBoard: firstBoard, boards: boards, metrics: m, absentPatience: absentPatience, silentPatience: silentPatience}
+	return &Server{firstBoard: firstBoard, boards: boards, metrics: m}
 }
 
 // Attach makes h the hold that feeders write to, or with nil leaves none. When it
@@ -84,7 +83,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = l.Close() }) // Accept reports it
 	all.Go(func() {
-		for sleep(ctx, s.absentPatience/10) == nil {
+		for pace.Sleep(ctx, absentPatience/10) {
 			s.endIfAbandoned(time.Now())
 		}
 	})
@@ -127,9 +126,9 @@ func (s *Server) endIfAbandoned(now time.Time) {
 	if head != a.seen || a.quietSince.IsZero() {
 		a.seen, a.quietSince = head, now
 	}
-	patience := s.absentPatience
+	patience := absentPatience
 	if s.feeder != nil && !s.feeder.over() {
-		patience = s.silentPatience
+		patience = silentPatience
 	}
 	if now.Sub(a.quietSince) >= patience {
 		a.hold.End()

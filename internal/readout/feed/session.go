@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
@@ -120,7 +121,7 @@ func (s *Server) report(ctx context.Context, conn net.Conn, a *attached, sent st
 		StartUnixNs: a.run.Start.UnixNano(), BlockNs: int64(a.run.Block),
 	}, sent))
 	for last := false; err == nil && !last; {
-		last = sleep(ctx, statusPeriod) != nil
+		last = !pace.Sleep(ctx, statusPeriod)
 		if now := a.status(); now != sent {
 			sent = now
 			_, err = conn.Write(encode(kindStatus, now))

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/google/renameio/v2"
 )
 
 const (
@@ -96,14 +98,12 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 	if err := makeDir(j.dir); err != nil {
 		return err
 	}
-	if j.out, err = os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
-		return err
-	}
-	if err := j.writeSynced(appendEntry(nil, j.run, c, 0)); err != nil {
+	if err := renameio.WriteFile(path, appendEntry(nil, j.run, c, 0), 0o600, renameio.WithTempDir(j.dir)); err != nil {
 		return err
 	}
 	j.appended = 0
-	return errors.Join(os.Rename(path+".new", path), syncDir(j.dir))
+	j.out, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	return errors.Join(err, syncDir(j.dir))
 }
 
 func (j *journal) writeSynced(entry []byte) error {
