@@ -69,6 +69,7 @@ type child struct {
 	arena      Arena
 	event      event.Event
 	evaluators map[[32]byte]*menu.Evaluator
+	watch      stopwatch
 	panics     int
 }
 
@@ -139,12 +140,12 @@ func (c *child) work(d *docket) (reply byte) {
 		slog.Error("judging child refused a menu", "error", err)
 		return replyBadMenu
 	}
-	now := ownCPU()
+	c.watch = startStopwatch()
 	for i, ok := d.claim(c.seat, 0); ok; i, ok = d.claim(c.seat, i+1) {
 		c.progress[c.seat].Add(1)
 		e := &d.entries[i]
 		c.event = event.Event{Run: d.run, ID: e.id, Data: c.arena.Bytes, Offsets: c.arena.Offsets(d.offsetsAt+4*c.boards*int(i), c.boards)}
-		now = c.judge(ev, d, &e.result, now)
+		c.judge(ev, d, &e.result)
 		if d.abandoned.Load() {
 			// The event may have been overwritten as it was read, which could
 			// leave an algorithm's scratch memory in a state that no event can.
@@ -170,13 +171,12 @@ func (c *child) evaluator(d *docket) (*menu.Evaluator, error) {
 	return c.evaluators[d.version], nil
 }
 
-// judge fills in r for the current event. It takes and returns the CPU clock,
-// since each reading is a system call.
-func (c *child) judge(ev *menu.Evaluator, d *docket, r *result, now time.Duration) time.Duration {
+// judge fills in r for the current event.
+func (c *child) judge(ev *menu.Evaluator, d *docket, r *result) {
 	r.outcome = ev.StageOne(&c.event, d.level)
-	now = c.endStage(d, r, ev.Work(), now)
+	c.endStage(d, r, ev.Work())
 	if !d.full || r.outcome.Reason != parcel.Parked {
-		return now
+		return
 	}
 	switch r.outcome = ev.StageTwo(r.outcome); r.outcome.Reason {
 	case parcel.Saved:
@@ -186,14 +186,13 @@ func (c *child) judge(ev *menu.Evaluator, d *docket, r *result, now time.Duratio
 			slog.Warn("event goes to debug", "run", d.run, "id", c.event.ID, "cause", ev.Failure())
 		}
 	}
-	return c.endStage(d, r, ev.Work()-r.work[0], now)
+	c.endStage(d, r, ev.Work()-r.work[0])
 }
 
-func (c *child) endStage(d *docket, r *result, work uint64, start time.Duration) time.Duration {
+func (c *child) endStage(d *docket, r *result, work uint64) {
 	stage := r.stages
-	now := burnUntil(start+addedCost(c.cost[stage], work, d.median[stage]), &c.progress[c.seat].Uint64)
-	r.stages, r.work[stage], r.cpu[stage] = stage+1, work, now-start
-	return now
+	r.cpu[stage] = burnUntil(addedCost(c.cost[stage], work, d.median[stage]), &c.watch, &c.progress[c.seat].Uint64)
+	r.stages, r.work[stage] = stage+1, work
 }
 
 // noteMasses takes what the menu has already reconstructed. To run an algorithm

@@ -19,14 +19,13 @@ func addedCost(cost time.Duration, work, median uint64) time.Duration {
 	return time.Duration(float64(cost) * min(float64(work)/float64(median), maxCostFactor))
 }
 
-// burnUntil computes until the CPU clock reaches end, and returns the clock. It
-// shows progress as it goes: added cost never counts toward the CPU limit, so a
-// decision does not depend on it.
-func burnUntil(end time.Duration, progress *atomic.Uint64) time.Duration {
-	for {
-		now := ownCPU()
-		if now >= end {
-			return now
+// burnUntil computes until the current lap has taken at least that much CPU time,
+// and returns what it took. It shows progress as it goes: added cost never counts
+// toward the CPU limit, so a decision does not depend on it.
+func burnUntil(least time.Duration, watch *stopwatch, progress *atomic.Uint64) time.Duration {
+	for used := watch.lap(); ; used += watch.lap() {
+		if used >= least {
+			return used
 		}
 		x := progress.Load()
 		for range 4096 {

@@ -43,6 +43,29 @@ func lowerPriority() error {
 // ownCPU is the CPU time that this process has used.
 func ownCPU() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
+// stopwatch measures CPU time in laps, mostly without the system call that the
+// CPU clock costs. A lap that is short by the wall clock can hardly have been
+// interrupted, so only a long one is checked.
+type stopwatch struct {
+	wall time.Time
+	cpu  time.Duration
+}
+
+const shortLap = 100 * time.Microsecond
+
+func startStopwatch() stopwatch { return stopwatch{cpu: ownCPU(), wall: time.Now()} }
+
+// lap is the CPU time since the last lap.
+func (s *stopwatch) lap() time.Duration {
+	wall := time.Since(s.wall)
+	used := wall
+	if wall > shortLap {
+		used = min(max(ownCPU()-s.cpu, 0), wall)
+	}
+	s.wall, s.cpu = s.wall.Add(wall), s.cpu+used
+	return used
+}
+
 // cpuOf is the CPU time that a process has used, or 0 if it is gone. The
 // clock's number is what clock_getcpuclockid(3) gives.
 func cpuOf(pid int) time.Duration { return readClock(^pid<<3 | 2) }
