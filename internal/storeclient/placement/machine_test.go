@@ -64,7 +64,7 @@ func TestPauseOfAllStoresEndsAtOnce(t *testing.T) {
 			}
 			w.run(4*time.Second, size)
 		}
-		w.expect(4*time.Second+30*ms, 810*size)
+		w.expect(4*time.Second+30*ms, 0)
 	})
 }
 

@@ -24,7 +24,8 @@ func (m *Machine) Tick(now time.Duration) {
 		}
 		a, b := m.open(now, need)
 		planned := (worn || m.held > 0) && len(m.lanes) <= maxLanes
-		if a != nil && (planned || m.current == nil || silence >= patience) {
+		stalled := silence >= patience
+		if a != nil && (planned || m.current == nil || stalled) && (!stalled || !m.next.justWoke(now)) {
 			m.move(now, a, b, patience)
 			m.send(now)
 		}

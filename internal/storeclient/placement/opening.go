@@ -14,6 +14,8 @@ const (
 	maxOpeningLegs = 6
 	// openTimeout frees the place of a leg that got no answer.
 	openTimeout = 3 * time.Second
+	// wakeGrace is the head start that old lanes get when stores answer after a long search.
+	wakeGrace = 30 * time.Millisecond
 )
 
 // opening is the search for the next lane. It asks two stores for a file, then
@@ -22,12 +24,20 @@ type opening struct {
 	lane
 	asked   int
 	askedAt time.Duration
+	startAt time.Duration
+	emptyAt time.Duration // the last time at which it had no pair
+}
+
+// justWoke reports whether a pair has only now answered a long search. Then all
+// stores were away, and the old ones are probably about to acknowledge too.
+func (o *opening) justWoke(now time.Duration) bool {
+	return o.emptyAt-o.startAt >= MinPatience && now-o.emptyAt < wakeGrace
 }
 
 // open carries the search on, and returns two ready legs once there are such.
 func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 	if m.next == nil {
-		m.next = &opening{lane: lane{name: m.random.Uint64()}}
+		m.next = &opening{lane: lane{name: m.random.Uint64()}, startAt: now}
 	}
 	o := m.next
 	m.dropLegs(&o.lane, func(g *leg) bool {
@@ -40,6 +50,7 @@ func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 	if a, b = o.pair(); a != nil {
 		return a, b
 	}
+	o.emptyAt = now
 	for len(o.legs) < maxOpeningLegs && (len(o.legs) < 2 && o.asked < eagerLegs || now-o.askedAt >= hedge) {
 		store, ok := m.stores.choose(now, o.legs, m.random)
 		if !ok {
