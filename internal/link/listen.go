@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -102,7 +103,9 @@ func (g *gate) admit(ctx context.Context, raw net.Conn) {
 		return err
 	})
 	if err != nil {
-		if ctx.Err() == nil {
+		// Callers hang up as a matter of course, when another peer answers first.
+		hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		if ctx.Err() == nil && !hungUp {
 			g.warn("refused a connection", "peer", raw.RemoteAddr(), "err", err)
 		}
 		return
