@@ -57,6 +57,7 @@ On a site, run it on each machine, in any order, with --site and --host.`,
 	flags.StringVar(&reportFile, "report", "", "write the report to this `file`, as JSON")
 	flags.StringVar(&host, "host", "", "this machine's `name` in the site file")
 	flags.DurationVar(&config.StartWait, "start-wait", 0, "how long the nodes may take to be ready (default 1m, on a site 15m)")
+	flags.DurationVar(&config.PartialAfter, "partial-after", 0, "start without the farm nodes and stores that are not ready after this long")
 	flags.DurationVar(&config.Patience, "patience", 0, "how long the drain or repair may make no progress (default 30s, on a site 2m)")
 	return cmd
 }

@@ -37,7 +37,10 @@ type Config struct {
 	// the drain or repair may make no progress. Zero takes a default, which is
 	// longer on a site, where people start the machines.
 	StartWait, Patience time.Duration
-	Progress            io.Writer
+	// PartialAfter, if set, is how long to wait for the last farm nodes and stores
+	// before starting without them.
+	PartialAfter time.Duration
+	Progress     io.Writer
 }
 
 func (c *Config) setDefaults() {
@@ -95,6 +98,8 @@ func Run(ctx context.Context, config Config) (result Result, err error) {
 	}
 	defer f.close()
 	result, err = f.take(ctx)
+	// Only a machine that was cut down resumes its run; one that was told to stop starts afresh.
+	err = errors.Join(err, os.RemoveAll(f.memoPath()))
 	if keep := !result.Passed && config.KeepFailed && ctx.Err() == nil; !temporary || keep {
 		sweeper.Set(janitor.Item{Folder: config.Dir}, false)
 		result.Dir = f.site.Dir
@@ -161,7 +166,7 @@ func (f *fill) take(ctx context.Context) (Result, error) {
 		f.screen.say("In run %d, which %s leads.", run.Number, leading)
 		v, err := f.follow(ctx)
 		if !errors.Is(err, errLeadSilent) {
-			return Result{Passed: err == nil && v.Violations == 0, Lead: leading}, f.forget(err)
+			return Result{Passed: err == nil && v.Violations == 0, Lead: v.Lead}, err
 		}
 		f.screen.say("%s is silent, so this machine leads from now on.", leading)
 	}
@@ -169,16 +174,7 @@ func (f *fill) take(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Passed: len(report.Violations) == 0, Lead: f.name(), Report: report}, f.forget(nil)
-}
-
-// forget drops the memo of a run that has had its verdict.
-func (f *fill) forget(failure error) error {
-	if failure != nil {
-		return failure
-	}
-	f.sample(true) // the last to write the memo
-	return os.RemoveAll(f.memoPath())
+	return Result{Passed: len(report.Violations) == 0, Lead: f.name(), Report: report}, nil
 }
 
 // join returns the fill's run, and the machine that leads it.

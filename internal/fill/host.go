@@ -26,6 +26,7 @@ const stopGrace = 3 * time.Second
 type host struct {
 	Place
 	site      *site.Site
+	creds     *credentials.Set
 	control   *api.Client
 	janitor   *janitor.Janitor
 	locked    *os.File
@@ -51,14 +52,14 @@ func startHost(place Place, s *site.Site, sweeper *janitor.Janitor) (_ *host, er
 			return nil, err
 		}
 	}
-	creds, err := credentials.Load(s.Credentials, credentials.Operator)
-	if err != nil && place.Site != nil { // only a lead has to be an operator
-		creds, err = credentials.Load(s.Credentials, credentials.Node)
+	h.creds, err = credentials.Load(s.Credentials, credentials.Operator)
+	if err != nil && place.Site != nil { // a machine may hold only its nodes' credentials
+		h.creds, err = credentials.Load(s.Credentials, credentials.Node)
 	}
 	if err != nil {
 		return nil, err
 	}
-	h.control = api.NewClient(s, creds, site.Node{})
+	h.control = api.NewClient(s, h.creds, site.Node{})
 	if err := s.Save(place.file(s, site.FileName)); err != nil {
 		return nil, err
 	}

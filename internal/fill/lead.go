@@ -61,7 +61,7 @@ func (l *lead) finish(ctx context.Context) (*Report, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if l.announce(func(b *bulletin) { b.Verdict = &verdict{len(report.Violations)} }); !alone {
+	if l.announce(func(b *bulletin) { b.Verdict = &verdict{l.name(), len(report.Violations)} }); !alone {
 		_ = l.postBulletin(ctx) // if control is down, the others give up by themselves
 		l.linger(ctx)
 	}

@@ -54,7 +54,8 @@ type answer struct {
 
 // verdict ends the fill.
 type verdict struct {
-	Violations int `json:"violations"`
+	Lead       string `json:"lead"` // that has the report
+	Violations int    `json:"violations"`
 }
 
 func (h *host) post(ctx context.Context, topic string, note any) error {

@@ -17,7 +17,8 @@ import (
 // startOrResume starts the fill's run once every node is ready, unless this
 // machine has been restarted in the middle of it.
 func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, err error) {
-	token := rand.Text()
+	sc, began := f.site.Scenario, time.Now()
+	request := api.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam}
 	err = f.retryStart(ctx, f.screen, f.config.StartWait, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {
@@ -27,7 +28,8 @@ func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, 
 			return err
 		}
 		leading = f.name()
-		run, err = f.startRun(ctx, status, token)
+		request.Partial = f.config.PartialAfter > 0 && time.Since(began) > f.config.PartialAfter
+		run, err = f.startRun(ctx, status, request)
 		return err
 	})
 	return run, leading, err
@@ -67,14 +69,13 @@ func (f *fill) unfinished(ctx context.Context, status api.Status) (run api.Run, 
 		}
 		return run, "", nil
 	}
-	if m, found := f.recall(); found && m.Run.Start.Equal(run.Start) {
+	if m, found := f.recall(); found && m.Run.Start.Equal(run.Start) && !status.Run.Drained {
 		return run, f.name(), err
 	}
 	return run, "", err
 }
 
-func (f *fill) startRun(ctx context.Context, status api.Status, token string) (api.Run, error) {
-	sc := f.site.Scenario
+func (f *fill) startRun(ctx context.Context, status api.Status, request api.StartRun) (api.Run, error) {
 	if !f.asked {
 		if err := f.tidy(ctx, status); err != nil {
 			return api.Run{}, err
@@ -84,7 +85,8 @@ func (f *fill) startRun(ctx context.Context, status api.Status, token string) (a
 	if err != nil {
 		return api.Run{}, err
 	}
-	run, err := f.control.StartRun(ctx, api.StartRun{Token: token, Menu: stored.Version, Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam})
+	request.Menu = stored.Version
+	run, err := f.control.StartRun(ctx, request)
 	f.asked = errors.Is(err, api.ErrUnavailable)
 	return run, err
 }

@@ -103,8 +103,5 @@ func (h *host) checkUp(ctx context.Context) error {
 	if err == nil {
 		_, err = h.control.SwitchMenu(ctx, stored.Version)
 	}
-	if errors.Is(err, api.ErrForbidden) { // then an operator chooses one
-		return nil
-	}
 	return err
 }
