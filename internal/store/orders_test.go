@@ -161,8 +161,21 @@ func TestUnmendableOnlyWhenEveryCopyAnswered(t *testing.T) {
 	}
 }
 
+// A builder's death leaves two lone segments. If both are damaged, neither can mend the other.
+func TestIntactParcelsOfAnUnclaimedDamagedSegmentAreOffered(t *testing.T) {
+	c, ledger, id, _ := twoCopies(t, segment.Buffer)
+	flip(t, c.Path(0, id), 1000)
+	ledger.order(0, api.StoreOrders{Scrub: 1})
+	r := ledger.await(t, 0, "the rest is offered", func(r api.StoreSync) bool { return offers(r) && damage(r) })
+	rest := r.Offers[0]
+	if got, err := scan(c.Client(), rest.Segment, []string{"store-0"}, nil); err != nil || len(got) != 177 ||
+		rest.Segment.Name == id.Name || rest.Parts[0].IDs.Span() != (ids.Range{First: 100, End: 1000}) || len(c.Sealed(0)) != 2 {
+		t.Errorf("offered %+v, with %d events: %v", rest, len(got), err)
+	}
+}
+
 func TestInventorySaysOnlyWhatIsThere(t *testing.T) {
-	c, ledger, id, file := twoCopies(t, segment.Buffer)
+	c, ledger, id, file := twoCopies(t, segment.Archive)
 	for i, lose := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 5000) }} {
 		c.Stop(i)
 		if err := lose(c.Path(i, id)); err != nil {

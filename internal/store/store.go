@@ -105,10 +105,12 @@ type observer struct {
 	damaged *telemetry.Counter
 }
 
-func (o observer) Damaged(id segment.ID) {
-	if o.Account.Damaged(id) {
+func (o observer) Damaged(id segment.ID) bool {
+	news, unclaimed := o.Account.Damaged(id)
+	if news {
 		o.damaged.Add(1)
 	}
+	return unclaimed
 }
 
 // chorePeriod is how often idle background work looks for more.

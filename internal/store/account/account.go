@@ -85,15 +85,17 @@ func (a *Account) Sealed(id segment.ID, parts []api.Part) {
 	a.set(id, unsettled, parts)
 }
 
-// Damaged notes a failed checksum, and reports whether that is news.
-func (a *Account) Damaged(id segment.ID) bool {
+// Damaged notes a failed checksum, and reports whether that is news, and if so
+// whether the segment is not known to be accepted.
+func (a *Account) Damaged(id segment.ID) (news, unclaimed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.is(id, listed, undescribed, unsettled, accepted) {
-		return false
+		return false, false
 	}
+	unclaimed = !a.is(id, accepted)
 	a.set(id, damaged, nil)
-	return true
+	return true, unclaimed
 }
 
 // IsDamaged reports whether the segment is known to be damaged.

@@ -108,8 +108,10 @@ func TestReplyDoesNotHideLaterDamage(t *testing.T) {
 	a := New()
 	a.Sealed(one, parts)
 	sent := a.Request()
-	same(t, "first report", a.Damaged(one), true)
-	same(t, "second report", a.Damaged(one), false)
+	for _, want := range []bool{true, false} {
+		news, unclaimed := a.Damaged(one)
+		same(t, "news of an unclaimed segment", news && unclaimed, want)
+	}
 	a.Apply(sent, api.StoreOrders{Accepted: list(one)})
 	sent = a.Request()
 	same(t, "damaged", sent.Damaged, list(one))

@@ -210,7 +210,7 @@ func (d *Draft) Seal() (segment.ID, error) {
 		d.forget()
 		return id, nil
 	case d.purpose == Live:
-		d.shelf.abandon(abandoned{at, d.path, id.Name, d.builder.Committed(), d.charged})
+		d.shelf.abandon(abandoned{path: at, opened: d.path, name: id.Name, fileBytes: d.builder.Committed(), charged: d.charged})
 	default:
 		d.shelf.remove(d.path)
 		d.forget()

@@ -13,13 +13,14 @@ import (
 // maxSalvageBytes bounds the memory for one file. Writers move on at a fraction of it.
 const maxSalvageBytes = 2 << 30
 
-// abandoned is a Live file that a crash or a disk error left unsealed.
+// abandoned is a Live file that a crash or a disk error left unsealed, or a damaged sealed one.
 type abandoned struct {
 	path      string
 	opened    string // as the Observer knows it
 	name      uint64
 	fileBytes int64 // how far it may hold parcels
 	charged   int64
+	sealed    bool // it stays, since only the ledger may have it deleted
 }
 
 func parseOpenName(file string) (name uint64, ok bool) {
@@ -87,10 +88,13 @@ func (s *Shelf) salvage(f abandoned) error {
 	found := segment.Salvage(f.name, data)
 	var id segment.ID
 	if len(found.Parcels) > 0 {
-		if id, err = s.rewrite(f.name, found); err != nil {
+		if id, err = s.rewrite(f, found); err != nil {
 			return err
 		}
-		s.Log.Info("salvaged an open segment", "segment", id, "parcels", len(found.Parcels), "ending", found.Ending)
+		s.Log.Info("salvaged a segment's parcels", "segment", id, "parcels", len(found.Parcels), "ending", found.Ending)
+	}
+	if f.sealed {
+		return nil
 	}
 	if found.Ending == segment.Corrupt {
 		s.Metrics.Counter("damaged_segments").Add(1)
@@ -114,11 +118,15 @@ func (s *Shelf) readAll(f abandoned) ([]byte, error) {
 	return data, errors.Join(err, file.Close())
 }
 
-func (s *Shelf) rewrite(name uint64, found segment.Salvaged) (segment.ID, error) {
+func (s *Shelf) rewrite(f abandoned, found segment.Salvaged) (segment.ID, error) {
+	name, purpose := f.name, Replacement
 	if found.Gaps {
 		name = rand.Uint64()
 	}
-	d, err := s.Create(segment.Buffer, name, Replacement)
+	if f.sealed {
+		purpose = Whole
+	}
+	d, err := s.Create(segment.Buffer, name, purpose)
 	if err != nil {
 		return segment.ID{}, err
 	}

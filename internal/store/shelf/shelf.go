@@ -34,7 +34,8 @@ type Observer interface {
 	// Found and Sealed announce a segment from before the start, and a new one.
 	Found(id segment.ID)
 	Sealed(id segment.ID, parts []api.Part)
-	Damaged(id segment.ID)
+	// Damaged reports whether the ledger may never have counted the segment.
+	Damaged(id segment.ID) (unclaimed bool)
 	Deleted(id segment.ID)
 	// Opened and Closed enclose the time in which a file may hold acknowledged
 	// parcels that are in no sealed segment.
@@ -95,7 +96,7 @@ func (s *Shelf) load(dir string) error {
 			s.enter(id)
 			s.Observer.Found(id)
 			if e.Bytes < id.Bytes {
-				s.Observer.Damaged(id)
+				s.damaged(id)
 			}
 		case isOpen:
 			s.room.add(e.Bytes)
@@ -161,7 +162,16 @@ func (s *Shelf) MarkDamaged(id segment.ID, cause error) {
 	defer s.lock(id)()
 	if s.Has(id) {
 		s.Log.Error("a segment is damaged", "segment", id, "cause", cause)
-		s.Observer.Damaged(id)
+		s.damaged(id)
+	}
+}
+
+// damaged also has the intact parcels of an unclaimed buffer segment salvaged. It
+// may have no twin of the same length to be mended from, and is never offered again.
+func (s *Shelf) damaged(id segment.ID) {
+	if s.Observer.Damaged(id) && id.Kind == segment.Buffer {
+		s.Observer.Opened(Path(id))
+		s.abandon(abandoned{path: Path(id), opened: Path(id), name: id.Name, fileBytes: id.Bytes, sealed: true})
 	}
 }
 

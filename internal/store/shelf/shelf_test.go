@@ -30,7 +30,7 @@ type news struct {
 func (*news) Found(segment.ID)              {}
 func (*news) Sealed(segment.ID, []api.Part) {}
 func (*news) Deleted(segment.ID)            {}
-func (n *news) Damaged(id segment.ID)       { n.damaged = append(n.damaged, id) }
+func (n *news) Damaged(id segment.ID) bool  { n.damaged = append(n.damaged, id); return false }
 func (n *news) Opened(file string)          { n.open[file] = true }
 func (n *news) Closed(file string)          { delete(n.open, file) }
 
