@@ -24,7 +24,7 @@ func (s Search) Run() (best, failed float64, err error) {
 	var passed []float64 // rates that have never failed, rising
 	passes := map[float64]int{}
 	for failed = math.Inf(1); ; {
-		rate, low := s.Start, 0.0
+		var rate, low float64
 		if len(passed) > 0 {
 			low = passed[len(passed)-1]
 		}

@@ -42,12 +42,12 @@ func (h *headway) note(s api.Status) bool {
 // steps are over, it gives up after patience without progress, and records what
 // is still missing as a violation. It reports whether the wait succeeded.
 func (l *lead) await(ctx context.Context, phase string, patience time.Duration, missing func(api.Status) string) bool {
-	progress, lastProgress, lacking := newHeadway(), time.Now(), "control does not answer"
+	progress, lastProgress := newHeadway(), time.Now()
 	for {
 		asking, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := l.status(asking)
 		cancel()
-		beamOn := time.Now().Before(l.beamEnd())
+		beamOn, lacking := time.Now().Before(l.beamEnd()), "control does not answer"
 		if err == nil {
 			l.last, lacking = status, missing(status)
 			if lacking == "" {
@@ -56,8 +56,6 @@ func (l *lead) await(ctx context.Context, phase string, patience time.Duration, 
 			if !beamOn {
 				l.writeOffHalted(ctx)
 			}
-		} else {
-			lacking = "control does not answer"
 		}
 		l.showProgress(phase, lacking, err == nil)
 		if err == nil && progress.note(status) || beamOn || time.Since(l.run.Start) < l.plan.End() {
