@@ -13,7 +13,7 @@ import (
 // indexAnyOrder would.
 //
 //go:noescape
-func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool
+func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, c *constants) bool
 
 //go:noescape
 func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool
@@ -28,7 +28,7 @@ func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, 
 	case uint(from) > uint(len(data)) || firstBoard < 0 || firstBoard+len(offsets) > 1<<16:
 		return false
 	case hasAVX512:
-		return indexAVX512(data, from, run, id, firstBoard, offsets)
+		return indexAVX512(data, from, run, id, firstBoard, offsets, &clmul)
 	}
 	return hasSSE42 && indexSSE42(data, from, run, id, firstBoard, offsets)
 }
@@ -37,15 +37,17 @@ func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, 
 // Most fragments fit in one unit, so no branch depends on their lengths.
 const unitWords = 40
 
-// clmul holds indexAVX512's constants, which are polynomials modulo the CRC's.
+// constants are indexAVX512's, and are polynomials modulo the CRC's.
 // Each word is multiplied by x to the number of bits after it, and the sum is the
 // fragment's remainder. A carry-less product of reflected operands brings a
 // further x^33, and the CRC32 instructions that reduce the sum bring x^32.
-var clmul = func() (c struct {
+type constants struct {
 	weights [unitWords]uint64
 	fold    [2]uint64             // moves a 128-bit sum back by a unit
 	want    [unitWords + 1]uint32 // an intact fragment's result, by the words in its last unit
-}) {
+}
+
+var clmul = func() (c constants) {
 	const one = 1 << 31
 	for i := range unitWords {
 		after := 64 * (unitWords - 1 - i)

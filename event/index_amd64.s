@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // Both kernels keep: R8 data, R9 the record's end, SI the place, DI the next offset,
@@ -54,15 +55,16 @@
 	VPCLMULQDQ $0x11, WEIGHTS, DATA, DATA \
 	VPTERNLOGQ $0x96, Z6, DATA, Z0
 
-// func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool
-TEXT ·indexAVX512(SB), NOSPLIT, $0-81
+// func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, c *constants) bool
+TEXT ·indexAVX512(SB), NOSPLIT, $0-89
 	BEGIN
-	VMOVDQU64       ·clmul+0(SB), Z16
-	VMOVDQU64       ·clmul+64(SB), Z17
-	VMOVDQU64       ·clmul+128(SB), Z18
-	VMOVDQU64       ·clmul+192(SB), Z19
-	VMOVDQU64       ·clmul+256(SB), Z20
-	VBROADCASTI32X4 ·clmul+320(SB), Z21
+	MOVQ            c+80(FP), R15
+	VMOVDQU64       constants_weights+0(R15), Z16
+	VMOVDQU64       constants_weights+64(R15), Z17
+	VMOVDQU64       constants_weights+128(R15), Z18
+	VMOVDQU64       constants_weights+192(R15), Z19
+	VMOVDQU64       constants_weights+256(R15), Z20
+	VBROADCASTI32X4 constants_fold(R15), Z21
 	MOVL            $-1, AX
 	VMOVD           AX, X8              // the CRC's initial value, for a fragment's first 4 bytes
 	JMP             more
@@ -106,8 +108,7 @@ unit:
 	VPEXTRQ       $1, X0, SI
 	CRC32Q        AX, CX
 	CRC32Q        SI, CX
-	LEAQ          ·clmul+336(SB), AX
-	XORL          (AX)(BX*4), CX
+	XORL          constants_want(R15)(BX*4), CX
 	ORL           CX, R14
 	MOVQ          DX, SI
 
@@ -117,7 +118,7 @@ more:
 	VZEROUPPER
 	SUBQ  SI, R9
 	ORQ   R14, R9
-	SETEQ ret+80(FP)
+	SETEQ ret+88(FP)
 	RET
 
 longer:
@@ -130,7 +131,7 @@ longer:
 
 irregular:
 	VZEROUPPER
-	MOVB $0, ret+80(FP)
+	MOVB $0, ret+88(FP)
 	RET
 
 // func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool

@@ -5,7 +5,9 @@ package event
 func kernels() map[string]kernel {
 	usable := map[string]kernel{}
 	if hasAVX512 {
-		usable["AVX-512"] = indexAVX512
+		usable["AVX-512"] = func(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool {
+			return indexAVX512(data, from, run, id, firstBoard, offsets, &clmul)
+		}
 	}
 	if hasSSE42 {
 		usable["SSE4.2"] = indexSSE42
