@@ -41,7 +41,7 @@ func (r *Report) Summary() string {
 	}
 	row("blocks", "%d of %d complete, %.1f s after the last collision", r.BlocksComplete, r.Blocks, r.DrainS)
 	row("CPU", "%s", r.describeCPU())
-	row("network", "%s segments sent again, %s timeouts", count(r.Retransmits), count(r.RetransmitTimeouts))
+	row("network", "%s segments sent again, %s timeouts (all programs')", count(r.Retransmits), count(r.RetransmitTimeouts))
 	row("audit", "%s blocks, %s copies of events compared, %s events judged again, in %.1f s",
 		count(r.Audit.Blocks), count(r.Audit.Copies), count(r.Audit.Rejudged), r.Audit.Seconds)
 	label := "faults"
