@@ -203,6 +203,9 @@ func BenchmarkOneBoard(b *testing.B) {
 		run := newRun(rate, scenario.Phase{For: length, Rate: 1})
 		run.Start = run.Start.Add(5 * time.Second) // touching the memory takes a while
 		r := startReadout(b, b.TempDir(), run, 4<<30)
+		if r.ListeningNs() > 0 {
+			b.Fatal("the memory was not ready in time")
+		}
 		var before, after syscall.Rusage
 		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 		done := make(chan error, 1)

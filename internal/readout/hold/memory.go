@@ -2,6 +2,8 @@ package hold
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,14 +48,26 @@ func NewMemory(bytes int64) (*Memory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("readout memory of %d bytes: %w", bytes, err)
 	}
-	for i := 0; i < len(mapped); i += minPageBytes {
-		mapped[i] = 1
-	}
+	touch(mapped)
 	m := &Memory{bytes: mapped, pageBytes: pageBytes, created: time.Now(), users: make([]atomic.Int32, pages)}
 	for page := pages - 1; page >= 0; page-- {
 		m.free = append(m.free, page)
 	}
 	return m, nil
+}
+
+// touch faults memory in, on all cores: in a virtual machine, one core can need
+// a second for each gigabyte.
+func touch(memory []byte) {
+	var parts sync.WaitGroup
+	for part := range slices.Chunk(memory, roundUp(len(memory)/runtime.GOMAXPROCS(0)+1, 64<<20)) {
+		parts.Go(func() {
+			for i := 0; i < len(part); i += minPageBytes {
+				part[i] = 1
+			}
+		})
+	}
+	parts.Wait()
 }
 
 // mapHuge maps zeroed memory, in huge pages if the kernel has them to give.
