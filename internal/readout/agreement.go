@@ -22,7 +22,7 @@ const stepEvery = 100 * time.Millisecond
 type view struct {
 	plan.Record
 	calling, leading bool
-	blockLimit       uint64
+	settledBelow     uint64        // use agreement.blockLimit
 	superseded       chan struct{} // closed when there is a newer view
 }
 
@@ -36,6 +36,11 @@ type agreement struct {
 	mu      sync.Mutex
 	keeper  *plan.Keeper
 	unsaved bool
+
+	// An edit is for a block beyond the head that the keeper saw, but the head moves
+	// on while the edit is synced. So edits take effect here, at once, as a barrier.
+	editing sync.Mutex // held from reading the head to setting edited, and never for I/O
+	edited  plan.Plan
 }
 
 func newAgreement(env node.Env, in *intake) (*agreement, error) {
@@ -46,7 +51,7 @@ func newAgreement(env node.Env, in *intake) (*agreement, error) {
 		return nil, err
 	}
 	readouts := len(env.Site.Of(site.Readout))
-	a := &agreement{Env: env, intake: in, keeper: plan.NewKeeper(time.Now(), env.Node.Index, readouts, env.Boot, record)}
+	a := &agreement{Env: env, intake: in, edited: record.Plan, keeper: plan.NewKeeper(time.Now(), env.Node.Index, readouts, env.Boot, record)}
 	a.current.Store(&view{Record: record, superseded: make(chan struct{})})
 	for range readouts {
 		a.nudges = append(a.nudges, make(chan struct{}, 1))
@@ -56,19 +61,43 @@ func newAgreement(env node.Env, in *intake) (*agreement, error) {
 
 func (a *agreement) view() *view { return a.current.Load() }
 
+// blockLimit is the first block that may not be given out or reported under v's
+// plan. It holds for any head that was read before the call.
+func (a *agreement) blockLimit(v *view) uint64 {
+	a.editing.Lock()
+	defer a.editing.Unlock()
+	if seen := len(v.Plan.Settings); a.edited.Run.Number == v.Plan.Run.Number && len(a.edited.Settings) > seen {
+		return min(v.settledBelow, a.edited.Settings[seen].FromBlock)
+	}
+	return v.settledBelow
+}
+
+// stopBlock is the block at whose start the run is to end, or 0.
+func (a *agreement) stopBlock(run uint32) uint64 {
+	a.editing.Lock()
+	defer a.editing.Unlock()
+	if a.edited.Run.Number != run {
+		return 0
+	}
+	return a.edited.StopBlock
+}
+
 // update applies change to the keeper, lets it step, syncs its record and publishes the result.
 func (a *agreement) update(change func(k *plan.Keeper, now time.Time)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now, k, old := time.Now(), a.keeper, a.view()
 	change(k, now)
+	a.editing.Lock()
 	k.Step(now, a.intake.progress())
-	v := &view{Record: k.Record(), calling: k.Calling(), leading: k.Leading(), blockLimit: k.BlockLimit()}
+	a.edited = k.Record().Plan
+	a.editing.Unlock()
+	v := &view{Record: k.Record(), calling: k.Calling(), leading: k.Leading(), settledBelow: k.BlockLimit()}
 	rewritten := v.Promised != old.Promised || v.Plan.Stamp != old.Plan.Stamp
 	if rewritten || a.unsaved {
 		a.save(v.Record)
 	}
-	if rewritten || v.calling != old.calling || v.leading != old.leading || v.blockLimit != old.blockLimit {
+	if rewritten || v.calling != old.calling || v.leading != old.leading || v.settledBelow != old.settledBelow {
 		v.superseded = make(chan struct{})
 		a.current.Store(v)
 		close(old.superseded)

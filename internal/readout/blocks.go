@@ -46,12 +46,12 @@ func (s *session) blocksFrom(run uint32, from uint64) api.BlockReport {
 	})
 	var boundaries []uint64
 	s.intake.with(run, func(h *hold.Hold) { boundaries = h.Boundaries(from) })
-	// The view is read last: a change made after it is for a block beyond these boundaries.
 	v := s.agreement.view()
+	limit := s.agreement.blockLimit(v)
 	if v.Plan.Run.Number != run {
 		return report
 	}
-	for i := 0; i+1 < len(boundaries) && i < api.MaxBlockCuts && from+uint64(i) < v.blockLimit; i++ {
+	for i := 0; i+1 < len(boundaries) && i < api.MaxBlockCuts && from+uint64(i) < limit; i++ {
 		block := from + uint64(i)
 		setting := v.Plan.SettingOf(block)
 		report.Blocks = append(report.Blocks, api.BlockCut{

@@ -76,6 +76,8 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 		err = h.Read(ctx, g.Range, &s.scratch, func(index []uint32, data [][]byte) error { return s.sendRecords(g, index, data) })
 		if errors.Is(err, hold.ErrReleased) {
 			refusal, err = wire.Piece{Answer: wire.Released, Released: h.Released()}, nil
+		} else if errors.Is(err, hold.ErrClosed) {
+			refusal.Answer, err = wire.NotYet, nil
 		}
 	})
 	if refusal.Answer == wire.Sent {
@@ -110,6 +112,9 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 		}
 		select {
 		case <-moved:
+			if now, _ := h.Head(); now == head {
+				return false // the hold is closed
+			}
 		case <-timeout:
 			s.lagging = true
 		}

@@ -29,11 +29,14 @@ type intake struct {
 	source *beam.Source
 	boards *feed.Server
 
-	mu   sync.RWMutex // held for reading while the hold is in use
-	run  uint32       // 0 between runs
-	hold *hold.Hold
-
+	taking atomic.Pointer[taking] // nil between runs
 	merged atomic.Pointer[releaseMark]
+}
+
+// taking is the run that is being taken.
+type taking struct {
+	run  uint32
+	hold *hold.Hold
 }
 
 // releaseMark names the last release that came with a grant.
@@ -54,27 +57,22 @@ func newIntake(env node.Env) (*intake, error) {
 	return in, err
 }
 
-// with calls use on the run's hold, and reports whether there is one.
-func (in *intake) with(run uint32, use func(*hold.Hold)) bool {
-	in.mu.RLock()
-	defer in.mu.RUnlock()
-	if in.hold == nil || in.run != run {
-		return false
+// with calls use on the run's hold, if there is one. It may be closed meanwhile.
+func (in *intake) with(run uint32, use func(*hold.Hold)) {
+	if t := in.taking.Load(); t != nil && t.run == run {
+		use(t.hold)
 	}
-	use(in.hold)
-	return true
 }
 
 func (in *intake) progress() plan.Progress {
-	in.mu.RLock()
-	defer in.mu.RUnlock()
-	if in.hold == nil {
+	t := in.taking.Load()
+	if t == nil {
 		return plan.Progress{}
 	}
-	head, _ := in.hold.Head()
+	head, _ := t.hold.Head()
 	return plan.Progress{
-		Run: in.run, NextID: head.NextID, BeamNs: head.BeamNs, Ended: head.Ended,
-		SpillFill: in.hold.SpillFill(), Released: in.hold.Released(),
+		Run: t.run, NextID: head.NextID, BeamNs: head.BeamNs, Ended: head.Ended,
+		SpillFill: t.hold.SpillFill(), Released: t.hold.Released(),
 	}
 }
 
@@ -140,11 +138,11 @@ func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
 	if err != nil {
 		return err
 	}
-	in.set(run.Number, h)
+	in.taking.Store(&taking{run.Number, h})
 	in.Log.Info("taking a run", "run", run.Number)
 
 	feeding, stop := context.WithCancelCause(ctx)
-	stopBlock := func() uint64 { return a.view().Plan.StopBlock }
+	stopBlock := func() uint64 { return a.stopBlock(run.Number) }
 	var generator sync.WaitGroup
 	if run.External {
 		in.boards.Attach(h, run, stopBlock)
@@ -171,12 +169,9 @@ func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
 	stop(nil)
 	generator.Wait()
 	in.boards.Attach(nil, api.Run{}, nil)
-	in.set(0, nil)
-	return errors.Join(err, h.Close())
-}
-
-func (in *intake) set(run uint32, h *hold.Hold) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.run, in.hold = run, h
+	in.taking.Store(nil)
+	if err := h.Close(); err != nil {
+		in.Log.Warn("cannot write the run's journal", "error", err)
+	}
+	return err
 }

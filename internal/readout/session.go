@@ -64,7 +64,7 @@ func (r *readout) runSession(ctx context.Context, v *view) {
 			go s.reportBlocks(ctx, run)
 		}
 		var marked <-chan struct{}
-		r.intake.with(run, func(h *hold.Hold) { marked = s.mark(h) })
+		r.intake.with(run, func(h *hold.Hold) { marked = s.mark(h, v) })
 		select {
 		case <-ctx.Done():
 			return
@@ -100,7 +100,7 @@ func (s *session) act(change func(d *dispatch.Dispatcher, now time.Duration)) {
 // adopt passes a new plan to the builders, ahead of any slice that depends on it.
 func (s *session) adopt(v *view) {
 	s.act(func(d *dispatch.Dispatcher, _ time.Duration) {
-		d.Allow(v.blockLimit)
+		d.Allow(s.agreement.blockLimit(v))
 		if v.Plan.Stamp == s.plan.Stamp {
 			return
 		}
@@ -122,13 +122,14 @@ func (s *session) adopt(v *view) {
 }
 
 // mark tells the dispatcher how far the beam has got, and returns the signal of its next move.
-func (s *session) mark(h *hold.Hold) <-chan struct{} {
+func (s *session) mark(h *hold.Hold, v *view) <-chan struct{} {
 	head, moved := h.Head()
 	if head.Started {
 		s.act(func(d *dispatch.Dispatcher, now time.Duration) {
 			if d.Blocks() == 0 {
 				d.Release(now, h.Released())
 			}
+			d.Allow(s.agreement.blockLimit(v))
 			d.Mark(min(now, time.Duration(head.BeamNs)), head.NextID, h.Boundaries(d.Blocks()), head.Ended)
 		})
 	}

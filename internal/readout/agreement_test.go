@@ -1,0 +1,31 @@
+package readout
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/site"
+)
+
+// A dispatcher acts on the view that it last adopted. However long the next one
+// takes to sync and arrive, it must stop short of the block that the next one changes.
+func TestAnOldViewStopsAtTheBlockThatANewerPlanChanges(t *testing.T) {
+	self := site.Node{Role: site.Readout}
+	a, err := newAgreement(node.Env{Site: &site.Site{Nodes: []site.Node{self}}, Node: self, Dir: t.TempDir()}, &intake{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := api.Run{Number: 1, Start: time.Now(), Block: time.Hour}
+	a.obey(api.Orders{Run: &run, Menu: "first"})
+	old := a.view()
+	if limit := a.blockLimit(old); limit != math.MaxUint64 {
+		t.Fatalf("the limit is %d before any change", limit)
+	}
+	a.obey(api.Orders{Run: &run, Menu: "second"})
+	if stale, fresh := a.blockLimit(old), a.blockLimit(a.view()); stale != 1 || fresh != math.MaxUint64 {
+		t.Errorf("the limit is %d under the old plan and %d under the new", stale, fresh)
+	}
+}
