@@ -22,7 +22,7 @@ const segmentsAtOnce = 16
 // Contents is the committed verdicts of a block, and where their events are.
 type Contents struct {
 	Block api.Block
-	Menu  *menu.Menu // an outline
+	Menu  *menu.Menu   // an outline
 	Sheet parcel.Sheet // has gaps while the block is open
 	parts []part
 }

@@ -31,7 +31,9 @@ type Config struct {
 	// Scenario made the run's events. If it is nil, the audit checks what needs
 	// no seed: the copies against each other, and the saved events' decisions.
 	Scenario *scenario.Scenario
-	Run      uint32 // 0: the newest
+	// Source, if set, is the scenario's for all boards. It saves simulating the collisions again.
+	Source *beam.Source
+	Run    uint32 // 0: the newest
 	// The audit takes the blocks whose number is Shard modulo Shards. Shards 0 means 1.
 	Shard, Shards int
 	// ReadoutLost allows events that lack all the boards of some readouts.
@@ -100,7 +102,6 @@ type auditor struct {
 	Config
 	run      api.RunInfo
 	judge    *replay.Judge
-	source   *beam.Source // nil without a scenario
 	schedule beam.Schedule
 }
 
@@ -120,8 +121,10 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	}
 	if sc := c.Scenario; sc != nil {
 		a.schedule = beam.NewSchedule(sc.Rate, sc.Beam)
-		if a.source, err = beam.NewSource(*sc, 0, sc.Detector.Boards); err != nil {
-			return Result{}, err
+		if a.Source == nil {
+			if a.Source, err = beam.NewSource(*sc, 0, sc.Detector.Boards); err != nil {
+				return Result{}, err
+			}
 		}
 	}
 	if a.judge, err = replay.NewJudge(c.Reader.Boards(), replay.Options{Workers: c.Workers}); err != nil {

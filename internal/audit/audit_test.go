@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/api"
@@ -15,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/judge"
 	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/scenario"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -24,7 +26,7 @@ func TestMain(m *testing.M) {
 }
 
 func config(run *archivetest.Run, c *archivetest.Cluster) audit.Config {
-	return audit.Config{Reader: c.Reader, Scenario: &run.Scenario, Run: archivetest.Number, Workers: 2}
+	return audit.Config{Reader: c.Reader, Scenario: &run.Scenario, Source: run.Source, Run: archivetest.Number, Workers: 2}
 }
 
 func mustRun(t *testing.T, c audit.Config) audit.Result {
@@ -170,7 +172,7 @@ func TestEachCopyIsReadByItself(t *testing.T) {
 		t.Fatal(err)
 	}
 	noSeed := config(run, c)
-	noSeed.Scenario = nil
+	noSeed.Scenario, noSeed.Source = nil, nil
 	r := mustRun(t, noSeed)
 	wantViolation(t, r, "block 0: the events on "+c.Block(0).Archive.Stores[1])
 	wantViolation(t, r, "block 1: the sheet on "+c.Block(1).Archive.Stores[0])
@@ -215,8 +217,28 @@ func TestFatalEventsDoNotEndTheAudit(t *testing.T) {
 func TestViolationsAreBounded(t *testing.T) {
 	run := archivetest.Example(t)
 	c := config(run, run.Serve(t))
-	run.Scenario.Seed++
+	run.Scenario.Seed, c.Source = run.Scenario.Seed+1, nil
 	if r := mustRun(t, c); r.Found < 100 || len(r.Violations) > 30 {
 		t.Errorf("found %d violations and listed %d", r.Found, len(r.Violations))
+	}
+}
+
+// BenchmarkFiveMillionEvents audits 40 s of full-size events at 125,000 a second.
+func BenchmarkFiveMillionEvents(b *testing.B) {
+	sc := scenario.Default()
+	sc.Rate, sc.Beam = 125_000, []scenario.Phase{{For: 40 * time.Second, Rate: 1}}
+	sc.Menu.LowPriority = 0 // nothing is prescaled, so all that passes stage one needs stage two
+	run, err := archivetest.Take(sc)
+	if err != nil {
+		b.Fatal(err)
+	}
+	c := audit.Config{Reader: run.Serve(b).Reader, Scenario: &sc}
+	for b.Loop() {
+		r, err := audit.Run(b.Context(), c)
+		if err != nil || r.Found > 0 {
+			b.Fatal(r.Violations, err)
+		}
+		b.ReportMetric(float64(r.Totals.Stage1Passed), "parked")
+		b.ReportMetric(float64(r.Rejudged), "rejudged")
 	}
 }

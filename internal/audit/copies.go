@@ -60,7 +60,7 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 	switch missing := e.Missing(); {
 	case !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %v, and its verdict names %v", e.ID, store, missing, v.Boards)
-	case b.source != nil && !b.asGenerated(&e, &v):
+	case b.Source != nil && !b.asGenerated(&e, &v):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
 	case compared && sum != other:
 		b.violate("event %d on %s differs from its other copy", e.ID, store)

@@ -9,7 +9,7 @@ import (
 // rejudge judges again from the seed or, without one, from the stores whose copy is sound.
 func (b *blockAudit) rejudge(ctx context.Context, sound []string) error {
 	events := b.regenerated
-	if b.source == nil {
+	if b.Source == nil {
 		events = func(add func(parcel.Stored) error) error { return b.stored(ctx, sound, add) }
 	}
 	tally, err := b.judge.Compare(ctx, b.menu.Text, &b.sheet, events)
@@ -53,6 +53,6 @@ func (b *blockAudit) stored(ctx context.Context, stores []string, add func(parce
 
 // regenerate is all that the boards sent for an event, valid until the next call.
 func (b *blockAudit) regenerate(id uint64) []byte {
-	b.buffer = b.source.Append(b.buffer[:0], b.block.Run, id, b.schedule.TimeOf(id))
+	b.buffer = b.Source.Append(b.buffer[:0], b.block.Run, id, b.schedule.TimeOf(id))
 	return b.buffer
 }

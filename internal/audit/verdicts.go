@@ -26,7 +26,7 @@ func (b *blockAudit) checkVerdict(v *parcel.Verdict) {
 	case v.Reason == parcel.Prescaled:
 		b.checkDrop(v)
 	}
-	if inBlock := v.Clip(b.block.Range()); b.source != nil && v.Reason != parcel.DeadTime {
+	if inBlock := v.Clip(b.block.Range()); b.Source != nil && v.Reason != parcel.DeadTime {
 		for id := inBlock.First; id < inBlock.End; id++ {
 			b.checkInjection(id, v)
 		}
@@ -51,7 +51,7 @@ func (b *blockAudit) checkDrop(v *parcel.Verdict) {
 // checkInjection makes sure that an event is incomplete or in debug exactly if
 // the generator spoiled it that way.
 func (b *blockAudit) checkInjection(id uint64, v *parcel.Verdict) {
-	bad := b.source.Bad(id)
+	bad := b.Source.Bad(id)
 	broken := bad.Kind == beam.Corrupt || bad.Kind == beam.Missing
 	trapped := (bad.Kind == beam.Poison || bad.Kind == beam.Fatal) &&
 		slices.ContainsFunc(b.menu.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" })

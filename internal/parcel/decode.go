@@ -33,6 +33,7 @@ func DecodeRange(src []byte, want ids.Range) (Sheet, error) {
 		s.Verdicts = make([]Verdict, 0, count)
 	}
 	for ; count > 0 && !d.failed && d.end < want.End; count-- {
+		count -= d.skip(count-1, want.First)
 		if r, k, boards := d.verdict(); !d.failed && !r.Clip(want).Empty() {
 			s.Verdicts = append(s.Verdicts, d.kinds[k].verdict(r, boards))
 		}
@@ -93,6 +94,25 @@ func (d *decoder) bytes(n uint64) []byte {
 	}
 	d.at += int(n)
 	return d.src[d.at-int(n) : d.at]
+}
+
+// skip passes over at most limit verdicts that end by id, and returns how many.
+// It stops at any that is not of the commonest form: a known kind, no gap or
+// boards, and one byte for each number.
+func (d *decoder) skip(limit, id uint64) (skipped uint64) {
+	at, end, tags := d.at, d.end, min(len(d.kinds)<<tagBits, 0x80)
+	for ; skipped < limit && at+1 < len(d.src) && end < id; skipped++ {
+		tag := int(d.src[at])
+		// Arithmetic in place of a branch, which would often be mispredicted.
+		long := tag & hasLength
+		length := uint64(int(d.src[at+1])*long + 1 - long)
+		if tag >= tags || tag&(hasGap|hasBoards) != 0 || length-1 >= 0x7f || length > id-end {
+			break
+		}
+		at, end = at+1+long, end+length
+	}
+	d.at, d.end = at, end
+	return skipped
 }
 
 // verdict reads one verdict and returns its range, the number of its kind and its boards.

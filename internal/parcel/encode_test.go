@@ -42,9 +42,14 @@ func TestDamageIsNoticed(t *testing.T) {
 }
 
 func TestDecodeRangeAgreesWithFind(t *testing.T) {
-	s := example()
+	for _, s := range []Sheet{example(), sheetOf(singles(rand.New(rand.NewPCG(7, 8)), 500))} {
+		checkDecodeRange(t, s)
+	}
+}
+
+func checkDecodeRange(t *testing.T, s Sheet) {
 	encoded, span := s.Append(nil), s.IDs().Span()
-	for id := span.First - 2; id < span.End+2; id++ {
+	for id := max(span.First, 2) - 2; id < span.End+2; id++ {
 		var want []Verdict
 		if v, ok := s.Find(id); ok {
 			want = append(want, v)
@@ -62,9 +67,15 @@ func FuzzDecodeSheet(f *testing.F) {
 		f.Add(encoded[:len(encoded)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		s, err := DecodeSheet(binary.LittleEndian.AppendUint32(bytes.Clone(body), crc32.Checksum(body, castagnoli)))
+		encoded := binary.LittleEndian.AppendUint32(bytes.Clone(body), crc32.Checksum(body, castagnoli))
+		s, err := DecodeSheet(encoded)
+		last := ids.One(s.IDs().Span().End - 1)
+		part, _ := DecodeRange(encoded, last)
 		if err != nil {
 			return
+		}
+		if n := len(s.Verdicts); n > 0 && !reflect.DeepEqual(part.Verdicts, s.Verdicts[n-1:]) {
+			t.Fatalf("the last verdict of %+v was read alone as %+v", s, part)
 		}
 		for i, v := range s.Verdicts {
 			if v.Empty() || v.Reason >= reasons || i > 0 && v.First < s.Verdicts[i-1].End {

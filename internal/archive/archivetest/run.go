@@ -24,6 +24,7 @@ const Number = 1
 // Run is what a faultless cluster would make of a scenario.
 type Run struct {
 	Scenario scenario.Scenario
+	Source   *beam.Source
 	Menus    []*menu.Menu
 	Blocks   []Block
 }
@@ -61,13 +62,16 @@ func Take(sc scenario.Scenario) (run *Run, err error) {
 	if t.source, err = beam.NewSource(sc, 0, t.boards); err != nil {
 		return nil, err
 	}
-	for b := range int64(sc.Length() / sc.Block) {
+	run.Source, run.Blocks = t.source, make([]Block, sc.Length()/sc.Block)
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	for b := range int64(len(run.Blocks)) {
 		m := run.Menus[min(b/2, 1)]
 		cut := api.BlockCut{
 			Block: uint64(b), First: t.schedule.IDAt(b * int64(sc.Block)), End: t.schedule.IDAt((b + 1) * int64(sc.Block)),
 			Menu: m.Version, Level: int(min(b, 1)),
 		}
-		run.Blocks = append(run.Blocks, t.block(cut, m))
+		taking.Go(func() { run.Blocks[b] = t.block(cut, m) })
 	}
 	return run, nil
 }
@@ -82,20 +86,23 @@ func (t *taker) block(cut api.BlockCut, m *menu.Menu) Block {
 	b := Block{Cut: cut}
 	b.Sheet = parcel.Sheet{Run: Number, Block: cut.Block, Menu: cut.Menu, Level: cut.Level}
 	evaluator := menu.NewEvaluator(m, t.boards)
+	var data []byte
 	for id := cut.First; id < cut.End; id++ {
-		data := t.source.Append(nil, Number, id, t.schedule.TimeOf(id))
+		data = t.source.Append(data[:0], Number, id, t.schedule.TimeOf(id))
 		e, whole := event.Parse(data, Number, id, t.boards)
 		v := parcel.Verdict{Range: ids.One(id), Boards: e.Missing()}
 		switch {
 		case !whole:
 			v.Reason = parcel.Incomplete
 		case t.source.Bad(id).Kind == beam.Fatal:
-			v.Reason, data = parcel.Debug, e.AppendTo(nil)
+			v.Reason = parcel.Debug
 		default:
-			v.Outcome, data = evaluator.Full(&e, cut.Level), e.AppendTo(nil)
+			v.Outcome = evaluator.Full(&e, cut.Level)
 		}
-		if v.Held = !whole || v.Reason.Decision() == parcel.DecisionSaved; v.Held {
-			b.Events = append(b.Events, parcel.Stored{ID: id, Data: data})
+		if v.Held = !whole || v.Reason.Decision() == parcel.DecisionSaved; !whole {
+			b.Events = append(b.Events, parcel.Stored{ID: id, Data: slices.Clone(data)})
+		} else if v.Held {
+			b.Events = append(b.Events, parcel.Stored{ID: id, Data: e.AppendTo(nil)})
 		}
 		b.Sheet.Add(v)
 	}
