@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/reco"
 )
 
-// Process is what happened in a collision, besides pile-up and soft jets.
+// Process is what happened in a collision, besides pile-up and a soft jet.
 type Process uint8
 
 // The processes. The reference menu rejects Quiet in stage one and the
@@ -111,7 +111,7 @@ func generate(r random, process Process) Truth {
 	case Photon:
 		g.photon(g.between(40, 120), 0)
 	}
-	g.softJets()
+	g.recoil()
 	return g.Truth
 }
 
@@ -123,15 +123,12 @@ func (g *generator) add(species Species, charge, pt, cot, spread float64) {
 	})
 }
 
-// softJets adds the recoil, on the far side from the hard process.
-func (g *generator) softJets() {
-	opposite := g.phi + math.Pi
-	for range 2 {
-		g.phi = opposite + g.between(-2, 2)
-		cot := g.cot(2.2)
-		for range 2 {
-			g.add(Hadron, g.sign(), g.between(3, 6), cot, 0.1)
-		}
+// recoil adds a soft jet on the far side from the hard process.
+func (g *generator) recoil() {
+	g.phi += math.Pi + g.between(-1, 1)
+	cot := g.cot(2.2)
+	for range 3 {
+		g.add(Hadron, g.sign(), g.between(3, 6), cot, 0.05)
 	}
 }
 

@@ -20,8 +20,8 @@ import (
 // runs can no longer be audited from their seeds. If only the second does, an
 // algorithm has changed and needs a new version.
 const (
-	goldenCollisions = "24953d712da5768f2e99c4471a15d22d"
-	goldenTables     = "c693fa4994d18fd88b2e8a8910b29df8"
+	goldenCollisions = "cc84d290401e2b1353022dd2bf05389a"
+	goldenTables     = "30c0c9f13cef3e898ecf02452b4ad246"
 )
 
 func TestSameBitsOnEveryProcessor(t *testing.T) {
