@@ -56,6 +56,7 @@ func ChildMain() {
 	// These are sent to the whole process group, and a child that obeyed before
 	// its parent did would cast suspicion on an innocent event.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if err := runChild(seat); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, unix.EPIPE) {
 		slog.Error("judging child failed", "error", err)
 		os.Exit(1)
@@ -182,7 +183,7 @@ func (c *child) judge(ev *menu.Evaluator, d *docket, r *result) {
 	case parcel.Saved:
 		r.noteMasses(ev)
 	case parcel.Debug:
-		if c.panics++; c.panics <= loggedPanics {
+		if c.panics++; c.panics <= loggedPanics && !c.quiet {
 			slog.Warn("event goes to debug", "run", d.run, "id", c.event.ID, "cause", ev.Failure())
 		}
 	}

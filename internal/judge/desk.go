@@ -24,7 +24,7 @@ type desk struct {
 type settings struct {
 	seats, dockets int
 	boards         int
-	idle           bool
+	idle, quiet    bool
 	cost           [2]time.Duration
 	_              [64]byte
 }

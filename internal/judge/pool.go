@@ -38,7 +38,9 @@ type PoolConfig struct {
 	Workers int
 	Boards  int
 	// Idle makes the children yield nearly all of a core to other work.
-	Idle    bool
+	Idle bool
+	// Quiet leaves the failures of algorithms out of the log.
+	Quiet   bool
 	Cost    scenario.Cost
 	Metrics *telemetry.Set
 }
@@ -99,7 +101,7 @@ func newPool(config PoolConfig, spares int) (*Pool, error) {
 	}
 	s := settings{
 		seats: config.Workers + spares, dockets: 2*config.Workers + 8, boards: config.Boards,
-		idle: config.Idle, cost: [2]time.Duration{config.Cost.Stage1, config.Cost.Stage2},
+		idle: config.Idle, quiet: config.Quiet, cost: [2]time.Duration{config.Cost.Stage1, config.Cost.Stage2},
 	}
 	shared, err := NewArena(deskBytes(s))
 	if err != nil {
@@ -251,7 +253,7 @@ func (p *Pool) record(r *result, full bool) {
 // judgeAlone judges a batch's event i in a child that has done nothing else,
 // so that Suspect can mean nothing but that the event is to blame.
 func (p *Pool) judgeAlone(ctx context.Context, b Batch, i int) (parcel.Outcome, error) {
-	alone, err := newPool(PoolConfig{Arena: p.config.Arena, Workers: 1, Boards: p.config.Boards, Idle: p.config.Idle}, 0)
+	alone, err := newPool(PoolConfig{Arena: p.config.Arena, Workers: 1, Boards: p.config.Boards, Idle: p.config.Idle, Quiet: p.config.Quiet}, 0)
 	if err != nil {
 		return parcel.Outcome{}, err
 	}

@@ -16,7 +16,7 @@ type Replayer struct {
 
 // NewReplayer starts that many children, for a detector with that many boards.
 func NewReplayer(boards, workers int) (*Replayer, error) {
-	hall, err := NewHall(PoolConfig{Workers: workers, Boards: boards}, min(2*max(workers, 1), 96), 2)
+	hall, err := NewHall(PoolConfig{Workers: workers, Boards: boards, Quiet: true}, min(2*max(workers, 1), 96), 2)
 	if err != nil {
 		return nil, err
 	}

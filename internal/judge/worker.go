@@ -65,7 +65,7 @@ func (p *Pool) serve(w *worker) {
 		return
 	}
 	p.config.Metrics.Counter("judge_deaths").Add(1)
-	if run, id, blamed := p.queue.died(w); blamed {
+	if run, id, blamed := p.queue.died(w); blamed && !p.config.Quiet {
 		slog.Warn("an event killed or hung its judging process", "run", run, "id", id, "exit", exit)
 	}
 }
