@@ -122,6 +122,12 @@ func (l *Library) Payload(collision, board int) []byte {
 	return payload
 }
 
+// Picker returns Pick as a function that does not keep the payloads in memory.
+func (l *Library) Picker() func(id uint64) int {
+	m := l.mix
+	return m.Pick
+}
+
 // Truth is what a collision was made from. It is for tests: nothing that
 // judges events may use it.
 func (l *Library) Truth(collision int) Truth { return l.collisions[collision].Truth }

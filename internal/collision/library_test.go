@@ -74,11 +74,12 @@ func TestAnySplitGivesTheSameSortedHits(t *testing.T) {
 	layout, _ := detector.NewLayout(48)
 	for _, part := range [][2]int{{0, 1}, {1, 20}, {21, 24}, {45, 1}, {46, 2}} {
 		l := mustBuild(t, sc, part[0], part[1])
+		pick := l.Picker()
 		for board := part[0]; board < part[0]+part[1]; board++ {
 			_, from, to := layout.Sector(board)
 			for collision := range l.Len() {
 				payload := l.Payload(collision, board)
-				if !bytes.Equal(payload, whole.Payload(collision, board)) || l.Pick(uint64(collision)) != whole.Pick(uint64(collision)) {
+				if !bytes.Equal(payload, whole.Payload(collision, board)) || pick(uint64(collision)) != whole.Pick(uint64(collision)) {
 					t.Fatalf("collision %d differs on board %d", collision, board)
 				}
 				for i, last := 0, from; i < len(payload)/detector.HitBytes; i++ {

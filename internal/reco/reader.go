@@ -9,7 +9,7 @@ import (
 // Work is counted in comparisons of one hit with a window. The weights make it
 // follow the measured time of an event that is not in cache.
 const (
-	boardWork  = 100 // fetching a fragment from memory
+	boardWork  = 140 // fetching a fragment from memory
 	unpackWork = 2   // one hit of it
 	windowWork = 20  // finding the start of a window
 	fitWork    = 20  // extending a candidate by one layer

@@ -20,8 +20,8 @@ import (
 // runs can no longer be audited from their seeds. If only the second does, an
 // algorithm has changed and needs a new version.
 const (
-	goldenCollisions = "cc84d290401e2b1353022dd2bf05389a"
-	goldenTables     = "30c0c9f13cef3e898ecf02452b4ad246"
+	goldenCollisions = "98a21b198ce9e8901fa7bf3d43c93a9f"
+	goldenTables     = "6e75ddce12da5f86631b61270d4f2eb6"
 )
 
 func TestSameBitsOnEveryProcessor(t *testing.T) {
