@@ -138,7 +138,7 @@ func obey(in *trigger.Input, stage int) {
 	case Panic, Spoil:
 		panic("poison")
 	case Exit:
-		os.Exit(0)
+		os.Exit(3)
 	case Spin:
 		for {
 			in.Work++
