@@ -27,6 +27,7 @@ const (
 	tick          = 50 * time.Millisecond
 	electionTicks = 20
 	leaderPoll    = 20 * time.Millisecond
+	fencePause    = time.Second // before a leader that could not write tries again
 
 	// MaxCommitBytes bounds the keys and values of one Commit.
 	MaxCommitBytes = 32 << 20
@@ -76,7 +77,7 @@ func (m *Member) serverConfig() (config.ServerConfig, error) {
 		MaxWALFiles:                       2,
 		AutoCompactionMode:                "periodic",
 		AutoCompactionRetention:           keepRevisions,
-		QuotaBackendBytes:                 quotaBytes,
+		QuotaBackendBytes:                 m.quota,
 		BackendFreelistType:               bolt.FreelistMapType,
 		BootstrapDefragThresholdMegabytes: 256,
 		MaxRequestBytes:                   MaxCommitBytes,

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
 	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -37,6 +38,7 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
+	quota   int64
 
 	mu     sync.Mutex
 	before report // what peers are told until the server runs
@@ -49,7 +51,7 @@ func New(c Config) *Member {
 	if c.Log == nil {
 		c.Log = slog.Default()
 	}
-	return &Member{config: c, members: c.Site.Of(site.Control), client: newPeerClient(c)}
+	return &Member{config: c, members: c.Site.Of(site.Control), client: newPeerClient(c), quota: quotaBytes}
 }
 
 // Run takes part in the quorum until ctx ends, and then returns nil. It may be
@@ -152,6 +154,7 @@ func (m *Member) reign(parent context.Context, server *etcdserver.EtcdServer, le
 	store, err := raiseFence(ctx, end, server)
 	if err != nil {
 		m.config.Log.Warn("elected, but cannot write", "err", err)
+		pace.Sleep(ctx, fencePause)
 		return nil
 	}
 	m.config.Log.Info("leading", "term", server.Term())

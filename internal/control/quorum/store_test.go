@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"valmont.example/kestrel/internal/credentials"
 	"valmont.example/kestrel/internal/site"
@@ -127,4 +130,25 @@ func TestMovedControlIsRefused(t *testing.T) {
 	if err := newLoneMember(t, s).Run(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "other control hosts or ports") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestQuotaAlarmClearsOnceOldRevisionsAreGone(t *testing.T) {
+	t.Parallel()
+	m := newLoneMember(t, newSite(t, 1))
+	m.quota = 8 << 20
+	value := map[string][]byte{"key": make([]byte, 1<<20)}
+	spells(t, m, func(ctx context.Context, store Store) {
+		for store.Commit(ctx, value, nil) == nil {
+			m.running().KV().Commit()
+		}
+		server := m.running()
+		for len(server.Alarms()) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		// As the periodic compaction will, in a while.
+		_, err := server.Compact(t.Context(), &pb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})
+		must(t, err)
+	}, func(ctx context.Context, store Store) {
+		must(t, store.Commit(ctx, value, nil))
+	})
 }
