@@ -21,7 +21,7 @@ import (
 // clusterLife is long because an expiry under beam would stop every node at once.
 const clusterLife = 20 * 365 * 24 * time.Hour
 
-var userName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
+var userName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]*$`)
 
 // Create makes a new cluster's credentials in dir: an authority, a certificate for
 // each role, and the two shared keys. webHosts are the names under which browsers
@@ -61,7 +61,7 @@ func Issue(dir string, user Identity, life time.Duration, out string) error {
 	switch {
 	case user.Role != Operator && user.Role != Reader:
 		return fmt.Errorf("role %q is neither %s nor %s", user.Role, Operator, Reader)
-	case !userName.MatchString(user.Name) || user.Name == string(Node):
+	case len(user.Name) > 64 || !userName.MatchString(user.Name) || user.Name == string(Node):
 		return fmt.Errorf("%q cannot be a user's name: use up to 64 letters, digits and _.@-, other than %q", user.Name, Node)
 	case life <= 0:
 		return errors.New("credentials must be valid for some time")

@@ -11,7 +11,7 @@ import (
 // maxNodes bounds what a file can make the parser allocate.
 const maxNodes = 50_000
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}$`)
+var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
 // expandHosts turns a pattern such as "farm[0-3,07-09].example" into its hosts.
 // A pattern has at most one pair of brackets; leading zeros set the width.
@@ -54,7 +54,7 @@ func checkHost(host string) error {
 	switch {
 	case ip.IsUnspecified():
 		return fmt.Errorf("host %s is every address; give the one at which the other nodes reach it", host)
-	case ip == nil && !hostName.MatchString(host):
+	case ip == nil && (len(host) > 253 || !hostName.MatchString(host)):
 		return fmt.Errorf("%q is not a host name or an IP address", host)
 	}
 	return nil
