@@ -106,6 +106,9 @@ func (c *session) read(ctx context.Context, request protocol.Request) error {
 			return err
 		}
 	}
+	if err := c.throttle.clientRead(ctx, request.Length); err != nil {
+		return err
+	}
 	buffer := disk.NewBuffer()
 	defer buffer.Free()
 	span, err := c.readSpan(request, buffer)

@@ -16,6 +16,7 @@ const (
 	strainRate  = 16 << 20
 	patrolRate  = 8 << 20   // the background scrub
 	userRate    = 400 << 20 // all users' reads together
+	yieldRate   = 48 << 20  // stage two's and users' reads, while the disk is strained
 	burstBytes  = 2 << 20
 	strainedLag = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
 	memory      = time.Second
@@ -23,15 +24,16 @@ const (
 
 // throttle keeps other work on the disk behind the live writes.
 type throttle struct {
-	start                 time.Time
-	liveUntil, tightUntil atomic.Int64 // since start
-	repair, patrol, users *rate.Limiter
+	start                        time.Time
+	liveUntil, tightUntil        atomic.Int64 // since start
+	repair, patrol, users, yield *rate.Limiter
 }
 
 func newThrottle() *throttle {
 	return &throttle{
 		start: time.Now(), repair: rate.NewLimiter(idleRate, burstBytes),
 		patrol: rate.NewLimiter(patrolRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
+		yield: rate.NewLimiter(yieldRate, burstBytes),
 	}
 }
 
@@ -61,6 +63,14 @@ func (p *throttle) patrolRead(ctx context.Context, bytes int) error {
 	return wait(ctx, p.patrol, bytes)
 }
 func (p *throttle) userRead(ctx context.Context, bytes int) error { return wait(ctx, p.users, bytes) }
+
+// clientRead waits only while the live writes are slow: reads share their disk.
+func (p *throttle) clientRead(ctx context.Context, bytes int) error {
+	if int64(time.Since(p.start)) >= p.tightUntil.Load() {
+		return nil
+	}
+	return wait(ctx, p.yield, bytes)
+}
 
 func wait(ctx context.Context, limiter *rate.Limiter, bytes int) error {
 	for ; bytes > 0; bytes -= burstBytes {

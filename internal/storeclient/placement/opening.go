@@ -15,7 +15,7 @@ const (
 	// openTimeout frees the place of a leg that got no answer.
 	openTimeout = 3 * time.Second
 	// wakeGrace is the head start that old lanes get when stores answer after a long search.
-	wakeGrace = 30 * time.Millisecond
+	wakeGrace = 100 * time.Millisecond
 )
 
 // opening is the search for the next lane. It asks two stores for a file, then
@@ -31,7 +31,7 @@ type opening struct {
 // justWoke reports whether a pair has only now answered a long search. Then all
 // stores were away, and the old ones are probably about to acknowledge too.
 func (o *opening) justWoke(now time.Duration) bool {
-	return o.emptyAt-o.startAt >= MinPatience && now-o.emptyAt < wakeGrace
+	return o.emptyAt-o.startAt >= 3*MinPatience && now-o.emptyAt < wakeGrace
 }
 
 // open carries the search on, and returns two ready legs once there are such.
