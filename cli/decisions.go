@@ -75,7 +75,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 		notice(cmd, "%d events in open blocks are still undecided; --all lists them.", undecided)
 	}
 	if len(dead) > 0 {
-		notice(cmd, "DEAD TIME: %d events were lost and have no decision (IDs %s); --all lists them.", dead.Len(), rangesText(dead))
+		notice(cmd, "DEAD TIME: %d events were lost and have no decision (IDs %s); --all lists them.", dead.Len(), archive.RangesText(dead))
 	}
 	return err
 }
@@ -83,7 +83,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 func decisionDetail(d archive.Decision) string {
 	switch {
 	case len(d.Boards) > 0:
-		return "boards " + boardsText(d.Boards)
+		return "boards " + archive.BoardsText(d.Boards)
 	case len(d.DroppedFrom) > 0:
 		return "dropped from " + listCell(d.DroppedFrom)
 	case len(d.Fired) > 0:
@@ -135,7 +135,7 @@ func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run uint
 	add(len(d.Fired) > 0, "lines fired", listCell(d.Fired))
 	add(len(d.Streams) > 0, "streams", listCell(d.Streams))
 	add(len(d.DroppedFrom) > 0, "dropped from", listCell(d.DroppedFrom))
-	add(len(d.Boards) > 0, "missing boards", boardsText(d.Boards))
+	add(len(d.Boards) > 0, "missing boards", archive.BoardsText(d.Boards))
 	add(d.Quarantined, "quarantine", "holds what did arrive")
 	add(true, "block", d.Block)
 	add(true, "menu", d.Menu)

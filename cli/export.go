@@ -74,10 +74,10 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	}
 	notice(cmd, "Wrote %d events in %d files to %s; %d files were there already.", result.Events, result.Written, c.Dir, result.Resumed)
 	if len(result.Damaged) > 0 {
-		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", rangesText(result.Damaged))
+		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
 	}
 	if len(result.Open) > 0 {
-		notice(cmd, "Still open, and so not exported: blocks %s.", rangesText(result.Open))
+		notice(cmd, "Still open, and so not exported: blocks %s.", archive.RangesText(result.Open))
 	}
 	if len(result.Open) == 0 && !result.Live {
 		return nil

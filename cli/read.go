@@ -15,7 +15,6 @@ import (
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/archive"
-	"valmont.example/kestrel/internal/ids"
 )
 
 // selection holds the flags with which the reading commands choose their data.
@@ -141,29 +140,4 @@ func countsCell(counts map[string]uint64, floor uint64) string {
 		}
 	}
 	return listCell(entries)
-}
-
-// rangesText writes a set as inclusive ranges, the first few only.
-func rangesText(set ids.Set) string {
-	const shown = 10
-	var parts []string
-	for _, r := range set[:min(len(set), shown)] {
-		if r.Len() == 1 {
-			parts = append(parts, fmt.Sprint(r.First))
-		} else {
-			parts = append(parts, fmt.Sprintf("%d-%d", r.First, r.End-1))
-		}
-	}
-	if len(set) > shown {
-		parts = append(parts, "...")
-	}
-	return strings.Join(parts, ",")
-}
-
-func boardsText(boards []uint16) string {
-	var set ids.Set
-	for _, board := range boards {
-		set.Add(ids.One(uint64(board)))
-	}
-	return rangesText(set)
 }

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/api"
@@ -91,11 +93,7 @@ func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listin
 	l := lister{reader: r, contents: c, found: make(map[uint64]Event)}
 	want := c.InStream(stream)
 	for _, p := range c.parts {
-		for _, store := range slices.Sorted(slices.Values(p.Stores)) {
-			if err := l.readCopy(ctx, p.Segment, store, p.held.Intersect(want)); err != nil {
-				l.faults = append(l.faults, fmt.Errorf("the copy of block %d on %s: %w", b.Block, store, err))
-			}
-		}
+		l.readCopies(ctx, p.Source, p.held.Intersect(want))
 	}
 	if len(b.Gone) > 0 {
 		l.faults = append(l.faults, fmt.Errorf("block %d: the records of %d events were destroyed", b.Block, b.Gone.Len()))
@@ -119,6 +117,35 @@ type lister struct {
 	found    map[uint64]Event
 	faults   []error
 	conflict error
+}
+
+// silentPause is how long a store that timed out is passed over, as long as
+// another copy serves. Otherwise every block would wait for it in turn.
+const silentPause = time.Minute
+
+func (l *lister) readCopies(ctx context.Context, source api.Source, want ids.Set) {
+	if len(want) == 0 {
+		return
+	}
+	silent := func(store string) bool {
+		since, found := l.reader.silent.Load(store)
+		return found && time.Since(since.(time.Time)) < silentPause
+	}
+	stores := slices.Sorted(slices.Values(source.Stores))
+	answering := slices.DeleteFunc(slices.Clone(stores), silent)
+	before := len(l.found)
+	for _, store := range slices.Concat(answering, slices.DeleteFunc(stores, func(s string) bool { return slices.Contains(answering, s) })) {
+		err := errors.New("the store has not been answering")
+		if !silent(store) || uint64(len(l.found)-before) < want.Len() {
+			err = l.readCopy(ctx, source.Segment, store, want)
+		}
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+			l.reader.silent.Store(store, time.Now())
+		}
+		if err != nil {
+			l.faults = append(l.faults, fmt.Errorf("the copy of block %d on %s: %w", l.contents.Block.Block, store, err))
+		}
+	}
 }
 
 // readCopy reads want from one store. After damage it reads the rest one by

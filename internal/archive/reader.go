@@ -31,6 +31,8 @@ type Reader struct {
 	Ledger Ledger
 	Stores *storeclient.Client
 
+	silent sync.Map // when each store last timed out
+
 	mu    sync.Mutex
 	racks map[string]int        // by store name
 	menus map[string]*menu.Menu // by version

@@ -195,7 +195,7 @@ func TestLostReadoutMustBeAllowed(t *testing.T) {
 	b.Replace(parcel.Verdict{Range: ids.Range{First: 290, End: 300}, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 
 	c := config(run, run.Serve(t))
-	wantViolation(t, mustRun(t, c), fmt.Sprintf("event %d is incomplete in boards", v.First))
+	wantViolation(t, mustRun(t, c), fmt.Sprintf("event %d lacks boards %d-23, all of a readout", v.First, lost.FirstBoard))
 	c.ReadoutLost = true
 	if r := mustRun(t, c); r.Found > 0 || r.Totals.DeadTime != 10 {
 		t.Errorf("%+v", r)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/archive"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
 )
@@ -59,7 +60,7 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 	other, compared := first[e.ID]
 	switch missing := e.Missing(); {
 	case !slices.Equal(missing, v.Boards):
-		b.violate("event %d on %s lacks boards %v, and its verdict names %v", e.ID, store, missing, v.Boards)
+		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
 	case b.Source != nil && !b.asGenerated(&e, &v):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
 	case compared && sum != other:
@@ -84,5 +85,5 @@ func (b *blockAudit) asGenerated(stored *event.Event, v *parcel.Verdict) bool {
 	for _, board := range lost {
 		made.Offsets[board] = event.Absent
 	}
-	return len(lost) > 0 && bytes.Equal(stored.AppendTo(nil), made.AppendTo(nil))
+	return b.ReadoutLost && len(lost) > 0 && bytes.Equal(stored.AppendTo(nil), made.AppendTo(nil))
 }

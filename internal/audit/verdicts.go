@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"valmont.example/kestrel/internal/archive"
 	"valmont.example/kestrel/internal/beam"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/site"
@@ -69,6 +70,13 @@ func (b *blockAudit) checkInjection(id uint64, v *parcel.Verdict) {
 
 func (b *blockAudit) checkIncomplete(id uint64, v *parcel.Verdict, broken bool, board uint16) {
 	want := b.lostBoards(v)
+	if len(want) > 0 && !b.ReadoutLost && (len(want) > 1 || !broken) {
+		b.violate("event %d lacks boards %s, all of a readout that is not known to have been lost (see --readout-lost)", id, archive.BoardsText(want))
+		return
+	}
+	if !b.ReadoutLost {
+		want = nil // the one board of a readout may have been spoiled
+	}
 	if len(want) == 0 && !v.Held {
 		b.violate("event %d is incomplete, but not in quarantine", id)
 	}
@@ -76,15 +84,12 @@ func (b *blockAudit) checkIncomplete(id uint64, v *parcel.Verdict, broken bool, 
 		want = slices.Insert(want, at, board)
 	}
 	if !slices.Equal(v.Boards, want) {
-		b.violate("event %d is incomplete in boards %v, but those spoiled or lost are %v", id, v.Boards, want)
+		b.violate("event %d is incomplete in boards %s, but those spoiled or lost are %s", id, archive.BoardsText(v.Boards), archive.BoardsText(want))
 	}
 }
 
-// lostBoards is the boards of every readout that v lacks altogether, if readouts were lost.
+// lostBoards is the boards of every readout that v lacks altogether.
 func (b *blockAudit) lostBoards(v *parcel.Verdict) (boards []uint16) {
-	if !b.ReadoutLost {
-		return nil
-	}
 	for _, n := range b.Reader.Site.Of(site.Readout) {
 		from, _ := slices.BinarySearch(v.Boards, uint16(n.FirstBoard))
 		if to := from + n.Boards; to > from && to <= len(v.Boards) && int(v.Boards[to-1]) == n.FirstBoard+n.Boards-1 {
