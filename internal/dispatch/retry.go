@@ -14,6 +14,8 @@ const (
 	// retryShare is the second attempts that one success pays for, up to retryBurst in hand.
 	retryShare = 0.1
 	retryBurst = 32
+	// leastStall is how long a slice may take, however quick the others are.
+	leastStall = 210 * time.Millisecond
 	// lastResort is when a slice is tried elsewhere although nothing else gets through either.
 	lastResort = 2 * time.Second
 )
@@ -38,7 +40,7 @@ func (s *retryState) succeeded(now time.Duration, a *attempt) {
 // all wait for the same source or stores, and retries would only add load.
 func (s *retryState) worthwhile(now time.Duration, a *attempt, patience time.Duration) bool {
 	stalled := now - a.progress
-	if stalled > max(3*patience/2, 3*s.typical) && s.newest > a.given+patience/2 && s.budget >= 1 {
+	if stalled > max(leastStall, 2*s.typical) && s.newest > a.given+patience/2 && s.budget >= 1 {
 		s.budget--
 		return true
 	}
