@@ -64,7 +64,7 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader) error {
 	if s.shelf.Has(r.ID) {
 		purpose = shelf.Replacement
 	}
-	switch own, err := s.shelf.Read(r.ID); {
+	switch own, err := s.shelf.Read(r.ID, disk.Cache); {
 	case err == nil:
 		defer func() { _ = own.Close() }() // only read
 		r.Copies = append(r.Copies, disk.Unaligned{File: own})

@@ -40,7 +40,7 @@ var windows = sync.Pool{New: func() any { return new([]byte) }}
 // inspect lends look a reader of this store's copy alone. If the copy proves
 // damaged, unreadable or missing, it is marked so, and that is no error.
 func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look func(*segment.Reader) error) error {
-	f, err := s.shelf.Read(id)
+	f, err := s.shelf.Read(id, disk.Device)
 	if err == nil {
 		window := windows.Get().(*[]byte)
 		defer windows.Put(window)

@@ -128,7 +128,7 @@ func (c *session) read(ctx context.Context, request protocol.Request) error {
 func (s *Store) readSpan(request protocol.Request, buffer *disk.Buffer) ([]byte, error) {
 	s.diskReads <- struct{}{}
 	defer func() { <-s.diskReads }()
-	f, err := s.shelf.Read(request.Segment)
+	f, err := s.shelf.Read(request.Segment, disk.Cache)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func Run(ctx context.Context, env node.Env) error {
 	peers := storeclient.New(storeclient.ForNode(env))
 	defer peers.Close()
 	s, err := Open(Config{
-		Node: env.Node, Boot: env.Boot, FS: disk.Direct(env.Dir), BufferBytes: int64(env.Site.Scenario.BufferBytes),
+		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: int64(env.Site.Scenario.BufferBytes),
 		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
 	})
 	if err != nil {

@@ -64,7 +64,7 @@ func (p *throttle) patrolRead(ctx context.Context, bytes int) error {
 }
 func (p *throttle) userRead(ctx context.Context, bytes int) error { return wait(ctx, p.users, bytes) }
 
-// clientRead waits only while the live writes are slow: reads share their disk.
+// clientRead waits only while the live writes are slow: a backlog that has left the page cache shares their disk.
 func (p *throttle) clientRead(ctx context.Context, bytes int) error {
 	if int64(time.Since(p.start)) >= p.tightUntil.Load() {
 		return nil

@@ -9,7 +9,8 @@ import (
 	"unsafe"
 )
 
-// BlockBytes is the alignment of every offset, length and buffer given to a File.
+// BlockBytes is the alignment of every offset, length and buffer given to a
+// File. Direct reads need that, and writes are spared reading half a page first.
 const BlockBytes = 4096
 
 // FS is one store's folder. Paths are relative to it. A change to a folder is
@@ -18,12 +19,22 @@ type FS interface {
 	MakeDir(dir string) error
 	List(dir string) ([]Entry, error)
 	SyncDir(dir string) error
-	Create(path string) (File, error) // fails if the file exists
-	Open(path string) (File, error)   // for reading
+	Create(path string) (File, error)            // fails if the file exists
+	Open(path string, from Source) (File, error) // for reading
 	Rename(from, to string) error
 	Remove(path string) error
 	FreeBytes() (int64, error)
 }
+
+// Source says where a file's bytes may be read from.
+type Source int
+
+const (
+	// Cache allows the kernel's copy in memory.
+	Cache Source = iota
+	// Device is the disk itself, which is what a scrub has to check.
+	Device
+)
 
 // Entry is a file in a folder.
 type Entry struct {

@@ -27,7 +27,7 @@ const (
 var ErrEmpty = errors.New("the segment has no parcel")
 
 // Draft is a segment being written, by one goroutine. Records arrive in the
-// memory from which the disk takes them, and are never copied. It must end with
+// memory from which they are written, and are not copied on the way. It must end with
 // one call to Seal or Discard.
 type Draft struct {
 	shelf   *Shelf

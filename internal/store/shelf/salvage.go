@@ -110,7 +110,7 @@ func (s *Shelf) readAll(f abandoned) ([]byte, error) {
 	if f.fileBytes > maxSalvageBytes {
 		return nil, fmt.Errorf("it has %d bytes, more than any writer sends", f.fileBytes)
 	}
-	file, err := s.FS.Open(f.path)
+	file, err := s.FS.Open(f.path, disk.Cache)
 	if err != nil {
 		return nil, err
 	}

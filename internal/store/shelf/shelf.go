@@ -140,11 +140,11 @@ func (s *Shelf) List() []segment.ID {
 }
 
 // Read opens a sealed segment. The error is fs.ErrNotExist if it is not here.
-func (s *Shelf) Read(id segment.ID) (disk.File, error) {
+func (s *Shelf) Read(id segment.ID, from disk.Source) (disk.File, error) {
 	if !s.Has(id) {
 		return nil, fs.ErrNotExist
 	}
-	f, err := s.FS.Open(Path(id))
+	f, err := s.FS.Open(Path(id), from)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.MarkDamaged(id, err)
 	}

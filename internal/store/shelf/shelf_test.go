@@ -117,7 +117,7 @@ func (p promised) kept(t *testing.T, s *Shelf, when string) {
 	var have []uint64
 	var used int64
 	for _, id := range s.List() {
-		f, err := s.Read(id)
+		f, err := s.Read(id, disk.Device)
 		if err != nil {
 			t.Fatalf("%s: %v", when, err)
 		}
@@ -260,7 +260,7 @@ func TestSalvagedPrefixGetsTheIDOfItsTwin(t *testing.T) {
 }
 
 func TestCorruptOpenSegmentIsReportedAndRenamed(t *testing.T) {
-	folder := disk.Direct(t.TempDir())
+	folder := disk.Folder(t.TempDir())
 	d := mustCreate(t, open(t, folder, 1<<30), segment.Buffer, 1, Live)
 	defer d.close()
 	_, err := d.Write(slices.Concat(records(0, 2), records(1, 2), records(2, 2)))
@@ -325,7 +325,7 @@ func TestSmallDiskShrinksTheBuffer(t *testing.T) {
 }
 
 func TestLargeSegmentOnARealDisk(t *testing.T) {
-	s := open(t, disk.Direct(t.TempDir()), 1<<30)
+	s := open(t, disk.Folder(t.TempDir()), 1<<30)
 	d := mustCreate(t, s, segment.Buffer, 1, Live)
 	var p promised
 	for n := range uint64(20) {

@@ -49,7 +49,7 @@ func Start(t testing.TB, n int, adjust ...func(*store.Config)) *Cluster {
 	}
 	for i, node := range c.Nodes {
 		config := store.Config{
-			Node: node, FS: disk.Direct(filepath.Join(c.dir, node.Name())), BufferBytes: 4 << 30,
+			Node: node, FS: disk.Folder(filepath.Join(c.dir, node.Name())), BufferBytes: 4 << 30,
 			Ledger: noLedger{}, Peers: c.Client(), Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler),
 		}
 		for _, change := range adjust {

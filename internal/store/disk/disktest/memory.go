@@ -195,7 +195,7 @@ func (m *Memory) List(dir string) ([]disk.Entry, error) {
 }
 
 // Open opens a file for reading.
-func (m *Memory) Open(name string) (disk.File, error) {
+func (m *Memory) Open(name string, _ disk.Source) (disk.File, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.names[name] == nil {

@@ -10,15 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Direct is a real folder whose files bypass the page cache where the file
-// system allows it. That halves the CPU for each byte, and means that a scrub
-// reads the disk rather than memory.
-type Direct string
+// Folder is a real folder. Writes go through the page cache: that costs more CPU
+// than direct I/O, but stage two then reads from memory, and does not delay the
+// beam's syncs (journal/disk-writes.md).
+type Folder string
 
-func (d Direct) path(name string) string { return filepath.Join(string(d), name) }
+func (d Folder) path(name string) string { return filepath.Join(string(d), name) }
 
 // MakeDir makes dir, and the store's own folder, durably.
-func (d Direct) MakeDir(dir string) error {
+func (d Folder) MakeDir(dir string) error {
 	if err := os.MkdirAll(d.path(dir), 0o750); err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (d Direct) MakeDir(dir string) error {
 }
 
 // List gives the plain files in dir.
-func (d Direct) List(dir string) ([]Entry, error) {
+func (d Folder) List(dir string) ([]Entry, error) {
 	found, err := os.ReadDir(d.path(dir))
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (d Direct) List(dir string) ([]Entry, error) {
 }
 
 // SyncDir makes the names in dir durable.
-func (d Direct) SyncDir(dir string) error {
+func (d Folder) SyncDir(dir string) error {
 	f, err := os.Open(d.path(dir))
 	if err != nil {
 		return err
@@ -55,40 +55,45 @@ func (d Direct) SyncDir(dir string) error {
 }
 
 // Create makes a new file.
-func (d Direct) Create(path string) (File, error) {
+func (d Folder) Create(path string) (File, error) {
 	return d.open(path, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
 }
 
 // Open opens a file for reading.
-func (d Direct) Open(path string) (File, error) { return d.open(path, unix.O_RDONLY) }
+func (d Folder) Open(path string, from Source) (File, error) {
+	f, err := d.open(path, unix.O_RDONLY)
+	if err == nil && from == Device {
+		// A file system without direct I/O refuses this, and can only be read through its cache.
+		_, _ = unix.FcntlInt(f.(file).Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
+	return f, err
+}
 
-func (d Direct) open(path string, flags int) (File, error) {
+func (d Folder) open(path string, flags int) (File, error) {
 	f, err := os.OpenFile(d.path(path), flags, 0o640)
 	if err != nil {
 		return nil, err
 	}
-	// A file system without direct I/O refuses this, and works as well through its cache.
-	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return directFile{f}, nil
+	return file{f}, nil
 }
 
 // Rename replaces to, if it exists.
-func (d Direct) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d Folder) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
 
 // Remove deletes a file.
-func (d Direct) Remove(path string) error { return os.Remove(d.path(path)) }
+func (d Folder) Remove(path string) error { return os.Remove(d.path(path)) }
 
 // FreeBytes is the space left to an ordinary user.
-func (d Direct) FreeBytes() (int64, error) {
+func (d Folder) FreeBytes() (int64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(string(d), &stat)
 	return int64(stat.Bavail) * stat.Bsize, err
 }
 
-type directFile struct{ *os.File }
+type file struct{ *os.File }
 
 // Sync is fdatasync, which covers the file's length but not its times.
-func (f directFile) Sync() error {
+func (f file) Sync() error {
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("fdatasync", err)
@@ -98,7 +103,7 @@ func (f directFile) Sync() error {
 
 // ReadAt stops at a read that ends inside a block. That is the file's end, and
 // reading on from there, as os.File does, would be unaligned.
-func (f directFile) ReadAt(p []byte, offset int64) (int, error) {
+func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	n := 0
 	for n < len(p) {
 		got, err := unix.Pread(int(f.Fd()), p[n:], offset+int64(n))
