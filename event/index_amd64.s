@@ -92,6 +92,14 @@ unit:
 	VMOVDQU64.Z 128(SI), K3, Z3
 	VMOVDQU64.Z 192(SI), K4, Z4
 	VMOVDQU64.Z 256(SI), K5, Z5
+
+	// Each length leads to the next head, so a miss would stall the walk. Prefetches never fault.
+	PREFETCHT0 2048(SI)
+	PREFETCHT0 2112(SI)
+	PREFETCHT0 2176(SI)
+	PREFETCHT0 2240(SI)
+	PREFETCHT0 2304(SI)
+
 	WEIGH(Z1, Z16)
 	WEIGH(Z2, Z17)
 	WEIGH(Z3, Z18)

@@ -30,7 +30,7 @@ func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %q: %w", sc.Name, err)
 	}
-	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.Pick, blanks: blanks, spoiler: newSpoiler(sc)}
+	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.Picker(), blanks: blanks, spoiler: newSpoiler(sc)}
 	const sample = 1 << 16
 	for id := range uint64(sample) {
 		s.meanBytes += float64(len(blanks.record(s.pick(id)))) / sample
