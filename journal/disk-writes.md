@@ -45,8 +45,9 @@ the saturation test showed that it had been running within a quarter of its ceil
 suggests that scattered 4 KiB pages were the limit. Direct I/O from huge pages is the thing to try where a store's CPU is
 scarce, but it depends on how the host is set up.
 
-Preallocation made no difference to direct writes. Its one buffered run is within the spread of the runs without it, and it
-needs a guess at each segment's size. Reusing files saved about 5 ms at the 99th percentile, too little to pay for old
+Preallocation made no difference to direct writes. Its one buffered run was a little better, by less than repeats of one method
+differ, and it needs a guess at each segment's size.
+Reusing files saved about 5 ms at the 99th percentile, too little to pay for old
 records in new files. Unlinks run one at a time, away from the writes.
 
 ## Failures
