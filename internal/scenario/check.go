@@ -48,7 +48,7 @@ func (s Scenario) check(l lines) error {
 	within(c, "rate", s.Rate, 0.001, 1e9)
 	within(c, "readout_buffer", s.ReadoutBuffer, 100*time.Millisecond, time.Hour)
 	within(c, "block", s.Block, 10*time.Millisecond, time.Hour)
-	within(c, "buffer_bytes", s.BufferBytes, 1<<20, 1<<50)
+	within(c, "buffer_bytes", s.BufferBytes, Bytes(max(1<<20, 8*s.Detector.EventBytes)), 1<<50)
 	within(c, "spill_bytes", s.SpillBytes, 0, 1<<50)
 	s.checkDetector(c)
 	s.checkEvents(c)

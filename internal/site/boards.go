@@ -20,17 +20,15 @@ func assignBoards(readouts []Node, boardBytes []float64) {
 }
 
 // pack fills the readouts in turn up to limit bytes, leaving a board for each
-// later one, and reports whether every board found a place.
+// later one, and reports whether every board found a place. A board over the
+// limit goes alone, so that a hot one does not set the load of all the others.
 func pack(readouts []Node, boardBytes []float64, limit float64) bool {
 	next := 0
 	for i := range readouts {
 		first, end, load := next, len(boardBytes)-(len(readouts)-1-i), 0.0
-		for next < end && load+boardBytes[next] <= limit {
+		for next < end && (next == first || load+boardBytes[next] <= limit) {
 			load += boardBytes[next]
 			next++
-		}
-		if next == first {
-			return false
 		}
 		readouts[i].FirstBoard, readouts[i].Boards = first, next-first
 	}

@@ -84,6 +84,9 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	}
 	err = s.fetcher.Fetch(ctx, job)
 	result.Bytes, result.Released = result.Bytes+job.Bytes, job.Released
+	if err == nil && int64(job.Bytes) > int64(s.Site.Scenario.BufferBytes/2) {
+		err = fetch.ErrTooLarge // no store could ever take its parcel, were all its events parked
+	}
 	setting := a.terms.SettingOf(a.Block)
 	built := newSlice(job, s.readouts, parcel.Sheet{Run: job.Run, Block: a.Block, Menu: setting.Menu, Level: setting.Level})
 	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {

@@ -48,7 +48,7 @@ type Builder struct {
 func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
 		Env: env, readouts: env.Site.Of(site.Readout), fetcher: fetcher, stores: stores,
-		sliceBytes: sliceBytesPerWorker * min(workers, maxSliceWorkers),
+		sliceBytes: min(sliceBytesPerWorker*min(workers, maxSliceWorkers), int(env.Site.Scenario.BufferBytes/4)),
 		built:      env.Metrics.Counter("events_built"), builtBytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),
 	}
