@@ -1,0 +1,141 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel-checker/record"
+)
+
+const (
+	pollEvery = 400 * time.Millisecond
+	// pollBlocks bounds a poll during the run, so that the record grows with the run and not with its square.
+	pollBlocks = 6
+)
+
+// A scope is the blocks that a poll asks for, and when.
+type scope struct {
+	phase       record.Phase
+	first, last int
+}
+
+// observe polls until ctx ends: the blocks around the oldest open one, and in turn some drawn at random.
+func (s *session) observe(ctx context.Context) {
+	draw := rand.New(rand.NewPCG(s.Seed, 2))
+	for round := 0; sleep(ctx, pollEvery); round++ {
+		blocks := s.blocks(ctx, record.During)
+		if len(blocks) == 0 {
+			continue
+		}
+		first := slices.IndexFunc(blocks, func(b record.Block) bool { return b.State == "open" })
+		if first < 0 {
+			first = len(blocks)
+		}
+		if round%3 == 2 {
+			first = draw.IntN(len(blocks))
+		}
+		first = max(0, first-2)
+		sc := scope{record.During, first, min(first+pollBlocks, len(blocks)) - 1}
+		s.read(ctx, sc)
+		s.lookUp(ctx, sc, draw)
+		if round%6 == 5 {
+			s.exportAndReplay(ctx, sc)
+		}
+	}
+}
+
+// readAll reads the whole run in every way.
+func (s *session) readAll(ctx context.Context, phase record.Phase) {
+	blocks := s.blocks(ctx, phase)
+	if len(blocks) == 0 {
+		return
+	}
+	sc := scope{phase, 0, len(blocks) - 1}
+	s.read(ctx, sc)
+	s.exportAndReplay(ctx, sc)
+	if phase == record.Settled {
+		s.lookUp(ctx, sc, rand.New(rand.NewPCG(s.Seed, 3)))
+		s.poll(ctx, "audit", sc, nil, "audit", s.runFlag())
+	}
+}
+
+func (s *session) runFlag() string { return fmt.Sprintf("--run=%d", s.beam.Run) }
+
+func (sc scope) flag() string { return fmt.Sprintf("--block=%d-%d", sc.first, sc.last) }
+
+// A parser puts a command's output into its poll.
+type parser func(p *record.Poll, stdout []byte) error
+
+func (s *session) poll(ctx context.Context, command string, sc scope, parse parser, args ...string) record.Poll {
+	p := record.Poll{Command: command, Phase: sc.phase, FirstBlock: sc.first, LastBlock: sc.last, From: time.Now()}
+	stdout, stderr, err := s.kestrel(ctx, args...)
+	p.Until, p.Stderr = time.Now(), stderr
+	if parse != nil {
+		err = errors.Join(err, parse(&p, stdout))
+	}
+	if err != nil {
+		p.Failed, p.Stderr = true, err.Error()
+	}
+	s.note(func(r *record.Record) { r.Polls = append(r.Polls, p) })
+	return p
+}
+
+func (s *session) blocks(ctx context.Context, phase record.Phase) []record.Block {
+	parse := func(p *record.Poll, stdout []byte) (err error) {
+		p.Blocks, err = parseLines[record.Block](stdout)
+		return err
+	}
+	return s.poll(ctx, "blocks", scope{phase: phase}, parse, "blocks", s.runFlag()).Blocks
+}
+
+func parseDecisions(p *record.Poll, stdout []byte) (err error) {
+	p.Decisions, err = parseLines[record.Decision](stdout)
+	return err
+}
+
+func parseEvents(p *record.Poll, stdout []byte) (err error) {
+	p.Events, err = parseLines[record.Event](stdout)
+	return err
+}
+
+func parseReplay(p *record.Poll, stdout []byte) (err error) {
+	p.Replays, err = parseLines[record.Replay](stdout)
+	return err
+}
+
+func (s *session) read(ctx context.Context, sc scope) {
+	s.poll(ctx, "decisions", sc, parseDecisions, "decisions", "--all", s.runFlag(), sc.flag())
+	s.poll(ctx, "events", sc, parseEvents, "events", s.runFlag(), sc.flag())
+	s.poll(ctx, "quarantine", sc, parseEvents, "events", "--quarantine", s.runFlag(), sc.flag())
+}
+
+// lookUp asks for the decision on one ID.
+func (s *session) lookUp(ctx context.Context, sc scope, draw *rand.Rand) {
+	first, end := s.beam.First(sc.first), s.beam.First(sc.last)
+	if first < end {
+		s.poll(ctx, "lookup", sc, parseDecisions, "decisions", "--all", s.runFlag(), fmt.Sprint(first+draw.Uint64N(end-first)))
+	}
+}
+
+func (s *session) exportAndReplay(ctx context.Context, sc scope) {
+	folder := filepath.Join(s.Dir, "export")
+	defer func() { _ = os.RemoveAll(folder) }() // if it stays, its files are read again
+	readFiles := func(p *record.Poll, _ []byte) error {
+		paths, err := filepath.Glob(filepath.Join(folder, "*.raw"))
+		for _, path := range paths {
+			p.Files = append(p.Files, readRawFile(path))
+		}
+		return err
+	}
+	exported := s.poll(ctx, "export", sc, readFiles, "export", "--format=raw", "--out", folder, s.runFlag(), sc.flag())
+	if len(exported.Files) > 0 {
+		s.poll(ctx, "replay_files", sc, parseReplay, "replay", "--workers=1", "--batch=3", folder)
+	}
+	s.poll(ctx, "replay", sc, parseReplay, "replay", "--workers=2", s.runFlag(), sc.flag())
+}

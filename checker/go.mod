@@ -1,0 +1,3 @@
+module valmont.example/kestrel-checker
+
+go 1.26

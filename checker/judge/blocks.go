@@ -1,0 +1,166 @@
+package judge
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel-checker/record"
+)
+
+func nanoseconds(ns uint64) time.Duration { return time.Duration(ns) }
+
+// ends gives the earliest and the latest beam time at which the run may have ended.
+func (j *judge) ends() (earliest, latest time.Duration) {
+	if j.End > 0 {
+		return j.End, j.End
+	}
+	var told []time.Duration
+	for _, s := range j.Statuses {
+		if s.Ended == 1 {
+			told = append(told, nanoseconds(s.TakenNs))
+		}
+	}
+	if len(told) == 0 {
+		j.broke(Protocol, "no readout told its feeder that the stopped run had ended")
+		return 0, j.Beam.Block * time.Duration(len(j.blocks))
+	}
+	return slices.Min(told), slices.Max(told)
+}
+
+// checkTiling checks that the settled blocks are those that were fed, and that the settled decisions cover each
+// of their IDs once. The other checks mean nothing without that.
+func (j *judge) checkTiling() bool {
+	earliest, latest := j.ends()
+	end := min(latest, j.Beam.Block*time.Duration(len(j.blocks)))
+	if end < earliest || end <= j.Beam.Block*time.Duration(len(j.blocks)-1) {
+		j.broke(Blocks, "there are %d blocks of %v, in a run that ended at %v to %v", len(j.blocks), j.Beam.Block, earliest, latest)
+		return false
+	}
+	for i, b := range j.blocks {
+		first, next := j.Beam.First(i), min(j.Beam.First(i+1), j.Beam.Next(end))
+		if b.Block != i || b.First != first || b.End() != next {
+			j.broke(Blocks, "block %d was fed IDs [%d, %d), and is listed as %+v", i, first, next, b)
+			return false
+		}
+	}
+	next := j.Beam.FirstID
+	for _, d := range j.decisions {
+		if d.First != next || d.Last < d.First {
+			j.broke(Decided, "ID %d is due, and the decisions go on with %+v", next, d)
+			return false
+		}
+		if d.Block < 0 || d.Block >= len(j.blocks) || d.Block != j.Beam.BlockOf(d.First) || d.Block != j.Beam.BlockOf(d.Last) {
+			j.broke(Blocks, "a decision is outside its block: %+v", d)
+			return false
+		}
+		next = d.Last + 1
+	}
+	if next != j.Beam.Next(end) {
+		j.broke(Decided, "the decisions end before ID %d, and the run before %d", next, j.Beam.Next(end))
+		return false
+	}
+	return true
+}
+
+// checkBlocks checks each settled block against its decisions, and the order of the menus.
+func (j *judge) checkBlocks() {
+	menu := 0
+	for _, b := range j.blocks {
+		j.Tested["blocks_"+b.State]++
+		if b.State == "open" {
+			j.broke(Progress, "block %d is still open", b.Block)
+		} else if want := j.tally(b); !reflect.DeepEqual(withoutZeros(b), want) {
+			j.broke(Blocks, "block %d is listed as %+v, and its decisions make it %+v", b.Block, b, want)
+		}
+		if m, known := j.menus[b.Menu]; !known || m.Number < menu {
+			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, b.Menu, menu)
+		} else {
+			menu = m.Number
+		}
+		if b.Level > 0 && !j.SmallBuffer && !j.OutsideFaults {
+			j.broke(Prescales, "block %d has level %d, though the buffer was nearly empty", b.Block, b.Level)
+		}
+	}
+	j.Tested["menu_switches"] = menu
+}
+
+func (j *judge) tally(b record.Block) record.Block {
+	t := record.Block{
+		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level,
+		Events: b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
+	}
+	for _, d := range j.decisionsOn(b.First, b.End()) {
+		n := d.Last + 1 - d.First
+		switch d.Decision {
+		case "saved":
+			t.Saved += n
+		case "rejected":
+			t.Rejected += n
+		case "dead_time":
+			t.DeadTime, t.State = t.DeadTime+n, "damaged"
+		default:
+			t.Undecided, t.State = t.Undecided+n, "open"
+		}
+		if d.Reason == "incomplete" {
+			t.Incomplete += n
+		}
+		for _, stream := range d.Streams {
+			t.Streams[stream] += n
+		}
+		for _, stream := range d.DroppedFrom {
+			t.Prescaled[stream] += n
+		}
+	}
+	return t
+}
+
+func withoutZeros(b record.Block) record.Block {
+	for _, counts := range []*map[string]uint64{&b.Streams, &b.Prescaled} {
+		kept := map[string]uint64{}
+		maps.Copy(kept, *counts)
+		maps.DeleteFunc(kept, func(_ string, n uint64) bool { return n == 0 })
+		*counts = kept
+	}
+	return b
+}
+
+// checkBlockHistory checks that a block's IDs and menu never changed, and that closing was final.
+func (j *judge) checkBlockHistory() {
+	closed := make([]bool, len(j.blocks))
+	for _, p := range j.polls("blocks") {
+		for i, b := range p.Blocks {
+			if b.Block != i || i >= len(j.blocks) {
+				j.broke(Blocks, "%s lists block %d in place %d of finally %d", j.name(p), b.Block, i, len(j.blocks))
+				break
+			}
+			switch final := j.blocks[i]; {
+			case b.Menu != final.Menu || b.Level != final.Level:
+				j.broke(OneMenu, "%s shows %+v, which ended as %+v", j.name(p), b, final)
+			case b.First != final.First || b.Last != final.Last,
+				b.State != "open" && !reflect.DeepEqual(b, final),
+				b.State == "open" && closed[i]:
+				j.broke(Blocks, "%s shows %+v (closed before: %t), which ended as %+v", j.name(p), b, closed[i], final)
+			}
+			closed[i] = closed[i] || b.State != "open"
+		}
+		if !p.Failed && len(p.Blocks) < len(closed) && slices.Contains(closed[len(p.Blocks):], true) {
+			j.broke(Blocks, "%s lists only %d blocks, and a later one had closed", j.name(p), len(p.Blocks))
+		}
+	}
+}
+
+// closedBefore reports which blocks had been seen closed when a poll began.
+func (j *judge) closedBefore(p record.Poll) map[int]bool {
+	closed := map[int]bool{}
+	for _, earlier := range slices.Backward(j.Polls) {
+		if earlier.Command == "blocks" && !earlier.Until.After(p.From) {
+			for _, b := range earlier.Blocks {
+				closed[b.Block] = b.State != "open"
+			}
+			break
+		}
+	}
+	return closed
+}

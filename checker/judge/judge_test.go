@@ -1,0 +1,140 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel-checker/record"
+)
+
+// honest is the record of a real run in which a readout was killed and the menu switched.
+func honest(t *testing.T) *record.Record {
+	r, err := record.Load("testdata/honest.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestAnHonestRecordPasses(t *testing.T) {
+	if verdict := Judge(honest(t)); len(verdict.Broken) > 0 {
+		t.Error(verdict)
+	}
+}
+
+// poll finds the last poll of a phase that succeeded and printed something.
+func poll(r *record.Record, command string, phase record.Phase) *record.Poll {
+	for i, p := range slices.Backward(r.Polls) {
+		if p.Command == command && p.Phase == phase && !p.Failed && len(p.Blocks)+len(p.Decisions)+len(p.Events)+len(p.Files)+len(p.Replays) > 0 {
+			return &r.Polls[i]
+		}
+	}
+	panic("the record has no " + command)
+}
+
+func decision(r *record.Record, phase record.Phase, reason string) *record.Decision {
+	all := poll(r, "decisions", phase).Decisions
+	return &all[slices.IndexFunc(all, func(d record.Decision) bool { return d.Reason == reason })]
+}
+
+func dropFirst[T any](rows *[]T) { *rows = (*rows)[1:] }
+
+const settled, during, rackDown = record.Settled, record.During, record.RackDown
+
+var doctorings = []struct {
+	name   string
+	breaks Promise
+	doctor func(*record.Record)
+}{
+	{"an ID has no decision", Decided, func(r *record.Record) { dropFirst(&poll(r, "decisions", settled).Decisions) }},
+	{"an ID has two", Decided, func(r *record.Record) { decision(r, settled, "selected").Last++ }},
+	{"the last IDs have none", Decided, func(r *record.Record) {
+		p := poll(r, "decisions", settled)
+		p.Decisions = p.Decisions[:len(p.Decisions)-1]
+	}},
+	{"an ID stays undecided", Decided, func(r *record.Record) { decision(r, settled, "stage1").Decision = "undecided" }},
+	{"a decision changed", Final, func(r *record.Record) { decision(r, during, "stage1").Reason = "stage2" }},
+	{"a decision changed after a restart", Final, func(r *record.Record) { decision(r, rackDown, "selected").Decision = "rejected" }},
+	{"a decision is taken back", Blocks, func(r *record.Record) { decision(r, rackDown, "stage1").Decision = "undecided" }},
+	{"a signal is rejected", Right, func(r *record.Record) {
+		d := decision(r, settled, "selected")
+		d.Decision, d.Reason, d.Streams = "rejected", "stage1", nil
+	}},
+	{"a stream is wrong", Right, func(r *record.Record) { decision(r, settled, "selected").Streams = []string{"big"} }},
+	{"a flawed event is judged", Whole, func(r *record.Record) { decision(r, settled, "incomplete").Reason = "stage1" }},
+	{"saved bytes differ", Whole, func(r *record.Record) { poll(r, "events", during).Events[0].SHA256 = "00" }},
+	{"a fragment is short", Whole, func(r *record.Record) { poll(r, "events", settled).Events[0].Fragments-- }},
+	{"exported bytes differ", Whole, func(r *record.Record) { fullFile(r).Events[0].SHA256 = "00" }},
+	{"both copies are in one rack", TwoRacks, func(r *record.Record) {
+		poll(r, "events", settled).Events[0].Stores = []string{"store-0", "store-3"}
+	}},
+	{"a saved event vanishes", Kept, func(r *record.Record) { dropFirst(&poll(r, "events", rackDown).Events) }},
+	{"a quarantined event vanishes", Kept, func(r *record.Record) { dropFirst(&poll(r, "quarantine", settled).Events) }},
+	{"an export lacks an event", Kept, func(r *record.Record) { dropFirst(&fullFile(r).Events) }},
+	{"an export lacks a block", Kept, func(r *record.Record) { dropFirst(&poll(r, "export", settled).Files) }},
+	{"an event is doubled", Once, func(r *record.Record) {
+		p := poll(r, "events", settled)
+		p.Events = append(p.Events, p.Events[0])
+	}},
+	{"a block has two menus", OneMenu, func(r *record.Record) { decision(r, settled, "stage1").Menu = r.Menus[1].Version }},
+	{"a block changed its menu", OneMenu, func(r *record.Record) { poll(r, "blocks", during).Blocks[0].Menu = r.Menus[1].Version }},
+	{"an old menu returns", OneMenu, func(r *record.Record) {
+		blocks := poll(r, "blocks", settled).Blocks
+		blocks[len(blocks)-1].Menu = r.Menus[0].Version
+	}},
+	{"a replay differs", Replays, func(r *record.Record) { poll(r, "replay", settled).Replays[0].Differing++ }},
+	{"a replay skips events", Replays, func(r *record.Record) { poll(r, "replay_files", settled).Replays[0].Events-- }},
+	{"a feeder is refused", NotRefused, func(r *record.Record) { r.Sessions[0].Refusal = 6 }},
+	{"an undeclared drop", Prescales, func(r *record.Record) {
+		d := decision(r, settled, "stage2")
+		d.Reason, d.DroppedFrom = "prescaled", []string{"soft"}
+	}},
+	{"a level rises without cause", Prescales, func(r *record.Record) { poll(r, "blocks", settled).Blocks[0].Level = 1 }},
+	{"a block has other IDs", Blocks, func(r *record.Record) { poll(r, "blocks", settled).Blocks[1].First++ }},
+	{"a block miscounts", Blocks, func(r *record.Record) { poll(r, "blocks", settled).Blocks[1].Saved++ }},
+	{"a block opens again", Blocks, func(r *record.Record) { poll(r, "blocks", rackDown).Blocks[0].State = "open" }},
+	{"the last block is missing", Blocks, func(r *record.Record) {
+		p := poll(r, "blocks", settled)
+		p.Blocks = p.Blocks[:len(p.Blocks)-1]
+	}},
+	{"a block never closes", Progress, func(r *record.Record) { poll(r, "blocks", settled).Blocks[0].State = "open" }},
+	{"the wrong board is named", Incomplete, func(r *record.Record) { decision(r, settled, "incomplete").MissingBoards[0]++ }},
+	{"fragments are lost with no fault", Incomplete, func(r *record.Record) {
+		r.Faults = nil
+		for i := range r.Sessions {
+			r.Sessions[i].ResumeID = 0
+		}
+	}},
+	{"released events are lost", Released, func(r *record.Record) {
+		r.Statuses = append(r.Statuses, record.Status{At: r.Start.Add(-time.Second), ReleasedBelow: r.Beam.Next(time.Hour)})
+		for i := range r.Sessions {
+			r.Sessions[i].Welcome.TakenID = max(r.Sessions[i].Welcome.TakenID, r.Sessions[i].ResumeID)
+		}
+	}},
+	{"nothing is quarantined", Quarantine, func(r *record.Record) { decision(r, settled, "incomplete").Quarantined = false }},
+	{"quarantined bytes differ", Quarantine, func(r *record.Record) { poll(r, "quarantine", settled).Events[0].SHA256 = "00" }},
+	{"dead time without cause", DeadTime, func(r *record.Record) {
+		r.Faults, decision(r, settled, "stage1").Decision = nil, "dead_time"
+	}},
+	{"a mark is invented", Protocol, func(r *record.Record) { r.Statuses[len(r.Statuses)-1].TakenID++ }},
+	{"a read fails with a rack down", Readable, func(r *record.Record) { poll(r, "events", rackDown).Failed = true }},
+	{"a node crashes", StaysAlive, func(r *record.Record) { r.Deaths = []string{"farm-0"} }},
+}
+
+func fullFile(r *record.Record) *record.File {
+	files := poll(r, "export", settled).Files
+	return &files[slices.IndexFunc(files, func(f record.File) bool { return len(f.Events) > 0 })]
+}
+
+func TestDoctoredRecordsAreCaught(t *testing.T) {
+	for _, d := range doctorings {
+		t.Run(d.name, func(t *testing.T) {
+			r := honest(t)
+			d.doctor(r)
+			if verdict := Judge(r); verdict.Broken[d.breaks] == nil {
+				t.Errorf("%s is not reported:\n%v", d.breaks, verdict)
+			}
+		})
+	}
+}

@@ -1,0 +1,101 @@
+// Command checker tests Kestrel's promises from outside. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"valmont.example/kestrel-checker/drive"
+	"valmont.example/kestrel-checker/judge"
+	"valmont.example/kestrel-checker/record"
+)
+
+func main() {
+	c := drive.Defaults()
+	flag.StringVar(&c.Binary, "kestrel", "kestrel", "the `program` to check")
+	flag.StringVar(&c.Dir, "dir", "", "a new `folder` for the cluster, its logs and the record (default: a temporary one, kept on failure)")
+	flag.StringVar(&c.Site, "site", "", "feed and record the running site of this `file`, with no faults")
+	flag.StringVar(&c.BoardKey, "board-key", "", "that site's key `file` (default: credentials/board.key beside the site file)")
+	flag.Uint64Var(&c.Seed, "seed", 0, "fixes the events and the faults (default: a random one)")
+	flag.IntVar(&c.Rate, "rate", c.Rate, "events a second")
+	flag.DurationVar(&c.For, "for", c.For, "length of the beam")
+	flag.IntVar(&c.EventBytes, "event-bytes", c.EventBytes, "mean size of an event")
+	flag.Float64Var(&c.Signal, "signal", c.Signal, "share of events that pass stage one")
+	flag.Float64Var(&c.Flawed, "flawed", c.Flawed, "share of events with a damaged, missing, repeated or foreign fragment")
+	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
+	flag.IntVar(&c.Readouts, "readouts", c.Readouts, "readout nodes, 3 to 90, without --site")
+	flag.IntVar(&c.Farms, "farms", c.Farms, "farm nodes, 1 to 100, without --site")
+	flag.IntVar(&c.BufferBytes, "buffer-bytes", c.BufferBytes, "room for parked events on each store, without --site; a small one raises prescales")
+	flag.DurationVar(&c.Patience, "patience", c.Patience, "how long to wait for a command, the drain or a repair")
+	saved := flag.String("judge", "", "only judge the record in this `file`")
+	flag.Parse()
+	if c.Seed == 0 {
+		c.Seed = 1 + rand.Uint64N(1e6)
+	}
+
+	var err error
+	if *saved != "" {
+		err = judgeFile(*saved)
+	} else {
+		err = check(c)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "checker:", err)
+		os.Exit(1)
+	}
+}
+
+func check(c drive.Config) (err error) {
+	switch {
+	case c.Rate < 1 || c.For < time.Second:
+		return errors.New("--rate must be at least 1, and --for at least 1s")
+	case c.Readouts < 3 || c.Readouts > 90 || c.Farms < 1 || c.Farms > 100:
+		return errors.New("--readouts must be from 3 to 90, and --farms from 1 to 100")
+	}
+	temporary := c.Dir == ""
+	if temporary {
+		c.Dir, err = os.MkdirTemp("", "kestrel-checker-")
+	} else {
+		err = os.Mkdir(c.Dir, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("seed %d, in %s\n", c.Seed, c.Dir)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	r, err := drive.Run(ctx, c)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.Save(filepath.Join(c.Dir, "record.json.gz")), report(r)); err != nil || !temporary {
+		return err
+	}
+	return os.RemoveAll(c.Dir)
+}
+
+func judgeFile(path string) error {
+	r, err := record.Load(path)
+	if err != nil {
+		return err
+	}
+	return report(r)
+}
+
+func report(r *record.Record) error {
+	verdict := judge.Judge(r)
+	fmt.Print(verdict)
+	if len(verdict.Broken) > 0 {
+		return fmt.Errorf("seed %d broke %d promises", r.Beam.Seed, len(verdict.Broken))
+	}
+	return nil
+}
