@@ -101,3 +101,9 @@ func (s *slice) appendEvent(dst []byte, e *event.Event, flaws []fetch.Flaw) []by
 	}
 	return dst
 }
+
+// Pack makes the parcel of a fetched slice from stage one's outcomes. heading
+// gives its run, block and setting. It does no I/O, so a simulation can call it.
+func Pack(job *fetch.Job, readouts []site.Node, heading parcel.Sheet, outcomes []parcel.Outcome) *parcel.Parcel {
+	return newSlice(job, readouts, heading).pack(outcomes, new([]byte))
+}

@@ -29,9 +29,14 @@ func Parts(r *segment.Reader) ([]api.Part, error) {
 		return nil, nil
 	}
 	sheets, err := r.Sheets(segment.Everything)
+	return PartsOf(sheets), err
+}
+
+// PartsOf is what the ledger needs to know of a buffer segment with these sheets.
+func PartsOf(sheets []parcel.Sheet) []api.Part {
 	var parts partList
 	for i := range sheets {
 		parts.add(&sheets[i])
 	}
-	return parts, err
+	return parts
 }

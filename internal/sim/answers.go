@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/segment"
+)
+
+// shown takes segments that the ledger has told someone to count on.
+func (c *checker) shown(sources []api.Source) {
+	for _, source := range sources {
+		s := c.segments[source.Segment]
+		if s == nil || !s.racks.two() {
+			c.w.failf("one rack: %v counts, but has never been on two racks", source.Segment)
+		} else if !s.shown {
+			s.shown = true
+			for i, sheet := range parcel.Winners(s.content.sheets(), source.Lost) {
+				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
+					c.verdict(&sheet, id, v, e)
+					c.kept(s.content[i], id, v)
+				})
+			}
+		}
+	}
+}
+
+// verdict checks a verdict that counts.
+func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
+	switch {
+	case lossOf(v.Reason) > e.worst:
+		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
+	case e.decided && e.outcome != v.Outcome:
+		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
+	case v.Reason.Final() && lossOf(v.Reason) == nothingLost && v.Outcome != decision(s.Run, id, s.Menu, s.Level):
+		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Run, v.Reason)
+	case v.Reason.Final():
+		e.decided, e.outcome = true, v.Outcome
+	}
+}
+
+// kept checks that a saved event is in its parcel once, and whole.
+func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
+	if v.Reason != parcel.Saved {
+		return
+	}
+	copies := slices.DeleteFunc(slices.Clone(p.Events), func(e parcel.Stored) bool { return e.ID != id })
+	if len(copies) != 1 {
+		c.w.failf("not whole: saved event %d of run %d is in its segment %d times", id, p.Sheet.Run, len(copies))
+	} else if _, whole := event.Parse(copies[0].Data, p.Sheet.Run, id, len(c.w.readouts)); !whole {
+		c.w.failf("not whole: saved event %d of run %d lacks a fragment", id, p.Sheet.Run)
+	}
+}
+
+// surveyed takes control's answer to a reader.
+func (c *checker) surveyed(s survey) {
+	if len(s.blocks) < len(c.blocks) {
+		c.w.failf("not final: there were %d blocks, and now are %d", len(c.blocks), len(s.blocks))
+	}
+	for _, b := range s.blocks {
+		ref := blockRef{b.Run, b.Block}
+		before, known := c.blocks[ref]
+		c.blocks[ref] = b
+		switch {
+		case known && before.State != api.Open:
+			if b.State != before.State || b.BlockCut != before.BlockCut || b.Archive != nil && b.Archive.Segment != before.Archive.Segment {
+				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s", b.Block, b.Run, before.State, b.State)
+			}
+		case b.Range() != c.rangeOf(b.Block):
+			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
+		case !b.Range().Empty():
+			c.sameSetting(ref, setting{b.Menu, b.Level})
+			if c.shown(b.Sources); b.State != api.Open {
+				c.closed(b)
+			}
+		}
+	}
+}
+
+// closed checks a block that has just stopped being open.
+func (c *checker) closed(b api.Block) {
+	if b.Archive == nil || len(b.Gone) > 0 {
+		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
+		return
+	}
+	if c.shown([]api.Source{*b.Archive}); c.w.failure != nil {
+		return
+	}
+	sheet := c.segments[b.Archive.Segment].content[0].Sheet
+	var decided ids.Set
+	dead := false
+	c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
+		if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
+			decided.Add(ids.One(id))
+		}
+	})
+	switch {
+	case !slices.Equal(decided, ids.Of(b.Range())):
+		c.w.failf("not complete: block %d of run %d is %v, but has decisions on %v", b.Block, b.Run, b.Range(), decided)
+	case dead != (b.State == api.Damaged):
+		c.w.failf("not complete: block %d of run %d is %s; has dead time: %v", b.Block, b.Run, b.State, dead)
+	case !reflect.DeepEqual(b.Counts, sheet.Counts()):
+		c.w.failf("miscounted: block %d of run %d counts %+v, and its sheet %+v", b.Block, b.Run, b.Counts, sheet.Counts())
+	}
+	c.w.seen[string(b.State)+" block"]++
+}
+
+// untidy says how the disks differ from the end that they must come to: every
+// archive on two racks, and nothing else left.
+func (c *checker) untidy(s survey) string {
+	archives := map[segment.ID]bool{}
+	for _, b := range s.blocks {
+		if b.Archive == nil {
+			continue
+		}
+		archives[b.Archive.Segment] = true
+		var racks rackSet
+		for _, m := range c.w.stores {
+			if m.storeDisk.sealed[b.Archive.Segment] != nil && !m.destroyed {
+				racks |= 1 << m.node.Rack
+			}
+		}
+		if !racks.two() {
+			return fmt.Sprintf("%v is not on two racks", b.Archive.Segment)
+		}
+	}
+	for _, m := range c.w.stores {
+		for id := range m.storeDisk.sealed {
+			if !archives[id] && !m.destroyed {
+				return m.node.Name() + " keeps garbage"
+			}
+		}
+	}
+	return ""
+}
+
+// finish checks that every event that was released has been given its decision.
+func (c *checker) finish(s survey) {
+	for _, run := range s.runs {
+		for id := uint64(0); id < run.IDs.End || c.event(run.Number, id).released; id++ {
+			if !c.event(run.Number, id).decided {
+				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
+			}
+		}
+	}
+}

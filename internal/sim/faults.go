@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ledger"
+)
+
+const (
+	longestFault = 8 * time.Second
+	// lostRack is the one rack whose stores may lose what they have synced.
+	lostRack = 0
+)
+
+// fault begins now, and is over after the given time.
+type fault struct {
+	name  string
+	begin func(w *world, lasts time.Duration)
+}
+
+var faults = []fault{
+	{"crash", func(w *world, lasts time.Duration) { w.anyNode().crash(lasts, w.oneIn(2)) }},
+	{"readout restart", func(w *world, lasts time.Duration) { pick(w, w.readouts...).crash(lasts/4, w.oneIn(2)) }},
+	{"power loss to everything", powerLoss},
+	{"pause", func(w *world, lasts time.Duration) { w.anyNode().pause(lasts) }},
+	{"slow disk", func(w *world, lasts time.Duration) { w.anyNode().slowDiskUntil = w.now + lasts }},
+	{"slow link", func(w *world, lasts time.Duration) { w.anyNode().slowLinkUntil = w.now + lasts }},
+	{"partition", partition},
+	{"rack down", func(w *world, lasts time.Duration) { crashAll(w.rack(w.random.IntN(w.racks)), lasts) }},
+	{"rack wiped", func(w *world, lasts time.Duration) { replaceDisks(w, lasts, make([]storeDisk, len(w.stores))) }},
+	{"rack rolled back", rollBack},
+	{"rack destroyed", destroyRack},
+	{"store retired", retireStore},
+	{"readout absent", absentReadout},
+	{"menu switch", switchMenu},
+	{"change of leader", func(w *world, _ time.Duration) { w.elect() }},
+	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
+	{"stage two held", holdStageTwo},
+	{"buffer filled", fillBuffer},
+}
+
+// drawFaults plans the schedule. Each one draws from a few kinds only, and often
+// bunches its faults, since that finds more than an even mix does.
+func (w *world) drawFaults() {
+	kinds := make([]fault, 1+w.random.IntN(6))
+	for i := range kinds {
+		kinds[i] = pick(w, faults...)
+	}
+	var at time.Duration
+	for range w.random.IntN(12) {
+		if at += w.between(0, time.Second); w.oneIn(2) {
+			at = w.between(time.Second, w.beam+4*time.Second)
+		}
+		f, lasts := pick(w, kinds...), w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault))
+		w.calmAt = max(w.calmAt, at+lasts)
+		w.after(max(at, time.Second/4), func() {
+			w.logf("FAULT %s for %v", f.name, lasts)
+			w.seen[f.name]++
+			f.begin(w, lasts)
+		})
+	}
+	w.calmAt += time.Second
+}
+
+// anyNode favours the first readout, since it is usually the dispatcher.
+func (w *world) anyNode() *machine {
+	return pick(w, pick(w, w.readouts[:1], w.readouts, w.farm, w.stores, w.controls)...)
+}
+
+func (w *world) rack(rack int) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.stores), func(m *machine) bool { return m.node.Rack != rack })
+}
+
+func (m *machine) pause(lasts time.Duration) {
+	if p := m.running; p != nil {
+		m.logf("is paused")
+		p.pausedUntil = max(p.pausedUntil, m.now+lasts)
+	}
+}
+
+func crashAll(machines []*machine, lasts time.Duration) {
+	for _, m := range machines {
+		m.crash(m.between(lasts/4, lasts), true)
+	}
+}
+
+func powerLoss(w *world, lasts time.Duration) {
+	crashAll(slices.Concat(w.readouts, w.farm, w.stores, w.controls), lasts)
+}
+
+// partition cuts a node off from a random part of the site, often in one direction only.
+func partition(w *world, lasts time.Duration) {
+	m, ways, spareOneIn := w.anyNode(), pick(w, "in", "out", "both", "both"), pick(w, 2, 4, 1000)
+	spared := pick(w, w.controls, nil)
+	for _, other := range w.machines {
+		if other == m || slices.Contains(spared, other) || w.oneIn(spareOneIn) {
+			continue
+		}
+		m.logf("is cut from %s (%s)", other.node.Name(), ways)
+		if ways != "in" {
+			m.cutUntil[other.number] = max(m.cutUntil[other.number], w.now+lasts)
+		}
+		if ways != "out" {
+			other.cutUntil[m.number] = max(other.cutUntil[m.number], w.now+lasts)
+		}
+	}
+}
+
+// replaceDisks restarts the lost rack's stores on other disks, given by store.
+func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
+	crashAll(w.rack(lostRack), down)
+	for _, m := range w.rack(lostRack) {
+		m.storeDisk = disks[m.node.Index]
+	}
+}
+
+func rollBack(w *world, lasts time.Duration) {
+	var disks []storeDisk
+	for _, m := range w.stores {
+		disks = append(disks, m.storeDisk.snapshot())
+	}
+	w.after(lasts*3/4, func() { replaceDisks(w, lasts/4, disks) })
+}
+
+func destroyRack(w *world, lasts time.Duration) {
+	replaceDisks(w, lasts, make([]storeDisk, len(w.stores)))
+	for _, m := range w.rack(lostRack) {
+		m.destroyed = w.racks > 2
+	}
+}
+
+func retireStore(w *world, lasts time.Duration) {
+	m := pick(w, w.stores...)
+	w.operator.setStanding(m, api.Retired)
+	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+// absentReadout has the operator give up on a readout, rightly or not, and take it back.
+func absentReadout(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts[0], pick(w, w.readouts...))
+	switch w.random.IntN(3) {
+	case 0:
+		m.crash(w.between(lasts/2, lasts), true)
+	case 1:
+		m.pause(w.between(lasts/2, lasts))
+	}
+	w.operator.setStanding(m, api.Absent)
+	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+func switchMenu(w *world, _ time.Duration) {
+	version := pick(w, menus...).Version
+	w.operator.command("menu "+version, func(l *ledger.Ledger, now time.Time) error {
+		_, err := l.SwitchMenu("sim", version, now)
+		return err
+	})
+}
+
+func holdStageTwo(w *world, lasts time.Duration) {
+	hold := func(held bool) {
+		w.operator.command("stage two", func(l *ledger.Ledger, now time.Time) error { l.HoldStageTwo("sim", held, now); return nil })
+	}
+	hold(true)
+	w.after(lasts, func() { hold(false) })
+}
+
+// fillBuffer takes most of every store's room, which makes the ledger raise the prescale level.
+func fillBuffer(w *world, lasts time.Duration) {
+	take := func(percent int64) {
+		for _, m := range w.stores {
+			m.storeDisk.foreign = w.bufferBytes / 100 * percent
+		}
+	}
+	take(pick[int64](w, 65, 80, 93, 100))
+	w.after(lasts, func() { take(0) })
+}

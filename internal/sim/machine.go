@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/site"
+)
+
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// machine is a node's hardware: what outlasts its processes.
+type machine struct {
+	*world
+	node    site.Node
+	number  int // among all machines
+	skew    time.Duration
+	program func(*process)
+	running *process // nil while there is none
+
+	downUntil, darkUntil         time.Duration // no process runs; nor does the kernel answer
+	slowDiskUntil, slowLinkUntil time.Duration
+	cutUntil                     []time.Duration // what it sends, by the receiver's number
+	destroyed                    bool
+
+	readoutDisk readoutDisk
+	storeDisk   storeDisk
+}
+
+// process is one start of a machine's program. Nothing scheduled in it happens once it is dead.
+type process struct {
+	*machine
+	id          uint64
+	dead        bool
+	pausedUntil time.Duration
+	sockets     []*socket
+	leaderGuess int
+
+	// What it is, by its machine's role.
+	readout *readout
+	store   *store
+	leader  *leader
+}
+
+func (m *machine) boot() {
+	if m.running == nil && !m.destroyed && m.now >= m.downUntil {
+		m.running = &process{machine: m, id: m.random.Uint64()}
+		m.logf("starts")
+		m.program(m.running)
+	}
+}
+
+// crash ends the process, and starts another after a while. A loss of power also
+// takes unsynced writes, and closes no connection.
+func (m *machine) crash(down time.Duration, powerLost bool) {
+	m.logf("is down for %v; power lost: %v", down, powerLost)
+	m.downUntil = max(m.downUntil, m.now+down)
+	if powerLost {
+		m.darkUntil = m.downUntil
+		m.storeDisk.loseUnsynced(m.world)
+	}
+	if p := m.running; p != nil {
+		for _, s := range p.sockets {
+			if !powerLost {
+				s.hangUp()
+			}
+		}
+		p.dead, m.running = true, nil
+	}
+	m.after(down, m.boot)
+}
+
+func (m *machine) logf(format string, args ...any) {
+	if m.trace != nil {
+		m.world.logf(m.node.Name()+" "+format, args...)
+	}
+}
+
+// wallClock is the machine's own idea of the time.
+func (m *machine) wallClock() time.Time { return epoch.Add(m.now + m.skew) }
+
+// syncTime is how long an fsync that begins now takes.
+func (m *machine) syncTime() time.Duration {
+	if m.now < m.slowDiskUntil || m.oneIn(200) {
+		return m.between(10*time.Millisecond, 1200*time.Millisecond)
+	}
+	return m.between(500*time.Microsecond, 10*time.Millisecond)
+}
+
+func (p *process) after(wait time.Duration, do func()) { p.schedule(p.now+wait, p, do) }
+
+// soon is the wait of a goroutine that another has woken.
+func (p *process) soon(do func()) { p.after(p.between(0, 2*time.Millisecond), do) }
+
+// every repeats a step for as long as it returns true.
+func (p *process) every(period time.Duration, do func() bool) {
+	var tick func()
+	tick = func() {
+		if do() {
+			p.after(period, tick)
+		}
+	}
+	p.after(p.between(0, period), tick)
+}
