@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/plan"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/wire"
@@ -21,8 +22,6 @@ const (
 	// maxVectors is the most buffers that one writev takes.
 	maxVectors = 1024
 )
-
-var padding [wire.MaxProbeBytes]byte
 
 // sender answers the grants of one builder, one at a time.
 type sender struct {
@@ -61,9 +60,6 @@ func (r *readout) serveGrants(ctx context.Context, conn *net.TCPConn, in *wire.R
 }
 
 func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
-	if g.ProbeBytes > 0 {
-		return s.send(&wire.Piece{Bytes: g.ProbeBytes}, [][]byte{padding[:g.ProbeBytes]})
-	}
 	if err := s.intake.releaseRiding(g); err != nil {
 		return err
 	}
@@ -122,10 +118,9 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 }
 
 func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error {
-	piece := wire.Piece{Index: index}
-	for _, d := range data {
-		piece.Bytes += len(d)
-	}
+	piece := wire.Piece{LostPackets: link.PathOf(s.socket).Lost}
+	piece.Index, piece.Bytes = within(index, g.MaxBytes)
+	data = firstBytes(data, piece.Bytes)
 	if g.Vouch {
 		hash := xxh3.New()
 		for _, d := range data {
@@ -134,6 +129,31 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error
 		piece.Hash = hash.Sum64()
 	}
 	return s.send(&piece, data)
+}
+
+// within is the leading records that fit in maxBytes, at least one, and their size.
+func within(index []uint32, maxBytes int) ([]uint32, int) {
+	bytes := 0
+	for i, entry := range index {
+		more := bytes + hold.RecordBytes(entry)
+		if maxBytes > 0 && i > 0 && more > maxBytes {
+			return index[:i], bytes
+		}
+		bytes = more
+	}
+	return index, bytes
+}
+
+// firstBytes shortens data, in place, to so many bytes.
+func firstBytes(data [][]byte, bytes int) [][]byte {
+	for i, d := range data {
+		if len(d) >= bytes {
+			data[i] = d[:bytes]
+			return data[:i+1]
+		}
+		bytes -= len(d)
+	}
+	return data
 }
 
 // send never blocks. It copies to unsent what the socket cannot take at once,

@@ -6,11 +6,8 @@ import (
 	"valmont.example/kestrel/internal/ids"
 )
 
-// Limits on what one message may ask for or bring.
-const (
-	MaxSliceEvents = 1 << 14
-	MaxProbeBytes  = 1 << 20
-)
+// MaxSliceEvents is the most events that one message may ask for or bring.
+const MaxSliceEvents = 1 << 14
 
 // Release tells which IDs of a run are durable. It is cumulative: a newer one
 // says all that older ones of its term said, so any number may be lost.
@@ -35,9 +32,9 @@ type Grant struct {
 	// Vouch asks for a hash of the bytes as the readout holds them, which tells
 	// damage at the source from damage in transit.
 	Vouch bool
-	// ProbeBytes, if set, asks for so many bytes of padding in place of events.
-	ProbeBytes int
-	Release    Release
+	// MaxBytes, if set, ends the piece before the record that would pass it. The first is always sent.
+	MaxBytes int
+	Release  Release
 }
 
 // Append frames the grant onto dst.
@@ -47,7 +44,7 @@ func (g *Grant) Append(dst []byte) []byte {
 		vouch = 1
 	}
 	return appendFrame(dst, KindGrant, func(b []byte) []byte {
-		b = appendNumbers(b, g.Term, uint64(g.Run), g.Range.First, g.Range.Len(), vouch, uint64(g.ProbeBytes))
+		b = appendNumbers(b, g.Term, uint64(g.Run), g.Range.First, g.Range.Len(), vouch, uint64(g.MaxBytes))
 		return g.Release.append(b)
 	})
 }
@@ -57,7 +54,7 @@ func DecodeGrant(body []byte) (Grant, error) {
 	f := fields{rest: body}
 	g := Grant{
 		Term: f.number(), Run: uint32(f.upTo(1<<32 - 1)), Range: f.slice(), Vouch: f.upTo(1) == 1,
-		ProbeBytes: int(f.upTo(MaxProbeBytes)), Release: f.release(),
+		MaxBytes: int(f.upTo(1 << 40)), Release: f.release(),
 	}
 	return g, f.err()
 }
@@ -80,16 +77,19 @@ type Piece struct {
 	Bytes int
 	// Hash is the XXH3 of those records, if the grant asked for it.
 	Hash uint64
+	// LostPackets is how many the readout knows to have been lost on this connection so far.
+	LostPackets uint32
 	// Released is all that the readout knows to be released, if that is the answer.
 	Released ids.Set
 	// Index has each event's record length, or a mark that says why there is none.
+	// It begins at the grant's first event, and may end early.
 	Index []uint32
 }
 
 // Append frames the piece onto dst.
 func (p *Piece) Append(dst []byte) []byte {
 	return appendFrame(dst, KindPiece, func(b []byte) []byte {
-		b = p.Released.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash))
+		b = p.Released.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash, uint64(p.LostPackets)))
 		for _, entry := range p.Index {
 			b = binary.LittleEndian.AppendUint32(b, entry)
 		}
@@ -102,7 +102,7 @@ func (p *Piece) Decode(body []byte) error {
 	f := fields{rest: body}
 	*p = Piece{
 		Answer: Answer(f.upTo(uint64(Deposed))), Bytes: int(f.upTo(1 << 40)), Hash: f.number(),
-		Released: f.set(), Index: p.Index[:0],
+		LostPackets: uint32(f.upTo(1<<32 - 1)), Released: f.set(), Index: p.Index[:0],
 	}
 	if len(f.rest)%4 != 0 || len(f.rest)/4 > MaxSliceEvents {
 		return ErrMalformed

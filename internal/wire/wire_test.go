@@ -54,7 +54,7 @@ func FuzzBodies(f *testing.F) {
 		if _, body, err := NewReader(bytes.NewReader(data)).Next(); err == nil && len(body) > len(data) {
 			t.Error("a body is longer than its frame")
 		}
-		if g, err := DecodeGrant(data); err == nil && (g.Range.Len() > MaxSliceEvents || g.ProbeBytes > MaxProbeBytes) {
+		if g, err := DecodeGrant(data); err == nil && g.Range.Len() > MaxSliceEvents {
 			t.Errorf("a grant passes its limits: %+v", g)
 		}
 		if a, err := DecodeAssign(data); err == nil && (a.Range.Empty() || a.Range.Len() > MaxSliceEvents) {

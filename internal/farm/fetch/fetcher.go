@@ -15,10 +15,15 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/telemetry"
 )
 
-// stallTimeout is how long a readout may owe an answer before its connection is made anew.
-const stallTimeout = time.Second
+const (
+	// stallTimeout is how long a readout may owe an answer before its connection is made anew.
+	stallTimeout = time.Second
+	// indexEntryBytes is what a piece spends on each event besides its record.
+	indexEntryBytes = 4
+)
 
 // Fetcher has a connection to every readout. It is safe for concurrent use.
 type Fetcher struct {
@@ -26,6 +31,10 @@ type Fetcher struct {
 	boards  int
 	sources []*source
 	dialing chan struct{} // bounds the handshakes under way
+	start   time.Time     // of the window's clock
+
+	windowBytes   *telemetry.Gauge
+	pieces, lossy *telemetry.Counter
 
 	mu      sync.Mutex
 	window  window
@@ -37,7 +46,10 @@ type Fetcher struct {
 
 // New makes a fetcher, which connects once Run is called.
 func New(env node.Env) *Fetcher {
-	f := &Fetcher{env: env, boards: env.Site.Scenario.Detector.Boards, dialing: make(chan struct{}, 32), window: newWindow()}
+	f := &Fetcher{
+		env: env, boards: env.Site.Scenario.Detector.Boards, dialing: make(chan struct{}, 32), start: time.Now(),
+		windowBytes: env.Metrics.Gauge("window_bytes"), pieces: env.Metrics.Counter("pieces"), lossy: env.Metrics.Counter("lossy_pieces"),
+	}
 	boardBytes := env.Site.Scenario.BoardBytes()
 	for _, n := range env.Site.Of(site.Readout) {
 		s := &source{Node: n}
@@ -60,6 +72,7 @@ func (f *Fetcher) Run(ctx context.Context) {
 	}
 	for pace.Sleep(ctx, stallTimeout/8) {
 		f.change(func() {
+			f.windowBytes.Set(float64(f.window.limit()))
 			for _, s := range f.sources {
 				if len(s.granted) > 0 && time.Since(s.owingSince) > stallTimeout {
 					_ = s.conn.Close()
@@ -152,10 +165,13 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 		j.finish(ErrSourceLost)
 		return nil, false
 	}
-	pieces := 1 + uint64(float64(r.ids.Len())*s.eventBytes)/uint64(f.window.pieceBytes())
+	eventBytes := s.eventBytes*j.weight() + indexEntryBytes
+	most := max(1, uint64(float64(f.window.pieceBytes())/eventBytes))
+	pieces := (r.ids.Len() + most - 1) / most
 	rest := ids.Range{First: r.ids.First + (r.ids.Len()+pieces-1)/pieces, End: r.ids.End}
 	r.ids.End = rest.First
-	r.bytes = int(float64(r.ids.Len()) * (s.eventBytes + 4))
+	expected, segment := int(float64(r.ids.Len())*eventBytes), f.window.segmentBytes()
+	r.bytes = max(expected, segment) // the smallest message is a packet too
 	if !f.window.take(r.bytes) {
 		return nil, false
 	}
@@ -163,6 +179,8 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 	if !rest.Empty() {
 		j.waiting = append(j.waiting, request{job: j, source: s, ids: rest, vouch: r.vouch})
 	}
-	s.grant(r)
+	r.at = time.Since(f.start)
+	// Some leeway saves a second message for events that are a little larger than usual.
+	s.grant(r, expected+max(expected/4, segment))
 	return s, true
 }

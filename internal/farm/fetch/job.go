@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/wire"
@@ -49,11 +50,13 @@ type Job struct {
 
 	// The fetcher's lock guards the rest, and Flaws and Bytes until the job is over.
 	waiting []request
-	left    uint64 // records not yet in place
-	over    bool
-	err     error
-	done    chan struct{}
-	filling sync.WaitGroup // readers that are writing to Data and Offsets
+	// What its pieces have brought, and what as many average events would have.
+	brought, average float64
+	left             uint64 // records not yet in place
+	over             bool
+	err              error
+	done             chan struct{}
+	filling          sync.WaitGroup // readers that are writing to Data and Offsets
 }
 
 // request is a part of a job that one readout is to send.
@@ -62,7 +65,19 @@ type request struct {
 	source *source
 	ids    ids.Range
 	vouch  bool
-	bytes  int // as expected, and counted against the window
+
+	// These are set when it is granted.
+	bytes int // as expected, and counted against the window
+	at    time.Duration
+}
+
+// weight is the size of the job's events against the average. A busy event is
+// large on all boards, so the first pieces tell what the others will be.
+func (j *Job) weight() float64 {
+	if j.brought == 0 || j.average == 0 {
+		return 1
+	}
+	return j.brought / j.average
 }
 
 // finish ends the job, unless it is over already.

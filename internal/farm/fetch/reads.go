@@ -52,7 +52,7 @@ func (f *Fetcher) Admit(ctx context.Context, bytes int) (done func(), err error)
 func (f *Fetcher) admitReads(beamIdle bool) {
 	for len(f.reads) > 0 {
 		r := f.reads[0]
-		crowded := f.reading > 0 && f.reading+r.bytes > f.window.limit/2
+		crowded := f.reading > 0 && f.reading+r.bytes > f.window.limit()/2
 		if crowded || !beamIdle && time.Since(r.since) < readPatience || !f.window.take(r.bytes) {
 			return
 		}

@@ -2,12 +2,14 @@ package fetch
 
 import (
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/wire"
 )
@@ -20,6 +22,8 @@ type receiver struct {
 	*Fetcher
 	source *source
 	in     *wire.Reader
+	socket syscall.RawConn
+	loss   lossWatch
 	piece  wire.Piece
 	flaws  []Flaw
 }
@@ -33,6 +37,7 @@ func (r *receiver) receive() error {
 	if err := r.piece.Decode(body); err != nil {
 		return err
 	}
+	began := time.Since(r.start)
 	asked, at, err := r.place()
 	if err != nil {
 		return err
@@ -49,15 +54,22 @@ func (r *receiver) receive() error {
 	if err := r.in.Fill(j.Data[at:][:r.piece.Bytes]); err != nil {
 		return err
 	}
+	came := arrival{bytes: r.piece.Bytes, granted: asked.at, began: began, ended: time.Since(r.start)}
+	came.previous = r.loss.next(asked.at, link.PathOf(r.socket).OutOfOrder, r.piece.LostPackets)
+	r.pieces.Add(1)
+	if came.previous.lossy {
+		r.lossy.Add(1)
+	}
 	// The port is free again, so the next grant goes out before this piece is verified.
-	r.change(r.answered)
+	r.change(func() { r.answered(); r.window.learn(came) })
 	doubtful := r.verify(asked, at)
 	r.change(func() { r.landed(asked, doubtful) })
 	return nil
 }
 
 // place checks the piece against its grant, and finds it room in the job's
-// memory. The place is negative if the piece is not to be kept.
+// memory. It returns the part of the grant that the piece answers, and asks again
+// for the rest. The place is negative if the piece is not to be kept.
 func (r *receiver) place() (asked request, at int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -68,15 +80,21 @@ func (r *receiver) place() (asked request, at int, err error) {
 	p, j := &r.piece, asked.job
 	total := 0
 	for _, entry := range p.Index {
-		total += recordBytes(entry)
+		total += hold.RecordBytes(entry)
 	}
-	if total != p.Bytes || p.Answer == wire.Sent && uint64(len(p.Index)) != asked.ids.Len() {
+	events := uint64(len(p.Index))
+	if total != p.Bytes || p.Answer == wire.Sent && (events == 0 || events > asked.ids.Len()) {
 		return asked, 0, fmt.Errorf("%w: a piece that does not match its grant", wire.ErrMalformed)
 	}
 	if j.over || p.Answer != wire.Sent {
 		return asked, -1, nil
 	}
-	r.source.eventBytes += (float64(p.Bytes)/float64(len(p.Index)) - r.source.eventBytes) / 8
+	if rest := (ids.Range{First: asked.ids.First + events, End: asked.ids.End}); !rest.Empty() {
+		asked.ids.End = rest.First
+		askAgain(request{job: j, source: r.source, ids: rest, vouch: asked.vouch})
+	}
+	j.brought, j.average = j.brought+float64(p.Bytes), j.average+float64(events)*r.source.eventBytes
+	r.source.weigh(events, p.Bytes)
 	j.Bytes += p.Bytes
 	if j.From+p.Bytes > j.To {
 		return asked, -1, nil
@@ -85,13 +103,6 @@ func (r *receiver) place() (asked request, at int, err error) {
 	j.From += (p.Bytes + 63) &^ 63
 	j.filling.Add(1)
 	return asked, at, nil
-}
-
-func recordBytes(entry uint32) int {
-	if entry == hold.Lost || entry == hold.Overflow {
-		return 0
-	}
-	return int(entry)
 }
 
 func (r *receiver) answered() {
@@ -133,7 +144,7 @@ func (r *receiver) verify(asked request, at int) (doubtful ids.Range) {
 	vouched := asked.vouch && xxh3.Hash(j.Data[at:][:r.piece.Bytes]) == r.piece.Hash
 	r.flaws = r.flaws[:0]
 	for i, entry := range r.piece.Index {
-		id, end := asked.ids.First+uint64(i), at+recordBytes(entry)
+		id, end := asked.ids.First+uint64(i), at+hold.RecordBytes(entry)
 		switch whole := event.Index(j.Data, at, end, j.Run, id, s.FirstBoard, r.row(j, s, id)); {
 		case whole:
 		case at == end || vouched:

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/wire"
@@ -35,9 +36,9 @@ type releaseMark struct {
 	term, serial uint64
 }
 
-func (s *source) grant(r request) {
+func (s *source) grant(r request, maxBytes int) {
 	j := r.job
-	g := wire.Grant{Term: j.Term, Run: j.Run, Range: r.ids, Vouch: r.vouch}
+	g := wire.Grant{Term: j.Term, Run: j.Run, Range: r.ids, Vouch: r.vouch, MaxBytes: maxBytes}
 	if mark := (releaseMark{j.Run, j.Term, j.Release.Serial}); mark != s.told {
 		g.Release, s.told = j.Release, mark
 	}
@@ -46,6 +47,12 @@ func (s *source) grant(r request) {
 	}
 	s.granted = append(s.granted, r)
 	s.unsent = g.Append(s.unsent)
+}
+
+// weigh moves the mean record towards a piece's, further the more events it has.
+func (s *source) weigh(events uint64, bytes int) {
+	const memoryEvents = 512
+	s.eventBytes = (s.eventBytes*memoryEvents + float64(bytes)) / float64(memoryEvents+events)
 }
 
 // flush writes the grants that are queued for s. The window keeps them too few to fill a socket.
@@ -87,8 +94,16 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	if err != nil {
 		return false
 	}
-	f.change(func() { s.conn, s.told = conn, releaseMark{} })
-	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn)}
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: socket}
+	segmentBytes := link.PathOf(socket).SegmentBytes
+	f.change(func() {
+		s.conn, s.told = conn, releaseMark{}
+		f.window.linked(segmentBytes)
+	})
 	for err == nil {
 		err = r.receive()
 	}

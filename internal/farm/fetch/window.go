@@ -1,18 +1,98 @@
 package fetch
 
-// window counts the bytes that have been granted and have not arrived.
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// The window is reckoned in TCP segments, since a network's packets are sized
+	// to suit it. The usual 64 fit a 128 KiB queue at an MTU of 1500, and are 4 MB
+	// on loopback and on tunnels, where only large messages are cheap.
+	usualSegments = 64
+	leastSegments = 8
+	mostBytes     = 16 << 20
+	// ethernetSegment is assumed until a connection tells better.
+	ethernetSegment = 1448
+
+	// piecesInWindow keeps the port busy while a grant is on its way.
+	piecesInWindow = 4
+	mostPieceBytes = 1 << 20
+
+	// queueTime is the queue that a growing window may build at the port.
+	queueTime = 500 * time.Microsecond
+	// roundWindows is how many windows' worth of bytes make one measurement of the rate.
+	roundWindows = 16
+
+	// overflowLosses among the last 32 pieces mean that the queue
+	// overflowed, which hits neighbours together. Fewer are taken for chance.
+	overflowLosses = 4
+	// The ceiling is raised after each calm spell. Spells lengthen while that keeps ending in overflow.
+	leastCalm, mostCalm = time.Second, time.Minute
+)
+
+// window counts the bytes that have been granted and have not arrived, and finds
+// their limit. It has no I/O and no clock.
+//
+// The limit rises to what the port has been seen to deliver in a round trip plus
+// queueTime, so it never probes a full link for loss. It falls only when packets
+// are lost. Delay never lowers it: a busy processor looks just like a queue.
 type window struct {
-	limit, taken int
+	taken int
+
+	segment int // the smallest that any link carries; 0 until one is up
+	needed  int // to keep the port busy, by the best round so far
+	ceiling int // set by overflow; 0 if there is none
+
+	roundTrip  time.Duration // the quickest answer to a grant
+	roundSince time.Duration
+	roundBytes int
+
+	losses    uint32        // a bit for each recent piece
+	cutAt     time.Duration // pieces granted before this tell of an older limit
+	calmSince time.Duration
+	calm      time.Duration
 }
 
-func newWindow() window { return window{limit: 4 << 20} }
+// arrival is what one piece tells of the path.
+type arrival struct {
+	bytes int
+	// When it was granted, when its first byte was read, and its last.
+	granted, began, ended time.Duration
+	// previous is the fate of the last piece on the same connection, which is known only now.
+	previous fate
+}
+
+// linked notes the segment size of a new connection.
+func (w *window) linked(segmentBytes int) {
+	if segmentBytes > 0 && (w.segment == 0 || segmentBytes < w.segment) {
+		w.segment = segmentBytes
+	}
+}
+
+func (w *window) segmentBytes() int {
+	if w.segment == 0 {
+		return ethernetSegment
+	}
+	return w.segment
+}
+
+// wanted is the limit if the port never overflows.
+func (w *window) wanted() int { return min(max(usualSegments*w.segmentBytes(), w.needed), mostBytes) }
+
+func (w *window) limit() int {
+	if w.ceiling > 0 {
+		return min(w.wanted(), w.ceiling)
+	}
+	return w.wanted()
+}
 
 // pieceBytes is the most that one grant should ask for, so that a few are always under way.
-func (w *window) pieceBytes() int { return min(w.limit/3, 1<<20) }
+func (w *window) pieceBytes() int { return min(w.limit()/piecesInWindow, mostPieceBytes) }
 
 // take reserves room. An empty window takes anything, so that one huge event cannot block it.
 func (w *window) take(bytes int) bool {
-	if w.taken > 0 && w.taken+bytes > w.limit {
+	if w.taken > 0 && w.taken+bytes > w.limit() {
 		return false
 	}
 	w.taken += bytes
@@ -20,3 +100,48 @@ func (w *window) take(bytes int) bool {
 }
 
 func (w *window) give(bytes int) { w.taken -= bytes }
+
+// learn adjusts the limit to a piece that has arrived.
+func (w *window) learn(a arrival) {
+	w.measureRate(a)
+	if a.previous.granted > w.cutAt {
+		w.watchLoss(a)
+	}
+}
+
+// measureRate ends a round when enough has come. Idle time and delay only make
+// a round slower, and the best round counts, so neither needs telling apart.
+func (w *window) measureRate(a arrival) {
+	if trip := a.began - a.granted; w.roundTrip == 0 || trip < w.roundTrip {
+		w.roundTrip = trip
+	}
+	if w.roundBytes == 0 {
+		w.roundSince = a.granted
+	}
+	w.roundBytes += a.bytes
+	if took := a.ended - w.roundSince; w.roundBytes >= roundWindows*w.limit() && took > 0 {
+		// A piece holds its room until its last byte, so the round trip needs one piece more.
+		cover := w.roundTrip + w.roundTrip/piecesInWindow + queueTime
+		w.needed = max(w.needed, int(float64(w.roundBytes)*float64(cover)/float64(took)))
+		w.roundBytes = 0
+	}
+}
+
+func (w *window) watchLoss(a arrival) {
+	if w.losses <<= 1; a.previous.lossy {
+		w.losses |= 1
+	}
+	switch {
+	case bits.OnesCount32(w.losses) >= overflowLosses:
+		if a.ended-w.cutAt > w.calm { // the first cut of an episode
+			w.calm = min(max(2*w.calm, leastCalm), mostCalm)
+		}
+		w.ceiling = max(w.limit()*2/3, leastSegments*w.segmentBytes())
+		w.losses, w.cutAt, w.calmSince = 0, a.ended, a.ended
+	case w.ceiling > 0 && a.ended-w.calmSince > w.calm:
+		w.calmSince = a.ended
+		if w.ceiling += w.ceiling / 8; w.ceiling > w.wanted() {
+			w.ceiling, w.calm = 0, 0
+		}
+	}
+}

@@ -195,3 +195,11 @@ func (m *Memory) appendPart(data [][]byte, spans []book.Span, from, to int) [][]
 }
 
 func adjoins(a, b []byte) bool { return cap(a) > len(a) && &a[:len(a)+1][len(a)] == &b[0] }
+
+// RecordBytes is the length of the record that an index entry stands for.
+func RecordBytes(entry uint32) int {
+	if entry == Lost || entry == Overflow {
+		return 0
+	}
+	return int(entry)
+}
