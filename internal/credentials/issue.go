@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"time"
+
+	"valmont.example/kestrel/internal/durable"
 )
 
 // clusterLife is long because an expiry under beam would stop every node at once.
@@ -145,7 +147,7 @@ func writeFolder(dir string, files map[string][]byte) error {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty", dir)
 	}
-	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
+	if err := durable.MakeDir(filepath.Dir(dir), 0o755); err != nil {
 		return err
 	}
 	draft, err := os.MkdirTemp(filepath.Dir(dir), ".credentials-")
@@ -161,7 +163,13 @@ func writeFolder(dir string, files map[string][]byte) error {
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
 		_ = os.Remove(dir) // if this fails, so does the rename
 	}
-	return os.Rename(draft, dir)
+	if err := durable.SyncDir(draft); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, dir); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(dir))
 }
 
 func writeSecret(path string, content []byte) error {

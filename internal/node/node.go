@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/durable"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/telemetry"
 )
@@ -37,6 +38,13 @@ type Env struct {
 // metrics to its folder, and a CPU profile to the folder that KESTREL_PROFILE
 // names, if any. KESTREL_LOG may be "json", or a level such as "debug".
 func Start(s *site.Site, n site.Node) (Env, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return Env{}, os.NewSyscallError("getrlimit", err)
+	}
+	if err := checkDescriptors(s, n, limit.Cur); err != nil {
+		return Env{}, err
+	}
 	creds, err := credentials.Load(s.Credentials, credentials.Node)
 	if err != nil {
 		return Env{}, err
@@ -48,7 +56,7 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 		Control: api.NewClient(s, creds, n),
 		Boot:    uint64(time.Now().UnixMicro()),
 	}
-	if err := makeDir(e.Dir); err != nil {
+	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
 		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
 	}
 	stopProfile, err := e.startProfile(os.Getenv("KESTREL_PROFILE"))
@@ -71,17 +79,19 @@ func (e Env) Close() error {
 	return e.close()
 }
 
-// makeDir also syncs the parent, or a power cut could take the folder with all
-// the synced files in it.
-func makeDir(dir string) error {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return err
+// checkDescriptors refuses a limit on open files that the site's connections would
+// use up, since the node could then open no spill file or segment. Go has already
+// raised the soft limit to the hard one.
+func checkDescriptors(s *site.Site, n site.Node, limit uint64) error {
+	const files = 256
+	need := uint64(files + 2*len(s.Nodes))
+	if n.Role == site.Farm {
+		need -= uint64(2 * len(s.Of(site.Farm)))
 	}
-	parent, err := os.Open(filepath.Dir(dir))
-	if err != nil {
-		return err
+	if limit < need {
+		return fmt.Errorf("%s needs at least %d open files on this site, and may have %d: raise `ulimit -Hn`, or LimitNOFILE under systemd", n.Name(), need, limit)
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return nil
 }
 
 func newLogger(setting string) *slog.Logger {

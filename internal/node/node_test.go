@@ -41,3 +41,16 @@ func TestMetricsAndProfilesOutliveEachBoot(t *testing.T) {
 		t.Errorf("profiles: %v", files)
 	}
 }
+
+func TestTooFewDescriptorsForTheSiteAreRefused(t *testing.T) {
+	s := &site.Site{Nodes: []site.Node{{Role: site.Readout}}}
+	for i := range 2000 {
+		s.Nodes = append(s.Nodes, site.Node{Role: site.Farm, Index: i})
+	}
+	if checkDescriptors(s, s.Nodes[0], 4096) == nil {
+		t.Error("a readout with two connections from each of 2,000 builders starts with 4,096 descriptors")
+	}
+	if err := checkDescriptors(s, s.Nodes[1], 1024); err != nil {
+		t.Error(err)
+	}
+}

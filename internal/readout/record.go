@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
 
+	"valmont.example/kestrel/internal/durable"
 	"valmont.example/kestrel/internal/plan"
 )
 
@@ -54,12 +54,5 @@ func saveRecord(dir string, record plan.Record) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, recordFile), file, 0o644, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.WriteFile(filepath.Join(dir, recordFile), file, 0o644)
 }

@@ -12,6 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"valmont.example/kestrel/internal/durable"
 	"valmont.example/kestrel/internal/scenario"
 )
 
@@ -137,10 +138,10 @@ func (s *Site) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(base, 0o755); err != nil {
+	if err := durable.MakeDir(base, 0o755); err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o644)
+	return durable.WriteFile(path, text, 0o644)
 }
 
 func relative(base, path string) string {

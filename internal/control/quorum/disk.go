@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"valmont.example/kestrel/internal/durable"
 )
 
 // disk is a member's etcd folder. Membership never changes, so the member and
@@ -142,7 +144,7 @@ func saveDatabase(path string, from io.Reader) error {
 		return err
 	}
 	_, err = io.Copy(f, from)
-	return errors.Join(err, f.Sync(), f.Close(), syncDir(filepath.Dir(path)))
+	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(filepath.Dir(path)))
 }
 
 // writeLog writes a log that holds nothing but a snapshot at the given position.
@@ -177,7 +179,7 @@ func (d disk) replace(fill func(draft config.ServerConfig) error) error {
 	if err := fill(draft); err != nil {
 		return err
 	}
-	if err := errors.Join(syncDir(draft.DataDir), os.RemoveAll(d.previous())); err != nil {
+	if err := errors.Join(durable.SyncDir(draft.DataDir), os.RemoveAll(d.previous())); err != nil {
 		return err
 	}
 	if err := os.Rename(dir, d.previous()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -186,13 +188,5 @@ func (d disk) replace(fill func(draft config.ServerConfig) error) error {
 	if err := os.Rename(draft.DataDir, dir); err != nil {
 		return errors.Join(err, os.Rename(d.previous(), dir))
 	}
-	return syncDir(filepath.Dir(dir))
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return durable.SyncDir(filepath.Dir(dir))
 }
