@@ -124,6 +124,10 @@ func (m *Member) serve(ctx context.Context, server *etcdserver.EtcdServer, lead 
 			return errors.New("etcd has stopped; the log says why")
 		case <-time.After(leaderPoll):
 		}
+		if err := shrink(server, m.quota); err != nil {
+			m.config.Log.Warn("cannot defragment the database", "err", err)
+			pace.Sleep(ctx, fencePause)
+		}
 		if leads(server) {
 			if err := m.reign(ctx, server, lead); err != nil {
 				return err

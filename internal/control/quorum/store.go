@@ -67,6 +67,15 @@ func makeRoom(ctx context.Context, server *etcdserver.EtcdServer) error {
 	return err
 }
 
+// shrink defragments a member's file if it is near the quota and mostly unused. Each
+// member holds its own file to the quota, and one that passes it stops all writes.
+func shrink(server *etcdserver.EtcdServer, quota int64) error {
+	if db := server.Backend(); db.Size() < quota*3/4 || db.SizeInUse() > db.Size()/2 {
+		return nil
+	}
+	return server.Defragment()
+}
+
 // Load reads in pages. They are consistent with each other because the fence keeps
 // out every other writer, provided that the caller commits nothing meanwhile.
 func (s *fencedStore) Load(ctx context.Context) (map[string][]byte, error) {
@@ -99,6 +108,12 @@ func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, delete
 	for key, value := range puts {
 		request := &pb.PutRequest{Key: []byte(dataPrefix + key), Value: value}
 		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+	}
+	if len(ops) == 0 {
+		// etcd takes a transaction with no operations for a serializable read, which
+		// asks no other member. An ordinary read makes it confirm the quorum first.
+		request := &pb.RangeRequest{Key: []byte(fenceKey)}
+		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}})
 	}
 	if _, err := s.fenced(ctx, ops); err != nil {
 		return fmt.Errorf("commit: %w", err)
