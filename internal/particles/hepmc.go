@@ -77,8 +77,12 @@ func readHepMC2(text []byte, each func([]Particle) error) error {
 		if fields[0] == "E" {
 			events++
 		}
-		if events == 0 || !strings.HasPrefix(fields[0], "HepMC::") {
+		// It also fails on a space in a weight's name, and names are of no use here.
+		if fields[0] != "N" && (events == 0 || !strings.HasPrefix(fields[0], "HepMC::")) {
 			tidy.WriteString(strings.Join(fields, " ") + "\n")
+		}
+		if fields[0] == "E" {
+			tidy.WriteString("U GEV MM\n") // unless the event says otherwise; go-hep would assume MeV
 		}
 		return checkCounts(fields)
 	})
@@ -103,7 +107,7 @@ func readHepMC2(text []byte, each func([]Particle) error) error {
 
 // checkCounts bounds the fields of a HepMC 2 record that size a list.
 func checkCounts(fields []string) error {
-	places := map[string][]int{"E": {8, 11}, "N": {1}, "V": {7, 8, 9}, "P": {12}}[fields[0]]
+	places := map[string][]int{"E": {8, 11}, "V": {7, 8, 9}, "P": {12}}[fields[0]]
 	for i := 0; i < len(places); i++ {
 		if places[i] >= len(fields) {
 			return fmt.Errorf("the %s record has only %d fields", fields[0], len(fields))

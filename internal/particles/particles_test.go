@@ -151,3 +151,10 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestHepMC2UnitsAndWeightNames(t *testing.T) {
+	text := fixture("hepmc2")
+	wantPair(t, "no units", strings.Replace(text, "U GEV MM\n", "", 1))
+	wantPair(t, "MeV", strings.NewReplacer("GEV", "MEV", "45.5", "45500", "0.25", "250", "10 46.6", "10000 46600").Replace(text))
+	wantPair(t, "a name with a space", strings.Replace(text, "U GEV", "N 1 \"muR=1 muF=2\"\nU GEV", 1))
+}
