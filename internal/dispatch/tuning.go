@@ -54,6 +54,24 @@ const (
 // SliceBytes is the size of a full slice, for a builder that can take it.
 func SliceBytes(readouts int) int { return max(readouts*messageBytes, leastSliceBytes) }
 
+// BuilderSliceBytes is the largest slice for a builder with so many workers: what
+// up to four cores build in about a tenth of a second.
+func BuilderSliceBytes(workers int) int { return min(workers, 4) * 28 << 20 }
+
+// SliceEvents is the size of a full slice of up to sliceBytes, for events that
+// each take stage one so long on the builder as a whole.
+func SliceEvents(sliceBytes int, eventBytes, eventJudgingNs float64) uint64 {
+	bySize := float64(sliceBytes) / max(eventBytes, 1)
+	byCost := float64(judgingTarget) / max(eventJudgingNs, 1)
+	return uint64(max(1, min(bySize, byCost, wire.MaxSliceEvents)))
+}
+
+// SealAfter is how long a builder's segment stays open. It grows with the farm,
+// so that the ledger gets at most about 120 segments a second.
+func SealAfter(builders int) time.Duration {
+	return max(time.Second, time.Duration(builders)*time.Second/120)
+}
+
 // sizer learns what events weigh and cost, and sizes slices by it.
 type sizer struct {
 	sliceBytes     int
@@ -78,7 +96,5 @@ func (s *sizer) learn(events uint64, r wire.Result) {
 
 // events is the size of a full slice for a builder that takes up to builderBytes.
 func (s *sizer) events(builderBytes int) uint64 {
-	bySize := float64(min(s.sliceBytes, builderBytes)) / max(s.eventBytes, 1)
-	byCost := float64(judgingTarget) / max(s.eventJudgingNs, 1)
-	return uint64(max(1, min(bySize, byCost, wire.MaxSliceEvents)))
+	return SliceEvents(min(s.sliceBytes, builderBytes), s.eventBytes, s.eventJudgingNs)
 }
