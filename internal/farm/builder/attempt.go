@@ -47,7 +47,6 @@ func (s *shift) try(shift, building context.Context, a *attempt) wire.Result {
 	durable, err := s.build(building, a, &result)
 	switch {
 	case err == nil:
-		s.advance(a, writing)
 		select {
 		case err := <-durable:
 			if err == nil {
@@ -91,7 +90,7 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	built := newSlice(job, s.readouts, parcel.Sheet{Run: job.Run, Block: a.Block, Menu: setting.Menu, Level: setting.Level})
 	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {
 		s.Log.Error("an event is too large to build, and is dead time", "id", a.Range.First, "bytes", job.Bytes)
-		return s.writer.Write(built.dead()), nil
+		return s.write(a, built.dead()), nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -105,7 +104,14 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	result.Judging = time.Since(began)
 	p := built.pack(outcomes, &slot.held)
 	s.count(job, outcomes, p)
-	return s.writer.Write(p), nil
+	return s.write(a, p), nil
+}
+
+// write hands the parcel over. That waits while the stores take nothing, and the
+// dispatcher must not hear meanwhile that the slice is making progress in stage one.
+func (s *shift) write(a *attempt, p *parcel.Parcel) <-chan error {
+	s.advance(a, writing)
+	return s.writer.Write(p)
 }
 
 // judge runs stage one. What it has not reached by the slice's deadline stays Unjudged.

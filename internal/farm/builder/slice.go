@@ -78,12 +78,18 @@ func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte) *parcel.Parcel {
 func (s *slice) verdict(e *event.Event, flaws []fetch.Flaw, outcome parcel.Outcome) parcel.Verdict {
 	v := parcel.Verdict{Range: ids.One(e.ID), Outcome: outcome, Held: !outcome.Reason.Final()}
 	switch {
-	case slices.ContainsFunc(flaws, func(f fetch.Flaw) bool { return f.Entry == hold.Overflow }):
+	case slices.ContainsFunc(flaws, func(f fetch.Flaw) bool { return f.Entry == hold.Overflow }), s.oversized(e, outcome):
 		v.Outcome, v.Held = parcel.Outcome{Reason: parcel.DeadTime}, false
 	case len(flaws) > 0 || len(s.Absent) > 0:
 		v.Outcome, v.Boards, v.Held = parcel.Outcome{Reason: parcel.Incomplete}, e.Missing(), v.Held || len(flaws) > 0
 	}
 	return v
+}
+
+// oversized reports whether the event is too large to be parked. Stage one's rejection
+// must not count then: whether it is reached in time depends on the clock.
+func (s *slice) oversized(e *event.Event, outcome parcel.Outcome) bool {
+	return s.Bytes > event.MaxEventBytes && outcome.Reason != parcel.NoMenu && e.Size() > event.MaxEventBytes
 }
 
 // appendEvent appends the event's fragments in board order, and a flawed record just as it arrived.

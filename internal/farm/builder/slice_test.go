@@ -58,3 +58,18 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOversizedEventGetsOneVerdictWhetherOrNotItIsJudgedInTime(t *testing.T) {
+	job := &fetch.Job{Run: 1, Range: ids.One(5)}
+	for board := uint16(0); len(job.Data) <= event.MaxEventBytes; board++ {
+		job.Offsets = append(job.Offsets, uint32(len(job.Data)))
+		job.Data = event.AppendFragment(job.Data, board, 1, 5, 0, make([]byte, 60_000))
+	}
+	job.Bytes = len(job.Data)
+	for _, stageOne := range []parcel.Reason{parcel.Stage1, parcel.Unjudged} {
+		p := newSlice(job, nil, parcel.Sheet{Run: 1}).pack([]parcel.Outcome{{Reason: stageOne}}, new([]byte))
+		if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime {
+			t.Errorf("after %v, the verdict is %v", stageOne, v.Reason)
+		}
+	}
+}
