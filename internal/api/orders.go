@@ -24,6 +24,17 @@ type Run struct {
 	Ended    bool             `json:"ended"`          // the ledger has the range of its last block
 }
 
+// StartOn is Start with a reading of now's monotonic clock, so that beam time
+// counted from it is not moved by later steps of the wall clock.
+func (r Run) StartOn(now time.Time) time.Time { return now.Add(r.Start.Sub(now.Round(0))) }
+
+// EnoughReadouts reports whether events can be built with so many of all readouts
+// absent, of which lowest has the lowest index. Those who remain must be more than
+// half, or half with readout 0 among them, so that two groups cannot both go on.
+func EnoughReadouts(all, absent, lowest int) bool {
+	return 2*absent < all || 2*absent == all && lowest != 0
+}
+
 // Orders is all that a node has to follow. Treat it as read-only.
 type Orders struct {
 	// Version is never 0. It rises when anything below changes, and only then.
