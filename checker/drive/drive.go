@@ -235,6 +235,9 @@ func (s *session) inspect(ctx context.Context) error {
 	s.insist(ctx, "scrub")
 	s.readAll(ctx, record.Settled)
 	if s.cluster == nil {
+		if err := s.noteAbsences(ctx); err != nil {
+			s.Log.Warn("absent readouts will count as breaches", "err", err)
+		}
 		return nil
 	}
 	s.cluster.kill(s.nodes)

@@ -69,8 +69,10 @@ func plan(seed uint64, nodes []record.Node, span time.Duration) []step {
 
 // add plans a fault at a time when its nodes have no other, if it finds one.
 func (p *planner) add(do record.Action, nodes []record.Node) {
+	// Long runs have faults that outlast the 5 s after which a node counts as silent.
+	longest := min(max(4*time.Second, p.span/7), 12*time.Second)
 	for range 10 {
-		s := step{do: do, nodes: nodes, at: p.between(0, p.span), length: p.between(100*time.Millisecond, 4*time.Second)}
+		s := step{do: do, nodes: nodes, at: p.between(0, p.span), length: p.between(100*time.Millisecond, longest)}
 		if !slices.ContainsFunc(p.steps, s.collides) {
 			p.steps = append(p.steps, s)
 			return

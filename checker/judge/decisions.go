@@ -95,7 +95,7 @@ func (j *judge) checkIncomplete(id uint64, d record.Decision) {
 			if !e.lost {
 				j.blame(Incomplete, e, n, id)
 			}
-			absence = absence || e.absent || j.OutsideFaults
+			absence = absence || e.absent
 			want = append(want, all...)
 		} else {
 			want = append(want, within(spoiled, n)...)

@@ -31,9 +31,9 @@ func (j *judge) findLosses() {
 			}
 			previous = s.Welcome.At
 		}
-		// It may go down after its feeder's last session, and still hold events of the run.
+		// It may go down after its feeder's last session, and never welcome it again.
 		if down, restarted := j.wentDown(n, previous, j.Polls[len(j.Polls)-1].Until); restarted {
-			j.losses = append(j.losses, loss{readout: n.Name(), safe: j.releasedBy(down), end: math.MaxUint64, absent: j.OutsideFaults})
+			j.losses = append(j.losses, loss{readout: n.Name(), safe: j.releasedBy(down), end: math.MaxUint64})
 		}
 	}
 	for _, f := range j.Faults {

@@ -17,7 +17,7 @@ type Record struct {
 	Beam  beam.Beam
 	Start time.Time // beam time 0
 	Nodes []Node
-	// OutsideFaults says that others may have restarted nodes or recorded them absent, unseen.
+	// OutsideFaults says that others may have restarted nodes, unseen.
 	OutsideFaults bool
 	// SmallBuffer says that the stores' buffers may fill, so that prescales may rise.
 	SmallBuffer bool
