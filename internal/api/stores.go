@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
 )
@@ -81,11 +82,14 @@ type Offer struct {
 
 // Part is the IDs that a segment has verdicts for in one block.
 type Part struct {
-	Run   uint32  `json:"run"`
-	Block uint64  `json:"block"`
-	Weak  bool    `json:"weak,omitempty"` // from weak sheets, which form a part of their own
-	IDs   ids.Set `json:"ids"`
+	Run   uint32       `json:"run"`
+	Block uint64       `json:"block"`
+	Grade parcel.Grade `json:"grade,omitempty"` // verdicts of each grade form a part of their own
+	IDs   ids.Set      `json:"ids"`
 }
+
+// Weak reports whether a better verdict on the part's IDs may have been released.
+func (p Part) Weak() bool { return p.Grade != parcel.Firm }
 
 // InventoryPage is a piece of the list of all sealed segments, damaged and
 // unsettled ones too, that the store had when Number first arrived, less those

@@ -60,8 +60,7 @@ type Task struct {
 // Source is a segment, where to read it, and which of its verdicts count.
 //
 // Its verdicts on the IDs in Lost do not count, since another segment won them.
-// If one segment has several verdicts on an ID, the first that is not weak
-// counts, or else the first.
+// If one segment has several verdicts on an ID, parcel.Winners says which counts.
 type Source struct {
 	Segment segment.ID         `json:"segment"`
 	Stores  []string           `json:"stores"`         // names, best first

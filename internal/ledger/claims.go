@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
 	"hash/crc64"
 	"maps"
@@ -11,7 +10,13 @@ import (
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
 )
+
+// weakPatience is how long a weak verdict waits for the offers of the last rack.
+// Those matter only if another rack has lost its disks, which cannot always be
+// told; but the last rack may itself be gone for good.
+const weakPatience = 10 * time.Second
 
 // offer is a buffer segment's bid for its IDs.
 type offer struct {
@@ -49,7 +54,7 @@ func (l *Ledger) winnable(p api.Part) ids.Set {
 	if !r.takes(p.Block) {
 		return nil
 	}
-	return p.IDs.Minus(r.claimed.Set)
+	return p.IDs.Minus(r.claimed)
 }
 
 func (l *Ledger) canWin(parts []api.Part) bool {
@@ -63,7 +68,7 @@ func (l *Ledger) openOffer(o api.Offer) *seg {
 		return nil
 	}
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: l.next()}, offer: &offer{parts: o.Parts, since: l.now}}
-	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return p.Weak }) {
+	if slices.ContainsFunc(o.Parts, api.Part.Weak) {
 		s.offer.weak, l.lastWeak = true, s.Order
 	}
 	l.segments[s.id] = s
@@ -82,29 +87,43 @@ func (l *Ledger) settle(s *seg) {
 	}
 }
 
-// claim lets offers win the IDs that are still free: all their real verdicts
-// first, and then their weak ones.
+// claim lets offers win the IDs that are still free: all their verdicts of one
+// grade before any of the next.
 func (l *Ledger) claim(offers []*seg) {
 	won := make([]byBlock, len(offers))
 	for i := range won {
 		won[i] = byBlock{}
 	}
-	for _, weak := range []bool{false, true} {
+	for grade := range parcel.Grades {
 		for i, s := range offers {
-			for _, p := range s.offer.parts {
-				if p.Weak != weak {
-					continue
-				}
-				if free := l.winnable(p); len(free) > 0 {
-					won[i].add(keyOf(p.Run, p.Block), free)
-					l.run(p.Run).claimed.AddSet(free)
-					l.saveClaimed(l.run(p.Run))
-				}
-			}
+			l.win(s.offer.parts, grade, won[i])
 		}
 	}
 	for i, s := range offers {
 		l.accept(s, won[i])
+	}
+}
+
+// win claims the free IDs of an offer's parts of one grade, and adds them to won.
+// It changes each run's set once, since that can be large.
+func (l *Ledger) win(parts []api.Part, grade parcel.Grade, won byBlock) {
+	byRun := map[uint32]ids.Set{}
+	for _, p := range parts {
+		if p.Grade != grade {
+			continue
+		}
+		free, all := l.winnable(p), byRun[p.Run]
+		if all.Overlaps(free.Span()) {
+			free = free.Minus(all)
+		}
+		if len(free) > 0 {
+			won.add(keyOf(p.Run, p.Block), free)
+			all.AddSet(free)
+			byRun[p.Run] = all
+		}
+	}
+	for number, all := range byRun {
+		l.addClaimed(l.run(number), all)
 	}
 }
 
@@ -134,28 +153,31 @@ func (l *Ledger) accept(s *seg, won byBlock) {
 // A weak verdict says that a readout no longer has an event. The reason may be
 // that the event was judged, stored on two racks and released. That result must
 // win, so a weak verdict waits until any such result has been offered, and then
-// for every offer with a real verdict on the same IDs.
+// for every offer with a better verdict on the same IDs.
 func (l *Ledger) settleWeak() {
 	if l.lastWeak == 0 {
 		return
 	}
 	var ready []*seg
-	waiting := byBlock{} // the real verdicts of offers that cannot be decided yet
+	// By grade: the IDs on which an offer that cannot be decided yet has a better verdict.
+	waiting := [parcel.Grades]byBlock{{}, {}, {}}
 	wait := func(s *seg) {
 		for _, p := range s.offer.parts {
-			if !p.Weak {
-				waiting.add(keyOf(p.Run, p.Block), l.winnable(p))
+			for worse := p.Grade + 1; worse < parcel.Grades; worse++ {
+				waiting[worse].add(keyOf(p.Run, p.Block), l.winnable(p))
 			}
 		}
 	}
 	contested := func(p api.Part) bool {
-		return p.Weak && slices.ContainsFunc(p.IDs, waiting[keyOf(p.Run, p.Block)].Overlaps)
+		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Run, p.Block)].Overlaps)
 	}
-	offered, anyWeak := l.offeredUpTo(), false
+	byAll, byAllButOne := l.offeredUpTo()
+	anyWeak := false
 	for s := range l.offers {
 		anyWeak = anyWeak || s.offer.weak
+		heard := s.Order < byAll || s.Order < byAllButOne && l.now.Sub(s.offer.since) >= weakPatience
 		switch {
-		case s.onTwoRacks(replica.usable) && (!s.offer.weak || s.Order < offered):
+		case s.onTwoRacks(replica.usable) && (!s.offer.weak || heard):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)
@@ -178,10 +200,10 @@ func (l *Ledger) settleWeak() {
 	l.claim(ready)
 }
 
-// offeredUpTo is a serial such that all stores, bar those of one rack, have
-// offered everything that they held before it. A result on two racks by then has
-// been seen.
-func (l *Ledger) offeredUpTo() uint64 {
+// offeredUpTo gives serials such that all stores, or all bar those of one rack,
+// have offered everything that they held before it. A result on two racks by
+// then has been seen.
+func (l *Ledger) offeredUpTo() (byAll, byAllButOne uint64) {
 	racks := map[int]uint64{}
 	for _, st := range l.stores {
 		if st.departed() {
@@ -196,7 +218,8 @@ func (l *Ledger) offeredUpTo() uint64 {
 		}
 	}
 	if len(racks) < 2 {
-		return math.MaxUint64 // nothing is on two racks, so nothing can win anyway
+		return math.MaxUint64, math.MaxUint64 // nothing is on two racks, so nothing can win anyway
 	}
-	return slices.SortedFunc(maps.Values(racks), cmp.Compare)[1]
+	serials := slices.Sorted(maps.Values(racks))
+	return serials[0], serials[1]
 }

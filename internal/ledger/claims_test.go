@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
 )
 
 func TestFirstClaimWinsAndLaterOnesWinOnlyTheRest(t *testing.T) {
@@ -90,8 +91,33 @@ func TestAWeakVerdictWinsWithOneRackDown(t *testing.T) {
 	r.cut(1, true)
 	r.disks[2].silent, r.disks[5].silent = true, true
 	only := r.park(weak(span(0, 100)), 0, 1)
-	r.pass(time.Second)
+	r.pass(weakPatience + time.Second)
 	r.wantWinners(0, only)
+}
+
+// The result's other copy went with a wiped disk, whose store answers at once.
+func TestAWeakVerdictWaitsAWhileForTheLastRack(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	released := r.park(span(0, 100), 2)
+	r.disks[2].silent = true
+	r.elect()
+	r.park(weak(span(0, 100)), 0, 1)
+	r.pass(weakPatience - time.Second)
+	r.disks[2].restart()
+	r.pass(3 * time.Second)
+	r.wantWinners(0, released)
+}
+
+func TestDeadTimeWaitsForALoneCopyThatKeptPartOfTheEvents(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	partly := span(0, 100)
+	partly[0].Grade = parcel.WeakPartly
+	r.park(weak(span(0, 100)), 0, 1)
+	quarantined := r.park(partly, 2)
+	r.pass(3 * time.Second)
+	r.wantWinners(0, quarantined)
 }
 
 func TestMixedSegmentsDoNotWaitForEachOther(t *testing.T) {

@@ -204,7 +204,7 @@ func span(first, end uint64) []api.Part {
 
 func weak(parts []api.Part) []api.Part {
 	for i := range parts {
-		parts[i].Weak = true
+		parts[i].Grade = parcel.WeakDead
 	}
 	return parts
 }

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
 )
@@ -87,6 +88,9 @@ func checkSync(sync api.StoreSync) error {
 // checkParts makes sure that sets from the wire have the form that ids.Set needs.
 func checkParts(parts []api.Part) error {
 	for _, p := range parts {
+		if p.Grade >= parcel.Grades {
+			return api.ErrInvalid.With("a part of run %d, block %d has the unknown grade %d", p.Run, p.Block, p.Grade)
+		}
 		var last ids.Range
 		for i, r := range p.IDs {
 			if r.Empty() || i > 0 && r.First <= last.End {

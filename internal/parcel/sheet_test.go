@@ -135,7 +135,11 @@ func TestCounts(t *testing.T) {
 
 func TestWinnersPreferTheFirstRealVerdict(t *testing.T) {
 	sheet := func(run uint32, weak bool, first, end uint64) Sheet {
-		return Sheet{Run: run, Weak: weak, Verdicts: []Verdict{{Range: ids.Range{First: first, End: end}}}}
+		v := Verdict{Range: ids.Range{First: first, End: end}}
+		if weak {
+			v.Reason = Incomplete
+		}
+		return Sheet{Run: run, Weak: weak, Verdicts: []Verdict{v}}
 	}
 	got := Winners(
 		[]Sheet{sheet(1, true, 0, 30), sheet(1, false, 5, 15), sheet(1, false, 10, 20), sheet(2, false, 0, 30)},
@@ -143,6 +147,18 @@ func TestWinnersPreferTheFirstRealVerdict(t *testing.T) {
 	)
 	want := []Sheet{sheet(1, true, 20, 30), sheet(1, false, 6, 15), sheet(1, false, 15, 20), sheet(2, false, 0, 30)}
 	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAmongWeakSheetsTheVerdictThatLostLeastWins(t *testing.T) {
+	verdict := func(id uint64, reason Reason) Verdict {
+		return Verdict{Range: ids.One(id), Outcome: Outcome{Reason: reason}}
+	}
+	first := Sheet{Weak: true, Verdicts: []Verdict{verdict(0, DeadTime), verdict(1, Incomplete), verdict(2, DeadTime)}}
+	second := Sheet{Weak: true, Verdicts: []Verdict{verdict(0, Incomplete), verdict(1, Parked), verdict(2, DeadTime)}}
+	got := Winners([]Sheet{first, second}, nil)
+	if !reflect.DeepEqual(got[0].Verdicts, first.Verdicts[2:]) || !reflect.DeepEqual(got[1].Verdicts, second.Verdicts[:2]) {
 		t.Errorf("got %+v", got)
 	}
 }

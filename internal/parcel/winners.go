@@ -2,25 +2,55 @@ package parcel
 
 import "valmont.example/kestrel/internal/ids"
 
+// Grade ranks the verdicts that attempts may give one event. An attempt made
+// after a readout has lost the event can only do worse than one made before,
+// which may have been released, so the lowest grade must win.
+type Grade uint8
+
+// The grades. A weak sheet can have all three.
+const (
+	Firm       Grade = iota // it rests on no readout's restart or absence
+	WeakPartly              // Incomplete, on a weak sheet
+	WeakDead                // DeadTime, on a weak sheet
+	Grades                  // how many there are
+)
+
+// Graded is the set of IDs whose verdict has the grade.
+func (s *Sheet) Graded(g Grade) ids.Set {
+	if !s.Weak && g != Firm {
+		return nil
+	}
+	return s.Select(func(v *Verdict) bool {
+		switch {
+		case s.Weak && v.Reason == Incomplete:
+			return g == WeakPartly
+		case s.Weak && v.Reason == DeadTime:
+			return g == WeakDead
+		}
+		return g == Firm
+	})
+}
+
 // Winners restricts each sheet of one segment to the IDs on which it counts,
 // and returns them in the same order. Those in lost, by run, count on none. Of
-// several verdicts on an ID, the first that is not weak counts, or else the first.
+// several verdicts on an ID, the first of the lowest grade counts.
 func Winners(sheets []Sheet, lost map[uint32]ids.Set) []Sheet {
-	out := make([]Sheet, len(sheets))
+	beaten := make([]ids.Set, len(sheets))
 	taken := make(map[uint32]ids.Set)
-	for _, weak := range []bool{false, true} {
+	for grade := range Grades {
 		for i := range sheets {
 			s := &sheets[i]
-			if s.Weak != weak {
-				continue
-			}
-			all, before := s.IDs(), taken[s.Run]
+			all, before := s.Graded(grade), taken[s.Run]
 			won := all.Minus(before).Minus(lost[s.Run])
-			if out[i] = *s; won.Len() < all.Len() {
-				out[i] = s.Restrict(won)
-			}
+			beaten[i].AddSet(all.Minus(won))
 			before.AddSet(won)
 			taken[s.Run] = before
+		}
+	}
+	out := make([]Sheet, len(sheets))
+	for i, s := range sheets {
+		if out[i] = s; len(beaten[i]) > 0 {
+			out[i] = s.Restrict(s.IDs().Minus(beaten[i]))
 		}
 	}
 	return out

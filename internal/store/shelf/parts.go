@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 )
@@ -10,17 +11,21 @@ import (
 type partList []api.Part
 
 func (l *partList) add(sheet *parcel.Sheet) {
-	set := sheet.IDs()
-	if len(set) == 0 {
-		return
+	for grade := range parcel.Grades {
+		if set := sheet.Graded(grade); len(set) > 0 {
+			l.addGraded(sheet, grade, set)
+		}
 	}
+}
+
+func (l *partList) addGraded(sheet *parcel.Sheet, grade parcel.Grade, set ids.Set) {
 	for i := len(*l) - 1; i >= 0; i-- {
-		if p := &(*l)[i]; p.Run == sheet.Run && p.Block == sheet.Block && p.Weak == sheet.Weak {
+		if p := &(*l)[i]; p.Run == sheet.Run && p.Block == sheet.Block && p.Grade == grade {
 			p.IDs.AddSet(set)
 			return
 		}
 	}
-	*l = append(*l, api.Part{Run: sheet.Run, Block: sheet.Block, Weak: sheet.Weak, IDs: set})
+	*l = append(*l, api.Part{Run: sheet.Run, Block: sheet.Block, Grade: grade, IDs: set})
 }
 
 // Parts reads what the ledger needs to know of a sealed segment.
