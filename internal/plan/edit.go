@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"valmont.example/kestrel/internal/api"
 )
 
 // notice is how far ahead of a block's start a change for it is made, so that
@@ -16,7 +18,7 @@ func (k *Keeper) edit(now time.Time) {
 	changed := k.editAbsences(now)
 	if k.orders != nil {
 		// Every editor runs: the first to report a change must not stop the rest.
-		changed = slices.Contains([]bool{changed, k.editStores(), k.editRun(), k.editSetting(now), k.editStop(now)}, true)
+		changed = slices.Contains([]bool{changed, k.editStores(), k.editRun(now), k.editSetting(now), k.editStop(now)}, true)
 	}
 	if changed {
 		p.Stamp.Edit++
@@ -41,7 +43,7 @@ func (k *Keeper) editStores() bool {
 }
 
 // editRun starts the run that control has ordered. Control orders none before the last is all released.
-func (k *Keeper) editRun() bool {
+func (k *Keeper) editRun(now time.Time) bool {
 	p, run := &k.record.Plan, k.orders.Run
 	if run == nil || run.Ended || run.Number <= p.Run.Number {
 		return false
@@ -52,6 +54,7 @@ func (k *Keeper) editRun() bool {
 		Menus:    map[string][]byte{k.orders.Menu: k.orders.MenuText},
 	}
 	k.settled = -1
+	k.anchor(now)
 	return true
 }
 
@@ -60,7 +63,7 @@ func (k *Keeper) comingBlock(now time.Time) uint64 {
 	run := &k.record.Plan.Run
 	var reached time.Duration
 	if !run.External {
-		reached = max(0, now.Sub(run.Start))
+		reached = max(0, now.Sub(k.start))
 	}
 	for i := range k.peers {
 		if p := &k.peers[i].progress; p.Run == run.Number {
@@ -114,7 +117,6 @@ func (k *Keeper) editAbsences(now time.Time) bool {
 
 // absences lists the readouts to do without: those that an operator named, and
 // those that are stuck while some spill nears full, until they keep up again.
-// Those who remain must be more than half, or half with readout 0 among them.
 func (k *Keeper) absences(now time.Time) []Absence {
 	p := &k.record.Plan
 	pressed := false
@@ -134,7 +136,7 @@ func (k *Keeper) absences(now time.Time) []Absence {
 		}
 		absent = append(absent, a)
 	}
-	for 2*len(absent) > len(k.peers) || 2*len(absent) == len(k.peers) && absent[0].Readout == 0 {
+	for len(absent) > 0 && !api.EnoughReadouts(len(k.peers), len(absent), absent[0].Readout) {
 		absent = absent[:len(absent)-1]
 	}
 	return absent

@@ -45,6 +45,7 @@ type Keeper struct {
 	// -1 while they do not all hold a plan of this term and run.
 	settled int
 	waiting time.Time // since when this readout has had reason to take over
+	start   time.Time // of the plan's run, on the monotonic clock
 }
 
 // NewKeeper resumes readout self, of so many, from its record.
@@ -74,6 +75,49 @@ func (k *Keeper) BlockLimit() uint64 {
 		return settings[k.settled].FromBlock
 	}
 	return math.MaxUint64
+}
+
+// ReportLimit is the first block that the ledger may not be told of yet. No term
+// fences a report, so it is for blocks that every present readout has passed
+// under this term: no later dispatcher can change those, or stop before them.
+func (k *Keeper) ReportLimit() uint64 {
+	p, limit := &k.record.Plan, k.BlockLimit()
+	for i := range k.peers {
+		switch at := &k.peers[i].progress; {
+		case p.IsAbsent(i):
+		case !p.Active() || at.Run != p.Run.Number:
+			return 0
+		case at.Ended && (i != k.self || k.EndAgreed()): // or else a short last block may yet grow
+		case p.Overran(at.Run, at.BeamNs):
+			limit = min(limit, p.StopBlock)
+		default:
+			limit = min(limit, uint64(at.BeamNs/int64(p.Run.Block)))
+		}
+	}
+	return limit
+}
+
+// EndAgreed reports whether the run ends where this readout's marks do. The
+// generator ends alike everywhere. Feeders may not, and the furthest counts.
+func (k *Keeper) EndAgreed() bool {
+	p, own := &k.record.Plan, k.peers[k.self].progress
+	if !p.Run.External {
+		return true
+	}
+	for i := range k.peers {
+		other := k.peers[i].progress
+		if !p.IsAbsent(i) && (other.Run != p.Run.Number || !other.Ended || other.beyond(own)) {
+			return false
+		}
+	}
+	return k.role == leading
+}
+
+// outran reports whether this readout has been fed events past the dispatcher's
+// end. Only a dispatcher that has their marks can give them out.
+func (k *Keeper) outran(holder int) bool {
+	p, own, other := &k.record.Plan, k.peers[k.self].progress, k.peers[holder].progress
+	return p.Active() && p.Run.External && own.Run == p.Run.Number && other.Run == own.Run && other.Ended && own.beyond(other)
 }
 
 // Obey takes control's newest orders.
@@ -144,6 +188,7 @@ func (k *Keeper) Hear(now time.Time, readout int, s Status) {
 // Obey, and every few tens of milliseconds.
 func (k *Keeper) Step(now time.Time, own Progress) {
 	k.observe(now, k.self, own)
+	k.anchor(now)
 	if k.role != following && k.orderedAbsent(k.self) {
 		k.role = following
 	}
@@ -159,6 +204,13 @@ func (k *Keeper) Step(now time.Time, own Progress) {
 	}
 }
 
+// anchor notes the start of a run when the plan first names it.
+func (k *Keeper) anchor(now time.Time) {
+	if run := &k.record.Plan.Run; run.Number != 0 && !k.start.Round(0).Equal(run.Start) {
+		k.start = run.StartOn(now)
+	}
+}
+
 // orderedAbsent reports whether an operator has recorded the readout as absent.
 func (k *Keeper) orderedAbsent(readout int) bool {
 	if k.orders != nil {
@@ -168,12 +220,12 @@ func (k *Keeper) orderedAbsent(readout int) bool {
 }
 
 // shouldLead reports whether the dispatcher's duty falls to this readout: it
-// had it before a restart, or the one that has it is given up on. Successors
-// try in order of index, each after a wait, since the earlier may be dead too.
+// had it before a restart, or the one that has it is given up on or outrun.
+// Successors try in order of index, each after a wait, since the earlier may be dead too.
 func (k *Keeper) shouldLead(now time.Time) bool {
 	holder := k.record.Promised.Readout()
 	givenUp := k.orderedAbsent(holder) || k.stuck(now, holder) && k.peers[k.self].progress.SpillFill >= nearlyFull
-	if k.orderedAbsent(k.self) || holder == k.self || !givenUp {
+	if k.orderedAbsent(k.self) || holder == k.self || !givenUp && !k.outran(holder) {
 		k.waiting = now
 		return holder == k.self && !k.orderedAbsent(k.self)
 	}
@@ -183,7 +235,11 @@ func (k *Keeper) shouldLead(now time.Time) bool {
 			ahead++
 		}
 	}
-	return now.Sub(k.waiting) >= time.Duration(ahead)*time.Second
+	turn := time.Second
+	if !givenUp { // the earlier ones are alive, but may not have got further
+		turn /= 10
+	}
+	return now.Sub(k.waiting) >= time.Duration(ahead)*turn
 }
 
 func (k *Keeper) ask() {
@@ -216,4 +272,8 @@ func (k *Keeper) settle() {
 		}
 	}
 	k.settled = len(p.Settings)
+	if p.StopBlock != 0 && !p.StopAgreed {
+		p.StopAgreed = true
+		p.Stamp.Edit++
+	}
 }

@@ -10,12 +10,13 @@ import (
 
 // readouts is keepers on a perfect network, but for those that are down.
 type readouts struct {
-	now     time.Time
-	run     api.Run
-	keepers []*Keeper
-	down    map[int]bool
-	spill   float64
-	boots   uint64
+	now      time.Time
+	run      api.Run
+	keepers  []*Keeper
+	down     map[int]bool
+	spill    float64
+	boots    uint64
+	progress []Progress // by readout; nil: they follow the clock
 }
 
 func newReadouts(n int) *readouts {
@@ -47,7 +48,11 @@ func (r *readouts) pass(d time.Duration) {
 			if r.down[i] {
 				continue
 			}
-			k.Step(r.now, Progress{Run: 1, BeamNs: int64(r.now.Sub(r.run.Start)), SpillFill: r.spill})
+			own := Progress{Run: 1, BeamNs: int64(r.now.Sub(r.run.Start)), SpillFill: r.spill}
+			if r.progress != nil {
+				own = r.progress[i]
+			}
+			k.Step(r.now, own)
 			for j, other := range r.keepers {
 				if j != i && k.Calling() && !r.down[j] {
 					k.Hear(r.now, j, other.Answer(r.now, k.SyncFor(j)))
@@ -141,6 +146,57 @@ func TestAMinorityNeverDispatches(t *testing.T) {
 	for _, k := range r.keepers[3:] {
 		if k.BlockLimit() != 0 {
 			t.Error("two of five readouts dispatch by themselves")
+		}
+	}
+}
+
+// The others may have chosen another dispatcher, which changes or stops the blocks to come.
+func TestADispatcherThatIsCutOffReportsNoNewBlocks(t *testing.T) {
+	r := newReadouts(3)
+	r.pass(1500 * time.Millisecond)
+	r.down[1], r.down[2] = true, true
+	r.pass(5 * time.Second)
+	if limit := r.keepers[0].ReportLimit(); limit != 2 {
+		t.Errorf("blocks below %d may be reported; the others were last heard in block 2", limit)
+	}
+}
+
+func TestARunEndsOnlyAtAStopThatEveryReadoutHolds(t *testing.T) {
+	r := newReadouts(3)
+	r.down[2], r.run.Stop = true, true
+	r.pass(5 * time.Second)
+	if p := r.keepers[1].Record().Plan; p.StopBlock != 2 || p.EndBlock(1) != 0 {
+		t.Fatalf("with a readout down, the stop is at block %d and the end at %d", p.StopBlock, p.EndBlock(1))
+	}
+	r.down[2] = false
+	r.pass(time.Second)
+	if p := r.keepers[2].Record().Plan; p.EndBlock(1) != 2 {
+		t.Errorf("the end is at block %d", p.EndBlock(1))
+	}
+	if limit := r.keepers[0].ReportLimit(); limit != 2 {
+		t.Errorf("blocks below %d may be reported, though the run stops at 2", limit)
+	}
+}
+
+func TestTheFurthestReadoutEndsAFedRun(t *testing.T) {
+	r := newReadouts(4)
+	r.run.Number, r.run.External = 2, true
+	r.order("first")
+	at := func(id uint64, ended bool) Progress {
+		return Progress{Run: 2, NextID: id, BeamNs: int64(id), Ended: ended}
+	}
+	r.progress = []Progress{at(0, true), at(7, true), at(7, false), at(7, true)}
+	for _, step := range []struct {
+		third  Progress
+		leader int
+	}{{at(7, false), 1}, {at(9, false), 2}, {at(12, true), 2}} {
+		r.progress[2] = step.third
+		r.pass(2 * time.Second)
+		r.dispatching(t, step.leader)
+		for i, k := range r.keepers {
+			if k.EndAgreed() != (step.third.Ended && i == step.leader) {
+				t.Errorf("with readout 2 at %+v, readout %d says %v of the end", step.third, i, k.EndAgreed())
+			}
 		}
 	}
 }

@@ -66,12 +66,29 @@ type Plan struct {
 	Absent   []Absence         `json:"absent"`
 	// StopBlock, if set, is the block at whose start the run ends.
 	StopBlock uint64 `json:"stop_block"`
+	// StopAgreed means that all present readouts held StopBlock, so that no later
+	// dispatcher can choose another. Only then may a readout end the run, which it cannot undo.
+	StopAgreed bool `json:"stop_agreed,omitempty"`
 	// Finished means that the whole run is released, and that the ledger has its blocks.
 	Finished bool `json:"finished"`
 }
 
 // Active reports whether a run is being taken.
 func (p *Plan) Active() bool { return p.Run.Number != 0 && !p.Finished }
+
+// EndBlock is the block at whose start a readout is to end the run, or 0 if that is not agreed.
+func (p *Plan) EndBlock(run uint32) uint64 {
+	if p.Run.Number != run || !p.StopAgreed {
+		return 0
+	}
+	return p.StopBlock
+}
+
+// Overran reports whether a readout that has got to beamNs is past the stop, so
+// that its head will move back when it ends the run.
+func (p *Plan) Overran(run uint32, beamNs int64) bool {
+	return p.Run.Number == run && p.StopBlock != 0 && beamNs > int64(p.StopBlock)*int64(p.Run.Block)
+}
 
 // SettingOf is the setting of a block of the plan's run.
 func (p *Plan) SettingOf(block uint64) Setting {
@@ -103,6 +120,11 @@ type Progress struct {
 	Ended     bool    `json:"ended"`
 	SpillFill float64 `json:"spill_fill"`
 	Released  ids.Set `json:"released"`
+}
+
+// beyond reports whether p has events from after the other's last mark.
+func (p Progress) beyond(other Progress) bool {
+	return p.NextID > other.NextID && p.BeamNs > other.BeamNs
 }
 
 // Sync is the dispatcher's call to a readout, made on a timer and on any news.

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/wire"
 )
@@ -61,7 +62,7 @@ func newAgreement(env node.Env, in *intake) (*agreement, error) {
 
 func (a *agreement) view() *view { return a.current.Load() }
 
-// blockLimit is the first block that may not be given out or reported under v's
+// blockLimit is the first block that may not be given out under v's
 // plan. It holds for any head that was read before the call.
 func (a *agreement) blockLimit(v *view) uint64 {
 	a.editing.Lock()
@@ -72,14 +73,19 @@ func (a *agreement) blockLimit(v *view) uint64 {
 	return v.settledBelow
 }
 
-// stopBlock is the block at whose start the run is to end, or 0.
-func (a *agreement) stopBlock(run uint32) uint64 {
+// overran reports whether a head, read before the call, will move back to the run's stop.
+func (a *agreement) overran(run uint32, head hold.Head) bool {
 	a.editing.Lock()
 	defer a.editing.Unlock()
-	if a.edited.Run.Number != run {
-		return 0
-	}
-	return a.edited.StopBlock
+	return !head.Ended && a.edited.Overran(run, head.BeamNs)
+}
+
+// reportable is the plan, the first of its blocks that the ledger may not be told
+// of, and whether it may be told of the run's end.
+func (a *agreement) reportable() (p *plan.Plan, limit uint64, end bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return &a.view().Plan, a.keeper.ReportLimit(), a.keeper.EndAgreed()
 }
 
 // update applies change to the keeper, lets it step, syncs its record and publishes the result.

@@ -7,6 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -27,5 +29,19 @@ func TestAnOldViewStopsAtTheBlockThatANewerPlanChanges(t *testing.T) {
 	a.obey(api.Orders{Run: &run, Menu: "second"})
 	if stale, fresh := a.blockLimit(old), a.blockLimit(a.view()); stale != 1 || fresh != math.MaxUint64 {
 		t.Errorf("the limit is %d under the old plan and %d under the new", stale, fresh)
+	}
+}
+
+// A dispatcher cannot unlearn a mark, and would wait forever for events past the end.
+func TestAHeadThatWillMoveBackIsKeptFromTheDispatcher(t *testing.T) {
+	a := &agreement{edited: plan.Plan{Run: api.Run{Number: 1, Block: time.Second}, StopBlock: 2}}
+	for head, want := range map[hold.Head]bool{
+		{BeamNs: 2e9}:              false,
+		{BeamNs: 2e9 + 1}:          true,
+		{BeamNs: 3e9, Ended: true}: false,
+	} {
+		if got := a.overran(1, head); got != want {
+			t.Errorf("%+v: overran is %v", head, got)
+		}
 	}
 }

@@ -44,20 +44,19 @@ func (s *session) blocksFrom(run uint32, from uint64) api.BlockReport {
 	s.act(func(d *dispatch.Dispatcher, _ time.Duration) {
 		drained, report.Total = d.Drained(), max(d.Blocks(), 1)-1
 	})
-	var boundaries []uint64
-	s.intake.with(run, func(h *hold.Hold) { boundaries = h.Boundaries(from) })
-	v := s.agreement.view()
-	limit := s.agreement.blockLimit(v)
-	if v.Plan.Run.Number != run {
+	p, limit, endAgreed := s.agreement.reportable()
+	if p.Run.Number != run {
 		return report
 	}
+	var boundaries []uint64
+	s.intake.with(run, func(h *hold.Hold) { boundaries = h.Boundaries(from) })
 	for i := 0; i+1 < len(boundaries) && i < api.MaxBlockCuts && from+uint64(i) < limit; i++ {
 		block := from + uint64(i)
-		setting := v.Plan.SettingOf(block)
+		setting := p.SettingOf(block)
 		report.Blocks = append(report.Blocks, api.BlockCut{
 			Block: block, First: boundaries[i], End: boundaries[i+1], Menu: setting.Menu, Level: setting.Level,
 		})
 	}
-	report.Ended = drained && from+uint64(len(report.Blocks)) >= report.Total
+	report.Ended = drained && endAgreed && from+uint64(len(report.Blocks)) >= report.Total
 	return report
 }

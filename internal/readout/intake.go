@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/beam"
@@ -129,6 +130,7 @@ func (in *intake) sweep(finished uint32) {
 
 // take holds and feeds one run until the plan has moved past it.
 func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
+	run.Start = run.StartOn(time.Now())
 	in.sweep(run.Number - 1)
 	h, err := hold.Open(hold.Config{
 		Dir: in.runDir(run.Number), Run: run.Number, Start: run.Start, Block: run.Block,
@@ -142,7 +144,7 @@ func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
 	in.Log.Info("taking a run", "run", run.Number)
 
 	feeding, stop := context.WithCancelCause(ctx)
-	stopBlock := func() uint64 { return a.stopBlock(run.Number) }
+	stopBlock := func() uint64 { return a.view().Plan.EndBlock(run.Number) }
 	var generator sync.WaitGroup
 	if run.External {
 		in.boards.Attach(h, run, stopBlock)

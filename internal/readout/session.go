@@ -105,7 +105,7 @@ func (s *session) adopt(v *view) {
 			return
 		}
 		if v.Plan.Active() && v.Plan.Run.Number != s.plan.Run.Number {
-			s.start = time.Now().Add(-time.Since(v.Plan.Run.Start))
+			s.start = v.Plan.Run.StartOn(time.Now())
 		}
 		for _, a := range v.Plan.Absent {
 			if !s.plan.IsAbsent(a.Readout) {
@@ -124,7 +124,7 @@ func (s *session) adopt(v *view) {
 // mark tells the dispatcher how far the beam has got, and returns the signal of its next move.
 func (s *session) mark(h *hold.Hold, v *view) <-chan struct{} {
 	head, moved := h.Head()
-	if head.Started {
+	if head.Started && !s.agreement.overran(v.Plan.Run.Number, head) {
 		s.act(func(d *dispatch.Dispatcher, now time.Duration) {
 			if d.Blocks() == 0 {
 				d.Release(now, h.Released())

@@ -99,7 +99,7 @@ func (h *holding) generate() {
 }
 
 func (h *holding) end() bool {
-	stop := h.stopBlock(h.run.Number)
+	stop := h.view.Plan.EndBlock(h.run.Number)
 	if stop == 0 || uint64(h.book.Head.BeamNs/int64(h.run.Block)) < stop {
 		return false
 	}

@@ -71,13 +71,6 @@ func (r *readout) blockLimit(v *view) uint64 {
 	return v.settledBelow
 }
 
-func (r *readout) stopBlock(run uint32) uint64 {
-	if r.edited.Run.Number != run {
-		return 0
-	}
-	return r.edited.StopBlock
-}
-
 func (r *readout) locked(do func()) {
 	if r.syncing {
 		r.waiting = append(r.waiting, do)

@@ -94,7 +94,7 @@ func (s *session) adopt(v view) {
 
 func (s *session) mark() {
 	h := s.holdingOf(s.run)
-	if s.over() || h == nil || !h.book.Head.Started {
+	if s.over() || h == nil || !h.book.Head.Started || !h.book.Head.Ended && s.edited.Overran(s.run, h.book.Head.BeamNs) {
 		return
 	}
 	s.act(func(d *dispatch.Dispatcher, now time.Duration) {
@@ -157,6 +157,10 @@ func (s *session) reportBlocks(next uint64) {
 		if s.over() {
 			return
 		}
+		if s.syncing { // the limit is read under the keeper's lock
+			s.reportBlocks(next)
+			return
+		}
 		report := s.blocksFrom(next)
 		if len(report.Blocks) == 0 && !report.Ended {
 			s.reportBlocks(next)
@@ -183,7 +187,7 @@ func (s *session) blocksFrom(from uint64) api.BlockReport {
 	if h == nil || v.Plan.Run.Number != s.run {
 		return report
 	}
-	boundaries, limit := h.boundaries(from), s.blockLimit(v)
+	boundaries, limit := h.boundaries(from), s.keeper.ReportLimit()
 	for i := 0; i+1 < len(boundaries) && from+uint64(i) < limit; i++ {
 		block := from + uint64(i)
 		setting := v.Plan.SettingOf(block)
