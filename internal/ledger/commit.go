@@ -90,7 +90,7 @@ func (l *Ledger) attachWritten(s *seg, st *store, lease uint64) {
 
 func (l *Ledger) commitResult(result, buffer *seg, written byBlock) {
 	for _, k := range result.Blocks {
-		result.IDs = append(result.IDs, packedSet{written[k]})
+		result.IDs = append(result.IDs, written[k])
 	}
 	l.admit(result)
 	l.saveSegment(result)

@@ -38,6 +38,8 @@ type Ledger struct {
 	serial uint64
 	head   head
 	dirty  map[string]any // by key: the record to store, or nil to delete
+	// claiming is the runs whose claimed IDs have grown since the last Changes.
+	claiming map[*run]struct{}
 
 	members map[string]*member
 	stores  []*store // by index
@@ -75,6 +77,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 		now:      now,
 		head:     head{ID: config.NewID},
 		dirty:    map[string]any{},
+		claiming: map[*run]struct{}{},
 		members:  map[string]*member{},
 		segments: make(map[segment.ID]*seg, len(stored)),
 		offers:   map[*seg]struct{}{},

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,7 +21,11 @@ type loader func(l *Ledger, key string, value []byte) error
 func loads[Record any](apply func(l *Ledger, key string, record *Record) error) loader {
 	return func(l *Ledger, key string, value []byte) error {
 		var record Record
-		if err := decode(key, value, &record); err != nil {
+		text, err := unseal(key, value)
+		if err == nil {
+			err = json.Unmarshal(text, &record)
+		}
+		if err != nil {
 			return err
 		}
 		return apply(l, key, &record)
@@ -26,6 +33,7 @@ func loads[Record any](apply func(l *Ledger, key string, record *Record) error) 
 }
 
 // recordKinds is in an order in which each kind refers only to those before it.
+// Segments come last.
 var recordKinds = []struct {
 	prefix string
 	load   loader
@@ -37,7 +45,6 @@ var recordKinds = []struct {
 	{runPrefix, loads((*Ledger).loadRun)},
 	{claimedPrefix, loads((*Ledger).loadClaimed)},
 	{blockPrefix, loads((*Ledger).loadBlock)},
-	{segmentPrefix, loads((*Ledger).loadSegment)},
 }
 
 var errOutOfPlace = errors.New("it does not fit the other records")
@@ -47,17 +54,21 @@ func (l *Ledger) load(stored map[string][]byte) error {
 		return errors.New("the ledger has records but no head")
 	}
 	keys := map[string][]string{}
-	for key := range stored {
+	segments := make([]storedSeg, 0, len(stored))
+	for key, value := range stored {
 		prefix := key
 		if slash := strings.IndexByte(key, '/'); slash >= 0 {
 			prefix = key[:slash+1]
 		}
-		keys[prefix] = append(keys[prefix], key)
+		if prefix == segmentPrefix {
+			order, _ := binary.Uvarint(value[min(len(value), len(magic)+1):])
+			segments = append(segments, storedSeg{order, key, value})
+		} else {
+			keys[prefix] = append(keys[prefix], key)
+		}
 	}
 	for _, kind := range recordKinds {
-		if kind.prefix != segmentPrefix { // the many segments can come in any order
-			slices.Sort(keys[kind.prefix])
-		}
+		slices.Sort(keys[kind.prefix])
 		for _, key := range keys[kind.prefix] {
 			if err := kind.load(l, key, stored[key]); err != nil {
 				return fmt.Errorf("ledger record %s: %w", key, err)
@@ -68,7 +79,21 @@ func (l *Ledger) load(stored map[string][]byte) error {
 	if len(keys) > 0 {
 		return fmt.Errorf("the ledger has records of kinds %v, which only a newer Kestrel can read", slices.Sorted(maps.Keys(keys)))
 	}
+	// In order of arrival, each segment goes to the end of its blocks' lists and of the queue.
+	slices.SortFunc(segments, func(a, b storedSeg) int { return cmp.Compare(a.order, b.order) })
+	for _, s := range segments {
+		if err := l.loadSegment(s.key, s.value); err != nil {
+			return fmt.Errorf("ledger record %s: %w", s.key, err)
+		}
+	}
 	return l.resumeBlocks()
+}
+
+// storedSeg is a segment's record, still unread but for its first number.
+type storedSeg struct {
+	order uint64
+	key   string
+	value []byte
 }
 
 func (l *Ledger) loadMember(_ string, record *memberRecord) error {
@@ -108,7 +133,8 @@ func (l *Ledger) loadClaimed(key string, claimed *packedSet) error {
 	if r == nil {
 		return errOutOfPlace
 	}
-	r.claimed = *claimed
+	r.claimed = union(r.claimed, claimed.Set)
+	r.log.keys, r.log.ranges = append(r.log.keys, key), r.log.ranges+len(claimed.Set)
 	return nil
 }
 
@@ -124,8 +150,17 @@ func (l *Ledger) loadBlock(key string, b *block) error {
 	return nil
 }
 
-func (l *Ledger) loadSegment(key string, record *storedSeg) error {
+func (l *Ledger) loadSegment(key string, value []byte) error {
 	id, err := segment.ParseID(key[len(segmentPrefix):])
+	if err != nil {
+		return err
+	}
+	text, err := unseal(key, value)
+	if err != nil {
+		return err
+	}
+	s := &seg{id: id}
+	copies, err := s.decode(text, make([]storedCopy, 0, 4))
 	if err != nil {
 		return err
 	}
@@ -133,18 +168,17 @@ func (l *Ledger) loadSegment(key string, record *storedSeg) error {
 		r := l.run(k.run())
 		return r == nil || id.Kind == segment.Archive && k.block() >= uint64(len(r.blocks))
 	}
-	if len(record.Blocks) == 0 || slices.ContainsFunc(record.Blocks, misplaced) || id.Kind == segment.Result && len(record.IDs) != len(record.Blocks) {
+	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || id.Kind == segment.Result && len(s.IDs) != len(s.Blocks) {
 		return errOutOfPlace
 	}
-	s := &seg{id: id, segRecord: record.segRecord}
-	for _, index := range record.Stores {
-		at, ok := l.storeIndex(index)
+	for _, stored := range copies {
+		at, ok := l.storeIndex(stored.index())
 		if !ok {
-			return fmt.Errorf("it is on store-%d, which is not in the site file; put that back, and retire it first", index)
+			return fmt.Errorf("it is on store-%d, which is not in the site file; put that back, and retire it first", stored.index())
 		}
 		if st := l.stores[at]; st.Standing != api.Absent {
 			c, _ := s.attach(st)
-			c.damaged = slices.Contains(record.Damaged, index)
+			c.damaged = stored.damaged()
 		}
 	}
 	l.admit(s)

@@ -108,12 +108,21 @@ func (l *Ledger) checkStanding(m *member, to api.Standing) error {
 		return api.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
 	case role == site.Readout && len(l.indexes(site.Readout, true)) == 1:
 		return api.ErrConflict.With("%s is the last readout present", name)
+	case role == site.Readout && !l.canDoWithout(m.Node.Index):
+		return api.ErrConflict.With("events are built only with more than half of the readouts, or half with readout-0; start %s again instead, on an empty disk if need be", name)
 	case role == site.Store && to == api.Absent && m.store.live:
 		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
 	case role == site.Store && to == api.Retired && l.racksWithout(m.store) < 2:
 		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)
 	}
 	return nil
+}
+
+// canDoWithout reports whether the readouts would go on with one more absent.
+func (l *Ledger) canDoWithout(readout int) bool {
+	absent := l.indexes(site.Readout, false)
+	all := len(absent) + len(l.indexes(site.Readout, true))
+	return api.EnoughReadouts(all, len(absent)+1, slices.Min(append(absent, readout)))
 }
 
 // racksWithout counts the racks that have a store present, other than this one.

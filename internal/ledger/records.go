@@ -5,22 +5,24 @@ package ledger
 //	head                  the ledger's name, term, menu, level, hold and scrub
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
-//	run/RUN, claimed/RUN  a run, and the IDs that have been won in it
+//	run/RUN               a run
+//	claimed/RUN/N         some of the IDs that have been won in it
 //	block/RUN/N           a block whose range is known
 //	segment/ID            an accepted segment, until it is deleted
 //
 // Numbers in keys are 16 hex digits, so that keys sort. Each value is
 //
 //	+-----+-----+---------+---------------+----------------------------------+
-//	| 'K' | 'L' | version | record (JSON) | CRC-32C of key and all before it |
+//	| 'K' | 'L' | version |    record     | CRC-32C of key and all before it |
 //	+-----+-----+---------+---------------+----------------------------------+
 //	   1     1       1           n                 4, little endian
+//
+// A record is JSON, except for a segment's, which segrecord.go describes.
 
 import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -49,17 +51,15 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func numberedKey(prefix string, n uint64) string { return fmt.Sprintf("%s%016x", prefix, n) }
 func segmentKey(id segment.ID) string            { return segmentPrefix + id.String() }
 
-func blockRecordKey(run uint32, block uint64) string {
-	return numberedKey(numberedKey(blockPrefix, uint64(run))+"/", block)
+func runRecordKey(prefix string, run uint32, n uint64) string {
+	return numberedKey(numberedKey(prefix, uint64(run))+"/", n)
 }
+
+func blockRecordKey(run uint32, block uint64) string { return runRecordKey(blockPrefix, run, block) }
 
 func (l *Ledger) saveHead()            { l.dirty[headKey] = &l.head }
 func (l *Ledger) saveMember(m *member) { l.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
 func (l *Ledger) saveRun(r *run)       { l.dirty[numberedKey(runPrefix, uint64(r.Number))] = &r.runRecord }
-
-func (l *Ledger) saveClaimed(r *run) {
-	l.dirty[numberedKey(claimedPrefix, uint64(r.Number))] = &r.claimed
-}
 
 func (l *Ledger) saveBlock(r *run, b *block) { l.dirty[blockRecordKey(r.Number, b.Block)] = b }
 
@@ -69,39 +69,22 @@ func (l *Ledger) saveSegment(s *seg) {
 	}
 }
 
-// storedSeg is a segment's record, with the indexes of its stores.
-type storedSeg struct {
-	segRecord
-	Stores  []int `json:"s"`
-	Damaged []int `json:"damaged,omitempty"`
-}
-
-func (s *seg) stored() storedSeg {
-	out := storedSeg{segRecord: s.segRecord}
-	for _, c := range s.copies {
-		out.Stores = append(out.Stores, c.store.Node.Index)
-		if c.damaged {
-			out.Damaged = append(out.Damaged, c.store.Node.Index)
-		}
-	}
-	return out
-}
-
-// Pending is the number of keys that Changes would return.
-func (l *Ledger) Pending() int { return len(l.dirty) }
+// Pending is about the number of keys that Changes would return.
+func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) }
 
 // Changes returns what has changed since it was last called. It must be stored
 // atomically, and in order. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
+	l.saveClaims()
 	puts = make(map[string][]byte, len(l.dirty))
 	for key, record := range l.dirty {
 		switch record := record.(type) {
 		case nil:
 			deletes = append(deletes, key)
 		case *seg:
-			puts[key] = encode(key, record.stored())
+			puts[key] = seal(key, record.appendRecord(nil))
 		default:
-			puts[key] = encode(key, record)
+			puts[key] = seal(key, mustJSON(record))
 		}
 	}
 	slices.Sort(deletes)
@@ -113,22 +96,23 @@ func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
 }
 
-func encode(key string, record any) []byte {
-	value := append(append([]byte(magic), formatVersion), mustJSON(record)...)
+// seal makes a record into the value for a key, and unseal does the reverse.
+func seal(key string, record []byte) []byte {
+	value := slices.Concat([]byte(magic), []byte{formatVersion}, record)
 	return binary.LittleEndian.AppendUint32(value, checksum(key, value))
 }
 
-func decode(key string, value []byte, record any) error {
+func unseal(key string, value []byte) ([]byte, error) {
 	end := len(value) - crc32.Size
 	switch {
 	case end <= len(magic) || !bytes.HasPrefix(value, []byte(magic)):
-		return errors.New("it is not a ledger record")
+		return nil, errors.New("it is not a ledger record")
 	case value[len(magic)] != formatVersion:
-		return fmt.Errorf("it has format version %d, and this program reads version %d", value[len(magic)], formatVersion)
+		return nil, fmt.Errorf("it has format version %d, and this program reads version %d", value[len(magic)], formatVersion)
 	case binary.LittleEndian.Uint32(value[end:]) != checksum(key, value[:end]):
-		return errors.New("its checksum is wrong")
+		return nil, errors.New("its checksum is wrong")
 	}
-	return json.Unmarshal(value[len(magic)+1:end], record)
+	return value[len(magic)+1 : end], nil
 }
 
 // packedSet is a set that is stored in its binary form, at a few bytes a range.

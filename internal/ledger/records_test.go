@@ -96,11 +96,8 @@ func FuzzOpen(f *testing.F) {
 		f.Add(key, value[len(magic)+1:len(value)-4])
 	}
 	f.Fuzz(func(t *testing.T, key string, record []byte) {
-		if !json.Valid(record) {
-			return
-		}
 		stored := maps.Clone(r.stored)
-		stored[key] = encode(key, json.RawMessage(record))
+		stored[key] = seal(key, record)
 		if l, err := Open(r.config, stored, r.clock); err == nil {
 			l.Tick(r.clock)
 			l.Status(r.clock)

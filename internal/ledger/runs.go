@@ -16,7 +16,8 @@ type run struct {
 	runRecord
 	// claimed is every ID that some segment has won. It is kept forever, since a
 	// parcel can turn up at any time, and is one range once the run has drained.
-	claimed packedSet
+	claimed ids.Set
+	log     claimLog
 	blocks  []*block         // those whose range is known
 	open    map[uint64]*work // by block, whether its range is known or not
 

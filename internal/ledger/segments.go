@@ -26,13 +26,18 @@ type seg struct {
 // segRecord is kept small, since millions of buffer segments can be waiting. A
 // buffer segment's own IDs are not here: its sheets have them.
 type segRecord struct {
-	Order   uint64               `json:"n"` // serial of its arrival; older ones are served first
-	Blocks  []blockKey           `json:"b"`
-	WonSum  uint64               `json:"w,omitempty"`    // buffer: fingerprint of the IDs that it won
+	Order  uint64 // serial of its arrival; older ones are served first
+	Blocks []blockKey
+	WonSum uint64    // buffer: fingerprint of the IDs that it won
+	IDs    []ids.Set // result: its IDs in each of Blocks
+	segMishaps
+}
+
+// segMishaps is the part of a record that is nearly always empty.
+type segMishaps struct {
 	Lost    map[uint32]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
 	Strikes []api.Strike         `json:"strikes,omitempty"`
 	Avoid   string               `json:"avoid,omitempty"` // the node of the last strike
-	IDs     []packedSet          `json:"ids,omitempty"`   // result: its IDs in each of Blocks
 	Gone    bool                 `json:"gone,omitempty"`  // no copy can be read
 }
 
@@ -144,10 +149,13 @@ func (l *Ledger) admit(s *seg) {
 			continue
 		}
 		w := r.work(k.block())
-		at, _ := slices.BinarySearchFunc(w.segments, s, byOrder)
+		at := len(w.segments)
+		if at > 0 && w.segments[at-1].Order > s.Order {
+			at, _ = slices.BinarySearchFunc(w.segments, s, byOrder)
+		}
 		w.segments = slices.Insert(w.segments, at, s)
 		if s.id.Kind == segment.Result && !s.Gone {
-			w.covered.AddSet(s.IDs[i].Set)
+			w.covered.AddSet(s.IDs[i])
 		}
 	}
 	l.review(s)
@@ -203,7 +211,7 @@ func (l *Ledger) writeOff(s *seg) {
 	l.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, s.Blocks[0].run(), s.Blocks[0].block()))
 	l.eachWork(s, func(r *run, w *work, i int) {
 		if s.id.Kind == segment.Result {
-			w.covered = w.covered.Minus(s.IDs[i].Set)
+			w.covered = w.covered.Minus(s.IDs[i])
 		}
 		l.considerArchive(r, s.Blocks[i].block())
 	})
