@@ -156,3 +156,20 @@ steps: [{at: 5s, do: kill, role: store, count: 2, for: 500ms}]`)
 		t.Errorf("lost %v, faults %+v", r.HostsLost, r.Faults)
 	}
 }
+
+// Rule 5 and field report 9. The menu changes under a backlog, and then all builders
+// restart with control down. The audit replays each block under its own menu.
+func TestAMenuChangeUnderABacklogOutlivesRestartsWithControlDown(t *testing.T) {
+	s := newScratch(t)
+	s.write("switch.yaml", small+`
+beam: [{for: 6s}]
+steps:
+  - {at: 0s, do: hold_stage2, for: 6s}
+  - {at: 500ms, do: switch_menu}
+  - {at: 3s, do: kill, role: control, for: 2500ms}
+  - {at: 3200ms, do: wipe, role: farm, count: 2, for: 200ms}`)
+	s.run("fill switch.yaml --dir data --report report.json", 0)
+	if r := s.report("report.json"); r.Rejected+r.Saved != 1200 || r.BlocksComplete != 12 || len(r.Menus) != 2 {
+		t.Errorf("%+v", r)
+	}
+}
