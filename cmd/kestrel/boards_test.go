@@ -1,0 +1,78 @@
+package main
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"syscall"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/site"
+)
+
+// feed gives a readout one event each 100 ms of beam time, and ends its run after so many.
+func (s scratch) feed(cluster *site.Site, readout int, events uint64) {
+	const hello, fragment, mark, end, welcome, spacing = 1, 2, 3, 4, 101, uint64(100 * time.Millisecond)
+	le, n := binary.LittleEndian, cluster.Of(site.Readout)[readout]
+	var out []byte
+	send := func(kind uint32, body []byte) {
+		out = append(le.AppendUint32(le.AppendUint32(out, kind), uint32(len(body))), body...)
+	}
+	send(hello, le.AppendUint32([]byte("KBRD"), 1))
+	for id := range events {
+		send(mark, le.AppendUint64(le.AppendUint64(nil, id*spacing), id))
+		body := le.AppendUint64(nil, id)
+		for board := range n.Boards {
+			body = event.AppendFragment(body, uint16(n.FirstBoard+board), 1, id, int64(id*spacing), nil)
+		}
+		send(fragment, body)
+	}
+	send(end, le.AppendUint64(le.AppendUint64(nil, events*spacing), events))
+
+	creds, err := credentials.Load(cluster.Credentials, credentials.Node)
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.eventually("a welcome", func() bool {
+		conn, err := link.Dial(s.Context(), site.Node{}, n.ExtraAddr(), creds.BoardKey)
+		if err != nil {
+			return false
+		}
+		s.Cleanup(func() { _ = conn.Close() })
+		kind := make([]byte, 4)
+		if _, err = conn.Write(out); err == nil {
+			_, err = io.ReadFull(conn, kind)
+		}
+		return err == nil && le.Uint32(kind) == welcome
+	})
+}
+
+// Promise 1: an ID that entered any readout is decided, whichever readout dispatches.
+func TestAFedRunEndsWhereItsFurthestReadoutDoes(t *testing.T) {
+	s := newScratch(t)
+	s.write("small.yaml", small)
+	up := s.start("up small.yaml --dir data")
+	s.await(up, "ready: ")
+	s.run("run start --boards --dir data", 0)
+	cluster, err := site.Load(s.path("data/" + site.FileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.feed(cluster, 0, 7)
+	s.feed(cluster, 1, 12)
+	var run api.RunInfo
+	s.eventually("the run drained", func() bool {
+		return json.Unmarshal([]byte(s.run("run list --json --dir data", 0)), &run) == nil && run.Drained
+	})
+	if run.IDs != (ids.Range{End: 12}) || run.Complete != 3 || run.Totals.Incomplete != 5 {
+		t.Errorf("the run ended as %+v", run)
+	}
+	s.signal(up, syscall.SIGTERM)
+	s.finish(up, 0)
+}
