@@ -45,12 +45,15 @@ type Keeper struct {
 	// -1 while they do not all hold a plan of this term and run.
 	settled int
 	waiting time.Time // since when this readout has had reason to take over
-	start   time.Time // of the plan's run, on the monotonic clock
+	called  time.Time // when the last Sync came
+	// inquiring means that it calls the others only to learn their term.
+	inquiring bool
+	start     time.Time // of the plan's run, on the monotonic clock
 }
 
 // NewKeeper resumes readout self, of so many, from its record.
 func NewKeeper(now time.Time, self, readouts int, boot uint64, record Record) *Keeper {
-	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1}
+	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1, called: now}
 	for i := range k.peers {
 		k.peers[i].moved = now
 	}
@@ -61,7 +64,7 @@ func NewKeeper(now time.Time, self, readouts int, boot uint64, record Record) *K
 func (k *Keeper) Record() Record { return k.record }
 
 // Calling reports whether this readout is to send Syncs to the others.
-func (k *Keeper) Calling() bool { return k.role != following }
+func (k *Keeper) Calling() bool { return k.role != following || k.inquiring }
 
 // Leading reports whether this readout is the dispatcher.
 func (k *Keeper) Leading() bool { return k.role == leading }
@@ -139,6 +142,7 @@ func (k *Keeper) stuck(now time.Time, readout int) bool {
 
 // Answer takes a Sync.
 func (k *Keeper) Answer(now time.Time, s Sync) Status {
+	k.called = now
 	if s.Term >= k.record.Promised && s.Term.Readout() < len(k.peers) {
 		k.follow(s.Term)
 		k.observe(now, s.Term.Readout(), s.Progress)
@@ -195,6 +199,8 @@ func (k *Keeper) Step(now time.Time, own Progress) {
 	if k.role == following && k.shouldLead(now) {
 		k.ask()
 	}
+	// A dispatcher that is back on an empty disk does not know that the others wait for it.
+	k.inquiring = k.record.Promised == 0 && now.Sub(k.called) > stuckAfter+time.Duration(k.self)*time.Second
 	if k.role == asking {
 		k.countPromises(now)
 	}

@@ -200,3 +200,16 @@ func TestTheFurthestReadoutEndsAFedRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAWipedSuccessorLearnsThatItIsTheDispatcher(t *testing.T) {
+	r := newReadouts(3)
+	r.order("first", 0)
+	r.pass(time.Second)
+	r.order("first")
+	r.pass(time.Second)
+	r.restart(1, Record{})
+	r.pass(6 * time.Second)
+	if p := r.dispatching(t, 1); p.Run.Number != 1 {
+		t.Errorf("the plan is %+v", p)
+	}
+}
