@@ -34,6 +34,8 @@ var faults = []fault{
 	{"rack destroyed", destroyRack},
 	{"store retired", retireStore},
 	{"readout absent", absentReadout},
+	{"readout replaced", replaceReadout},
+	{"readout cut off", cutOffReadout},
 	{"menu switch", switchMenu},
 	{"change of leader", func(w *world, _ time.Duration) { w.elect() }},
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
@@ -111,6 +113,7 @@ func partition(w *world, lasts time.Duration) {
 // replaceDisks restarts the lost rack's stores on other disks, given by store.
 func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
 	crashAll(w.rack(lostRack), down)
+	w.checker.disksLost = true
 	for _, m := range w.rack(lostRack) {
 		m.storeDisk = disks[m.node.Index]
 	}
@@ -148,6 +151,24 @@ func absentReadout(w *world, lasts time.Duration) {
 	}
 	w.operator.setStanding(m, api.Absent)
 	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+// replaceReadout restarts a readout on an empty disk. That happens once at most,
+// and never to the only one, since the others must remember the plan.
+func replaceReadout(w *world, lasts time.Duration) {
+	if m := pick(w, w.readouts...); len(w.readouts) > 1 && w.seen["readout replaced"] == 1 {
+		m.crash(lasts, true)
+		m.readoutDisk = readoutDisk{}
+	}
+}
+
+// cutOffReadout parts a readout from the others while the menu changes. Both sides still reach the farm and control.
+func cutOffReadout(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts[0], pick(w, w.readouts...))
+	for _, other := range w.readouts {
+		m.cutUntil[other.number], other.cutUntil[m.number] = w.now+lasts, w.now+lasts
+	}
+	w.after(w.between(0, lasts), func() { switchMenu(w, 0) })
 }
 
 func switchMenu(w *world, _ time.Duration) {

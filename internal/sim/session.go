@@ -195,6 +195,6 @@ func (s *session) blocksFrom(from uint64) api.BlockReport {
 			Block: block, First: boundaries[i], End: boundaries[i+1], Menu: setting.Menu, Level: setting.Level,
 		})
 	}
-	report.Ended = s.dispatcher.Drained() && from+uint64(len(report.Blocks)) >= report.Total
+	report.Ended = s.dispatcher.Drained() && s.keeper.EndAgreed() && from+uint64(len(report.Blocks)) >= report.Total
 	return report
 }

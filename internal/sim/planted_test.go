@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build the product with each planted bug, and demand that a schedule fails")
+
+// plantedBugs are edits to the product's source. Each text must occur once in its file.
+var plantedBugs = []struct{ name, file, right, wrong string }{
+	{"release before the second sync", "storeclient/placement/machine.go", "min(l.legs[0].acked, l.legs[1].acked)", "max(l.legs[0].acked, l.legs[1].acked)"},
+	{"both copies in one rack", "storeclient/placement/opening.go", "case g.store.Rack != a.store.Rack:", "default:"},
+	{"a dropped slice is released", "dispatch/dispatcher.go", "result.Ending == wire.Durable", "result.Ending != wire.TooLarge"},
+	{"a lost builder keeps its slices", "dispatch/builders.go", "d.end(a)", "a.ended = true"},
+	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
+	{"dispatch past an unsettled setting", "plan/keeper.go", "return settings[k.settled].FromBlock", "return math.MaxUint64"},
+	{"a setting changes in an open block", "plan/edit.go", "uint64((reached+notice)/run.Block) + 1", "max(1, uint64(reached/run.Block))"},
+	{"a stale commit", "ledger/tasks.go", "delete(l.tasks.leases, number)", "l.tasks.leases[number].expires = l.now.Add(time.Hour)"},
+	{"a block closes by count", "ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
+	{"a lone copy wins", "ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
+	{"weak claims do not wait", "ledger/claims.go", "heard := s.Order < byAll ||", "heard := true || s.Order < byAll ||"},
+	{"a wiped store is believed to have its copies", "ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
+	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == hold.Lost", "s.sheet.Weak || false"},
+	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("give -plant; each bug needs a build")
+	}
+	failedSeed := regexp.MustCompile(`seed \d+: at .*`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := writeOverlay(t, bug.file, bug.right, bug.wrong)
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
+			caught := failedSeed.Find(out)
+			if err == nil || caught == nil {
+				t.Fatalf("no schedule failed:\n%s", out)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}
+
+// writeOverlay returns a file for the go command's -overlay flag, which leaves the source tree as it is.
+func writeOverlay(t *testing.T, file, right, wrong string) string {
+	t.Helper()
+	original, err := filepath.Abs(filepath.Join("..", file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(source), right); n != 1 {
+		t.Fatalf("%s has %q %d times; bring the planted bug up to date", file, right, n)
+	}
+	planted, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, text := range map[string]string{planted: strings.Replace(string(source), right, wrong, 1), overlay: string(replace)} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}
