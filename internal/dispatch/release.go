@@ -1,14 +1,19 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/wire"
 )
 
-// releaseEvery bounds how often the released set is encoded, and so how often each readout merges it.
-const releaseEvery = 3 * time.Millisecond
+const (
+	// releaseEvery bounds how often the released set is encoded, and so how often each readout merges it.
+	releaseEvery = 3 * time.Millisecond
+	// maxRidingRanges keeps a grant small when thousands of slices finish out of order.
+	maxRidingRanges = 128
+)
 
 // Release records that the IDs are durable, by a builder's word or a readout's.
 func (d *Dispatcher) Release(now time.Duration, durable ids.Set) {
@@ -36,8 +41,21 @@ func (d *Dispatcher) riding(now time.Duration) wire.Release {
 }
 
 func (d *Dispatcher) encodeRelease(now time.Duration) {
-	d.release = wire.Release{Serial: d.release.Serial + 1, Set: d.released.Append(nil)}
+	d.release = wire.Release{Serial: d.release.Serial + 1, Set: longest(d.released, maxRidingRanges).Append(nil)}
 	d.news, d.releaseAt = false, now
+}
+
+// longest is at most so many of a set's longest ranges. The short ones that it
+// leaves out soon join up, and the readouts' Syncs carry the whole set.
+func longest(s ids.Set, ranges int) ids.Set {
+	if len(s) <= ranges {
+		return s
+	}
+	s = s.Clone()
+	for least := uint64(2); len(s) > ranges; least *= 2 {
+		s = slices.DeleteFunc(s, func(r ids.Range) bool { return r.Len() < least })
+	}
+	return s
 }
 
 // ReleaseOverdue reports, once, that releases have found no grants to ride on,

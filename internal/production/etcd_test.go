@@ -1,0 +1,75 @@
+package production
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/quorum"
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/site"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func nodeCredentials(t testing.TB, s *site.Site) *credentials.Set {
+	if err := credentials.Create(s.Credentials); err != nil {
+		t.Fatal(err)
+	}
+	return must(credentials.Load(s.Credentials, credentials.Node))
+}
+
+func databaseMB(dir string) float64 {
+	return mb(int(must(os.Stat(filepath.Join(dir, "etcd", "member", "snap", "db"))).Size()))
+}
+
+// throughEtcd stores records in a quorum of one and restarts it. It logs the size of
+// the database, the member's heap, and how long a new leader takes to read it all.
+func throughEtcd(t testing.TB, records map[string][]byte) {
+	s := localSite(scenario.Cluster{Readout: 1, Control: 1}, t.TempDir())
+	config := quorum.Config{Site: s, Node: s.Of(site.Control)[0], Dir: s.Dir, Credentials: nodeCredentials(t, s), Log: slog.New(slog.DiscardHandler)}
+	lead := func(fn func(context.Context, quorum.Store) error) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		if err := quorum.New(config).Run(ctx, func(ctx context.Context, store quorum.Store) error {
+			err := fn(ctx, store)
+			if err == nil {
+				stop()
+			}
+			return err
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	lead(func(ctx context.Context, store quorum.Store) error { return commitAll(ctx, store, records) })
+	before, began := heapBytes(), time.Now()
+	lead(func(ctx context.Context, store quorum.Store) error {
+		started, heap, began := time.Since(began), heapBytes()-before, time.Now()
+		loaded, err := store.Load(ctx)
+		t.Logf("etcd has %d records in %.0f MB on disk and %.0f MB of heap; it restarts in %v, and they are read in %v",
+			len(loaded), databaseMB(s.Dir), mb(heap), started.Round(time.Millisecond), time.Since(began).Round(time.Millisecond))
+		return err
+	})
+}
+
+func commitAll(ctx context.Context, store quorum.Store, records map[string][]byte) error {
+	batch := map[string][]byte{}
+	for key, value := range records {
+		if batch[key] = value; len(batch) == 1000 {
+			if err := store.Commit(ctx, batch, nil); err != nil {
+				return err
+			}
+			batch = map[string][]byte{}
+		}
+	}
+	return store.Commit(ctx, batch, nil)
+}
