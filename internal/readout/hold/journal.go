@@ -2,14 +2,13 @@ package hold
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"valmont.example/kestrel/internal/durable"
 )
 
 const (
@@ -95,15 +94,15 @@ func (j *journal) save(c checkpoint) (err error) {
 func (j *journal) rewrite(c checkpoint) (err error) {
 	j.close()
 	path := filepath.Join(j.dir, journalName)
-	if err := makeDir(j.dir); err != nil {
+	if err := durable.MakeDir(j.dir, 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, appendEntry(nil, j.run, c, 0), 0o600, renameio.WithTempDir(j.dir)); err != nil {
+	if err := durable.WriteFile(path, appendEntry(nil, j.run, c, 0), 0o600); err != nil {
 		return err
 	}
 	j.appended = 0
 	j.out, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	return errors.Join(err, syncDir(j.dir))
+	return err
 }
 
 func (j *journal) writeSynced(entry []byte) error {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/durable"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 
@@ -147,7 +148,7 @@ func (s *spiller) prepare() (err error) {
 	if s.out != nil {
 		return nil
 	}
-	if err := makeDir(s.dir); err != nil {
+	if err := durable.MakeDir(s.dir, 0o700); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -159,7 +160,7 @@ func (s *spiller) prepare() (err error) {
 	// Going round the page cache saves a copy, and the memory that the copy would
 	// take. A file system that cannot do it refuses here, and gets ordinary writes.
 	_, _ = unix.FcntlInt(s.out.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return syncDir(s.dir)
+	return durable.SyncDir(s.dir)
 }
 
 func (s *spiller) closeFile() {
