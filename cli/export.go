@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/api"
@@ -65,7 +66,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 		case f.Resumed:
 			notice(cmd, "[%d/%d] %s is there already", done, f.Of, f.Path)
 		case f.State != api.Open:
-			notice(cmd, "[%d/%d] %s: %d events, %.1f MB", done, f.Of, f.Path, f.Events, float64(f.Bytes)/1e6)
+			notice(cmd, "[%d/%d] %s: %s, %.1f MB", done, f.Of, f.Path, english.Plural(int(f.Events), "event", ""), float64(f.Bytes)/1e6)
 		}
 	}
 	result, err := export.Run(cmd.Context(), c)

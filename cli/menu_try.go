@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +41,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := sample.try(cmd.Context(), o, m)
+			report, err := sample.try(cmd, o, m)
 			if err != nil {
 				return err
 			}
@@ -60,7 +60,8 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	return cmd
 }
 
-func (s trialSample) try(ctx context.Context, o *options, m *menu.Menu) (trial.Report, error) {
+func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (trial.Report, error) {
+	ctx := cmd.Context()
 	switch fromFiles, fromScenario := len(s.files) > 0, s.scenario != ""; {
 	case fromFiles && (s.recorded || fromScenario) || s.recorded && fromScenario:
 		return trial.Report{}, errors.New("give one sample: raw files, --run and --stream, or --scenario")
@@ -71,7 +72,7 @@ func (s trialSample) try(ctx context.Context, o *options, m *menu.Menu) (trial.R
 		}
 		return trial.Files(ctx, m, paths, s.limit)
 	case s.recorded:
-		return s.tryRun(ctx, o, m)
+		return s.tryRun(cmd, o, m)
 	case fromScenario:
 		sc, err := scenario.Load(s.scenario)
 		if err != nil {
@@ -82,15 +83,14 @@ func (s trialSample) try(ctx context.Context, o *options, m *menu.Menu) (trial.R
 	return trial.Generated(ctx, m, scenario.Default())
 }
 
-func (s trialSample) tryRun(ctx context.Context, o *options, m *menu.Menu) (trial.Report, error) {
-	site, err := o.loadSite()
-	if err != nil {
-		return trial.Report{}, err
+func (s trialSample) tryRun(cmd *cobra.Command, o *options, m *menu.Menu) (report trial.Report, err error) {
+	err = o.withReader(cmd, func(reader *archive.Reader) error {
+		report, err = trial.Run(cmd.Context(), m, reader, s.run, s.stream, s.limit)
+		return err
+	})
+	if errors.Is(err, trial.ErrEmpty) {
+		err = fmt.Errorf("the run saved no event to the stream %s. Take a run under a menu that sends it more "+
+			"(the reference menu's `sample: 200000` gives few), name another --stream, or leave out --run to use generated collisions", s.stream)
 	}
-	reader, err := archive.Open(ctx, site)
-	if err != nil {
-		return trial.Report{}, err
-	}
-	defer reader.Close()
-	return trial.Run(ctx, m, reader, s.run, s.stream, s.limit)
+	return report, err
 }

@@ -69,6 +69,35 @@ func printRows[Row any](o *options, cmd *cobra.Command, rows []Row, heading stri
 	return table.Flush()
 }
 
+// noticeIfSlow explains a wait, unless done is called within a few seconds.
+func noticeIfSlow(cmd *cobra.Command, format string, args ...any) (done func()) {
+	printed := make(chan struct{})
+	timer := time.AfterFunc(4*time.Second, func() {
+		defer close(printed)
+		notice(cmd, format, args...)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-printed
+		}
+	}
+}
+
+// addUsageToArgumentErrors makes a wrong number of arguments show the right ones.
+func addUsageToArgumentErrors(parent *cobra.Command) {
+	for _, child := range parent.Commands() {
+		addUsageToArgumentErrors(child)
+		if check := child.Args; check != nil && !child.HasSubCommands() {
+			child.Args = func(cmd *cobra.Command, args []string) error {
+				if err := check(cmd, args); err != nil {
+					return fmt.Errorf("%w; usage: %s", err, cmd.UseLine())
+				}
+				return nil
+			}
+		}
+	}
+}
+
 // pollUntil calls check a few times a second, until it is done or fails.
 func pollUntil(ctx context.Context, check func() (done bool, err error)) error {
 	for {

@@ -43,7 +43,9 @@ func (o *options) withReader(cmd *cobra.Command, fn func(*archive.Reader) error)
 	if err != nil {
 		return err
 	}
+	answered := noticeIfSlow(cmd, "waiting for control to answer; if the cluster is not running, `kestrel up` starts it")
 	r, err := archive.Open(cmd.Context(), s)
+	answered()
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand(o))
 	}
+	addUsageToArgumentErrors(root)
 	return root
 }
 

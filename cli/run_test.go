@@ -67,6 +67,8 @@ func TestRunControlCommands(t *testing.T) {
 		{"run stop", "no run yet", true},
 		{"run start --menu nowhere.yaml", "no file either", true},
 		{"run start --rate -5", "rate", true},
+		{"run start --rate 1e9", "have memory for", true},
+		{"node retire", "usage: kestrel node retire NODE", true},
 		{"run strat", "unknown command", true},
 		{"run start --boards --json", `"external":true`, false},
 		{"run start", "run 1 has not ended", true},

@@ -43,7 +43,7 @@ func checkMemory(s *site.Site, nodes []site.Node, available uint64) error {
 	buffers := uint64(eventBytes * sc.PeakRate() * sc.ReadoutBuffer.Seconds())
 	if need := buffers + uint64(len(nodes))*processBytes; need > available {
 		return fmt.Errorf("%w: this machine has %s free and needs %s, of which %s hold %v of beam at %s events/s; lower the rate or readout_buffer",
-			ErrMemory, humanize.IBytes(available), humanize.IBytes(need), humanize.IBytes(buffers), sc.ReadoutBuffer, humanize.Commaf(sc.PeakRate()))
+			ErrMemory, humanize.IBytes(available), humanize.IBytes(need), humanize.IBytes(buffers), sc.ReadoutBuffer, humanize.Commaf(round(sc.PeakRate())))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package fill
 import (
 	"errors"
 	"math"
+	"strconv"
 )
 
 // Search finds the highest rate at which a fill passes every time.
@@ -57,6 +58,6 @@ func (s Search) Run() (best, failed float64, err error) {
 
 // tidyRate rounds to three digits.
 func tidyRate(rate float64) float64 {
-	unit := math.Pow(10, math.Floor(math.Log10(rate))-2)
-	return math.Round(rate/unit) * unit
+	rate, _ = strconv.ParseFloat(strconv.FormatFloat(rate, 'g', 3, 64), 64) // it reads what it wrote
+	return rate
 }

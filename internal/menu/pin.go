@@ -46,7 +46,8 @@ func complete(root *yaml.Node, key string, entries map[string]string) (added int
 	section := valueOf(root, key)
 	if section == nil {
 		section = &yaml.Node{Kind: yaml.MappingNode}
-		root.Content = append(root.Content, scalar(key), section)
+		// Before the last key, which is usually `lines`, so that a line can be added at the end of a copy.
+		root.Content = slices.Insert(root.Content, max(0, len(root.Content)-2), scalar(key), section)
 	} else if resolve(section) == nil {
 		*section = yaml.Node{Kind: yaml.MappingNode}
 	}

@@ -57,6 +57,9 @@ func Generated(ctx context.Context, m *menu.Menu, sc scenario.Scenario) (Report,
 	return report, ctx.Err()
 }
 
+// ErrEmpty means that a recorded sample holds no event to try a menu on.
+var ErrEmpty = errors.New("the sample has no saved events")
+
 // errEnough ends the reading of a recorded sample.
 var errEnough = errors.New("the sample is large enough")
 
@@ -99,7 +102,7 @@ func (r *recording) finish(err error, rate float64) (Report, error) {
 	}
 	report := r.Finish()
 	if report.Events == 0 {
-		return Report{}, errors.New("the sample has no saved events; try another run or stream, or a generated sample")
+		return Report{}, ErrEmpty
 	}
 	if report.Unbiased = !r.biased; report.Unbiased {
 		report.Rate = rate
