@@ -8,7 +8,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/farm/fetch"
@@ -18,13 +17,6 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/telemetry"
-)
-
-const (
-	// sliceBytesPerWorker is what one core builds in about a tenth of a second.
-	sliceBytesPerWorker = 28 << 20
-	// maxSliceWorkers bounds a slice on a large machine.
-	maxSliceWorkers = 4
 )
 
 // Builder is the building half of a farm node.
@@ -48,7 +40,7 @@ type Builder struct {
 func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
 		Env: env, readouts: env.Site.Of(site.Readout), fetcher: fetcher, stores: stores,
-		sliceBytes: min(sliceBytesPerWorker*min(workers, maxSliceWorkers), int(env.Site.Scenario.BufferBytes/4)),
+		sliceBytes: min(dispatch.BuilderSliceBytes(workers), int(env.Site.Scenario.BufferBytes/4)),
 		built:      env.Metrics.Counter("events_built"), builtBytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),
 	}
@@ -64,14 +56,8 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())
 	}
-	b.writer = stores.NewWriter(sealAfter(len(env.Site.Of(site.Farm))))
+	b.writer = stores.NewWriter(dispatch.SealAfter(len(env.Site.Of(site.Farm))))
 	return b, nil
-}
-
-// sealAfter is how long a segment stays open. It grows with the farm, so that
-// the ledger gets at most about 120 segments a second.
-func sealAfter(builders int) time.Duration {
-	return max(time.Second, time.Duration(builders)*time.Second/120)
 }
 
 // Ready reports whether the builder is offering credit to a dispatcher.

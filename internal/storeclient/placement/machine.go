@@ -16,14 +16,18 @@ import (
 )
 
 const (
-	// maxLaneBytes ends a segment early, which bounds the work of salvaging it.
-	maxLaneBytes = 128 << 20
 	// linger is how long a silent lane that nothing waits for is kept, since if it
 	// catches up its two copies get the same ID and need no repair.
 	linger = time.Second
 	// maxLanes bounds the old lanes whose late acknowledgements still count.
 	maxLanes = 6
 )
+
+// SegmentBytes ends a segment early, which bounds the work of salvaging it. It grows
+// with sealAfter, or a large farm would flood the ledger with small segments.
+func SegmentBytes(sealAfter time.Duration) int64 {
+	return min(max(int64(sealAfter/time.Second), 1), 8) * 128 << 20
+}
 
 // Store is a place to write to.
 type Store struct{ Index, Rack int }

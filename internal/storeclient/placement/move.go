@@ -36,7 +36,7 @@ func (m *Machine) Tick(now time.Duration) {
 // worn reports whether the current lane is due to be replaced.
 func (m *Machine) worn(now time.Duration) bool {
 	l := m.current
-	return l.sent >= maxLaneBytes || l.sent > 0 && now-l.began >= m.sealAfter ||
+	return l.sent >= SegmentBytes(m.sealAfter) || l.sent > 0 && now-l.began >= m.sealAfter ||
 		!m.stores.listed(l.legs[0].store) || !m.stores.listed(l.legs[1].store)
 }
 
@@ -84,7 +84,7 @@ func (m *Machine) send(now time.Duration) {
 		return
 	}
 	m.stores.fillInUse = max(l.legs[0].room.Fill, l.legs[1].room.Fill)
-	for i := 0; m.homeless > 0 && i < len(m.parcels) && l.sent < maxLaneBytes; i++ {
+	for i := 0; m.homeless > 0 && i < len(m.parcels) && l.sent < SegmentBytes(m.sealAfter); i++ {
 		switch p := &m.parcels[i]; {
 		case p.confirmed || p.home != nil || p.parks && m.held > 0:
 		case p.parks && p.bytes > l.room():
