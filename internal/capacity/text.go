@@ -1,0 +1,44 @@
+package capacity
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+func count(n float64) string { return humanize.Comma(int64(n + 0.5)) }
+func size(n float64) string  { return humanize.SIWithDigits(n, 1, "B") }
+
+func span(seconds float64) time.Duration {
+	if seconds < 60 {
+		return time.Duration(seconds*10+0.5) * time.Second / 10
+	}
+	return time.Duration(min(seconds, 1e9)) * time.Second
+}
+
+// String is the plan for a person to read.
+func (p Plan) String() string {
+	var text strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&text, "\n  %-9s"+format, append([]any{label}, args...)...)
+	}
+	fmt.Fprintf(&text, "At %s events/s, with a ceiling of %s:", count(p.Rate), count(p.CeilingRate))
+	for i, r := range []Role{p.Readout, p.Farm, p.Store} {
+		line([]string{"readout", "farm", "store"}[i], "%s, with %.1f cores in use; the busiest has CPU %.0f%%, link %.0f%%, disk %.0f%%",
+			count(float64(r.Nodes)), r.Cores, 100*r.CPUShare, 100*r.LinkShare, 100*r.DiskShare)
+	}
+	line("slices", "%s a second, of %s events (%s)", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes))
+	line("memory", "%s on the busiest readout", size(p.ReadoutMemoryBytes))
+	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
+	if p.BufferBytesPerS > 0 {
+		line("buffer", "%s on each store; together they fill by %s a second", size(p.BufferBytes), size(p.BufferBytesPerS))
+		line("backlog", "with no stage two, prescales after %v; with no prescales, full after %v", span(p.ShedAfterS), span(p.FullAfterS))
+		line("drain", "%v for the full lag, which is %s segments", span(p.DrainS), count(p.WaitingSegments))
+	}
+	for _, warning := range p.Warnings {
+		line("WARNING", "%s", warning)
+	}
+	return text.String()
+}
