@@ -20,7 +20,8 @@ import (
 
 const (
 	// stallTimeout is how long a readout may owe an answer before its connection is made anew.
-	stallTimeout = time.Second
+	// It is long, since dropping the links to a readout that is merely overloaded wastes all that it has sent.
+	stallTimeout = 3 * time.Second
 	// indexEntryBytes is what a piece spends on each event besides its record.
 	indexEntryBytes = 4
 )
