@@ -1,10 +1,6 @@
 package link
 
-import (
-	"syscall"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // Path is what the kernel knows of the network behind a connection. The counts run from its start.
 type Path struct {
@@ -16,9 +12,9 @@ type Path struct {
 	Lost uint32
 }
 
-// PathOf asks the kernel. If that will not tell, the Path is zero.
-func PathOf(socket syscall.RawConn) (p Path) {
-	_ = socket.Control(func(fd uintptr) {
+// Path asks the kernel. If that will not tell, the Path is zero.
+func (s *Socket) Path() (p Path) {
+	_ = s.raw.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			p = Path{int(info.Advmss), info.Rcv_ooopack, info.Total_retrans - min(info.Total_retrans, info.Dsack_dups)}
 		}

@@ -3,12 +3,9 @@ package readout
 import (
 	"context"
 	"errors"
-	"net"
-	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/plan"
@@ -19,14 +16,14 @@ import (
 const (
 	// aheadWait is how long a grant that came ahead of its data waits for it.
 	aheadWait = 50 * time.Millisecond
-	// maxVectors is the most buffers that one writev takes.
-	maxVectors = 1024
+	// leastLentBytes is the size from which lending pages is worth its extra system calls.
+	leastLentBytes = 128 << 10
 )
 
 // sender answers the grants of one builder, one at a time.
 type sender struct {
 	*readout
-	socket  syscall.RawConn
+	socket  *link.Socket
 	scratch hold.Scratch
 	lagging bool // the last wait for data was in vain
 	frame   []byte
@@ -34,12 +31,8 @@ type sender struct {
 	unsent  []byte // what the socket had no room for
 }
 
-func (r *readout) serveGrants(ctx context.Context, conn *net.TCPConn, in *wire.Reader) error {
-	socket, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	s := &sender{readout: r, socket: socket}
+func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader) error {
+	s := &sender{readout: r, socket: conn}
 	for {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {
@@ -82,7 +75,7 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 	if s.deposed(g) {
 		refusal = wire.Piece{Answer: wire.Deposed}
 	}
-	return s.send(&refusal, nil)
+	return s.send(&refusal, nil, false)
 }
 
 // deposed reports whether the grant comes from an earlier term or run than this readout has moved on to.
@@ -118,7 +111,7 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 }
 
 func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error {
-	piece := wire.Piece{LostPackets: link.PathOf(s.socket).Lost}
+	piece := wire.Piece{LostPackets: s.socket.Path().Lost}
 	piece.Index, piece.Bytes = within(index, g.MaxBytes)
 	data = firstBytes(data, piece.Bytes)
 	if g.Vouch {
@@ -128,7 +121,9 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error
 		}
 		piece.Hash = hash.Sum64()
 	}
-	return s.send(&piece, data)
+	// Lent pages that are released or spilled in flight may arrive overwritten. They
+	// then fail their checks and are asked for again with a hash, which is never lent.
+	return s.send(&piece, data, piece.Bytes >= leastLentBytes && !g.Vouch && !s.scratch.FromDisk())
 }
 
 // within is the leading records that fit in maxBytes, at least one, and their size.
@@ -158,18 +153,13 @@ func firstBytes(data [][]byte, bytes int) [][]byte {
 
 // send never blocks. It copies to unsent what the socket cannot take at once,
 // so that a hung builder pins no readout memory.
-func (s *sender) send(piece *wire.Piece, data [][]byte) error {
+func (s *sender) send(piece *wire.Piece, data [][]byte, lend bool) (err error) {
 	s.frame = piece.Append(s.frame[:0])
 	s.vectors = append(append(s.vectors[:0], s.frame), data...)
 	var written int
-	var failure error
-	err := s.socket.Control(func(fd uintptr) {
-		written, failure = unix.Writev(int(fd), s.vectors[:min(len(s.vectors), maxVectors)])
-	})
-	if errors.Is(failure, unix.EAGAIN) || errors.Is(failure, unix.EINTR) {
-		written, failure = 0, nil
-	}
-	if err := errors.Join(err, failure); err != nil {
+	if lend {
+		written = s.socket.Lend(s.vectors)
+	} else if written, err = s.socket.Offer(s.vectors); err != nil {
 		return err
 	}
 	for _, v := range s.vectors {

@@ -75,14 +75,14 @@ func (r *readout) accept(ctx context.Context, l net.Listener) {
 		go func() {
 			defer func() { _ = conn.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			if err := r.serve(ctx, conn.(*net.TCPConn)); errors.Is(err, wire.ErrMalformed) {
+			if err := r.serve(ctx, link.NewSocket(conn.(*net.TCPConn))); errors.Is(err, wire.ErrMalformed) {
 				r.Log.Warn("dropped a connection", "from", conn.RemoteAddr(), "error", err)
 			}
 		}()
 	}
 }
 
-func (r *readout) serve(ctx context.Context, conn *net.TCPConn) error {
+func (r *readout) serve(ctx context.Context, conn *link.Socket) error {
 	in := wire.NewReader(conn)
 	hello, err := wire.ReadJSON[wire.Hello](in, wire.KindHello)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/protocol"
@@ -42,7 +43,8 @@ func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) 
 			hangUp := func() { _ = socket.Close() }
 			defer hangUp()
 			defer context.AfterFunc(ctx, hangUp)()
-			c := session{Store: s, Conn: protocol.Conn{Stream: socket}, socket: socket, isNode: isNode}
+			direct := link.Direct(socket)
+			c := session{Store: s, Conn: protocol.Conn{Stream: direct}, socket: direct, isNode: isNode}
 			if err := c.serve(ctx); errors.Is(err, protocol.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {
 				s.Log.Warn("dropped a client", "client", socket.RemoteAddr(), "error", err)
 			}

@@ -49,7 +49,7 @@ func ForNode(env node.Env) Config {
 		if err != nil {
 			return nil, err
 		}
-		return conn, nil
+		return link.NewSocket(conn), nil
 	}
 	return Config{Dial: dial, Stores: env.Site.Of(site.Store), Metrics: env.Metrics}
 }

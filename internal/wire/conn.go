@@ -14,7 +14,7 @@ import (
 const dialTimeout = 1500 * time.Millisecond
 
 // Dial opens a connection to a readout and says hello. It is closed when ctx ends.
-func Dial(ctx context.Context, from, to site.Node, key []byte, hello Hello) (*net.TCPConn, error) {
+func Dial(ctx context.Context, from, to site.Node, key []byte, hello Hello) (*link.Socket, error) {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := link.Dial(dialling, from, to.DataAddr(), key)
@@ -26,7 +26,7 @@ func Dial(ctx context.Context, from, to site.Node, key []byte, hello Hello) (*ne
 		return nil, errors.Join(err, conn.Close())
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return conn, nil
+	return link.NewSocket(conn), nil
 }
 
 // Send writes frames, or fails if the peer does not take them in time.

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,7 +21,7 @@ type receiver struct {
 	*Fetcher
 	source *source
 	in     *wire.Reader
-	socket syscall.RawConn
+	socket *link.Socket
 	loss   lossWatch
 	piece  wire.Piece
 	flaws  []Flaw
@@ -55,7 +54,7 @@ func (r *receiver) receive() error {
 		return err
 	}
 	came := arrival{bytes: r.piece.Bytes, granted: asked.at, began: began, ended: time.Since(r.start)}
-	came.previous = r.loss.next(asked.at, link.PathOf(r.socket).OutOfOrder, r.piece.LostPackets)
+	came.previous = r.loss.next(asked.at, r.socket.Path().OutOfOrder, r.piece.LostPackets)
 	r.pieces.Add(1)
 	if came.previous.lossy {
 		r.lossy.Add(1)

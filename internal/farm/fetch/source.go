@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
@@ -22,7 +21,7 @@ type source struct {
 	spare   []byte
 
 	// The fetcher's lock guards the rest.
-	conn       *net.TCPConn // nil while there is none
+	conn       *link.Socket // nil while there is none
 	granted    []request    // in the order of their answers
 	owingSince time.Time
 	unsent     []byte
@@ -94,12 +93,8 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	if err != nil {
 		return false
 	}
-	socket, err := conn.SyscallConn()
-	if err != nil {
-		return false
-	}
-	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: socket}
-	segmentBytes := link.PathOf(socket).SegmentBytes
+	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn}
+	segmentBytes := conn.Path().SegmentBytes
 	f.change(func() {
 		s.conn, s.told = conn, releaseMark{}
 		f.window.linked(segmentBytes)

@@ -37,6 +37,9 @@ type Scratch struct {
 	disk    []byte
 }
 
+// FromDisk reports whether any of the last Read came from the spill, and so lies in s.
+func (s *Scratch) FromDisk() bool { return len(s.disk) > 0 }
+
 // Read waits until r has been marked or the run has ended. It then calls send
 // once, with an index entry for each event (its record's length, or Lost or
 // Overflow) and the records end to end, cut into pieces at no particular places.
