@@ -11,22 +11,29 @@ import (
 
 func nanoseconds(ns uint64) time.Duration { return time.Duration(ns) }
 
-// ends gives the earliest and the latest beam time at which the run may have ended.
+// ends gives the earliest and the latest beam time at which the run may have ended. A stopped run ends where its
+// furthest present readout does, and one that was killed may not have told its feeder.
 func (j *judge) ends() (earliest, latest time.Duration) {
 	if j.End > 0 {
 		return j.End, j.End
 	}
-	var told []time.Duration
+	told := map[string]bool{}
 	for _, s := range j.Statuses {
-		if s.Ended == 1 {
-			told = append(told, nanoseconds(s.TakenNs))
+		if s.Ended != 1 {
+			continue
+		}
+		told[s.Readout], latest = true, max(latest, nanoseconds(s.TakenNs))
+		if !slices.ContainsFunc(j.Faults, func(f record.Fault) bool { return f.Do == record.Absent && f.Nodes[0] == s.Readout }) {
+			earliest = max(earliest, nanoseconds(s.TakenNs))
 		}
 	}
 	if len(told) == 0 {
 		j.broke(Protocol, "no readout told its feeder that the stopped run had ended")
-		return 0, j.Beam.Block * time.Duration(len(j.blocks))
 	}
-	return slices.Min(told), slices.Max(told)
+	if len(told) < len(j.readouts) {
+		latest = max(latest, j.Beam.Block*time.Duration(len(j.blocks)))
+	}
+	return earliest, latest
 }
 
 // checkTiling checks that the settled blocks are those that were fed, and that the settled decisions cover each

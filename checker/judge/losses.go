@@ -36,6 +36,14 @@ func (j *judge) findLosses() {
 			j.losses = append(j.losses, loss{readout: n.Name(), safe: j.releasedBy(down), end: math.MaxUint64})
 		}
 	}
+	// A readout takes nothing after its own end, and another's may be later.
+	ended := map[string]bool{}
+	for _, s := range j.Statuses {
+		if s.Ended == 1 && !ended[s.Readout] {
+			ended[s.Readout] = true
+			j.losses = append(j.losses, loss{readout: s.Readout, first: s.TakenID, safe: s.TakenID, end: math.MaxUint64})
+		}
+	}
 	for _, f := range j.Faults {
 		if f.Do == record.Absent {
 			j.losses = append(j.losses, loss{readout: f.Nodes[0], safe: j.releasedBy(f.From), end: j.endOfAbsence(f), absent: true})
