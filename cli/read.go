@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -50,6 +51,9 @@ func (o *options) withReader(cmd *cobra.Command, fn func(*archive.Reader) error)
 		return err
 	}
 	defer r.Close()
+	// Readers keep little and discard much, so the collector would run without pause.
+	// These bytes make it wait for more garbage. Never touched, they use no memory.
+	defer runtime.KeepAlive(make([]byte, 128<<20))
 	return fn(r)
 }
 

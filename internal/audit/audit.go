@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/archive"
 	"valmont.example/kestrel/internal/beam"
+	"valmont.example/kestrel/internal/menu"
 	"valmont.example/kestrel/internal/replay"
 	"valmont.example/kestrel/internal/scenario"
 )
@@ -103,6 +104,7 @@ type auditor struct {
 	run      api.RunInfo
 	judge    *replay.Judge
 	schedule beam.Schedule
+	menus    menu.Cache
 }
 
 // Run audits a run. An error means that the audit could not be done; whatever is

@@ -49,7 +49,7 @@ func (b *blockAudit) check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if b.menu, err = menu.ParseStored(outline.Version, outline.Text); err != nil {
+	if b.menu, err = b.menus.ParseStored(outline.Version, outline.Text); err != nil {
 		return err
 	}
 	if gone := b.block.Gone; len(gone) > 0 {

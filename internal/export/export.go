@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/archive"
 	"valmont.example/kestrel/internal/export/raw"
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/menu"
 	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/parcel"
 )
@@ -89,6 +90,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 
 type exporter struct {
 	Config
+	menus  menu.Cache
 	done   ids.Set
 	result Result
 }
@@ -224,7 +226,7 @@ func (e *exporter) write(ctx context.Context, b api.Block, path string) (events 
 	if stored := e.Reader.Scan(ctx, c, want); e.Format == Raw {
 		err = writeRaw(file.File, front, stored)
 	} else {
-		err = writeTable(file.File, e.Format, front, stored)
+		err = e.writeTable(file.File, front, stored)
 	}
 	if err != nil {
 		return 0, err

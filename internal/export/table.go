@@ -14,7 +14,6 @@ import (
 	"go-hep.org/x/hep/groot/rtree"
 
 	"valmont.example/kestrel/internal/export/raw"
-	"valmont.example/kestrel/internal/menu"
 	"valmont.example/kestrel/internal/parcel"
 )
 
@@ -25,8 +24,8 @@ type note struct{ name, text string }
 type fillFunc func(write func() error) error
 
 // writeTable reconstructs events and writes them as ROOT or Parquet.
-func writeTable(file *os.File, format Format, front raw.Front, events parcel.Events) error {
-	m, err := menu.ParseStored(front.Header.Menu, front.Menu)
+func (e *exporter) writeTable(file *os.File, front raw.Front, events parcel.Events) error {
+	m, err := e.menus.ParseStored(front.Header.Menu, front.Menu)
 	if err != nil {
 		return err
 	}
@@ -40,14 +39,14 @@ func writeTable(file *os.File, format Format, front raw.Front, events parcel.Eve
 	}
 	notes := []note{{"kestrel_block", string(header)}, {"kestrel_menu", string(front.Menu)}}
 	fill := func(write func() error) error {
-		return events(func(e parcel.Stored) error {
-			if err := r.load(e); err != nil {
+		return events(func(stored parcel.Stored) error {
+			if err := r.load(stored); err != nil {
 				return err
 			}
 			return write()
 		})
 	}
-	if format == ROOT {
+	if e.Format == ROOT {
 		return writeROOT(file.Name(), r.columns, notes, fill)
 	}
 	return writeParquet(file, r.columns, notes, fill)

@@ -70,6 +70,7 @@ func (t *Tally) Add(o Tally) {
 // call judge.ChildMain first. A Judge is safe for concurrent use.
 type Judge struct {
 	Options
+	menus    menu.Cache
 	boards   int
 	replayer *judge.Replayer
 	// idle holds the batches not in use. Their number bounds the memory.
@@ -102,7 +103,7 @@ func (j *Judge) Close() { _ = j.replayer.Close() } // it holds no data to lose
 // Compare judges events under the sheet's menu, whose text is given, and
 // compares each outcome with its verdict on the sheet.
 func (j *Judge) Compare(ctx context.Context, menuText []byte, sheet *parcel.Sheet, events parcel.Events) (Tally, error) {
-	m, err := menu.ParseStored(sheet.Menu, menuText)
+	m, err := j.menus.ParseStored(sheet.Menu, menuText)
 	if err != nil {
 		return Tally{}, err
 	}

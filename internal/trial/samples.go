@@ -66,6 +66,7 @@ var errEnough = errors.New("the sample is large enough")
 // recording is a trial on saved events. The classes are the lines that saved them.
 type recording struct {
 	*Trial
+	menus  menu.Cache
 	limit  int
 	biased bool
 }
@@ -151,7 +152,7 @@ func (r *recording) addFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	was, err := menu.Outline(reader.Sheet.Menu, reader.Menu)
+	was, err := r.menus.Outline(reader.Sheet.Menu, reader.Menu)
 	if err != nil {
 		return err
 	}
