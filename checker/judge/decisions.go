@@ -64,13 +64,15 @@ func (j *judge) checkJudged(id uint64, d record.Decision) {
 	}
 }
 
-// blame reports a loss that has no excuse. If the event had been released, that is the promise that it breaks.
-func (j *judge) blame(otherwise Promise, e excuse, n record.Node, id uint64) {
+// blame reports a loss that has no excuse. If the readout went down after the event's release, the record cannot
+// tell whether it was lost then or before, so both promises are named.
+func (j *judge) blame(promise Promise, e excuse, n record.Node, id uint64) {
+	const format = "event %d (beam time %v) lacks fragments that %s was sent and cannot have lost: %+v"
+	args := []any{id, j.Beam.Time(id), n.Name(), j.decisionsOn(id, id+1)[0]}
+	j.broke(promise, format, args...)
 	if e.released {
-		otherwise = Released
+		j.broke(Released, format, args...)
 	}
-	j.broke(otherwise, "event %d (beam time %v) lacks fragments that %s was sent and cannot have lost: %+v",
-		id, j.Beam.Time(id), n.Name(), j.decisionsOn(id, id+1)[0])
 }
 
 // checkDeadTime allows dead time only if nothing of the event need survive. The spill is never full here.
