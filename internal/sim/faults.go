@@ -20,9 +20,15 @@ type fault struct {
 	begin func(w *world, lasts time.Duration)
 }
 
-var faults = []fault{
-	{"crash", func(w *world, lasts time.Duration) { w.anyNode().crash(lasts, w.oneIn(2)) }},
+// readoutFaults are drawn more often, since the plan is tested only by several at once.
+var readoutFaults = []fault{
 	{"readout restart", func(w *world, lasts time.Duration) { pick(w, w.readouts...).crash(lasts/4, w.oneIn(2)) }},
+	{"readout absent", absentReadout},
+	{"readout cut off", cutOffReadout},
+}
+
+var faults = append([]fault{
+	{"crash", func(w *world, lasts time.Duration) { w.anyNode().crash(lasts, w.oneIn(2)) }},
 	{"power loss to everything", powerLoss},
 	{"pause", func(w *world, lasts time.Duration) { w.anyNode().pause(lasts) }},
 	{"slow disk", func(w *world, lasts time.Duration) { w.anyNode().slowDiskUntil = w.now + lasts }},
@@ -33,15 +39,13 @@ var faults = []fault{
 	{"rack rolled back", rollBack},
 	{"rack destroyed", destroyRack},
 	{"store retired", retireStore},
-	{"readout absent", absentReadout},
 	{"readout replaced", replaceReadout},
-	{"readout cut off", cutOffReadout},
 	{"menu switch", switchMenu},
 	{"change of leader", func(w *world, _ time.Duration) { w.elect() }},
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
 	{"stage two held", holdStageTwo},
 	{"buffer filled", fillBuffer},
-}
+}, readoutFaults...)
 
 // drawFaults plans the schedule. Each one draws from a few kinds only, and often
 // bunches its faults, since that finds more than an even mix does.
@@ -50,9 +54,12 @@ func (w *world) drawFaults() {
 	for i := range kinds {
 		kinds[i] = pick(w, faults...)
 	}
+	if w.oneIn(4) {
+		kinds = append(kinds, readoutFaults...)
+	}
 	var at time.Duration
-	for range w.random.IntN(12) {
-		if at += w.between(0, time.Second); w.oneIn(2) {
+	for range w.random.IntN(pick(w, 12, 12, 30)) {
+		if at += w.between(0, time.Second); w.oneIn(2) || at > w.beam+4*time.Second {
 			at = w.between(time.Second, w.beam+4*time.Second)
 		}
 		f, lasts := pick(w, kinds...), w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault))

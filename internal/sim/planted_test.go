@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -22,29 +23,44 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
 	{"dispatch past an unsettled setting", "plan/keeper.go", "return settings[k.settled].FromBlock", "return math.MaxUint64"},
 	{"a setting changes in an open block", "plan/edit.go", "uint64((reached+notice)/run.Block) + 1", "max(1, uint64(reached/run.Block))"},
-	{"a stale commit", "ledger/tasks.go", "delete(l.tasks.leases, number)", "l.tasks.leases[number].expires = l.now.Add(time.Hour)"},
+	{"a stale commit", "ledger/tasks.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
 	{"a block closes by count", "ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a lone copy wins", "ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
 	{"weak claims do not wait", "ledger/claims.go", "heard := s.Order < byAll ||", "heard := true || s.Order < byAll ||"},
 	{"a wiped store is believed to have its copies", "ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == hold.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
+
+	// These undo the fixes of bugs that the simulation found.
+	{"a replaced dispatcher reports blocks", "plan/keeper.go", "case p.IsAbsent(i):", "case i != k.self:"},
+	{"a run ends at a stop that is not agreed", "plan/plan.go", " || !p.StopAgreed {", " {"},
+	{"marks past the stop are dispatched", "plan/plan.go", "return p.Run.Number == run && p.StopBlock != 0", "return false && p.StopBlock != 0"},
+	{"all weak verdicts rank alike", "parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
+	{"the last rack is not waited for", "ledger/claims.go", "l.now.Sub(s.offer.since) >= weakPatience", "true"},
+	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = k.record.Promised == 0", "k.inquiring = false"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("give -plant; each bug needs a build")
 	}
-	failedSeed := regexp.MustCompile(`seed \d+: at .*`)
+	failedSeed := regexp.MustCompile(`seed (\d+): at .*`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug.file, bug.right, bug.wrong)
 			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
-			caught := failedSeed.Find(out)
+			caught := failedSeed.FindSubmatch(out)
 			if err == nil || caught == nil {
 				t.Fatalf("no schedule failed:\n%s", out)
 			}
-			t.Logf("%s", caught)
+			t.Logf("%s", caught[0])
+			seed, err := strconv.ParseUint(string(caught[1]), 10, 64)
+			if err == nil {
+				_, err = Run(seed, nil)
+			}
+			if err != nil {
+				t.Errorf("the schedule fails without the bug too: %v", err)
+			}
 		})
 	}
 }

@@ -96,7 +96,7 @@ func (t *task) withEvents(sheets []parcel.Sheet) (output content) {
 func (t *task) write() {
 	kind, sheets, err := t.decide()
 	if err != nil {
-		t.failf("a %s task can never be done: %v", t.Kind, err)
+		t.failf("a task (%s) can never be done: %v", t.Kind, err)
 		return
 	}
 	output := t.withEvents(sheets)
