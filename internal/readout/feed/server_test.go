@@ -322,3 +322,26 @@ func FuzzFeeder(f *testing.F) {
 		}
 	})
 }
+
+// After a break a feeder sends its backlog as fast as TCP takes it: here six times the readout's memory.
+func TestAFeederThatCatchesUpLosesNothingWhileTheSpillHasRoom(t *testing.T) {
+	const events = 1600
+	f := startFed(t)
+	c := f.dial(hello, mark(0, 0))
+	payload := make([]byte, 60000)
+	for id := range uint64(events) {
+		c.send(encode(kindFragment, id, event.AppendFragment(nil, 4, 3, id, 0, payload)))
+		if id%2 == 1 {
+			c.send(mark(1+id/2, id+1))
+		}
+	}
+	kept := 0
+	f.read(0, events, func(_ uint64, record []byte) {
+		if len(record) > len(payload) {
+			kept++
+		}
+	})
+	if kept != events {
+		t.Errorf("%d of %d events were kept", kept, events)
+	}
+}

@@ -63,7 +63,7 @@ func (s *Server) serve(serving context.Context, conn net.Conn) {
 		s.metrics.Counter("feeder_connections").Add(1)
 		first := a.status()
 		reporter.Go(func() { s.report(ctx, conn, a, first) })
-		err = a.take(in)
+		err = a.take(ctx, in)
 	}
 	cancel(err)
 	close(f.done)
@@ -74,7 +74,7 @@ func (s *Server) serve(serving context.Context, conn net.Conn) {
 
 // take writes what the feeder sends to the hold, until the connection fails.
 // What no mark has covered by then is dropped.
-func (a *attached) take(in *decoder) error {
+func (a *attached) take(ctx context.Context, in *decoder) error {
 	head, _ := a.hold.Head()
 	marks := book.Marks{Block: a.run.Block, Head: head, Boundaries: a.hold.Boundaries(0)}
 	sorter := newSorter(marks, a.hold.ListeningNs() > 0)
@@ -87,7 +87,7 @@ func (a *attached) take(in *decoder) error {
 		case m.kind == kindFragment:
 			err = sorter.fragment(m.id, m.data)
 		default:
-			ended, err = a.mark(m, sorter, w)
+			ended, err = a.mark(m, sorter, patientWriter{w, ctx, a.hold})
 		}
 		if err != nil {
 			return err
@@ -95,12 +95,25 @@ func (a *attached) take(in *decoder) error {
 	}
 }
 
-func (a *attached) mark(m message, sorter *sorter, w *hold.Writer) (ended bool, err error) {
+// patientWriter waits for the spill to make room. A feeder that catches up after
+// a break can send faster than any disk writes, and meanwhile keeps the rest itself.
+type patientWriter struct {
+	*hold.Writer
+	ctx  context.Context
+	hold *hold.Hold
+}
+
+func (w patientWriter) Space(n int) []byte {
+	w.hold.AwaitRoom(w.ctx, n)
+	return w.Writer.Space(n)
+}
+
+func (a *attached) mark(m message, sorter *sorter, w patientWriter) (ended bool, err error) {
 	fresh, err := sorter.mark(m, w)
 	if !fresh {
 		return false, err
 	}
-	if err := a.hold.Mark(m.beamNs, m.id, w); errors.Is(err, book.ErrEnded) {
+	if err := a.hold.Mark(m.beamNs, m.id, w.Writer); errors.Is(err, book.ErrEnded) {
 		return true, nil
 	} else if err != nil {
 		return false, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/durable"
+	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 
@@ -57,6 +58,21 @@ func (h *Hold) spillLoop(ctx context.Context) {
 		}
 		if urgent = h.wakeSpill; more {
 			wake(h.wakeSpill)
+		}
+	}
+}
+
+// AwaitRoom waits until a record of n bytes fits in memory. It returns at once if
+// the spill cannot help: it is full or failing, or memory holds nothing to spill.
+func (h *Hold) AwaitRoom(ctx context.Context, n int) {
+	for h.memory.freeBytes() < n+h.memory.pageBytes {
+		h.mu.Lock()
+		_, spillable := h.book.OldestNs()
+		hopeful := spillable && !h.files.blocked && !h.closed
+		h.mu.Unlock()
+		wake(h.wakeSpill)
+		if !hopeful || !pace.Sleep(ctx, time.Millisecond) {
+			return
 		}
 	}
 }
