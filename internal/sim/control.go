@@ -27,7 +27,7 @@ type leader struct {
 }
 
 func (w *world) holdElections() {
-	if l := w.quorum.leader; l == nil || l.dead || l.pausedUntil > w.now || l.process.leader != l {
+	if l := w.quorum.leader; l == nil || l.dead || l.pausedUntil > w.now || l.leader != l {
 		w.elect()
 	}
 	w.after(w.between(200*time.Millisecond, 800*time.Millisecond), w.holdElections)
@@ -103,8 +103,8 @@ func (l *leader) commit() {
 
 func (l *leader) finishCommit(waiting []func(bool), committed bool) {
 	if !committed {
-		if l.serving, waiting = false, append(waiting, l.waiting...); l.process.leader == l {
-			l.process.leader = nil
+		if l.serving, waiting = false, append(waiting, l.waiting...); l.leader == l {
+			l.leader = nil
 		}
 	}
 	for _, done := range waiting {
