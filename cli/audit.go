@@ -91,6 +91,9 @@ func auditText(r audit.Result, fromSeed bool) string {
 	if r.Open > 0 {
 		lines = append(lines, fmt.Sprintf("%d blocks are still open, and were not audited.", r.Open))
 	}
+	if r.Totals.Incomplete > 0 {
+		lines = append(lines, fmt.Sprintf("INCOMPLETE: %d of the rejected events lacked fragments.", r.Totals.Incomplete))
+	}
 	if r.Totals.DeadTime > 0 {
 		lines = append(lines, fmt.Sprintf("DEAD TIME: %d events were lost; `kestrel decisions --all` lists them.", r.Totals.DeadTime))
 	}

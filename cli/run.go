@@ -145,9 +145,9 @@ func newRunListCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tSTARTED BY", func(r api.RunInfo) []any {
+			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tSTARTED BY", func(r api.RunInfo) []any {
 				return []any{r.Number, runState(r), r.Start.Local().Format(time.DateTime), r.IDs.Len(),
-					r.Totals.Saved, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.StartedBy}
+					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.StartedBy}
 			})
 		}),
 	}

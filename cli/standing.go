@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -11,6 +13,7 @@ import (
 func init() { commands = append(commands, newStandingCommand) }
 
 func newStandingCommand(o *options) *cobra.Command {
+	var loseData bool
 	set := func(verb string, standing api.Standing, short, long string) *cobra.Command {
 		return &cobra.Command{
 			Use:     verb + " NODE",
@@ -19,6 +22,12 @@ func newStandingCommand(o *options) *cobra.Command {
 			Example: "  kestrel node " + verb + " store-2",
 			Args:    cobra.ExactArgs(1),
 			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
+				if standing == api.Absent && !loseData {
+					status, err := c.Control.Status(cmd.Context())
+					if err = cmp.Or(err, checkWriteOff(status, args[0])); err != nil {
+						return err
+					}
+				}
 				if err := c.Control.SetStanding(cmd.Context(), args[0], standing); err != nil {
 					return err
 				}
@@ -31,12 +40,25 @@ func newStandingCommand(o *options) *cobra.Command {
 			}),
 		}
 	}
+	absent := set("absent", api.Absent, "Stop waiting for a readout or store that will not come back soon",
+		"Events are built without an absent readout, so none is whole. The copies on an absent\nstore count as destroyed: a block that has no other copy ends as damaged.")
+	absent.Flags().BoolVar(&loseData, "lose-data", false, "write off a store even if it may hold a last copy")
 	return commandGroup("node", "Retire a node, or record it as absent or present",
 		set("retire", api.Retired, "Take a farm node or store out of use, without loss",
 			"A store's data is first copied to other stores. The command returns when the store\ncan be switched off; if it is interrupted, the move goes on."),
-		set("absent", api.Absent, "Stop waiting for a readout or store that will not come back soon",
-			"Events are built without an absent readout, so none is whole. The copies on an absent\nstore count as destroyed: a block that has no other copy ends as damaged."),
+		absent,
 		set("present", api.Present, "Take back a node that was retired or absent", "A store's disk is checked against the ledger."))
+}
+
+// checkWriteOff refuses to record a store as absent while that could destroy data
+// which bringing it back would save.
+func checkWriteOff(status api.Status, name string) error {
+	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
+	if !holdsData || status.Storage.Unreachable == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d segments are only on silent stores, so %s may hold a last copy; "+
+		"bring a store back, or add --lose-data if its disk is really gone", status.Storage.Unreachable, name)
 }
 
 // awaitEmpty waits until a node holds nothing. It must stay so for a while, since

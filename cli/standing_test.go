@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/api"
+)
+
+func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
+	status := api.Status{Nodes: []api.NodeStatus{{Name: "store-0", Segments: 3}, {Name: "readout-1"}}}
+	if err := checkWriteOff(status, "store-0"); err != nil {
+		t.Errorf("with every segment on a live store: %v", err)
+	}
+	status.Storage.Unreachable = 1
+	if checkWriteOff(status, "store-0") == nil {
+		t.Error("a store that may hold a last copy was written off")
+	}
+	if err := checkWriteOff(status, "readout-1"); err != nil {
+		t.Errorf("a readout holds no copies: %v", err)
+	}
+}
