@@ -15,9 +15,9 @@ import (
 // cost is a role's CPU time, apart from judging.
 type cost struct{ perGB, perMessage, perNodeS float64 }
 
-// These are fitted to two fills on 129 one-core machines. A readout's includes the generator.
+// These are fitted to fills on 129 and 500 one-core machines. A readout's includes the generator.
 var (
-	readoutCost = cost{perGB: 0.73, perMessage: 46e-6, perNodeS: 0.029}
+	readoutCost = cost{perGB: 0.53, perMessage: 190e-6, perNodeS: 0.016}
 	farmCost    = cost{perGB: 0.75, perMessage: 46e-6}
 	storeCost   = cost{perGB: 0.66, perNodeS: 0.09}
 )

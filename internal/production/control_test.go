@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 	// taskTime keeps nearly all lanes busy, and so renewing.
 	taskTime = 31 * time.Second / speed
 	// warmUp outlasts the first block's way to the archive.
-	warmUp, measured = 26 * time.Second, 20 * time.Second
+	warmUp, measured = 26 * time.Second, 15 * time.Second
 )
 
 // load is the production site's calls on control, each node with a client of its own.
@@ -103,8 +104,11 @@ func (l *load) lane(client *api.Client, n site.Node) {
 		if task == nil || err != nil {
 			continue
 		}
-		for end := time.Now().Add(taskTime); task.Kind == api.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, api.RenewPeriod/speed); {
-			l.timed("renew", func() error { return client.Renew(l.ctx, task.Lease) })
+		for end := time.Now().Add(taskTime); err == nil && task.Kind == api.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, api.RenewPeriod/speed); {
+			l.timed("renew", func() error { err = client.Renew(l.ctx, task.Lease); return err })
+		}
+		if err != nil {
+			continue
 		}
 		if commit, err := l.disks.perform(task); err == nil {
 			l.timed(string(task.Kind), func() error { return client.Commit(l.ctx, commit) })
@@ -169,4 +173,14 @@ func BenchmarkControl(b *testing.B) {
 	b.ReportMetric(float64(after.Counters["failed"]-before.Counters["failed"]), "failed-calls")
 	b.ReportMetric((cpuSeconds(members[first.Leader])-cpu)/seconds, "leader-cores")
 	b.ReportMetric(databaseMB(l.site.NodeDir(l.site.Of(site.Control)[0])), "etcd-MB")
+	b.ReportMetric(takeOver(ctx, client, members[last.Leader], last.Backlog.Leases).Seconds(), "takeover-s")
+}
+
+// takeOver kills the leader, and returns the time until half as many leases are held again.
+func takeOver(ctx context.Context, client *api.Client, leader, leases int) time.Duration {
+	began := time.Now()
+	must(0, syscall.Kill(leader, syscall.SIGKILL))
+	for pace.Sleep(ctx, 200*time.Millisecond) && must(client.Status(ctx)).Backlog.Leases < leases/2 {
+	}
+	return time.Since(began)
 }

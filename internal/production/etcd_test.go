@@ -3,6 +3,7 @@ package production
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/credentials"
 	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -33,7 +35,7 @@ func databaseMB(dir string) float64 {
 }
 
 // throughEtcd stores records in a quorum of one and restarts it. It logs the size of
-// the database, the member's heap, and how long a new leader takes to read it all.
+// the database, and how long a new leader takes to read it all.
 func throughEtcd(t testing.TB, records map[string][]byte) {
 	s := localSite(scenario.Cluster{Readout: 1, Control: 1}, t.TempDir())
 	config := quorum.Config{Site: s, Node: s.Of(site.Control)[0], Dir: s.Dir, Credentials: nodeCredentials(t, s), Log: slog.New(slog.DiscardHandler)}
@@ -51,12 +53,12 @@ func throughEtcd(t testing.TB, records map[string][]byte) {
 		}
 	}
 	lead(func(ctx context.Context, store quorum.Store) error { return commitAll(ctx, store, records) })
-	before, began := heapBytes(), time.Now()
+	began := time.Now()
 	lead(func(ctx context.Context, store quorum.Store) error {
-		started, heap, began := time.Since(began), heapBytes()-before, time.Now()
+		started, began := time.Since(began), time.Now()
 		loaded, err := store.Load(ctx)
-		t.Logf("etcd has %d records in %.0f MB on disk and %.0f MB of heap; it restarts in %v, and they are read in %v",
-			len(loaded), databaseMB(s.Dir), mb(heap), started.Round(time.Millisecond), time.Since(began).Round(time.Millisecond))
+		t.Logf("etcd has %d records in %.0f MB on disk; it restarts in %v, and they are read in %v",
+			len(loaded), databaseMB(s.Dir), started.Round(time.Millisecond), time.Since(began).Round(time.Millisecond))
 		return err
 	})
 }
@@ -72,4 +74,13 @@ func commitAll(ctx context.Context, store quorum.Store, records map[string][]byt
 		}
 	}
 	return store.Commit(ctx, batch, nil)
+}
+
+// BenchmarkLoad reads as many records, of the same size, as four hours of backlog make.
+func BenchmarkLoad(b *testing.B) {
+	records, value := map[string][]byte{}, make([]byte, 68)
+	for range 1_750_000 {
+		records["segment/"+segment.ID{Name: rand.Uint64(), Bytes: 1e9}.String()] = value
+	}
+	throughEtcd(b, records)
 }
