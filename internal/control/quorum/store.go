@@ -31,7 +31,6 @@ const (
 	dataEnd    = "d0" // the first key after all those with dataPrefix
 	fenceKey   = "fence"
 	barrierKey = "barrier"
-	pageKeys   = 10_000
 )
 
 // fencedStore makes each call conditional on the fence key being as its spell
@@ -76,25 +75,20 @@ func shrink(server *etcdserver.EtcdServer, quota int64) error {
 	return server.Defragment()
 }
 
-// Load reads in pages. They are consistent with each other because the fence keeps
-// out every other writer, provided that the caller commits nothing meanwhile.
+// Load reads all at once. For each page etcd would count all the keys that remain,
+// which takes minutes when there are millions.
 func (s *fencedStore) Load(ctx context.Context) (map[string][]byte, error) {
-	all := map[string][]byte{}
-	for from := dataPrefix; ; {
-		request := &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(dataEnd), Limit: pageKeys}
-		reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
-		if err != nil {
-			return nil, fmt.Errorf("load control's state: %w", err)
-		}
-		page := reply.Responses[0].GetResponseRange()
-		for _, kv := range page.Kvs {
-			all[strings.TrimPrefix(string(kv.Key), dataPrefix)] = kv.Value
-		}
-		if !page.More {
-			return all, nil
-		}
-		from = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+	request := &pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataEnd)}
+	reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
+	if err != nil {
+		return nil, fmt.Errorf("load control's state: %w", err)
 	}
+	records := reply.Responses[0].GetResponseRange().Kvs
+	all := make(map[string][]byte, len(records))
+	for _, kv := range records {
+		all[strings.TrimPrefix(string(kv.Key), dataPrefix)] = kv.Value
+	}
+	return all, nil
 }
 
 func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, deletes []string) error {

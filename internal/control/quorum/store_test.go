@@ -43,7 +43,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	want := map[string][]byte{"": {1}, "\xff": {2}, fenceKey: {3}, "big": bytes.Repeat([]byte{7}, 6<<20)}
-	for i := range 2*pageKeys + 1 {
+	for i := range 20_001 {
 		want[fmt.Sprint("key/", i)] = []byte{byte(i)}
 	}
 	m := newLoneMember(t, s)
