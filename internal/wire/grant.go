@@ -9,8 +9,8 @@ import (
 // MaxSliceEvents is the most events that one message may ask for or bring.
 const MaxSliceEvents = 1 << 14
 
-// Release tells which IDs of a run are durable. It is cumulative: a newer one
-// says all that older ones of its term said, so any number may be lost.
+// Release tells of IDs of a run that are durable: the longest ranges of the whole
+// released set. Any number may be lost, since later ones and Syncs cover them.
 type Release struct {
 	// Serial rises within a dispatcher's term. Zero means that there is no news.
 	Serial uint64
