@@ -65,7 +65,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 			notice(cmd, "block %d is still open; waiting for it", f.Block)
 		case f.Resumed:
 			notice(cmd, "[%d/%d] %s is there already", done, f.Of, f.Path)
-		case f.State != api.Open:
+		case f.Path != "":
 			notice(cmd, "[%d/%d] %s: %s, %.1f MB", done, f.Of, f.Path, english.Plural(int(f.Events), "event", ""), float64(f.Bytes)/1e6)
 		}
 	}
@@ -76,6 +76,9 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	notice(cmd, "Wrote %d events in %d files to %s; %d files were there already.", result.Events, result.Written, c.Dir, result.Resumed)
 	if len(result.Damaged) > 0 {
 		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
+	}
+	if len(result.Destroyed) > 0 {
+		notice(cmd, "DESTROYED, and so not exported: blocks %s. No store has a copy.", archive.RangesText(result.Destroyed))
 	}
 	if len(result.Open) > 0 {
 		notice(cmd, "Still open, and so not exported: blocks %s.", archive.RangesText(result.Open))

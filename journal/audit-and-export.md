@@ -13,6 +13,14 @@ full-size events, judging 166,814 parked and 48,326 other events again, in 6.3 s
 Only 1 in 100 stage-one rejections is judged again, so a single saved event turned into one, with its bytes removed and the counts mended, is
 likely to pass. `--sample 1` closes that. On a run of a million events, going from 1 in 100 to 1 in 5 raised the CPU time from 29 s to 44 s.
 
+## Exporting many small blocks
+
+Timing every command on 20 and on 2,000 blocks put the ROOT export last, at 7.4 s. Its profile showed only two cores busy with eight workers,
+the menu parsed again for each block (16% of the CPU), and the collector running all the time on a small heap. `GOGC=1000` alone took it
+from 3.6–3.9 s to 1.4–1.5 s, but would multiply a production reader's gigabyte by ten. An untouched 128 MiB allocation helps a small heap
+alike and adds a fixed amount to a large one. With that and a cache of parsed menus the export took 2.3 s, and the audit 1.1 s in place of 4.9 s.
+All these were single timings at a load average of 90 to 120.
+
 ## ROOT files are not compressed
 
 The first export used groot's default, zlib, and passed a test that read seven columns back with groot. uproot then refused a basket of a real

@@ -58,7 +58,7 @@ type File struct {
 	Run     uint32         `json:"run"`
 	Block   uint64         `json:"block"`
 	State   api.BlockState `json:"state"`
-	Path    string         `json:"file,omitempty"`    // none while the block is open
+	Path    string         `json:"file,omitempty"`    // none while the block is open, or destroyed
 	Resumed bool           `json:"resumed,omitempty"` // the file was there already
 	Events  uint64         `json:"events"`            // written now
 	Bytes   int64          `json:"bytes"`
@@ -68,7 +68,7 @@ type File struct {
 // Result sums up an export. The sets hold block numbers.
 type Result struct {
 	Written, Resumed, Events uint64
-	Open, Damaged            ids.Set
+	Open, Damaged, Destroyed ids.Set
 	Live                     bool // the run may yet add chosen blocks
 }
 
@@ -170,12 +170,14 @@ func (e *exporter) record(f File) {
 		r.Open.Add(block)
 		e.Progress(f)
 		return
+	case f.Path == "":
+		r.Destroyed.Add(block)
 	case f.Resumed:
 		r.Resumed++
 	default:
 		r.Written++
 	}
-	if f.State == api.Damaged {
+	if f.State == api.Damaged && f.Path != "" {
 		r.Damaged.Add(block)
 	}
 	r.Events += f.Events
@@ -187,7 +189,9 @@ func (e *exporter) record(f File) {
 // block makes sure that a closed block's file is there.
 func (e *exporter) block(ctx context.Context, b api.Block) (File, error) {
 	f := File{Run: b.Run, Block: b.Block, State: b.State}
-	if b.State == api.Open {
+	// A destroyed block returns if a store that was written off does, and an empty
+	// file would then keep a resumed export from fetching it.
+	if b.State == api.Open || len(b.Gone) > 0 && b.Gone.Covers(b.Range()) {
 		return f, nil
 	}
 	name := fmt.Sprintf("run%06d-block%06d", b.Run, b.Block)

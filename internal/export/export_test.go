@@ -144,6 +144,20 @@ func TestOpenBlockIsReportedAndResumed(t *testing.T) {
 	}
 }
 
+func TestDestroyedBlockIsExportedOnceItsStoreReturns(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	cfg, intact, gone := config(t, c, export.Raw), c.Block(1), c.Block(1)
+	gone.State, gone.Gone = api.Damaged, ids.Of(gone.Range())
+	c.Set(gone)
+	if r, err := export.Run(t.Context(), cfg); err != nil || r.Written != 3 || !slices.Equal(r.Destroyed, ids.Of(ids.One(1))) {
+		t.Fatalf("%+v, %v", r, err)
+	}
+	c.Set(intact)
+	if r, err := export.Run(t.Context(), cfg); err != nil || r.Written != 1 || r.Events == 0 {
+		t.Fatalf("%+v, %v", r, err)
+	}
+}
+
 func TestFollowWaitsForTheRest(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
 	var final []api.Block
