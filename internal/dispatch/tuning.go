@@ -44,7 +44,7 @@ const (
 	// the cost of a message small, and little enough to be verified in cache.
 	messageBytes = 512 << 10
 	// leastSliceBytes keeps the cost of a slice small when readouts are few.
-	leastSliceBytes = 4 << 20
+	leastSliceBytes = 16 << 20
 	// judgingTarget is how long stage one should take for a slice.
 	judgingTarget = 100 * time.Millisecond
 	// splitBytes is the size from which a retry is quicker in two halves.

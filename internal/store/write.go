@@ -12,7 +12,7 @@ import (
 const (
 	// syncGap is the least time between two syncs of one segment, unless its
 	// memory fills first. Parcels that come meanwhile share the next sync.
-	syncGap = 10 * time.Millisecond
+	syncGap = 20 * time.Millisecond
 	// progressGap is the longest that part of a parcel goes unacknowledged, so that
 	// a large one on a slow link does not look like silence.
 	progressGap = 50 * time.Millisecond

@@ -89,7 +89,7 @@ func (s *slice) verdict(e *event.Event, flaws []fetch.Flaw, outcome parcel.Outco
 // oversized reports whether the event is too large to be parked. Stage one's rejection
 // must not count then: whether it is reached in time depends on the clock.
 func (s *slice) oversized(e *event.Event, outcome parcel.Outcome) bool {
-	return s.Bytes > event.MaxEventBytes && outcome.Reason != parcel.NoMenu && e.Size() > event.MaxEventBytes
+	return s.Bytes-s.Spread > event.MaxEventBytes && outcome.Reason != parcel.NoMenu && e.Size() > event.MaxEventBytes
 }
 
 // appendEvent appends the event's fragments in board order, and a flawed record just as it arrived.

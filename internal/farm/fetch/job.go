@@ -45,6 +45,9 @@ type Job struct {
 	Flaws []Flaw
 	// Bytes is how much the readouts sent, or wanted to.
 	Bytes int
+	// Spread is the part of Bytes that is beside each piece's largest record, so
+	// no event has more than Bytes-Spread.
+	Spread int
 	// Released comes with ErrReleased.
 	Released ids.Set
 

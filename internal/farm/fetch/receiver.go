@@ -77,9 +77,9 @@ func (r *receiver) place() (asked request, at int, err error) {
 	}
 	asked = r.source.granted[0]
 	p, j := &r.piece, asked.job
-	total := 0
+	total, largest := 0, 0
 	for _, entry := range p.Index {
-		total += hold.RecordBytes(entry)
+		total, largest = total+hold.RecordBytes(entry), max(largest, hold.RecordBytes(entry))
 	}
 	events := uint64(len(p.Index))
 	if total != p.Bytes || p.Answer == wire.Sent && (events == 0 || events > asked.ids.Len()) {
@@ -94,7 +94,7 @@ func (r *receiver) place() (asked request, at int, err error) {
 	}
 	j.brought, j.average = j.brought+float64(p.Bytes), j.average+float64(events)*r.source.eventBytes
 	r.source.weigh(events, p.Bytes)
-	j.Bytes += p.Bytes
+	j.Bytes, j.Spread = j.Bytes+p.Bytes, j.Spread+p.Bytes-largest
 	if j.From+p.Bytes > j.To {
 		return asked, -1, nil
 	}

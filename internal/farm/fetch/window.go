@@ -8,16 +8,19 @@ import (
 const (
 	// The window is reckoned in TCP segments, since a network's packets are sized
 	// to suit it. The usual 64 fit a 128 KiB queue at an MTU of 1500, and are 4 MB
-	// on loopback and on tunnels, where only large messages are cheap.
+	// on tunnels, where only large messages are cheap.
 	usualSegments = 64
 	leastSegments = 8
 	mostBytes     = 16 << 20
+	// loopbackSegment is larger than any network's. With no port to protect the window
+	// is at its most, so that builders do not all wait for one readout that is short of a core.
+	loopbackSegment = 65000
 	// ethernetSegment is assumed until a connection tells better.
 	ethernetSegment = 1448
 
 	// piecesInWindow keeps the port busy while a grant is on its way.
 	piecesInWindow = 4
-	mostPieceBytes = 1 << 20
+	mostPieceBytes = 2 << 20
 
 	// queueTime is the queue that a growing window may build at the port.
 	queueTime = 500 * time.Microsecond
@@ -78,7 +81,12 @@ func (w *window) segmentBytes() int {
 }
 
 // wanted is the limit if the port never overflows.
-func (w *window) wanted() int { return min(max(usualSegments*w.segmentBytes(), w.needed), mostBytes) }
+func (w *window) wanted() int {
+	if w.segment >= loopbackSegment {
+		return mostBytes
+	}
+	return min(max(usualSegments*w.segmentBytes(), w.needed), mostBytes)
+}
 
 func (w *window) limit() int {
 	if w.ceiling > 0 {

@@ -19,13 +19,13 @@ import (
 const (
 	// A tick is as long as it takes to bring tickBytes, within these bounds. Short
 	// ticks keep residence low, and long ones spare small machines their wake-ups.
-	minTick   = 2 * time.Millisecond
+	minTick   = 3 * time.Millisecond
 	maxTick   = 10 * time.Millisecond
 	tickBytes = 64 << 10
 
 	// A round is shared out so that each goroutine has about shareNs of work, by a
 	// rough model. If the model is too hopeful the rounds grow, and so do the shares.
-	shareNs = 1e6
+	shareNs = 3e6
 	eventNs = 50
 	byteNs  = 0.1
 )
