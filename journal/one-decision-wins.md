@@ -37,6 +37,7 @@ After a power cut, a readout no longer has events that it had released, and a bu
 time". If that were offered before the real result, the first claim would destroy a released event. Such sheets are *weak*.
 A weak sheet waits until all stores, bar one rack's, have offered everything they held when it was first seen. A released
 result is on two racks, so at least one copy has been offered by then; the weak sheet also waits while that lone copy is copied.
+The [simulation](simulation.md) later found three holes in this rule: verdicts are now graded one by one, and the last rack gets 10 s.
 
 Three traps showed while designing this, and the first two have tests of their own:
 
@@ -46,15 +47,15 @@ Three traps showed while designing this, and the first two have tests of their o
 
 ## Cost
 
-`go test -run - -bench . ./internal/ledger`, on a shared 32-core AMD EPYC. The load is production's worst shape: 30 MHz as
+`go test -run - -bench . ./internal/ledger`, on a shared 32-core AMD EPYC. The load is 30 MHz as
 1,000 segments a second of 40 interleaved slices each. It covers the ledger and the encoding of its records, not HTTP or etcd.
 
 | | Backlog of 100,000 segments | 2,000,000 (`-backlog`) |
 |---|---|---|
-| Segments a second, from offer to archive, on one goroutine | 15,000 | not measured |
+| Segments a second, from offer to archive, on one goroutine | 18,000 | not measured |
 | Heap for each waiting segment | 445 B | 462 B |
-| Stored for each, key included | 106 B | 108 B |
-| A new leader's rebuild, after reading the records | 0.57 s | 17.9 s |
+| Stored for each, key included | 63 B | 64 B |
+| A new leader's rebuild, after reading the records | 0.20 s | 6.2 s |
 
-The rebuild is the weak point: at the largest backlog stage two pauses that long at each change of leader, though the beam
-does not. Records are JSON, decoded on one core. A binary segment record is the next thing to try.
+With segments stored as JSON these were 15,000 a second, 106 B and 108 B, and 0.57 s and 17.9 s.
+[Production scale](production-scale.md) has that change, and the cost with etcd and HTTP.

@@ -1,0 +1,80 @@
+# A simulation of the real state machines
+
+## The problem
+
+A fill under faults takes tens of seconds, and cannot be replayed. The faults that matter need timing too: a pause across a
+takeover, or a power cut inside an fsync. Fills found one such bug (two menus in a block) only because a disk happened to stall.
+
+## Options
+
+Only the last was built, so the others have no figures.
+
+| Option | For | Against |
+|---|---|---|
+| A model in a specification language | Exhaustive | It checks a copy. Most bugs below lie in details that a model would have left out |
+| The real nodes, on a fake clock and network | Covers the shells | The Go scheduler is not seeded, so nothing replays. The shells also use shared memory, child processes and etcd |
+| The real state machines under modelled shells | Replays exactly, and costs about 9 ms of CPU a schedule | The models must be kept in step with the shells |
+
+A message is a closure that runs in the receiving process, so nothing is encoded. A cut delays messages, as TCP does.
+Steps that a pause held up run in random order afterwards, as goroutines do. The readout's model keeps the real lock that is
+held across the plan's fsync, since that is where its races are. Each schedule draws from a few kinds of fault, and bunches them.
+
+## Bugs found
+
+All were in code that had already passed its own tests and dozens of fills with random faults. Each has a regression test in
+its package. Each fix is also undone by a planted bug, whose first failing seed shows how rare it is.
+
+| Bug | Effect | Fix | Seed when undone |
+|---|---|---|---|
+| A dispatcher that was replaced while paused went on reporting blocks. Terms fenced its grants, but not its reports | The ledger got blocks past the run's end, which stayed open for ever | It reports only blocks that every present readout has passed under its term | 4,850 |
+| A readout ended the run at a stop that was not yet synced or agreed | After a restart the run went on to a later stop, and released events had no decision | Readouts end a run only once all of them hold the stop | 539 |
+| A new dispatcher read its readout's head just before that moved back to the stop | It waited for events past the end, and the run never ended | A head past the stop is kept from the dispatcher | 6 (commoner since the fix above) |
+| A slice with one lost event makes a weak sheet, and its whole events were weak too | After a second restart, dead time could beat their released verdicts | Verdicts are graded one by one, not by sheet | 832 |
+| Weak verdicts did not wait for each other | Dead time could beat a released `incomplete`, whose quarantined fragments were then deleted | `incomplete` has a better grade than dead time | the same |
+| A weak verdict waited for all racks but one, and a wiped rack answered at once | After a power cut that cost one rack its disks, dead time beat a released result in the rack that started last | It waits for all racks, and gives up on the last after 10 s | 5,019 |
+| A dispatcher other than readout 0 came back on an empty disk | It took readout 0 for the dispatcher, and the others waited for it. No run could start or end | A readout that has never been called asks the others for their term | 3,250 |
+
+Of the first 10,000 schedules, 30 failed, from the first five bugs. The sixth showed in 2 of the next 10,000, and the
+seventh in 6 of 30,000 once replaced readouts were added.
+
+The 10 s is a trade. A rolled-back disk cannot always be noticed, so the last rack's word may always matter; but that rack may be
+gone for good. So with a store down, blocks with weak verdicts close 10 s later, and a rack that loses its disks while another is
+silent for longer than that can still turn a released event into dead time.
+
+## Found and not fixed
+
+With those fixes 100,000 schedules passed. The mix was then made harsher (up to 29 faults in place of 11, and more of them on
+readouts), and 7 of 100,000 fail. They are left failing.
+
+| Seeds | What happens | What a fix needs |
+|---|---|---|
+| 22176, 52508, 63751, 65243, 76976, 82241 | Of two readouts, the one with the newest plan loses its disk, and the other is or was absent. The run goes on from an older plan or none, and a block gets two menus | A copy of the plan outside the readouts, or a refusal to resume the run |
+| 32174 | Weak offers fill the only store of a rack. They wait for a lone copy with better verdicts, which is 18% of a buffer and finds no room there | Copies that an offer waits for must be let past the buffer's limit |
+
+## Planted bugs
+
+The first failing seed, with seeds tried from 1 on four cores:
+
+| Bug | Seed | Caught as |
+|---|---|---|
+| Release before the second sync | 1 | Early release |
+| Both copies in one rack | 22 | Early release |
+| A dropped slice is released | 5 | Early release |
+| A lost builder keeps its slices | 58 | No progress |
+| A batch is freed by a part of its releases | 3 | An event dropped without its release |
+| Dispatch past an unsettled setting | 778 | Two settings in a block |
+| A setting or stop is put in an open block | 1 | A released event with no decision |
+| A stale commit | 180 | A complete block that changed |
+| A block closes by count, from its first result to its last | 1 | An archive task that can never be done |
+| A lone copy wins | 2 | A segment that counts on one rack |
+| Weak claims do not wait | 41 | A released event as dead time |
+| A wiped store is believed to have its copies | 5 | An archive that is never repaired |
+| A restarted readout's loss is not weak | 41 | A released event as dead time |
+| Verdicts that lost are judged too | 4 | The ledger refuses the result |
+
+## Wrong turns
+
+- The first batch hung in 230 of 2,000 schedules, and the model was at fault. It told the store's account of a segment when the file
+  was made. The real store does so at the first byte, so an idle writer holds up no round of offers.
+- One planted bug was "caught" by a seed that failed anyway, from the seventh bug above. The test now replays the seed without the bug.
+- The batch of 400 in `go test` is too small for the rarer bugs in either table. Run 100,000 after any change to the plan or the claims.
