@@ -55,6 +55,7 @@ type Dispatcher struct {
 	todo       ids.Set
 	tried      ids.Set // IDs that were given out before
 	blockLimit uint64
+	unspilled  time.Duration // the age of the oldest event in memory
 
 	attempts map[uint64]*attempt
 	order    []*attempt // by number, with ended ones until the next Tick
@@ -81,6 +82,14 @@ func New(c Config) *Dispatcher {
 
 // Allow lets the blocks below limit be given out: those whose menu and level are settled.
 func (d *Dispatcher) Allow(limit uint64) { d.blockLimit = limit }
+
+// mostLive bounds, in units of Timing.Live, how long marks are kept for a spill that is stuck.
+const mostLive = 8
+
+// Unspilled tells the age of the oldest event in readout memory. When the disks
+// lag behind the beam, what is still in memory counts as live whatever its age:
+// building it needs no disk, and makes room.
+func (d *Dispatcher) Unspilled(age time.Duration) { d.unspilled = age }
 
 // Report takes a builder's report.
 func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
@@ -123,7 +132,7 @@ func (d *Dispatcher) takeBack(a *attempt) {
 // Assign appends to orders the slices that can be given out now: the live beam
 // first, oldest first, and spilled backlog only to builders with nothing to build.
 func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
-	d.beam.forget(now - d.timing.Live)
+	d.beam.forget(now - max(d.timing.Live, min(d.unspilled, mostLive*d.timing.Live)))
 	for len(d.todo) > 0 && len(d.builders) > 0 && d.builders[0].free() > 0 {
 		b := d.builders[0]
 		slice, block, ok := d.cutLive(now, b)

@@ -185,3 +185,16 @@ func TestADispatcherThatWasHeldUpBlamesNobody(t *testing.T) {
 		t.Error("slices were taken back after the dispatcher's own pause")
 	}
 }
+
+func TestBacklogThatTheSpillHasNotReachedGoesFirst(t *testing.T) {
+	const age = 1800 * ms
+	b := newBench(1)
+	b.Unspilled(age)
+	b.hung[b.all[0]] = true
+	b.run(5 * time.Second)
+	b.hung[b.all[0]] = false
+	b.run(ms)
+	if first := b.given[0]; first.Age < age-2*ms || first.Age > age+ms {
+		t.Errorf("the first slice after the outage is %v old, and the oldest event in memory %v", first.Age, age)
+	}
+}

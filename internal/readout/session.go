@@ -145,6 +145,7 @@ func (s *session) tick(h *hold.Hold) {
 	s.act(func(d *dispatch.Dispatcher, now time.Duration) {
 		d.Release(now, h.Released())
 		h.Release(d.Released())
+		d.Unspilled(h.OldestAge())
 		s.orders = d.Tick(now, s.orders)
 		if d.ReleaseOverdue(now) {
 			s.agreement.nudge()

@@ -261,6 +261,16 @@ func (h *Hold) FirstUnreleased() uint64 {
 	return h.book.Head.NextID
 }
 
+// OldestAge is the age of the oldest unreleased event in memory, or 0 if there is none.
+func (h *Hold) OldestAge() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if oldestNs, waiting := h.book.OldestNs(); waiting {
+		return time.Duration(max(h.nowNs()-oldestNs, 0))
+	}
+	return 0
+}
+
 // SpillFill is the share of SpillBytes in use, from 0 to 1. It is 1 while the
 // disk refuses what needs to be spilled.
 func (h *Hold) SpillFill() float64 {

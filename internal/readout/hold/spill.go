@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,9 @@ const (
 	spillChecks = 40
 	// groupBytes is the most that is written for one sync. It holds the largest batch.
 	groupBytes = 16 << 20
+	// writeBytes is the most that waits in the disk's queue. On a shared disk the
+	// stores' syncs, which end the need to spill, wait behind it.
+	writeBytes = 1 << 20
 	// directAlign is what O_DIRECT may ask of places and lengths.
 	directAlign       = 4096
 	maxSpillFileBytes = 64 << 20
@@ -148,8 +152,10 @@ func (s *spiller) write(due []book.Batch) (places []book.Place, err error) {
 	s.mu.Lock()
 	s.files.grow(s.file, int64(len(group)))
 	s.mu.Unlock()
-	if _, err := s.out.Write(group); err != nil {
-		return nil, err
+	for part := range slices.Chunk(group, writeBytes) {
+		if _, err := s.out.Write(part); err != nil {
+			return nil, err
+		}
 	}
 	return places, os.NewSyscallError("fdatasync", unix.Fdatasync(int(s.out.Fd())))
 }
