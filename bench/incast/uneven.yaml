@@ -1,10 +1,10 @@
-# Hot boards and busy trains on four ports, at 80% of what three can carry.
+# Hot boards and busy trains on three ports, at 75% of what two can carry.
 # One builder is killed, and later one hangs.
 name: uneven
 seed: 4
-rate: 2300
+rate: 1500
 busy: {fraction: 0.005, factor: 50, burst: 8}
-cluster: {readout: 480, farm: 4, store: 3, control: 1, racks: 3}
+cluster: {readout: 480, farm: 3, store: 3, control: 1, racks: 3}
 beam:
   - {for: 1s, rate: 1.0}
   - {for: 11s, rate: 1.0}

@@ -7,11 +7,12 @@ import (
 
 const (
 	// The window is reckoned in TCP segments, since a network's packets are sized
-	// to suit it. The usual 64 fit a 128 KiB queue at an MTU of 1500, and are 4 MB
-	// on tunnels, where only large messages are cheap.
-	usualSegments = 64
-	leastSegments = 8
-	mostBytes     = 16 << 20
+	// to suit it. The usual number fit a 128 KiB queue at an MTU of 1500, and come to
+	// mostUsualBytes on tunnels, where only large messages are cheap.
+	usualSegments  = 80
+	mostUsualBytes = 4 << 20
+	leastSegments  = 8
+	mostBytes      = 16 << 20
 	// loopbackSegment is larger than any network's. With no port to protect the window
 	// is at its most, so that builders do not all wait for one readout that is short of a core.
 	loopbackSegment = 65000
@@ -85,7 +86,8 @@ func (w *window) wanted() int {
 	if w.segment >= loopbackSegment {
 		return mostBytes
 	}
-	return min(max(usualSegments*w.segmentBytes(), w.needed), mostBytes)
+	usual := min(usualSegments*w.segmentBytes(), mostUsualBytes)
+	return min(max(usual, w.needed), mostBytes)
 }
 
 func (w *window) limit() int {
