@@ -36,7 +36,7 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return errors.Join(err, data.Close())
 	}
-	peers := storeclient.New(storeclient.ForNode(env))
+	peers := storeclient.New(storeclient.ForCopies(env))
 	defer peers.Close()
 	s, err := Open(Config{
 		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: int64(env.Site.Scenario.BufferBytes),

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/credentials"
@@ -52,6 +53,24 @@ func ForNode(env node.Env) Config {
 		return link.NewSocket(conn), nil
 	}
 	return Config{Dial: dial, Stores: env.Site.Of(site.Store), Metrics: env.Metrics}
+}
+
+// ForCopies is ForNode for a store's own reads, which have no builder's window to
+// keep them from overrunning its port. They come in pieces of a few packets instead.
+func ForCopies(env node.Env) Config {
+	const pieceSegments = 10
+	config := ForNode(env)
+	var segmentBytes atomic.Int64 // of the newest connection
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, store site.Node) (net.Conn, error) {
+		conn, err := dial(ctx, store)
+		if socket, ok := conn.(*link.Socket); ok {
+			segmentBytes.Store(int64(socket.Path().SegmentBytes))
+		}
+		return conn, err
+	}
+	config.PieceBytes = func() int { return pieceSegments * int(segmentBytes.Load()) }
+	return config
 }
 
 // ForReader is a user's Client, which uses TLS and can only read.
