@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/protocol"
@@ -47,6 +48,7 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request pro
 		return
 	}
 	context.AfterFunc(ctx, store.close)
+	w.client.restrain(store.socket)
 	if store.SendRequest(request) != nil {
 		return
 	}
@@ -59,6 +61,17 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request pro
 		w.report(func(now time.Duration) {
 			w.machine.Acked(now, l.id, reply.Bytes, placement.Room{Fill: float64(reply.Fill), Bytes: reply.Room})
 		})
+	}
+}
+
+// restrain keeps a parcel from bursting into a store's port. A builder's pieces are
+// small only on a network of slow ports, and there about two may be unacknowledged.
+func (c *Client) restrain(socket net.Conn) {
+	const smallPieceBytes, leastSegments = 64 << 10, 8
+	if tcp, ok := socket.(*link.Socket); ok && c.config.PieceBytes != nil {
+		if bytes := max(c.config.PieceBytes(), leastSegments*tcp.Path().SegmentBytes); bytes < smallPieceBytes {
+			_ = tcp.SetWriteBuffer(bytes) // the kernel doubles it; if it refuses, TCP copes alone
+		}
 	}
 }
 
