@@ -1,0 +1,57 @@
+# Finding what breaks at 30 MHz without 2,000 machines
+
+## The problem
+
+Production is 3.6 TB/s, which no test can move. But the dispatcher and the ledger never see an event's bytes, and each is a single
+point through which everything passes. ATLAS's one supervisor and CMS's event manager work at 100 kHz; here 31,000 slices a
+second stand for 30 million events. So these two can be run at full size, and beyond, on one machine.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Benchmark the ledger alone, with a load of the expected shape | Done first: 15,000 segments a second where 120 are needed. It passed, and hid the first three faults below |
+| Scale the fill down, and multiply | Not tried. It cannot show a cost that grows with the square |
+| **Let the real dispatcher make the load, through the stores' real accounts, into the real ledger and etcd** | The shape of the load is then a result and not a guess |
+
+The figures come from a 32-core machine with a load average of 70 to 220, so times are rough. `docs/capacity.md` has the current ones.
+
+## What broke
+
+**Segments were too small.** A segment stays open for 16.7 s on 2,000 builders, so that the ledger gets 120 a second. But it also ended
+at 128 MiB, which a production builder parks in 2.2 s. Four hours would have been 13 million segments. This showed while writing the
+model, not in a run. The limit now grows with the time, up to 1 GiB.
+
+**The claimed set was stored whole with every commit.** The guess was that it has a few ranges. But a builder's segment has one slice
+in 2,000 for 17 s, so by arithmetic the set's front has some 80,000 ranges, and a commit can come every 5 ms. Each range claimed also moved all those after it.
+Under twice production's load that leader used up its 20,000 open files, and the benchmark did not finish (one run).
+Now a commit stores only its own claims, and the records are merged when they hold twice their union. An offer is merged in one pass.
+The two changes were measured only together. A record for each block was considered, and would save nothing: each segment touches 17 of them.
+
+**Reading etcd was quadratic.** It counts all remaining keys for every page of a range. In pages of 10,000, 0.44 million records took 5.6 s
+and 1.76 million took 99 s. One range with no limit takes 10.7 s.
+
+**A new leader parsed JSON.** Segment records are now uvarints, and are read in order of arrival, so that each goes to the end of its
+lists. For 2 million segments of one block each, the rebuild went from 17.9 s to 6.2 s, and a record from 108 to 64 bytes. What remains is
+mostly inserting into maps. Production's segments have 17 blocks each, and 1.7 million take 11 to 17 s.
+
+**Every grant carried the whole released set.** With thousands of slices finishing out of order that was 3.4 KB on each of 480 grants a slice, or
+210 MB/s into each readout at 60 MHz. Grants now carry the 128 longest ranges, in 530 bytes. The oldest ranges were the other choice,
+but after a rack's death those are the gaps between lost slices, and the live beam would not be released. A short range now waits for
+its neighbours or for the next Sync; what that adds to residence was not measured.
+
+The dispatcher's own logic needed no change: one goroutine has about ten times what 60 MHz asks.
+
+## What is left
+
+A change of leader at the full backlog stops stage two for 20 to 30 s, though not the beam. Followers that kept a ledger ready would
+avoid it, at the cost of a second way to apply every change. Closed blocks stay in the ledger, so that pause also grows with each fill.
+
+## The planner
+
+Its costs were first fitted to two fills on 129 machines, assuming that a message costs a readout the 46 µs that it costs a builder. A later
+fill on 500 machines tested that: the farm was within 4%, but readouts used 52 cores where 32 were planned. With that fill in the fit, a
+message costs a readout 190 µs, and its bytes 0.53 s/GB.
+
+CPU time alone would have put the ceiling of 129 machines at over 400,000 events/s. They broke near 90,000, since the network's cost lies
+outside the processes. The speed that bare sockets had got there, given as the link's, predicts 88,000.
