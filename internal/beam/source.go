@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/collision"
 	"valmont.example/kestrel/internal/scenario"
@@ -22,7 +23,7 @@ type Source struct {
 
 // NewSource simulates the scenario's collisions for these boards.
 func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
-	library, err := collision.NewLibrary(sc, firstBoard, boards)
+	library, err := collision.NewLibrary(simulated(sc), firstBoard, boards)
 	if err != nil {
 		return nil, err
 	}
@@ -36,6 +37,16 @@ func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
 		s.meanBytes += float64(len(blanks.record(s.pick(id)))) / sample
 	}
 	return s, nil
+}
+
+// simulated is the scenario whose collisions are used. A detector with too few boards
+// for its layers can still be built, if not judged: it is the first boards of a wider one.
+func simulated(sc scenario.Scenario) scenario.Scenario {
+	if d := &sc.Detector; sc.Menu.None && d.Boards < detector.MinBoards {
+		times := scenario.Default().Detector.Boards / d.Boards
+		d.Boards, d.EventBytes = times*d.Boards, times*d.EventBytes
+	}
+	return sc
 }
 
 // MeanBytes is the mean length of a record.
