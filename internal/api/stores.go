@@ -131,6 +131,9 @@ type StoreOrders struct {
 type CopyOrder struct {
 	Segment segment.ID  `json:"segment"`
 	From    []site.Node `json:"from"` // other stores; intact copies first, then damaged ones
+	// Unblocks means that the segment's claim, and any that wait for it, need this
+	// copy. No room can be freed without them, so it may pass the buffer's limit.
+	Unblocks bool `json:"unblocks,omitempty"`
 }
 
 // StoreSync reports a store's state and returns what it is to do.

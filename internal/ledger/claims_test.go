@@ -33,7 +33,7 @@ func TestAWinnerIsOnTwoRacksBeforeItDecidesOrALoserIsDeleted(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, false)
 	for _, d := range r.disks {
-		d.next.Room.Full = true
+		d.next.Room.Full, d.failing = true, true
 	}
 	oneRack, lone := r.park(span(0, 100), 0, 3), r.park(span(0, 100), 1)
 	r.pass(3 * time.Second)
@@ -43,7 +43,7 @@ func TestAWinnerIsOnTwoRacksBeforeItDecidesOrALoserIsDeleted(t *testing.T) {
 		t.Fatalf("a segment in one rack was leased: %+v", task)
 	}
 
-	r.disks[4].next.Room.Full = false // in the lone segment's rack, so it can only help the other
+	r.disks[4].next.Room.Full, r.disks[4].failing = false, false // in the lone segment's rack, so it can only help the other
 	r.pass(2 * time.Second)
 	r.wantWinners(0, oneRack)
 	r.wantTwoRacks(oneRack)
@@ -158,4 +158,22 @@ func TestUnsortedIDsAreRefused(t *testing.T) {
 	if !errors.Is(err, api.ErrInvalid) {
 		t.Fatalf("got %v, want invalid", err)
 	}
+}
+
+// Only a claim leads to room being freed, so a claim must not wait for room.
+func TestAFullBufferDoesNotKeepALoneCopyFromItsClaim(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	for _, d := range r.disks {
+		d.next.Room.Full = true
+	}
+	lone := r.park(span(0, 50), 1)
+	waiting := r.park(weak(span(0, 100)), 0, 2)
+	r.pass(3 * time.Second)
+	r.wantWinners(0, waiting, lone)
+	if lost := r.blocks(1)[0].Sources[0].Lost[1]; !slices.Equal(lost, ids.Of(ids.Range{End: 50})) {
+		t.Fatalf("the weak segment lost %v, want [0,50)", lost)
+	}
+	r.drain(0, 1)
+	r.wantStates(api.Complete)
 }

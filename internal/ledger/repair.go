@@ -180,16 +180,18 @@ func (s *seg) couldUse(st *store) bool {
 		// Only a holder can tell whether the damaged copies add up to a whole one.
 		return s.replicaOn(st) != nil
 	}
-	return st.takesWrites() && !st.room.Full && !st.isDoomed(s.id) &&
+	return st.takesWrites() && (!st.room.Full || s.offer != nil) && !st.isDoomed(s.id) &&
 		!slices.ContainsFunc(s.copies, func(c replica) bool { return c.lasting() && c.store.Node.Rack == st.Node.Rack })
 }
 
-// prefers a store that has not just failed, then one that can mend in place, then
-// the least busy, then the emptiest.
+// prefers a store that has not just failed, then one with room, then one that can
+// mend in place, then the least busy, then the emptiest.
 func (s *seg) prefers(a, b *store) bool {
 	switch {
 	case (a == s.refuser) != (b == s.refuser):
 		return b == s.refuser
+	case a.room.Full != b.room.Full:
+		return b.room.Full
 	case (s.replicaOn(a) == nil) != (s.replicaOn(b) == nil):
 		return s.replicaOn(b) == nil
 	}

@@ -35,6 +35,7 @@ type disk struct {
 	next      api.StoreSync
 	inventory uint64
 	silent    bool
+	failing   bool // its disk takes no copy
 }
 
 type file struct {
@@ -163,6 +164,10 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 }
 
 func (r *rig) copyTo(d *disk, order api.CopyOrder) {
+	if d.failing || d.next.Room.Full && !order.Unblocks {
+		d.next.Failed = append(d.next.Failed, api.CopyFailure{Segment: order.Segment})
+		return
+	}
 	failure := api.CopyFailure{Segment: order.Segment, Unmendable: true}
 	for _, node := range append(order.From, d.node) {
 		from := r.disks[node.Index]

@@ -224,7 +224,7 @@ func (l *Ledger) takeDamage(st *store, id segment.ID) {
 func (l *Ledger) giveOrders(st *store, reply *api.StoreOrders) {
 	reply.Delete = st.nextDeletes()
 	for _, s := range st.copying {
-		order := api.CopyOrder{Segment: s.id}
+		order := api.CopyOrder{Segment: s.id, Unblocks: s.offer != nil}
 		for _, from := range slices.DeleteFunc(s.bestFirst(), func(from *store) bool { return from == st }) {
 			order.From = append(order.From, from.Node)
 		}

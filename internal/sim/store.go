@@ -89,7 +89,7 @@ func (s *store) work() {
 func (s *store) obtain(order api.CopyOrder) {
 	id := order.Segment
 	keep := func(c content, ok bool) {
-		if !ok || id.Kind == segment.Buffer && s.disk.sealed[id] == nil && s.left(98) < id.Bytes {
+		if !ok || id.Kind == segment.Buffer && !order.Unblocks && s.disk.sealed[id] == nil && s.left(98) < id.Bytes {
 			s.account.CopyEnded(id, &api.CopyFailure{Segment: id})
 			return
 		}

@@ -221,3 +221,26 @@ func TestRoundWaitsForAnOpenSegment(t *testing.T) {
 		t.Errorf("said %+v, then %+v", early, r)
 	}
 }
+
+func TestOnlyACopyThatUnblocksClaimsPassesTheBuffersLimit(t *testing.T) {
+	t.Parallel()
+	ledger := new(fakeLedger)
+	c := storetest.Start(t, 3, ledger.join, func(c *store.Config) {
+		if c.Node.Index == 2 {
+			c.BufferBytes = 1 << 20
+		}
+	})
+	client := c.Client()
+	client.SetStores(c.Nodes[:2])
+	id, _, err := client.Put(t.Context(), segment.Buffer, 42, parcels(60))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ledger.order(2, copyOrder(id, c.Nodes[:2]...))
+	ledger.await(t, 2, "the copy finds no room", failure)
+	eventually(t, "the failure is answered", func() bool { return !failure(ledger.last(2)) })
+	ledger.order(2, api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: c.Nodes[:2], Unblocks: true}}})
+	if room := ledger.await(t, 2, "the copy is offered", offers).Room; room.UsedBytes <= room.BufferBytes || !room.Full {
+		t.Errorf("the room is %+v", room)
+	}
+}

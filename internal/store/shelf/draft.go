@@ -21,6 +21,8 @@ const (
 	Whole
 	// Replacement is a Whole that takes the place, and the room, of another file.
 	Replacement
+	// Unblocking is a Whole that claims wait for. Only the disk bounds its room.
+	Unblocking
 )
 
 // ErrEmpty is Seal's answer when a Live draft has no whole parcel.
@@ -94,6 +96,8 @@ func (s *Shelf) create(kind segment.Kind, name uint64, purpose Purpose) (*Draft,
 func (d *Draft) admit(bytes int, event bool) error {
 	percent := int64(sheetsPercent)
 	switch {
+	case d.purpose == Unblocking:
+		percent = wholeDisk
 	case d.purpose == Whole:
 		percent = copyingPercent
 	case event:
@@ -252,7 +256,7 @@ func (d *Draft) publish(id segment.ID) string {
 		d.charged = 0
 		s.enter(id)
 		s.Observer.Sealed(id, d.parts)
-	} else if d.purpose == Whole && !s.Has(id) {
+	} else if (d.purpose == Whole || d.purpose == Unblocking) && !s.Has(id) {
 		s.remove(Path(id))
 	}
 	return Path(id)

@@ -17,6 +17,7 @@ const (
 	parkingPercent = 96
 	copyingPercent = 98
 	sheetsPercent  = 100
+	wholeDisk      = -1 // in place of a percentage: past the buffer's limit
 
 	// diskReserveBytes of the file system are never given to parking or copying.
 	diskReserveBytes = 256 << 20
@@ -35,12 +36,13 @@ type room struct {
 	mu       sync.Mutex
 	limit    int64 // as configured
 	capacity int64 // the limit, or less if the disk is smaller
+	disk     int64 // what the file system could hold of them
 	used     int64
 	failing  bool
 }
 
 func (r *room) init(limit int64, metrics *telemetry.Set) {
-	r.limit, r.capacity = limit, limit
+	r.limit, r.capacity, r.disk = limit, limit, limit
 	r.fill, r.peak = metrics.Gauge("buffer_fill"), metrics.Gauge("buffer_fill_peak")
 }
 
@@ -60,8 +62,11 @@ func (r *room) share() float64 { return min(1, float64(r.used)/float64(max(r.cap
 
 // left is the room below a percentage of the buffer.
 func (r *room) left(percent int64) int64 {
-	if percent == sheetsPercent {
+	switch percent {
+	case sheetsPercent:
 		return r.limit - r.used // sheets may use the disk's reserve
+	case wholeDisk:
+		return r.disk - r.used
 	}
 	return max(0, r.capacity/100*percent-r.used)
 }
@@ -100,7 +105,8 @@ func (s *Shelf) measureDisk() {
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.capacity = min(r.limit, max(0, r.used+free-diskReserveBytes))
+	r.disk = max(0, r.used+free-diskReserveBytes)
+	r.capacity = min(r.limit, r.disk)
 	r.change(0)
 }
 
