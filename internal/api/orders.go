@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"valmont.example/kestrel/internal/ids"
@@ -95,4 +96,19 @@ const MaxBlockCuts = 2048
 // ReportBlocks returns the first block that the ledger lacks.
 func (c *Client) ReportBlocks(ctx context.Context, report BlockReport) (next uint64, err error) {
 	return call(ctx, c, CallReportBlocks, report, 0)
+}
+
+// PlanCopy is the readouts' plan as control keeps it. Term, and then Edit, order the copies.
+type PlanCopy struct {
+	Term uint64          `json:"term"`
+	Edit uint64          `json:"edit"`
+	Plan json.RawMessage `json:"plan,omitempty"` // without its menus; control does not read it
+	// Menus has the versions that the plan names. Only control fills in their texts.
+	Menus map[string][]byte `json:"menus,omitempty"`
+}
+
+// KeepPlan has control keep a copy unless it has a newer one, and returns the Term
+// and Edit of the one that it keeps. A copy with no Plan asks for that one in full.
+func (c *Client) KeepPlan(ctx context.Context, offered PlanCopy) (PlanCopy, error) {
+	return call(ctx, c, CallKeepPlan, offered, 0)
 }

@@ -25,6 +25,10 @@ func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) 
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.ReportBlocks(report, now) })
 }
 
+func (l *leader) keepPlan(c caller, offered api.PlanCopy) (api.PlanCopy, error) {
+	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.PlanCopy, error) { return book.KeepPlan(offered), nil })
+}
+
 // maxPending keeps a commit well within quorum.MaxCommitBytes when a whole rack
 // returns with its inventories.
 const maxPending = 50_000

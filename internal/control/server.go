@@ -39,6 +39,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	route(mux, s, api.CallHeartbeat, (*leader).heartbeat)
 	route(mux, s, api.CallReportBlocks, (*leader).reportBlocks)
+	route(mux, s, api.CallKeepPlan, (*leader).keepPlan)
 	route(mux, s, api.CallStoreSync, (*leader).storeSync)
 	route(mux, s, api.CallLease, (*leader).lease)
 	route(mux, s, api.CallRenew, (*leader).renew)

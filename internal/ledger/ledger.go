@@ -69,6 +69,8 @@ type head struct {
 	Level         int    `json:"level"`
 	Held          bool   `json:"held"`
 	Scrub         uint64 `json:"scrub"`
+
+	Plan api.PlanCopy `json:"plan,omitzero"`
 }
 
 // Open begins a new leader's term from the records that earlier Changes left.

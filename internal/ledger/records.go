@@ -2,7 +2,7 @@ package ledger
 
 // The stored form is a set of keys and values:
 //
-//	head                  the ledger's name, term, menu, level, hold and scrub
+//	head                  the ledger's name, term, menu, level, hold and scrub, and the readouts' plan
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
 //	run/RUN               a run

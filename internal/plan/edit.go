@@ -49,7 +49,7 @@ func (k *Keeper) editRun(now time.Time) bool {
 		return false
 	}
 	*p = Plan{
-		Stamp: p.Stamp, Run: *run, Stores: p.Stores, Absent: p.Absent,
+		Stamp: p.Stamp, Run: *run, Stores: p.Stores, Absent: p.Absent, Unsecured: true,
 		Settings: []Setting{{Menu: k.orders.Menu, Level: k.orders.Level}},
 		Menus:    map[string][]byte{k.orders.Menu: k.orders.MenuText},
 	}
@@ -78,12 +78,20 @@ func (k *Keeper) ordersApply() bool {
 	return p.Active() && k.orders.Run != nil && k.orders.Run.Number == p.Run.Number
 }
 
+// adrift reports whether the plan of a fed run came from control, and no readout
+// has been fed since. Nothing then says which blocks are still to come.
+func (k *Keeper) adrift() bool {
+	run := &k.record.Plan.Run
+	fed := func(p peer) bool { return p.progress.Run == run.Number && p.progress.BeamNs > 0 }
+	return run.External && k.recalledRun == run.Number && !slices.ContainsFunc(k.peers, fed)
+}
+
 // editSetting appends a change of menu or level. It waits until the plan so far
 // is settled: only then has every present readout said how far it has got since
 // it stopped answering the dispatcher before.
 func (k *Keeper) editSetting(now time.Time) bool {
 	p := &k.record.Plan
-	if !k.ordersApply() || k.settled < len(p.Settings) {
+	if !k.ordersApply() || k.settled < len(p.Settings) || k.adrift() {
 		return false
 	}
 	last := p.Settings[len(p.Settings)-1]
@@ -94,6 +102,7 @@ func (k *Keeper) editSetting(now time.Time) bool {
 	p.Settings = append(slices.Clip(p.Settings), Setting{FromBlock: from, Menu: k.orders.Menu, Level: k.orders.Level})
 	p.Menus = maps.Clone(p.Menus)
 	p.Menus[k.orders.Menu] = k.orders.MenuText
+	p.Unsecured = true
 	return true
 }
 
@@ -102,7 +111,7 @@ func (k *Keeper) editStop(now time.Time) bool {
 	if !k.ordersApply() || !k.orders.Run.Stop || p.StopBlock != 0 {
 		return false
 	}
-	p.StopBlock = k.comingBlock(now)
+	p.StopBlock, p.Unsecured = k.comingBlock(now), true
 	return true
 }
 

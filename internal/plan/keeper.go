@@ -26,6 +26,7 @@ const (
 // peer is what a Keeper knows of a readout, itself included.
 type peer struct {
 	promised bool // to the keeper's own term
+	blank    bool // it said so in that term, and has not been informed since
 	stamp    Stamp
 	progress Progress
 	moved    time.Time // when it was last seen to keep up with the beam
@@ -49,11 +50,16 @@ type Keeper struct {
 	// inquiring means that it calls the others only to learn their term.
 	inquiring bool
 	start     time.Time // of the plan's run, on the monotonic clock
+
+	recalling, recalled bool      // control's copy is needed, or has been seen, in this term
+	recalledRun         uint32    // that copy's
+	copied              gist      // of the plan that control last took
+	notDue              time.Time // when there was last no call to make to control
 }
 
 // NewKeeper resumes readout self, of so many, from its record.
 func NewKeeper(now time.Time, self, readouts int, boot uint64, record Record) *Keeper {
-	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1, called: now}
+	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1, called: now, notDue: now}
 	for i := range k.peers {
 		k.peers[i].moved = now
 	}
@@ -146,11 +152,12 @@ func (k *Keeper) Answer(now time.Time, s Sync) Status {
 	if s.Term >= k.record.Promised && s.Term.Readout() < len(k.peers) {
 		k.follow(s.Term)
 		k.observe(now, s.Term.Readout(), s.Progress)
-		if s.Plan != nil {
+		if s.Plan != nil && (k.record.Informed || s.Vouched) {
 			k.adopt(*s.Plan)
+			k.record.Informed = true
 		}
 	}
-	status := Status{Promised: k.record.Promised, Stamp: k.record.Plan.Stamp, Progress: k.peers[k.self].progress}
+	status := Status{Promised: k.record.Promised, Stamp: k.record.Plan.Stamp, Progress: k.peers[k.self].progress, Blank: !k.record.Informed}
 	if own := k.record.Plan; s.Stamp.Before(own.Stamp) {
 		status.Plan = &own
 	}
@@ -169,8 +176,8 @@ func (k *Keeper) adopt(p Plan) {
 func (k *Keeper) SyncFor(readout int) Sync {
 	own := k.record.Plan
 	s := Sync{Term: k.record.Promised, Stamp: own.Stamp, Progress: k.peers[k.self].progress}
-	if k.role == leading && k.peers[readout].stamp != own.Stamp {
-		s.Plan = &own
+	if p := &k.peers[readout]; k.role == leading && (p.stamp != own.Stamp || p.blank) {
+		s.Plan, s.Vouched = &own, p.blank
 	}
 	return s
 }
@@ -183,7 +190,10 @@ func (k *Keeper) Hear(now time.Time, readout int, s Status) {
 	if k.role != leading && s.Plan != nil {
 		k.adopt(*s.Plan)
 	}
-	k.peers[readout].promised = s.Promised == k.record.Promised
+	if k.role == leading && s.Blank && !k.peers[readout].blank {
+		k.ask() // it may have forgotten a promise to a later dispatcher
+	}
+	k.peers[readout].promised, k.peers[readout].blank = s.Promised == k.record.Promised, s.Blank
 	k.peers[readout].stamp = s.Stamp
 	k.observe(now, readout, s.Progress)
 }
@@ -206,7 +216,10 @@ func (k *Keeper) Step(now time.Time, own Progress) {
 	}
 	if k.role == leading {
 		k.edit(now)
-		k.settle()
+		k.settle(now)
+	}
+	if !k.ControlDue() {
+		k.notDue = now
 	}
 }
 
@@ -251,8 +264,9 @@ func (k *Keeper) shouldLead(now time.Time) bool {
 func (k *Keeper) ask() {
 	k.record.Promised = k.record.Promised.next(k.self, k.boot)
 	k.role, k.settled = asking, -1
+	k.recalling, k.recalled = false, false
 	for i := range k.peers {
-		k.peers[i].promised = i == k.self
+		k.peers[i].promised, k.peers[i].blank = i == k.self, i == k.self && !k.record.Informed
 	}
 }
 
@@ -264,18 +278,34 @@ func (k *Keeper) countPromises(now time.Time) {
 			return
 		}
 	}
-	k.role = leading
+	if !k.recall(now) {
+		return
+	}
+	k.role, k.record.Informed = leading, true
 	k.record.Plan.Absent = without.Absent
 	k.record.Plan.Stamp = Stamp{Term: k.record.Promised}
 }
 
-// settle counts the plan as safe to act on once all present readouts hold it.
-func (k *Keeper) settle() {
+// held reports whether all present readouts hold the plan.
+func (k *Keeper) held() bool {
 	p := &k.record.Plan
 	for i := range k.peers {
 		if i != k.self && k.peers[i].stamp != p.Stamp && !p.IsAbsent(i) {
-			return
+			return false
 		}
+	}
+	return true
+}
+
+// settle counts the plan as safe to act on once it is held and secure.
+func (k *Keeper) settle(now time.Time) {
+	p := &k.record.Plan
+	if !k.held() || p.Unsecured && !k.secure(now) {
+		return
+	}
+	if p.Unsecured {
+		p.Unsecured = false
+		p.Stamp.Edit++
 	}
 	k.settled = len(p.Settings)
 	if p.StopBlock != 0 && !p.StopAgreed {

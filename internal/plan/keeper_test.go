@@ -6,22 +6,26 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/ledger"
 )
 
 // readouts is keepers on a perfect network, but for those that are down.
 type readouts struct {
-	now      time.Time
-	run      api.Run
-	keepers  []*Keeper
-	down     map[int]bool
-	spill    float64
-	boots    uint64
-	progress []Progress // by readout; nil: they follow the clock
+	now         time.Time
+	run         api.Run
+	keepers     []*Keeper
+	down        map[int]bool
+	spill       float64
+	boots       uint64
+	control     *ledger.Ledger
+	controlDown bool
+	progress    []Progress // by readout; nil: they follow the clock
 }
 
 func newReadouts(n int) *readouts {
 	r := &readouts{now: time.Unix(1e9, 0), down: map[int]bool{}}
 	r.run = api.Run{Number: 1, Start: r.now, Block: time.Second}
+	r.control, _ = ledger.Open(ledger.Config{}, nil, r.now) // fails only on a bad record
 	for i := range n {
 		r.keepers = append(r.keepers, NewKeeper(r.now, i, n, 0, Record{}))
 	}
@@ -31,12 +35,13 @@ func newReadouts(n int) *readouts {
 }
 
 func (r *readouts) order(menu string, absent ...int) {
+	r.control.PutMenu("test", api.Menu{Version: menu, Text: []byte(menu)}, r.now)
 	for _, k := range r.keepers {
 		k.Obey(api.Orders{Run: &r.run, Menu: menu, MenuText: []byte(menu), Absent: absent})
 	}
 }
 
-// restart brings a readout back with the given disk, and with control down.
+// restart brings a readout back with the given disk, and with no orders.
 func (r *readouts) restart(i int, disk Record) {
 	r.boots++
 	r.keepers[i], r.down[i] = NewKeeper(r.now, i, len(r.keepers), r.boots, disk), false
@@ -53,6 +58,9 @@ func (r *readouts) pass(d time.Duration) {
 				own = r.progress[i]
 			}
 			k.Step(r.now, own)
+			if call, due := k.CallControl(); due && !r.controlDown {
+				k.HearControl(call, r.control.KeepPlan(call.PlanCopy))
+			}
 			for j, other := range r.keepers {
 				if j != i && k.Calling() && !r.down[j] {
 					k.Hear(r.now, j, other.Answer(r.now, k.SyncFor(j)))
@@ -92,6 +100,7 @@ func TestAWipedDispatcherGetsThePlanBackWithControlDown(t *testing.T) {
 	r.order("second")
 	r.pass(time.Second)
 	before := *r.dispatching(t, 0)
+	r.controlDown = true
 	r.restart(0, Record{})
 	r.pass(time.Second)
 	p := r.dispatching(t, 0)

@@ -1,4 +1,4 @@
-// Package plan is how the readouts agree, with no help from control, on which
+// Package plan is how the readouts agree on which
 // of them dispatches and on each block's menu and prescale level.
 //
 // The dispatcher writes a Plan and every readout keeps it on disk. A block is
@@ -6,6 +6,7 @@
 // readouts are always a majority, so a later dispatcher, which first asks all of
 // them, finds every plan that was ever acted on. Terms fence the earlier one:
 // a readout that has promised a term answers no grant of an older one.
+// Control keeps a copy, which is needed only when readouts lose their disks.
 //
 // The package has no I/O and no clock.
 package plan
@@ -69,6 +70,9 @@ type Plan struct {
 	// StopAgreed means that all present readouts held StopBlock, so that no later
 	// dispatcher can choose another. Only then may a readout end the run, which it cannot undo.
 	StopAgreed bool `json:"stop_agreed,omitempty"`
+	// Unsecured means that the last setting or the stop could yet be lost with one
+	// disk, and so must not be acted on.
+	Unsecured bool `json:"unsecured,omitempty"`
 	// Finished means that the whole run is released, and that the ledger has its blocks.
 	Finished bool `json:"finished"`
 }
@@ -110,6 +114,9 @@ func (p *Plan) IsAbsent(readout int) bool {
 type Record struct {
 	Promised Term `json:"promised"`
 	Plan     Plan `json:"plan"`
+	// Informed means that a dispatcher has vouched for a plan on this disk. Until
+	// then the readout may have forgotten plans and promises.
+	Informed bool `json:"informed,omitempty"`
 }
 
 // Progress is how far one readout has got in a run.
@@ -134,6 +141,8 @@ type Sync struct {
 	Stamp    Stamp    `json:"stamp"`
 	Plan     *Plan    `json:"plan,omitempty"`
 	Progress Progress `json:"progress"`
+	// Vouched means that the dispatcher took the lead knowing that this readout was blank.
+	Vouched bool `json:"vouched,omitempty"`
 }
 
 // Status answers a Sync, once what it says is on the readout's disk.
@@ -143,4 +152,5 @@ type Status struct {
 	Stamp    Stamp    `json:"stamp"`
 	Plan     *Plan    `json:"plan,omitempty"`
 	Progress Progress `json:"progress"`
+	Blank    bool     `json:"blank,omitempty"` // its record is not Informed
 }

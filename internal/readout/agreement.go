@@ -33,6 +33,7 @@ type agreement struct {
 	intake  *intake
 	current atomic.Pointer[view]
 	nudges  []chan struct{} // by readout: call it now
+	copyDue chan struct{}   // call control now
 
 	mu      sync.Mutex
 	keeper  *plan.Keeper
@@ -52,7 +53,7 @@ func newAgreement(env node.Env, in *intake) (*agreement, error) {
 		return nil, err
 	}
 	readouts := len(env.Site.Of(site.Readout))
-	a := &agreement{Env: env, intake: in, edited: record.Plan, keeper: plan.NewKeeper(time.Now(), env.Node.Index, readouts, env.Boot, record)}
+	a := &agreement{Env: env, intake: in, copyDue: make(chan struct{}, 1), edited: record.Plan, keeper: plan.NewKeeper(time.Now(), env.Node.Index, readouts, env.Boot, record)}
 	a.current.Store(&view{Record: record, superseded: make(chan struct{})})
 	for range readouts {
 		a.nudges = append(a.nudges, make(chan struct{}, 1))
@@ -111,6 +112,9 @@ func (a *agreement) update(change func(k *plan.Keeper, now time.Time)) {
 	if rewritten {
 		a.nudge()
 	}
+	if k.ControlDue() {
+		signal(a.copyDue)
+	}
 }
 
 // save syncs the record. A readout whose disk fails goes on like one whose disk
@@ -126,9 +130,35 @@ func (a *agreement) save(record plan.Record) {
 // nudge has every readout called now.
 func (a *agreement) nudge() {
 	for _, n := range a.nudges {
+		signal(n)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// callControl keeps control's copy of the plan in step, and fetches it when the keeper needs it.
+func (a *agreement) callControl(ctx context.Context) {
+	for {
 		select {
-		case n <- struct{}{}:
-		default:
+		case <-ctx.Done():
+			return
+		case <-a.copyDue:
+		}
+		a.mu.Lock()
+		call, due := a.keeper.CallControl()
+		a.mu.Unlock()
+		if !due {
+			continue
+		}
+		if kept, err := a.Control.KeepPlan(ctx, call.PlanCopy); err == nil {
+			a.update(func(k *plan.Keeper, _ time.Time) { k.HearControl(call, kept) })
+		} else if pace.Sleep(ctx, stepEvery) {
+			a.Log.Warn("cannot compare the plan with control's copy", "error", err)
 		}
 	}
 }

@@ -21,12 +21,18 @@ func TestAnOldViewStopsAtTheBlockThatANewerPlanChanges(t *testing.T) {
 		t.Fatal(err)
 	}
 	run := api.Run{Number: 1, Start: time.Now(), Block: time.Hour}
-	a.obey(api.Orders{Run: &run, Menu: "first"})
+	order := func(menu string) {
+		a.obey(api.Orders{Run: &run, Menu: menu})
+		for call, due := a.keeper.CallControl(); due; call, due = a.keeper.CallControl() {
+			a.update(func(k *plan.Keeper, _ time.Time) { k.HearControl(call, api.PlanCopy{}) })
+		}
+	}
+	order("first")
 	old := a.view()
 	if limit := a.blockLimit(old); limit != math.MaxUint64 {
 		t.Fatalf("the limit is %d before any change", limit)
 	}
-	a.obey(api.Orders{Run: &run, Menu: "second"})
+	order("second")
 	if stale, fresh := a.blockLimit(old), a.blockLimit(a.view()); stale != 1 || fresh != math.MaxUint64 {
 		t.Errorf("the limit is %d under the old plan and %d under the new", stale, fresh)
 	}

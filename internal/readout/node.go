@@ -57,6 +57,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { return r.intake.boards.Serve(ctx, boards) })
 	group.Go(func() error { return r.intake.follow(ctx, r.agreement) })
 	group.Go(func() error { r.agreement.run(ctx); return nil })
+	group.Go(func() error { r.agreement.callControl(ctx); return nil })
 	group.Go(func() error { r.hostDispatcher(ctx); return nil })
 	group.Go(func() error { env.Heartbeats(ctx, r.ready, r.agreement.obey); return nil })
 	group.Go(func() error { r.accept(ctx, peers); return nil })

@@ -29,6 +29,7 @@ type readout struct {
 	waiting []func() // for that lock
 	calls   []bool   // by readout: one is under way
 	nudged  []bool
+	copying bool     // a call to control is under way
 	holding *holding // nil between runs
 	session *session // nil unless it dispatches
 }
@@ -86,6 +87,10 @@ func (r *readout) update(change func(k *plan.Keeper, now time.Time), then func()
 		change(k, r.wallClock())
 		k.Step(r.wallClock(), r.progress())
 		r.edited = k.Record().Plan
+		if k.ControlDue() && !r.copying {
+			r.copying = true
+			r.soon(func() { r.locked(r.callControl) })
+		}
 		v := view{Record: k.Record(), calling: k.Calling(), leading: k.Leading(), settledBelow: k.BlockLimit()}
 		if v.Promised == r.view.Promised && v.Plan.Stamp == r.view.Plan.Stamp {
 			if v.calling != r.view.calling || v.leading != r.view.leading || v.settledBelow != r.view.settledBelow {
@@ -95,6 +100,16 @@ func (r *readout) update(change func(k *plan.Keeper, now time.Time), then func()
 			return
 		}
 		r.save(v, then)
+	})
+}
+
+func (r *readout) callControl() {
+	call, due := r.keeper.CallControl()
+	if r.copying = due; !due {
+		return
+	}
+	ask(r.process, func(l *ledger.Ledger, _ time.Time) (api.PlanCopy, error) { return l.KeepPlan(call.PlanCopy), nil }, func(kept api.PlanCopy, _ error) {
+		r.update(func(k *plan.Keeper, _ time.Time) { r.copying = false; k.HearControl(call, kept) }, func() {})
 	})
 }
 
