@@ -31,9 +31,6 @@ func newRunStartCommand(o *options) *cobra.Command {
 		Short: "Start a run, once the nodes are ready",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) (err error) {
-			if err := checkRate(request.Rate, c.Site.Scenario); err != nil {
-				return err
-			}
 			if length != 0 {
 				request.Beam = []scenario.Phase{{For: length, Rate: 1}}
 			}
@@ -66,19 +63,6 @@ func newRunStartCommand(o *options) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("boards", "rate")
 	cmd.MarkFlagsMutuallyExclusive("boards", "for")
 	return cmd
-}
-
-// mostOverload is how far a run's rate may exceed the one that sized the readouts'
-// memory. It leaves room for overload drills, and stops a slip of the keyboard
-// whose dead time would take the farm hours to record.
-const mostOverload = 10
-
-func checkRate(rate float64, sized scenario.Scenario) error {
-	if peak := sized.PeakRate(); rate > mostOverload*peak {
-		return fmt.Errorf("--rate %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
-			"start the cluster with a scenario of a higher rate", rate, mostOverload, peak)
-	}
-	return nil
 }
 
 // menuForRun returns the version of the menu that name stands for, storing the

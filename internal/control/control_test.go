@@ -148,13 +148,15 @@ func TestEachCredentialMayDoOnlyItsPart(t *testing.T) {
 func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	for cause, err := range map[string]error{
-		"at most 4096 bytes": errOf(c.reader.Menu(ctx, strings.Repeat("a", 5000))),
-		"bad.yaml":           errOf(c.operator.PutMenu(ctx, "bad.yaml", []byte("nonsense: 1"))),
-		"rate":               errOf(c.operator.StartRun(ctx, api.StartRun{Rate: -1})),
-		"no menu":            errOf(c.operator.StartRun(ctx, api.StartRun{})),
-		"no run":             errOf(c.reader.Blocks(ctx, api.BlockQuery{Run: 1})),
-		"farm-9":             c.operator.SetStanding(ctx, "farm-9", api.Retired),
-		"site file":          errOf(c.node.Heartbeat(ctx, api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 5, Host: "h"}})),
+		"at most 4096 bytes":         errOf(c.reader.Menu(ctx, strings.Repeat("a", 5000))),
+		"bad.yaml":                   errOf(c.operator.PutMenu(ctx, "bad.yaml", []byte("nonsense: 1"))),
+		"rate":                       errOf(c.operator.StartRun(ctx, api.StartRun{Rate: -1})),
+		"rate of 1000000000 is over": errOf(c.operator.StartRun(ctx, api.StartRun{Rate: 1e9})),
+		"have memory for":            errOf(c.operator.StartRun(ctx, api.StartRun{Beam: []scenario.Phase{{For: time.Second, Rate: 50}}})),
+		"no menu":                    errOf(c.operator.StartRun(ctx, api.StartRun{})),
+		"no run":                     errOf(c.reader.Blocks(ctx, api.BlockQuery{Run: 1})),
+		"farm-9":                     c.operator.SetStanding(ctx, "farm-9", api.Retired),
+		"site file":                  errOf(c.node.Heartbeat(ctx, api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 5, Host: "h"}})),
 	} {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want an error that says %q", err, cause)

@@ -12,6 +12,10 @@ import (
 const (
 	maxTokenBytes = 128
 	maxPhases     = 4096
+	// mostOverload is how far a run's rate may exceed the one that sized the readouts'
+	// memory. It leaves room for overload drills, and stops a slip of the keyboard
+	// whose dead time would take the farm hours to record.
+	mostOverload = 10
 )
 
 func (l *leader) runs(c caller, _ api.None) ([]api.RunInfo, error) {
@@ -92,6 +96,13 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	}
 	if err := sc.Check(); err != nil {
 		return api.Run{}, api.ErrInvalid.With("%v", err)
+	}
+	if len(request.Beam) == 0 {
+		sc.Beam = nil // the run is constant, whatever the site's phases
+	}
+	if peak, sized := max(sc.Rate, sc.PeakRate()), l.site.Scenario.PeakRate(); peak > mostOverload*max(sized, l.site.Scenario.Rate) {
+		return api.Run{}, api.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
+			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
 		notReady := cmp.Or(checkRunnable(book, request.Menu), l.roster.checkReady(book.Members(), request.Partial, now))
