@@ -132,16 +132,20 @@ func (s *shift) judge(ctx context.Context, a *attempt, built *slice, offsetsAt i
 	for i := range batch.IDs {
 		batch.IDs[i] = a.Range.First + uint64(i)
 	}
-	inTime := ctx
-	if a.Age < s.timing.Live && s.writer.Fill() < parkingCap {
-		var cancel context.CancelFunc
-		inTime, cancel = context.WithTimeout(ctx, max(leastJudging, time.Until(a.collided.Add(s.timing.Park))))
-		defer cancel()
-	}
+	inTime, cancel := s.inTime(ctx, a)
+	defer cancel()
 	if _, err := s.pool.Judge(inTime, batch, outcomes); err != nil {
 		return nil, err
 	}
 	return outcomes, ctx.Err()
+}
+
+// inTime ends when the rest of a slice is to be parked unjudged, if it may be.
+func (s *shift) inTime(ctx context.Context, a *attempt) (context.Context, context.CancelFunc) {
+	if a.Age >= s.timing.Live || s.writer.Fill() >= parkingCap {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, max(leastJudging, time.Until(a.collided.Add(s.timing.Park))))
 }
 
 func (b *Builder) count(job *fetch.Job, outcomes []parcel.Outcome, p *parcel.Parcel) {

@@ -6,8 +6,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/segment/segmenttest"
+	"valmont.example/kestrel/internal/store"
+	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/storeclient"
 )
 
@@ -36,5 +40,23 @@ func TestASliceThatWaitsForRoomInTheWriterIsNotSaidToBeInStageOne(t *testing.T) 
 		s.mu.Lock()
 		at = blocked.stage
 		s.mu.Unlock()
+	}
+}
+
+// Stage one has a deadline only while what it leaves may be parked unjudged.
+func TestNothingIsParkedUnjudgedOnceTheBufferIsHalfFull(t *testing.T) {
+	stores := storetest.Start(t, 2, func(c *store.Config) { c.BufferBytes = 1 << 20 })
+	s := &shift{Builder: &Builder{writer: stores.Client().NewWriter(time.Hour), timing: dispatch.TimingFor(1, 2*time.Second)}}
+	defer s.writer.Close()
+	for n := uint64(0); s.writer.Fill() < 0.6; n++ {
+		if err := <-s.writer.Write(segmenttest.Parcel(n, 1, 30_000)); err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := s.inTime(t.Context(), &attempt{collided: time.Now()})
+		_, parks := ctx.Deadline()
+		cancel()
+		if fill := s.writer.Fill(); parks != (fill < 0.5) {
+			t.Errorf("with the buffer %.0f%% full, parking unjudged is %v", 100*fill, parks)
+		}
 	}
 }
