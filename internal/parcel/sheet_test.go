@@ -162,3 +162,13 @@ func TestAmongWeakSheetsTheVerdictThatLostLeastWins(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// The first attempt did without a readout, and was released. The second found that it had had no room.
+func TestDeadTimeForWantOfRoomLosesToIncomplete(t *testing.T) {
+	sheet := func(reason Reason, weak bool) Sheet {
+		return Sheet{Weak: weak, Verdicts: []Verdict{{Range: ids.One(0), Outcome: Outcome{Reason: reason}}}}
+	}
+	if won := Winners([]Sheet{sheet(DeadTime, false), sheet(Incomplete, true)}, nil); len(won[0].Verdicts) != 0 || len(won[1].Verdicts) != 1 {
+		t.Errorf("the winners are %+v", won)
+	}
+}

@@ -11,20 +11,20 @@ type Grade uint8
 const (
 	Firm       Grade = iota // it rests on no readout's restart or absence
 	WeakPartly              // Incomplete, on a weak sheet
-	WeakDead                // DeadTime, on a weak sheet
+	WeakDead                // DeadTime, on any sheet: an attempt may have done without the readout that had no room
 	Grades                  // how many there are
 )
 
 // Graded is the set of IDs whose verdict has the grade.
 func (s *Sheet) Graded(g Grade) ids.Set {
-	if !s.Weak && g != Firm {
+	if !s.Weak && g == WeakPartly {
 		return nil
 	}
 	return s.Select(func(v *Verdict) bool {
 		switch {
 		case s.Weak && v.Reason == Incomplete:
 			return g == WeakPartly
-		case s.Weak && v.Reason == DeadTime:
+		case v.Reason == DeadTime:
 			return g == WeakDead
 		}
 		return g == Firm
