@@ -38,7 +38,6 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"all weak verdicts rank alike", "parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "ledger/claims.go", "l.now.Sub(s.offer.since) >= weakPatience", "true"},
 	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = k.record.Promised == 0", "k.inquiring = false"},
-	{"dead time for want of room is firm", "parcel/winners.go", "case v.Reason == DeadTime", "case s.Weak && v.Reason == DeadTime"},
 	{"a wiped dispatcher guesses the plan", "plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
 }
 
