@@ -176,6 +176,9 @@ func (k *Keeper) adopt(p Plan) {
 func (k *Keeper) SyncFor(readout int) Sync {
 	own := k.record.Plan
 	s := Sync{Term: k.record.Promised, Stamp: own.Stamp, Progress: k.peers[k.self].progress}
+	if k.role == following {
+		s.Term = 0 // an inquiry, which must not pass for a call of the dispatcher
+	}
 	if p := &k.peers[readout]; k.role == leading && (p.stamp != own.Stamp || p.blank) {
 		s.Plan, s.Vouched = &own, p.blank
 	}
@@ -210,7 +213,7 @@ func (k *Keeper) Step(now time.Time, own Progress) {
 		k.ask()
 	}
 	// A dispatcher that is back on an empty disk does not know that the others wait for it.
-	k.inquiring = k.record.Promised == 0 && now.Sub(k.called) > stuckAfter+time.Duration(k.self)*time.Second
+	k.inquiring = !k.record.Informed && k.role == following && now.Sub(k.called) > stuckAfter+time.Duration(k.self)*time.Second
 	if k.role == asking {
 		k.countPromises(now)
 	}

@@ -222,3 +222,17 @@ func TestAWipedSuccessorLearnsThatItIsTheDispatcher(t *testing.T) {
 		t.Errorf("the plan is %+v", p)
 	}
 }
+
+// Each would otherwise wait for the other to dispatch.
+func TestAWipedDispatcherThatPromisesAnOlderTermStillLearnsItsOwn(t *testing.T) {
+	r := newReadouts(3)
+	late := r.keepers[0].SyncFor(1)
+	r.order("first", 0)
+	r.pass(time.Second)
+	r.order("first")
+	r.pass(time.Second)
+	r.restart(1, Record{})
+	r.keepers[1].Answer(r.now, late)
+	r.pass(6 * time.Second)
+	r.dispatching(t, 1)
+}

@@ -37,7 +37,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"marks past the stop are dispatched", "plan/plan.go", "return p.Run.Number == run && p.StopBlock != 0", "return false && p.StopBlock != 0"},
 	{"all weak verdicts rank alike", "parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "ledger/claims.go", "l.now.Sub(s.offer.since) >= weakPatience", "true"},
-	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = k.record.Promised == 0", "k.inquiring = false"},
+	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = !k.record.Informed", "k.inquiring = false"},
 	{"a wiped dispatcher guesses the plan", "plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
 }
 
