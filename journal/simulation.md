@@ -22,7 +22,7 @@ held across the plan's fsync, since that is where its races are. Each schedule d
 ## Bugs found
 
 All were in code that had already passed its own tests and dozens of fills with random faults. Each has a regression test in
-its package. Each fix is also undone by a planted bug, whose first failing seed shows how rare it is.
+its package. Each fix is also undone by a planted bug, whose first failing seed at the time shows how rare it is.
 
 | Bug | Effect | Fix | Seed when undone |
 |---|---|---|---|
@@ -41,36 +41,55 @@ The 10 s is a trade. A rolled-back disk cannot always be noticed, so the last ra
 gone for good. So with a store down, blocks with weak verdicts close 10 s later, and a rack that loses its disks while another is
 silent for longer than that can still turn a released event into dead time.
 
-## Found and not fixed
+## A harsher mix
 
 With those fixes 100,000 schedules passed. The mix was then made harsher (up to 29 faults in place of 11, and more of them on
-readouts), and 7 of 100,000 fail. They are left failing.
+readouts), and 7 of 100,000 failed, from the first two bugs below. Fixing them moved every schedule's timing, which showed two more.
+Now all 100,000 pass.
 
-| Seeds | What happens | What a fix needs |
+| Seeds, before the fix | What happened | Fix |
 |---|---|---|
-| 22176, 52508, 63751, 65243, 76976, 82241 | Of two readouts, the one with the newest plan loses its disk, and the other is or was absent. The run goes on from an older plan or none, and a block gets two menus | A copy of the plan outside the readouts, or a refusal to resume the run |
-| 32174 | Weak offers fill the only store of a rack. They wait for a lone copy with better verdicts, which is 18% of a buffer and finds no room there | Copies that an offer waits for must be let past the buffer's limit |
+| 22176, 52508, 63751, 65243, 76976, 82241 | Of two readouts, the one with the newest plan lost its disk, and the other was or had been absent. The run went on from an older plan or none, and a block got two menus | Control keeps a copy of the plan |
+| 32174 | Weak offers filled the only store of a rack. They waited for a lone copy with better verdicts, which was 18% of a buffer and found no room there | The copy of an unclaimed segment may pass the buffer's limit |
+| 36681 | An event was released as `incomplete` while a readout was absent. A late twin found that this readout had had no room, and its dead time was not weak, so it won | All dead time has the lowest grade |
+| 46, under a planted bug that only changed the timing | A wiped dispatcher promised an older term to a late call, and so never asked for its own. The run never ended | It asks until a dispatcher has given it a plan |
+
+Each has a regression test. The last two showed once each in over 100,000 schedules, so a clean batch does not prove that no more are left.
+
+Only the last of these ways to keep the plan was built:
+
+| Option | Verdict |
+|---|---|
+| Refuse to resume a run that the readouts cannot vouch for | Safe, but its open blocks never close |
+| Have control commit every change first | A dispatcher whose call is unanswered cannot tell if it landed. So control's failure at that moment would stop the beam on any site |
+| Hand the settings back in the orders | Orders can be stale, and lack the stop. In seed 63751 a finished run was taken up again |
+| Always send control a copy, and [wait for it](../docs/architecture.md#the-plan) only where the readouts are too few | With all of three or more present, the beam never waits for control |
+
+Two holders are not enough to do without control: of two readouts, one can be wiped while the other is absent. The wait on a small
+site is a trade, ended after 10 s once spill is at 80%, to keep it short of dead time. In a real fill, a lone readout was wiped between two
+switches of menu. All 10 blocks closed, 3 of them damaged by the 1,059 events that it lost or missed.
 
 ## Planted bugs
 
-The first failing seed, with seeds tried from 1 on four cores:
+A failing seed, with seeds tried from 1 on eight cores:
 
 | Bug | Seed | Caught as |
 |---|---|---|
-| Release before the second sync | 1 | Early release |
-| Both copies in one rack | 22 | Early release |
-| A dropped slice is released | 5 | Early release |
-| A lost builder keeps its slices | 58 | No progress |
-| A batch is freed by a part of its releases | 3 | An event dropped without its release |
-| Dispatch past an unsettled setting | 778 | Two settings in a block |
-| A setting or stop is put in an open block | 1 | A released event with no decision |
-| A stale commit | 180 | A complete block that changed |
-| A block closes by count, from its first result to its last | 1 | An archive task that can never be done |
-| A lone copy wins | 2 | A segment that counts on one rack |
-| Weak claims do not wait | 41 | A released event as dead time |
-| A wiped store is believed to have its copies | 5 | An archive that is never repaired |
-| A restarted readout's loss is not weak | 41 | A released event as dead time |
-| Verdicts that lost are judged too | 4 | The ledger refuses the result |
+| Release before the second sync | 6 | Early release |
+| Both copies in one rack | 76 | Early release |
+| A dropped slice is released | 1 | Early release |
+| A lost builder keeps its slices | 40 | No progress |
+| A batch is freed by a part of its releases | 7 | An event dropped without its release |
+| Dispatch past an unsettled setting | 2,696 | Two settings in a block |
+| A setting or stop is put in an open block | 4 | A released event with no decision |
+| A stale commit | 930 | A panic |
+| A block closes by count, from its first result to its last | 5 | An archive task that can never be done |
+| A lone copy wins | 6 | A segment that counts on one rack |
+| Weak claims do not wait | 117 | A released event as `incomplete` |
+| A wiped store is believed to have its copies | 2 | An archive that is never repaired |
+| A restarted readout's loss is not weak | 117 | A released event as `incomplete` |
+| Verdicts that lost are judged too | 1 | The ledger refuses the result |
+| A wiped dispatcher guesses the plan | 3,626 | Two settings in a block |
 
 ## Wrong turns
 
