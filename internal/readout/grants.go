@@ -130,7 +130,7 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error
 func within(index []uint32, maxBytes int) ([]uint32, int) {
 	bytes := 0
 	for i, entry := range index {
-		more := bytes + hold.RecordBytes(entry)
+		more := bytes + wire.RecordBytes(entry)
 		if maxBytes > 0 && i > 0 && more > maxBytes {
 			return index[:i], bytes
 		}

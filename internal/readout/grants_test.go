@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/wire"
 )
 
 func TestAPieceEndsWithinItsGrant(t *testing.T) {
-	index := []uint32{4, hold.Lost, 3, 0, 3}
+	index := []uint32{4, wire.Lost, 3, 0, 3}
 	for _, c := range []struct {
 		maxBytes, events int
 		want             string

@@ -30,8 +30,8 @@ type intake struct {
 	source *beam.Source
 	boards *feed.Server
 
-	taking atomic.Pointer[taking] // nil between runs
-	merged atomic.Pointer[releaseMark]
+	taking atomic.Pointer[taking]         // nil between runs
+	merged atomic.Pointer[wire.ReleaseID] // the last release that came with a grant
 }
 
 // taking is the run that is being taken.
@@ -40,15 +40,9 @@ type taking struct {
 	hold *hold.Hold
 }
 
-// releaseMark names the last release that came with a grant.
-type releaseMark struct {
-	run          uint32
-	term, serial uint64
-}
-
 func newIntake(env node.Env) (*intake, error) {
 	in := &intake{Env: env, boards: feed.NewServer(env.Node.FirstBoard, env.Node.Boards, env.Metrics)}
-	in.merged.Store(&releaseMark{})
+	in.merged.Store(&wire.ReleaseID{})
 	var err error
 	if in.source, err = beam.NewSource(env.Site.Scenario, env.Node.FirstBoard, env.Node.Boards); err != nil {
 		return nil, err
@@ -84,10 +78,10 @@ func (in *intake) release(run uint32, durable ids.Set) {
 // releaseRiding takes the release on a grant, unless another grant has brought it or a newer one.
 func (in *intake) releaseRiding(g *wire.Grant) error {
 	last := in.merged.Load()
-	if g.Release.Serial == 0 || last.run == g.Run && last.term == g.Term && last.serial >= g.Release.Serial {
+	if g.Release.Serial == 0 || last.Run == g.Run && last.Term == g.Term && last.Serial >= g.Release.Serial {
 		return nil
 	}
-	in.merged.Store(&releaseMark{g.Run, g.Term, g.Release.Serial})
+	in.merged.Store(&wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial})
 	durable, _, err := ids.Decode(g.Release.Set)
 	if err != nil {
 		return errors.Join(wire.ErrMalformed, err)

@@ -8,8 +8,8 @@ import (
 	"valmont.example/kestrel/internal/beam"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/plan"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/wire"
 )
 
 // This file mirrors readout/hold and readout/feed/generate.go.
@@ -219,15 +219,15 @@ func (h *holding) index(r ids.Range) []uint32 {
 	for i := range index {
 		switch id := r.First + uint64(i); {
 		case id >= h.book.Head.NextID:
-			index[i] = hold.Lost
+			index[i] = wire.Lost
 		case len(h.book.Overlapping(ids.One(id))) > 0:
 			index[i] = fragmentBytes
 		case h.book.Overflow.Has(id):
-			index[i] = hold.Overflow
+			index[i] = wire.Overflow
 		case h.taken.Has(id):
 			h.failf("%s has dropped event %d without its release", h.node.Name(), id)
 		default:
-			index[i] = hold.Lost
+			index[i] = wire.Lost
 		}
 	}
 	return index

@@ -28,7 +28,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a lone copy wins", "ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
 	{"weak claims do not wait", "ledger/claims.go", "heard := s.Order < byAll ||", "heard := true || s.Order < byAll ||"},
 	{"a wiped store is believed to have its copies", "ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
-	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == hold.Lost", "s.sheet.Weak || false"},
+	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 
 	// These undo the fixes of bugs that the simulation found.

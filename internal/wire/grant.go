@@ -18,6 +18,12 @@ type Release struct {
 	Set []byte
 }
 
+// ReleaseID names a release among those of all runs and terms, so that it is sent and taken once.
+type ReleaseID struct {
+	Run          uint32
+	Term, Serial uint64
+}
+
 func (r Release) append(dst []byte) []byte { return append(appendNumbers(dst, r.Serial), r.Set...) }
 
 // release reads a Release, which takes the rest of the body and shares its memory.
@@ -81,7 +87,7 @@ type Piece struct {
 	LostPackets uint32
 	// Released is all that the readout knows to be released, if that is the answer.
 	Released ids.Set
-	// Index has each event's record length, or a mark that says why there is none.
+	// Index has each event's record length, or Lost or Overflow.
 	// It begins at the grant's first event, and may end early.
 	Index []uint32
 }

@@ -7,8 +7,8 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/wire"
 )
 
 // slice turns fetched events and stage one's outcomes into a parcel.
@@ -26,7 +26,7 @@ func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice
 	s.sheet.Weak = len(job.Absent) > 0
 	for _, f := range job.Flaws {
 		s.flaws[f.ID] = append(s.flaws[f.ID], f)
-		s.sheet.Weak = s.sheet.Weak || f.Entry == hold.Lost
+		s.sheet.Weak = s.sheet.Weak || f.Entry == wire.Lost
 	}
 	return s
 }
@@ -78,7 +78,7 @@ func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte) *parcel.Parcel {
 func (s *slice) verdict(e *event.Event, flaws []fetch.Flaw, outcome parcel.Outcome) parcel.Verdict {
 	v := parcel.Verdict{Range: ids.One(e.ID), Outcome: outcome, Held: !outcome.Reason.Final()}
 	switch {
-	case slices.ContainsFunc(flaws, func(f fetch.Flaw) bool { return f.Entry == hold.Overflow }), s.oversized(e, outcome):
+	case slices.ContainsFunc(flaws, func(f fetch.Flaw) bool { return f.Entry == wire.Overflow }), s.oversized(e, outcome):
 		v.Outcome, v.Held = parcel.Outcome{Reason: parcel.DeadTime}, false
 	case len(flaws) > 0 || len(s.Absent) > 0:
 		v.Outcome, v.Boards, v.Held = parcel.Outcome{Reason: parcel.Incomplete}, e.Missing(), v.Held || len(flaws) > 0

@@ -9,8 +9,8 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/wire"
 )
 
 func TestWhatASheetSaysOfAnEvent(t *testing.T) {
@@ -37,9 +37,9 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		"killed its child":    {offsets: whole, stageOne: parcel.Suspect, reason: parcel.Suspect, held: both},
 		"never arrived":       {offsets: half, flaws: []fetch.Flaw{flaw(1, 0, "")}, reason: parcel.Incomplete, held: first},
 		"damaged":             {offsets: half, flaws: []fetch.Flaw{flaw(1, 4, "junk")}, reason: parcel.Incomplete, held: slices.Concat(first, []byte("junk"))},
-		"one readout forgot":  {offsets: half, flaws: []fetch.Flaw{flaw(1, hold.Lost, "")}, reason: parcel.Incomplete, weak: true, held: first},
-		"all forgot":          {offsets: none, flaws: []fetch.Flaw{flaw(0, hold.Lost, ""), flaw(1, hold.Lost, "")}, reason: parcel.DeadTime, weak: true},
-		"no room":             {offsets: half, flaws: []fetch.Flaw{flaw(1, hold.Overflow, "")}, reason: parcel.DeadTime},
+		"one readout forgot":  {offsets: half, flaws: []fetch.Flaw{flaw(1, wire.Lost, "")}, reason: parcel.Incomplete, weak: true, held: first},
+		"all forgot":          {offsets: none, flaws: []fetch.Flaw{flaw(0, wire.Lost, ""), flaw(1, wire.Lost, "")}, reason: parcel.DeadTime, weak: true},
+		"no room":             {offsets: half, flaws: []fetch.Flaw{flaw(1, wire.Overflow, "")}, reason: parcel.DeadTime},
 		"absent, wanted":      {offsets: half, absent: []int{1}, stageOne: parcel.Parked, reason: parcel.Incomplete, weak: true, held: first},
 		"absent, unwanted":    {offsets: half, absent: []int{1}, stageOne: parcel.Stage1, reason: parcel.Incomplete, weak: true},
 	} {

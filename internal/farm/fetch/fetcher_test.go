@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/wire"
 )
 
@@ -51,7 +50,7 @@ func TestOnlyAVouchedFlawCounts(t *testing.T) {
 }
 
 func TestTheIndexIsTheReadoutsWord(t *testing.T) {
-	for _, entry := range []uint32{0, hold.Lost, hold.Overflow} {
+	for _, entry := range []uint32{0, wire.Lost, wire.Overflow} {
 		r := startRig(t, 2, noneBusy, func(e *exchange) {
 			if e.readout == 1 {
 				e.refuse(wire.Piece{Index: []uint32{entry}})

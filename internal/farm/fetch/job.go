@@ -21,7 +21,7 @@ var (
 type Flaw struct {
 	ID      uint64
 	Readout int
-	// Entry is hold.Lost, hold.Overflow or the record's length.
+	// Entry is wire.Lost, wire.Overflow or the record's length.
 	Entry uint32
 	// Record is what did arrive, in the job's memory.
 	Record []byte

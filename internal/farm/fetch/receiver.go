@@ -9,7 +9,6 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/wire"
 )
 
@@ -79,7 +78,7 @@ func (r *receiver) place() (asked request, at int, err error) {
 	p, j := &r.piece, asked.job
 	total, largest := 0, 0
 	for _, entry := range p.Index {
-		total, largest = total+hold.RecordBytes(entry), max(largest, hold.RecordBytes(entry))
+		total, largest = total+wire.RecordBytes(entry), max(largest, wire.RecordBytes(entry))
 	}
 	events := uint64(len(p.Index))
 	if total != p.Bytes || p.Answer == wire.Sent && (events == 0 || events > asked.ids.Len()) {
@@ -143,7 +142,7 @@ func (r *receiver) verify(asked request, at int) (doubtful ids.Range) {
 	vouched := asked.vouch && xxh3.Hash(j.Data[at:][:r.piece.Bytes]) == r.piece.Hash
 	r.flaws = r.flaws[:0]
 	for i, entry := range r.piece.Index {
-		id, end := asked.ids.First+uint64(i), at+hold.RecordBytes(entry)
+		id, end := asked.ids.First+uint64(i), at+wire.RecordBytes(entry)
 		switch whole := event.Index(j.Data, at, end, j.Run, id, s.FirstBoard, r.row(j, s, id)); {
 		case whole:
 		case at == end || vouched:

@@ -16,7 +16,6 @@ import (
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/scenario"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/telemetry"
@@ -54,7 +53,7 @@ func (e *exchange) damage(id uint64) bool {
 			e.data[at+event.HeadBytes] ^= 1
 			return true
 		}
-		at += hold.RecordBytes(entry)
+		at += wire.RecordBytes(entry)
 	}
 	return false
 }

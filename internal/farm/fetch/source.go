@@ -25,21 +25,15 @@ type source struct {
 	granted    []request    // in the order of their answers
 	owingSince time.Time
 	unsent     []byte
-	eventBytes float64 // the mean record
-	told       releaseMark
-}
-
-// releaseMark names a release, so that a readout is not sent the same one twice.
-type releaseMark struct {
-	run          uint32
-	term, serial uint64
+	eventBytes float64        // the mean record
+	told       wire.ReleaseID // the last release sent on conn
 }
 
 func (s *source) grant(r request, maxBytes int) {
 	j := r.job
 	g := wire.Grant{Term: j.Term, Run: j.Run, Range: r.ids, Vouch: r.vouch, MaxBytes: maxBytes}
-	if mark := (releaseMark{j.Run, j.Term, j.Release.Serial}); mark != s.told {
-		g.Release, s.told = j.Release, mark
+	if id := (wire.ReleaseID{Run: j.Run, Term: j.Term, Serial: j.Release.Serial}); id != s.told {
+		g.Release, s.told = j.Release, id
 	}
 	if len(s.granted) == 0 {
 		s.owingSince = time.Now()
@@ -96,7 +90,7 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn}
 	segmentBytes := conn.Path().SegmentBytes
 	f.change(func() {
-		s.conn, s.told = conn, releaseMark{}
+		s.conn, s.told = conn, wire.ReleaseID{}
 		f.window.linked(segmentBytes)
 	})
 	for err == nil {

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/scenario"
 	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/wire"
 )
 
 func must(t testing.TB, err error) {
@@ -70,9 +71,9 @@ func (r *readout) read(first, end uint64, each func(id uint64, record []byte)) (
 		rest := bytes.Join(data, nil)
 		for i, n := range index {
 			switch id := first + uint64(i); n {
-			case hold.Lost:
+			case wire.Lost:
 				lost.Add(ids.One(id))
-			case hold.Overflow:
+			case wire.Overflow:
 				overflow.Add(ids.One(id))
 			default:
 				each(id, rest[:n])

@@ -8,16 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
-)
-
-// Index entries that stand in for a record's length. Length 0 means that the
-// readout was listening and nothing arrived.
-const (
-	// Lost is an event that was missed or forgotten in a restart, was damaged in
-	// the spill, or lies outside the run.
-	Lost uint32 = 1<<32 - 1
-	// Overflow is an event that found no room: dead time.
-	Overflow uint32 = 1<<32 - 2
+	"valmont.example/kestrel/internal/wire"
 )
 
 // The limits of one Read, which bound its Scratch.
@@ -51,7 +42,7 @@ func (h *Hold) Read(ctx context.Context, r ids.Range, scratch *Scratch, send fun
 	}
 	scratch.index = slices.Grow(scratch.index[:0], int(r.Len()))[:r.Len()]
 	for i := range scratch.index {
-		scratch.index[i] = Lost
+		scratch.index[i] = wire.Lost
 	}
 	marked, err := h.awaitAndPin(ctx, r, scratch)
 	if err != nil {
@@ -94,7 +85,7 @@ func (h *Hold) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Ra
 	r.End = min(r.End, h.book.Head.NextID)
 	for _, dead := range h.book.Overflow.Within(r) {
 		for id := dead.First; id < dead.End; id++ {
-			s.index[id-r.First] = Overflow
+			s.index[id-r.First] = wire.Overflow
 		}
 	}
 	s.batches = s.batches[:0]
@@ -198,11 +189,3 @@ func (m *Memory) appendPart(data [][]byte, spans []book.Span, from, to int) [][]
 }
 
 func adjoins(a, b []byte) bool { return cap(a) > len(a) && &a[:len(a)+1][len(a)] == &b[0] }
-
-// RecordBytes is the length of the record that an index entry stands for.
-func RecordBytes(entry uint32) int {
-	if entry == Lost || entry == Overflow {
-		return 0
-	}
-	return int(entry)
-}

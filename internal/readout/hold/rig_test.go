@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/wire"
 )
 
 // rig is a hold whose event id comes at id milliseconds. Tests that use time run
@@ -93,9 +94,9 @@ func (r *rig) tryRead(ctx context.Context, want ids.Range, pause func()) (c cont
 		rest := bytes.Join(data, nil)
 		for i, n := range index {
 			switch id := want.First + uint64(i); {
-			case n == Lost:
+			case n == wire.Lost:
 				c.lost.Add(ids.One(id))
-			case n == Overflow:
+			case n == wire.Overflow:
 				c.overflow.Add(ids.One(id))
 			case !bytes.Equal(rest[:n], recordOf(id)):
 				r.Errorf("event %d has the wrong bytes", id)
