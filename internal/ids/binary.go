@@ -3,6 +3,8 @@ package ids
 import (
 	"encoding/binary"
 	"errors"
+
+	"valmont.example/kestrel/internal/uvarint"
 )
 
 // ErrMalformed means that bytes are not an encoded set.
@@ -22,26 +24,20 @@ func (s Set) Append(dst []byte) []byte {
 
 // Decode reads what Append wrote, and returns the bytes after it.
 func Decode(src []byte) (Set, []byte, error) {
-	ok := true
-	next := func() uint64 {
-		v, n := binary.Uvarint(src)
-		ok = ok && n > 0
-		src = src[max(n, 0):]
-		return v
-	}
-	count := next()
-	if !ok || count > uint64(len(src)/2) {
+	in := uvarint.Reader{Rest: src}
+	count := in.Number()
+	if in.Bad || count > uint64(len(in.Rest)/2) {
 		return nil, nil, ErrMalformed
 	}
 	s := make(Set, count)
 	var at uint64
 	for i := range s {
-		first := at + next()
-		s[i] = Range{first, first + next()}
-		if !ok || s[i].Empty() || i > 0 && first <= at {
+		first := at + in.Number()
+		s[i] = Range{first, first + in.Number()}
+		if in.Bad || s[i].Empty() || i > 0 && first <= at {
 			return nil, nil, ErrMalformed
 		}
 		at = s[i].End
 	}
-	return s, src, nil
+	return s, in.Rest, nil
 }

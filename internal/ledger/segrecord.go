@@ -17,6 +17,7 @@ import (
 	"errors"
 
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/uvarint"
 )
 
 var errBadSegRecord = errors.New("it is not a segment's record")
@@ -58,30 +59,22 @@ func (s *seg) appendRecord(dst []byte) []byte {
 
 // decode reads what appendRecord wrote, and appends the copies to a list.
 func (r *segRecord) decode(src []byte, copies []storedCopy) (_ []storedCopy, err error) {
-	number := func() uint64 {
-		n, size := binary.Uvarint(src)
-		if size <= 0 {
-			err, src = errBadSegRecord, nil
-			return 0
-		}
-		src = src[size:]
-		return n
+	in := uvarint.Reader{Rest: src}
+	r.Order, r.WonSum = in.Number(), in.Number()
+	for range in.Length() {
+		copies = append(copies, storedCopy(in.Number()))
 	}
-	length := func() uint64 { // a list longer than the rest runs into an error
-		n := number()
-		return min(n, uint64(len(src))+1)
-	}
-	r.Order, r.WonSum = number(), number()
-	for range length() {
-		copies = append(copies, storedCopy(number()))
-	}
-	r.Blocks = make([]blockKey, length())
+	r.Blocks = make([]blockKey, in.Length())
 	var last uint64
 	for i := range r.Blocks {
-		r.Blocks[i] = keyOf(uint32(number()), last+number())
+		r.Blocks[i] = keyOf(uint32(in.Number()), last+in.Number())
 		last = r.Blocks[i].block()
 	}
-	r.IDs = make([]ids.Set, length())
+	r.IDs = make([]ids.Set, in.Length())
+	if in.Bad {
+		return copies, errBadSegRecord
+	}
+	src = in.Rest
 	for i := 0; i < len(r.IDs) && err == nil; i++ {
 		r.IDs[i], src, err = ids.Decode(src)
 	}

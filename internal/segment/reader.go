@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/uvarint"
 )
 
 const (
@@ -101,19 +102,13 @@ func (r *Reader) places(want ids.Set) ([]place, error) {
 	if err != nil {
 		return nil, err
 	}
-	ok := true
-	next := func(limit uint64) uint64 {
-		v, n := binary.Uvarint(rest)
-		ok = ok && n > 0 && v <= limit
-		rest = rest[max(n, 0):]
-		return min(v, limit)
-	}
+	in := uvarint.Reader{Rest: rest}
 	var places []place
-	for offset := int64(HeaderBytes); ok && len(rest) > 0; {
-		run, sheet, id := uint32(next(math.MaxUint32)), next(MaxPayloadBytes), uint64(0)
-		for count := next(uint64(len(rest))); ok && count > 0; count-- {
-			id += next(math.MaxUint64)
-			p := place{run, id, offset, int(next(MaxPayloadBytes))}
+	for offset := int64(HeaderBytes); !in.Bad && len(in.Rest) > 0; {
+		run, sheet, id := uint32(in.UpTo(math.MaxUint32)), in.UpTo(MaxPayloadBytes), uint64(0)
+		for count := in.Length(); !in.Bad && count > 0; count-- {
+			id += in.Number()
+			p := place{run, id, offset, int(in.UpTo(MaxPayloadBytes))}
 			if want == nil || want.Has(id) {
 				places = append(places, p)
 			}
@@ -121,7 +116,7 @@ func (r *Reader) places(want ids.Set) ([]place, error) {
 		}
 		offset += HeadBytes + int64(sheet)
 	}
-	if !ok {
+	if in.Bad {
 		return nil, r.malformed("index")
 	}
 	return places, nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/uvarint"
 )
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
@@ -14,42 +15,28 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 }
 
 // fields reads a body's uvarints, and remembers whether any was bad.
-type fields struct {
-	rest []byte
-	bad  bool
-}
+type fields struct{ uvarint.Reader }
 
-// upTo reads a number that may not exceed limit.
-func (f *fields) upTo(limit uint64) uint64 {
-	v, n := binary.Uvarint(f.rest)
-	if n <= 0 || v > limit {
-		f.bad = true
-		return 0
-	}
-	f.rest = f.rest[n:]
-	return v
-}
+func fieldsOf(body []byte) fields { return fields{uvarint.Reader{Rest: body}} }
 
-func (f *fields) number() uint64 { return f.upTo(1<<64 - 1) }
-
-func (f *fields) count() int { return int(f.upTo(1<<31 - 1)) }
+func (f *fields) count() int { return int(f.UpTo(1<<31 - 1)) }
 
 // slice reads a range of at most MaxSliceEvents IDs.
 func (f *fields) slice() ids.Range {
-	first := f.number()
-	r := ids.Range{First: first, End: first + f.upTo(MaxSliceEvents)}
-	f.bad = f.bad || r.End < first
+	first := f.Number()
+	r := ids.Range{First: first, End: first + f.UpTo(MaxSliceEvents)}
+	f.Bad = f.Bad || r.End < first
 	return r
 }
 
 func (f *fields) set() ids.Set {
-	s, rest, err := ids.Decode(f.rest)
-	f.rest, f.bad = rest, f.bad || err != nil
+	s, rest, err := ids.Decode(f.Rest)
+	f.Rest, f.Bad = rest, f.Bad || err != nil
 	return s
 }
 
 func (f *fields) err() error {
-	if f.bad {
+	if f.Bad {
 		return ErrMalformed
 	}
 	return nil

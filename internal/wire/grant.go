@@ -27,7 +27,10 @@ type ReleaseID struct {
 func (r Release) append(dst []byte) []byte { return append(appendNumbers(dst, r.Serial), r.Set...) }
 
 // release reads a Release, which takes the rest of the body and shares its memory.
-func (f *fields) release() Release { return Release{Serial: f.number(), Set: f.rest} }
+func (f *fields) release() Release {
+	serial := f.Number()
+	return Release{Serial: serial, Set: f.Rest}
+}
 
 // Grant lets a readout send its fragments of some events. Grants are answered in order.
 type Grant struct {
@@ -57,10 +60,10 @@ func (g *Grant) Append(dst []byte) []byte {
 
 // DecodeGrant reads a grant's body.
 func DecodeGrant(body []byte) (Grant, error) {
-	f := fields{rest: body}
+	f := fieldsOf(body)
 	g := Grant{
-		Term: f.number(), Run: uint32(f.upTo(1<<32 - 1)), Range: f.slice(), Vouch: f.upTo(1) == 1,
-		MaxBytes: int(f.upTo(1 << 40)), Release: f.release(),
+		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), Range: f.slice(), Vouch: f.UpTo(1) == 1,
+		MaxBytes: int(f.UpTo(1 << 40)), Release: f.release(),
 	}
 	return g, f.err()
 }
@@ -105,16 +108,16 @@ func (p *Piece) Append(dst []byte) []byte {
 
 // Decode reads a piece's body into p, reusing its Index.
 func (p *Piece) Decode(body []byte) error {
-	f := fields{rest: body}
+	f := fieldsOf(body)
 	*p = Piece{
-		Answer: Answer(f.upTo(uint64(Deposed))), Bytes: int(f.upTo(1 << 40)), Hash: f.number(),
-		LostPackets: uint32(f.upTo(1<<32 - 1)), Released: f.set(), Index: p.Index[:0],
+		Answer: Answer(f.UpTo(uint64(Deposed))), Bytes: int(f.UpTo(1 << 40)), Hash: f.Number(),
+		LostPackets: uint32(f.UpTo(1<<32 - 1)), Released: f.set(), Index: p.Index[:0],
 	}
-	if len(f.rest)%4 != 0 || len(f.rest)/4 > MaxSliceEvents {
+	if len(f.Rest)%4 != 0 || len(f.Rest)/4 > MaxSliceEvents {
 		return ErrMalformed
 	}
-	for at := 0; at < len(f.rest); at += 4 {
-		p.Index = append(p.Index, binary.LittleEndian.Uint32(f.rest[at:]))
+	for at := 0; at < len(f.Rest); at += 4 {
+		p.Index = append(p.Index, binary.LittleEndian.Uint32(f.Rest[at:]))
 	}
 	return f.err()
 }

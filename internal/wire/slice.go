@@ -26,9 +26,9 @@ func (a *Assign) Append(dst []byte) []byte {
 
 // DecodeAssign reads an assignment's body, and shares no memory with it.
 func DecodeAssign(body []byte) (Assign, error) {
-	f := fields{rest: bytes.Clone(body)}
-	a := Assign{Attempt: f.number(), Range: f.slice(), Block: f.number(), Age: time.Duration(f.upTo(1<<63 - 1)), Release: f.release()}
-	f.bad = f.bad || a.Range.Empty()
+	f := fieldsOf(bytes.Clone(body))
+	a := Assign{Attempt: f.Number(), Range: f.slice(), Block: f.Number(), Age: time.Duration(f.UpTo(1<<63 - 1)), Release: f.release()}
+	f.Bad = f.Bad || a.Range.Empty()
 	return a, f.err()
 }
 
@@ -77,15 +77,15 @@ func (r *Report) Append(dst []byte) []byte {
 
 // DecodeReport reads a report's body.
 func DecodeReport(body []byte) (Report, error) {
-	f := fields{rest: body}
+	f := fieldsOf(body)
 	r := Report{Credit: f.count()}
-	for range f.upTo(uint64(len(f.rest))) {
-		r.Judging = append(r.Judging, f.number())
+	for range f.Length() {
+		r.Judging = append(r.Judging, f.Number())
 	}
-	for len(f.rest) > 0 && !f.bad {
+	for len(f.Rest) > 0 && !f.Bad {
 		r.Results = append(r.Results, Result{
-			Attempt: f.number(), Ending: Ending(f.upTo(uint64(TooLarge))), Bytes: int(f.upTo(1 << 40)),
-			Judging: time.Duration(f.upTo(1<<63 - 1)), Released: f.set(),
+			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)),
+			Judging: time.Duration(f.UpTo(1<<63 - 1)), Released: f.set(),
 		})
 	}
 	return r, f.err()
