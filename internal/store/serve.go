@@ -11,8 +11,8 @@ import (
 	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/protocol"
 	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/storewire"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // session is one client's connection.
 type session struct {
 	*Store
-	protocol.Conn
+	storewire.Conn
 	socket net.Conn
 	isNode bool
 }
@@ -44,8 +44,8 @@ func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) 
 			defer hangUp()
 			defer context.AfterFunc(ctx, hangUp)()
 			direct := link.Direct(socket)
-			c := session{Store: s, Conn: protocol.Conn{Stream: direct}, socket: direct, isNode: isNode}
-			if err := c.serve(ctx); errors.Is(err, protocol.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {
+			c := session{Store: s, Conn: storewire.Conn{Stream: direct}, socket: direct, isNode: isNode}
+			if err := c.serve(ctx); errors.Is(err, storewire.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {
 				s.Log.Warn("dropped a client", "client", socket.RemoteAddr(), "error", err)
 			}
 		})
@@ -59,13 +59,13 @@ func (c *session) serve(ctx context.Context) error {
 		request, err := c.Request()
 		switch {
 		case err != nil:
-		case request.Op == protocol.Read:
+		case request.Op == storewire.Read:
 			err = c.read(ctx, request)
-		case request.Op == protocol.Check:
+		case request.Op == storewire.Check:
 			c.suspect(request.Segment)
 		case !c.isNode:
-			return c.reply(protocol.Refused, 0)
-		case request.Op == protocol.Append:
+			return c.reply(storewire.Refused, 0)
+		case request.Op == storewire.Append:
 			return c.append(request)
 		default:
 			return c.put(request)
@@ -79,28 +79,28 @@ func (c *session) serve(ctx context.Context) error {
 // readUntil sets the deadline of reads. If that fails, so does the next read.
 func (c *session) readUntil(t time.Time) { _ = c.socket.SetReadDeadline(t) }
 
-func (c *session) reply(status protocol.Status, bytes int64) error {
+func (c *session) reply(status storewire.Status, bytes int64) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return err
 	}
 	fill, room := c.shelf.Offer()
-	return c.SendReply(protocol.Reply{Status: status, Fill: float32(fill), Bytes: bytes, Room: room})
+	return c.SendReply(storewire.Reply{Status: status, Fill: float32(fill), Bytes: bytes, Room: room})
 }
 
 // refuse tells the client why its request ends, if it is still there, and returns cause.
 func (c *session) refuse(cause error) error {
-	status := protocol.DiskFailed
+	status := storewire.DiskFailed
 	switch {
 	case errors.As(cause, &status):
 	case errors.Is(cause, shelf.ErrFull):
-		status = protocol.Full
+		status = storewire.Full
 	case errors.Is(cause, segment.ErrDamaged):
-		status = protocol.BadData
+		status = storewire.BadData
 	}
 	return errors.Join(cause, c.reply(status, 0))
 }
 
-func (c *session) read(ctx context.Context, request protocol.Request) error {
+func (c *session) read(ctx context.Context, request storewire.Request) error {
 	if !c.isNode {
 		c.userReads <- struct{}{}
 		defer func() { <-c.userReads }()
@@ -116,18 +116,18 @@ func (c *session) read(ctx context.Context, request protocol.Request) error {
 	span, err := c.readSpan(request, buffer)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return c.reply(protocol.NotHere, 0)
+		return c.reply(storewire.NotHere, 0)
 	case err != nil:
 		c.suspect(request.Segment)
 		return c.refuse(err)
 	}
-	if err = c.reply(protocol.OK, int64(len(span))); err == nil {
+	if err = c.reply(storewire.OK, int64(len(span))); err == nil {
 		_, err = c.socket.Write(span)
 	}
 	return err
 }
 
-func (s *Store) readSpan(request protocol.Request, buffer *disk.Buffer) ([]byte, error) {
+func (s *Store) readSpan(request storewire.Request, buffer *disk.Buffer) ([]byte, error) {
 	s.diskReads <- struct{}{}
 	defer func() { <-s.diskReads }()
 	f, err := s.shelf.Read(request.Segment, disk.Cache)

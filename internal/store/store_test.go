@@ -21,9 +21,9 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/disk/disktest"
-	"valmont.example/kestrel/internal/store/protocol"
 	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/storewire"
 )
 
 const (
@@ -165,7 +165,7 @@ func TestStoreSealsOnATimer(t *testing.T) {
 	}
 	defer func() { _ = socket.Close() }()
 	whole := segment.AppendParcel(nil, segmenttest.Parcel(0, 2, eventBytes))
-	if _, err := socket.Write(slices.Concat(protocol.Request{Op: protocol.Append, Life: time.Millisecond}.Append(nil), whole, whole[:30_000])); err != nil {
+	if _, err := socket.Write(slices.Concat(storewire.Request{Op: storewire.Append, Life: time.Millisecond}.Append(nil), whole, whole[:30_000])); err != nil {
 		t.Fatal(err)
 	}
 	eventually(t, "the whole parcel alone is sealed", func() bool {
@@ -333,7 +333,7 @@ func TestUsersReadButCannotWrite(t *testing.T) {
 	if err != nil || len(sheets) != 3 || len(sheets[0].Verdicts) != 0 || len(sheets[1].Verdicts) != 1 {
 		t.Errorf("read %+v: %v", sheets, err)
 	}
-	if _, _, err := user.Put(t.Context(), segment.Archive, 1, parcels(1)); !errors.Is(err, protocol.Refused) {
+	if _, _, err := user.Put(t.Context(), segment.Archive, 1, parcels(1)); !errors.Is(err, storewire.Refused) {
 		t.Errorf("a user's Put gave %v", err)
 	}
 }
@@ -375,7 +375,7 @@ func TestReadsOutliveRestartsAndLostCopies(t *testing.T) {
 		t.Errorf("with the only copy bad, the error is %v", err)
 	}
 	id.Name++
-	if _, err := scan(client, id, []string{"store-1", "store-9"}, nil); !errors.Is(err, protocol.NotHere) || !strings.Contains(err.Error(), "store-9") {
+	if _, err := scan(client, id, []string{"store-1", "store-9"}, nil); !errors.Is(err, storewire.NotHere) || !strings.Contains(err.Error(), "store-9") {
 		t.Errorf("for an unknown segment and store, the error is %v", err)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"valmont.example/kestrel/internal/store/protocol"
 	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/storewire"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 )
 
 // append takes a builder's segment, and seals it however the connection ends.
-func (c *session) append(request protocol.Request) error {
+func (c *session) append(request storewire.Request) error {
 	if _, room := c.shelf.Offer(); room < int64(request.Length) {
 		return c.refuse(shelf.ErrFull)
 	}
@@ -32,7 +32,7 @@ func (c *session) append(request protocol.Request) error {
 	if err != nil {
 		return c.refuse(err)
 	}
-	if err = c.reply(protocol.OK, 0); err == nil {
+	if err = c.reply(storewire.OK, 0); err == nil {
 		a := appender{session: c, draft: draft, life: request.Life}
 		err = c.refuse(a.run())
 	}
@@ -63,7 +63,7 @@ func (a *appender) run() error {
 		n, lost := a.socket.Read(a.draft.Space())
 		now := time.Now()
 		if lost != nil && !errors.Is(lost, os.ErrDeadlineExceeded) {
-			return protocol.Ended
+			return storewire.Ended
 		}
 		end := a.take(now, n)
 		if due := a.syncDue(); !due.IsZero() && (end != nil || !now.Before(due) || len(a.draft.Space()) == 0) {
@@ -95,13 +95,13 @@ func (a *appender) take(now time.Time, n int) error {
 	}
 	switch over := !now.Before(a.sealAt); {
 	case a.draft.Ended():
-		return protocol.Ended
+		return storewire.Ended
 	case a.sealAt.IsZero():
 		a.sealAt = now.Add(a.life)
 	case over && !a.graced:
 		a.sealAt, a.graced = now.Add(sealGrace), true
 	case over:
-		return protocol.Ended
+		return storewire.Ended
 	}
 	return nil
 }
@@ -123,11 +123,11 @@ func (a *appender) sync(now time.Time) error {
 	}
 	a.throttle.liveSync(now, time.Since(now))
 	a.acked, a.syncedAt = a.draft.Taken(), now
-	return a.reply(protocol.OK, a.acked)
+	return a.reply(storewire.OK, a.acked)
 }
 
 // put takes a whole segment, and keeps it only if its end mark comes.
-func (c *session) put(request protocol.Request) error {
+func (c *session) put(request storewire.Request) error {
 	draft, err := c.shelf.Create(request.Segment.Kind, request.Segment.Name, shelf.Whole)
 	if err != nil {
 		return c.refuse(err)
@@ -140,11 +140,11 @@ func (c *session) put(request protocol.Request) error {
 	if err != nil {
 		return c.refuse(err)
 	}
-	return c.reply(protocol.OK, id.Bytes)
+	return c.reply(storewire.OK, id.Bytes)
 }
 
 func (c *session) receiveWhole(draft *shelf.Draft) error {
-	err := c.reply(protocol.OK, 0)
+	err := c.reply(storewire.OK, 0)
 	for err == nil && !draft.Ended() {
 		if len(draft.Space()) == 0 {
 			err = draft.Flush()

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/protocol"
+	"valmont.example/kestrel/internal/storewire"
 	"valmont.example/kestrel/internal/telemetry"
 )
 
@@ -181,7 +181,7 @@ func (c *Client) doubtedLast(names []string) []string {
 
 // conn is a connection to a store.
 type conn struct {
-	protocol.Conn
+	storewire.Conn
 	socket net.Conn
 	store  site.Node
 	usedAt time.Time // zero until it has been idle
@@ -256,7 +256,7 @@ func (c *Client) dial(ctx context.Context, store site.Node) (*conn, error) {
 			if o.err != nil {
 				return nil, o.err
 			}
-			return &conn{Conn: protocol.Conn{Stream: o.socket}, socket: o.socket, store: store}, nil
+			return &conn{Conn: storewire.Conn{Stream: o.socket}, socket: o.socket, store: store}, nil
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/protocol"
 	"valmont.example/kestrel/internal/storeclient/placement"
+	"valmont.example/kestrel/internal/storewire"
 )
 
 // leg is one copy of one segment. It has a connection of its own, so closing it
@@ -29,8 +29,8 @@ func (w *Writer) startLeg(open placement.Action) *leg {
 	ctx, cancel := context.WithCancel(w.ctx)
 	l := &leg{id: open.Leg, cancel: cancel, wake: make(chan struct{}, 1)}
 	store := w.stores[open.Store]
-	request := protocol.Request{
-		Op: protocol.Append, Segment: segment.ID{Kind: segment.Buffer, Name: open.Name},
+	request := storewire.Request{
+		Op: storewire.Append, Segment: segment.ID{Kind: segment.Buffer, Name: open.Name},
 		Length: int(min(open.Need, math.MaxInt32)), Life: w.life,
 	}
 	w.running.Go(func() {
@@ -42,7 +42,7 @@ func (w *Writer) startLeg(open placement.Action) *leg {
 
 // listen opens the leg and passes on its replies until it ends. Why it ended
 // does not matter: the answer is always another store.
-func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request protocol.Request) {
+func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request storewire.Request) {
 	store, err := w.client.dial(ctx, node)
 	if err != nil {
 		return

@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/protocol"
+	"valmont.example/kestrel/internal/storewire"
 )
 
 const (
@@ -118,7 +118,7 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	}
 	context.AfterFunc(ctx, store.close)
 	store.allow(timeout)
-	if err = store.SendRequest(protocol.Request{Op: protocol.Put, Segment: p.id}); err == nil {
+	if err = store.SendRequest(storewire.Request{Op: storewire.Put, Segment: p.id}); err == nil {
 		_, err = store.Reply()
 	}
 	if err != nil {

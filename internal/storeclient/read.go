@@ -12,8 +12,8 @@ import (
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
-	"valmont.example/kestrel/internal/store/protocol"
 	"valmont.example/kestrel/internal/storeclient/placement"
+	"valmont.example/kestrel/internal/storewire"
 )
 
 // minPieceBytes keeps a tiny window from turning a read into thousands of exchanges.
@@ -60,7 +60,7 @@ func (c *Client) Read(ctx context.Context, id segment.ID, stores []string, use f
 			told[i] = true
 			// If this is lost, the next reader or the scrub finds the damage.
 			_ = c.exchange(ctx, stores[i], func(store *conn) error {
-				return store.SendRequest(protocol.Request{Op: protocol.Check, Segment: id})
+				return store.SendRequest(storewire.Request{Op: storewire.Check, Segment: id})
 			})
 		}
 	}
@@ -79,7 +79,7 @@ type remoteCopy struct {
 
 func (r remoteCopy) ReadAt(p []byte, offset int64) (int, error) {
 	for n := 0; n < len(p); {
-		size := min(len(p)-n, protocol.MaxReadBytes)
+		size := min(len(p)-n, storewire.MaxReadBytes)
 		if limit := r.client.config.PieceBytes; limit != nil {
 			size = min(size, max(limit(), minPieceBytes))
 		}
@@ -105,7 +105,7 @@ func (r remoteCopy) piece(p []byte, offset int64) error {
 			defer time.AfterFunc(placement.MinPatience, done).Stop()
 			store.allow(answerTimeout)
 		}
-		if err := store.SendRequest(protocol.Request{Op: protocol.Read, Segment: r.id, Offset: offset, Length: len(p)}); err != nil {
+		if err := store.SendRequest(storewire.Request{Op: storewire.Read, Segment: r.id, Offset: offset, Length: len(p)}); err != nil {
 			return err
 		}
 		reply, err := store.Reply()
@@ -113,7 +113,7 @@ func (r remoteCopy) piece(p []byte, offset int64) error {
 			return err
 		}
 		if reply.Bytes != int64(len(p)) {
-			return fmt.Errorf("%w: %d bytes for a read of %d", protocol.ErrMalformed, reply.Bytes, len(p))
+			return fmt.Errorf("%w: %d bytes for a read of %d", storewire.ErrMalformed, reply.Bytes, len(p))
 		}
 		_, err = io.ReadFull(store.socket, p)
 		return err
@@ -129,7 +129,7 @@ func (c *Client) exchange(ctx context.Context, name string, talk func(*conn) err
 			stop := context.AfterFunc(ctx, store.close)
 			store.allow(answerTimeout)
 			err = talk(store)
-			if answered := err == nil || errors.Is(err, protocol.NotHere); stop() && answered {
+			if answered := err == nil || errors.Is(err, storewire.NotHere); stop() && answered {
 				c.giveBack(store)
 				return err
 			}

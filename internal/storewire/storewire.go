@@ -1,9 +1,9 @@
-// Package protocol is the messages between a store and its clients, on the data
+// Package storewire is the messages between a store and its clients, on the data
 // port and the TLS port alike. Both have a fixed size, little endian:
 //
 //	request: "KST" | version u8 | op u8 | kind u8 | 0 u16 | name u64 | bytes u64 | offset u64 | length u32 | life ms u32 | CRC-32C u32
 //	reply:   status u32 | fill f32 | bytes u64 | room u64 | CRC-32C u32
-package protocol
+package storewire
 
 import (
 	"encoding/binary"
