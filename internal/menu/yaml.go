@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/yamlfile"
 )
 
 // reader walks YAML nodes, which unlike decoded structs keep their line
@@ -35,7 +37,7 @@ func loadDocument(text []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return found, nil
 		case err != nil:
-			return nil, syntaxError(err)
+			return nil, yamlfile.SyntaxError(err)
 		case len(document.Content) == 0 || resolve(document.Content[0]) == nil:
 		case found != nil:
 			return nil, fmt.Errorf("line %d: a second document begins; a file holds one menu", document.Line)
@@ -43,17 +45,6 @@ func loadDocument(text []byte) (*yaml.Node, error) {
 			found = document
 		}
 	}
-}
-
-func syntaxError(err error) error {
-	var load *yaml.LoadError
-	if !errors.As(err, &load) || load.Mark.Line == 0 {
-		return err
-	}
-	if load.ContextMsg != "" && load.ContextMark.Line != load.Mark.Line {
-		return fmt.Errorf("line %d: %s, %s on line %d", load.Mark.Line, load.Message, load.ContextMsg, load.ContextMark.Line)
-	}
-	return fmt.Errorf("line %d: %s", load.Mark.Line, load.Message)
 }
 
 // resolve follows an alias, and makes nil of a null.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/yamlfile"
 )
 
 // lines maps each key that a file gives, such as "steps[2].count", to its
@@ -83,7 +85,7 @@ func (l lines) decodeMap(node *yaml.Node, key string, value reflect.Value) error
 	}
 	var merged map[string]yaml.Node // resolves aliases and << merges, and refuses repeated keys
 	if err := node.Decode(&merged); err != nil {
-		return syntaxError(err)
+		return yamlfile.SyntaxError(err)
 	}
 	for _, name := range keysByLine(merged) {
 		child, path := merged[name], strings.TrimPrefix(key+"."+name, ".")

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/yamlfile"
 )
 
 // Load reads a scenario file. Relative paths under `signal` are taken from
@@ -51,7 +53,7 @@ func parse(text []byte) (Scenario, error) {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			return s, nil
 		} else if err != nil {
-			return s, fmt.Errorf("%w%s", syntaxError(err), pasteHint(text))
+			return s, fmt.Errorf("%w%s", yamlfile.SyntaxError(err), pasteHint(text))
 		}
 		if len(document.Content) == 0 || isNull(document.Content[0]) {
 			continue
@@ -64,17 +66,6 @@ func parse(text []byte) (Scenario, error) {
 		}
 		found = true
 	}
-}
-
-func syntaxError(err error) error {
-	var load *yaml.LoadError
-	if !errors.As(err, &load) || load.Mark.Line == 0 {
-		return err
-	}
-	if load.ContextMsg != "" && load.ContextMark.Line != load.Mark.Line {
-		return fmt.Errorf("line %d: %s, %s on line %d", load.Mark.Line, load.Message, load.ContextMsg, load.ContextMark.Line)
-	}
-	return fmt.Errorf("line %d: %s", load.Mark.Line, load.Message)
 }
 
 // pasteHint points out what copying from a web page leaves in a file, which YAML's
