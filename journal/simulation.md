@@ -45,7 +45,7 @@ silent for longer than that can still turn a released event into dead time.
 
 With those fixes 100,000 schedules passed. The mix was then made harsher (up to 29 faults in place of 11, and more of them on
 readouts), and 7 of 100,000 failed, from the first two bugs below. Fixing them moved every schedule's timing, which showed two more.
-Now all 100,000 pass.
+Now all 100,000 pass, and so do the next 100,000.
 
 | Seeds, before the fix | What happened | Fix |
 |---|---|---|
