@@ -1,0 +1,41 @@
+# Journal
+
+Each entry records a design decision or an investigation: the problem, the options and their measurements. Its figures are
+those of its time; [the docs](../README.md#documentation) describe the product as it is.
+
+## The data path
+
+- [readout-memory.md](readout-memory.md): How a readout keeps events.
+- [fragment-cost.md](fragment-cost.md): What a fragment costs to make and to verify.
+- [builder-assignment.md](builder-assignment.md): Who builds which events, and how a lost builder is noticed.
+- [traffic-shaping.md](traffic-shaping.md): Grants, against a calendar and unscheduled push.
+- [where-the-buffer-lives.md](where-the-buffer-lives.md): Where parked events wait for stage two.
+- [disk-writes.md](disk-writes.md): How a store writes and syncs.
+
+## Decisions
+
+- [one-decision-wins.md](one-decision-wins.md): How one of several durable verdicts comes to count.
+- [decision-records.md](decision-records.md): How a trillion decisions are stored and looked up.
+- [control-rejoin.md](control-rejoin.md): How a control member rejoins with a wiped or old disk.
+- [isolation-in-children.md](isolation-in-children.md): Why algorithms run in child processes.
+- [prescales.md](prescales.md): Which events a prescale drops.
+- [prescale-governor.md](prescale-governor.md): When the prescale level moves.
+
+## The synthetic detector
+
+- [cost-of-stage-one.md](cost-of-stage-one.md): What stage one reads, and what makes an event busy.
+- [shares-without-drawing.md](shares-without-drawing.md): Saving 1 in 10,000 from a small library of collisions.
+
+## Checks
+
+- [simulation.md](simulation.md): The seeded simulation, and the bugs that it found.
+- [faults-from-outside.md](faults-from-outside.md): How a fill applies faults, on one machine or many.
+- [audit-and-export.md](audit-and-export.md): Checking results with readers that share no fault with the writer.
+- [review-of-dependencies.md](review-of-dependencies.md): The code read against etcd, Linux and the physics formats.
+
+## Speed and scale
+
+- [baseline.md](baseline.md): The rates of the first commit that ran whole.
+- [speed.md](speed.md): Where the processor's time went, and which designs won it back.
+- [many-machines.md](many-machines.md): Fills on many machines.
+- [production-scale.md](production-scale.md): What breaks at 30 MHz, found without 2,000 machines.
