@@ -23,6 +23,8 @@ and the machines, measured from outside, 83%.
 | 1,000 | 480 | 200,000 | Collapsed after 25 s | One readout machine lost 35% of its time to its host, and took in a third of its events. |
 | 996 | 480 | 200,000 | **Three minutes, no dead time; 1,191 ms and 781 spilled** | The readouts were the faster half of the machines, by their CPU time in the run before. |
 | 500 | 264 | 200,000 | Collapsed after 20 s | 80 MB/s from each one-core readout. The cause was not looked into. |
+| 25 | 11 | 14,000, then 17,000 | Passed, 374 ms; then spilled | From here on with the changes of `speed.md`. |
+| 129 | 480 | 25,000 | Passed, 819 ms | Those changes cost 480 readouts nothing. |
 
 ## The slowest readout sets the pace
 

@@ -69,6 +69,10 @@ Production's share for one node, on the fast machine, one run of 10 s each:
 | One readout that generates and serves one board at 30 MHz (7.5 GB/s), and dispatches | 4.0 | 125 ms |
 
 Ten minutes of `reference.yaml` at 65,000 events/s on the slow machine were cut off by a time limit of 11 minutes before the report, so they show nothing.
+Ten minutes at 100,000 on the fast machine passed; 125,000 was not tried for that long.
+
+The target of 250,000 was meant to be twice the peer, whose edge had been measured at 125,000. Built afresh and run in turn with
+Kestrel, the peer was clean at 160,000, so the factor is 1.6. Twice that would be above what bare sockets reach on this machine.
 
 ## Wrong guesses
 
