@@ -55,3 +55,12 @@ message costs a readout 190 µs, and its bytes 0.53 s/GB.
 
 CPU time alone would have put the ceiling of 129 machines at over 400,000 events/s. They broke near 90,000, since the network's cost lies
 outside the processes. The speed that bare sockets had got there, given as the link's, predicts 88,000.
+
+## Two half-hour fills, neither clean
+
+The first, at 1,500 events/s with stage two about two minutes behind, lost 10,122 of 2,790,000 events as dead time after minute 23.
+Benchmarks were using the same disk, and stores took up to 3 s to confirm; that is the likely cause, and it was not proved.
+
+The second had a machine to itself, and we sized it wrongly: we guessed that stage two would clear three minutes of backlog in the
+2 s that it was given, and it cleared about one. So it shows flat memory under a deep backlog, and the ladder to its end, but not a fill that
+passes. Its figures are in `docs/capacity.md`. A passing half hour needs stage two to run about 10 s in every 180.
