@@ -72,7 +72,7 @@ Ten minutes of `reference.yaml` at 65,000 events/s on the slow machine were cut 
 Ten minutes at 100,000 on the fast machine passed; 125,000 was not tried for that long.
 
 The target of 250,000 was meant to be twice the peer, whose edge had been measured at 125,000. Built afresh and run in turn with
-Kestrel, the peer was clean at 160,000, so the factor is 1.6. Twice that would be above what bare sockets reach on this machine.
+Kestrel, the peer was clean at 160,000, and Kestrel at 280,000, so the factor is 1.75. Twice the peer would be 320,000, which failed.
 
 ## Wrong guesses
 
