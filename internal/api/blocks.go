@@ -109,26 +109,42 @@ type Totals struct {
 
 // Add counts a block in. streams are the names of its menu's streams, by bit.
 func (t *Totals) Add(c parcel.Counts, streams []string) {
-	t.Rejected += c.Rejected
-	t.Saved += c.Saved
-	t.DeadTime += c.DeadTime
-	t.Stage1Passed += c.Stage1Passed
-	t.Incomplete += c.Incomplete
-	t.Debug += c.Debug
-	t.Late += c.Late
-	t.Streams = addByName(t.Streams, c.Streams, streams)
-	t.Prescaled = addByName(t.Prescaled, c.Prescaled, streams)
+	t.Merge(Totals{
+		Rejected: c.Rejected, Saved: c.Saved, DeadTime: c.DeadTime, Stage1Passed: c.Stage1Passed,
+		Incomplete: c.Incomplete, Debug: c.Debug, Late: c.Late,
+		Streams: byName(c.Streams, streams), Prescaled: byName(c.Prescaled, streams),
+	})
 }
 
-func addByName(sums map[string]uint64, byBit []uint64, names []string) map[string]uint64 {
+// Merge adds the totals of other blocks.
+func (t *Totals) Merge(o Totals) {
+	t.Rejected += o.Rejected
+	t.Saved += o.Saved
+	t.DeadTime += o.DeadTime
+	t.Stage1Passed += o.Stage1Passed
+	t.Incomplete += o.Incomplete
+	t.Debug += o.Debug
+	t.Late += o.Late
+	t.Streams, t.Prescaled = sumByName(t.Streams, o.Streams), sumByName(t.Prescaled, o.Prescaled)
+}
+
+// byName names the counts that are not zero.
+func byName(byBit []uint64, names []string) map[string]uint64 {
+	named := map[string]uint64{}
 	for bit, n := range byBit[:min(len(byBit), len(names))] {
-		if n == 0 {
-			continue
+		if n != 0 {
+			named[names[bit]] += n
 		}
+	}
+	return named
+}
+
+func sumByName(sums, more map[string]uint64) map[string]uint64 {
+	for name, n := range more {
 		if sums == nil {
 			sums = map[string]uint64{}
 		}
-		sums[names[bit]] += n
+		sums[name] += n
 	}
 	return sums
 }

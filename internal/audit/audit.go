@@ -6,7 +6,6 @@ package audit
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"valmont.example/kestrel/internal/api"
@@ -73,25 +72,7 @@ func (r *Result) Add(o Result) {
 	r.Kept += o.Kept
 	r.Copies += o.Copies
 	r.Rejudged += o.Rejudged
-	t := &r.Totals
-	t.Rejected += o.Totals.Rejected
-	t.Saved += o.Totals.Saved
-	t.DeadTime += o.Totals.DeadTime
-	t.Stage1Passed += o.Totals.Stage1Passed
-	t.Incomplete += o.Totals.Incomplete
-	t.Debug += o.Totals.Debug
-	t.Late += o.Totals.Late
-	t.Streams, t.Prescaled = sumByName(t.Streams, o.Totals.Streams), sumByName(t.Prescaled, o.Totals.Prescaled)
-}
-
-func sumByName(a, b map[string]uint64) map[string]uint64 {
-	if a == nil {
-		return maps.Clone(b)
-	}
-	for name, n := range b {
-		a[name] += n
-	}
-	return a
+	r.Totals.Merge(o.Totals)
 }
 
 func (r *Result) violate(format string, args ...any) {
