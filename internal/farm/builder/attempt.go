@@ -26,6 +26,7 @@ const (
 	fetching stage = iota
 	judging
 	writing
+	ended
 )
 
 // attempt is this builder's try at one slice.
@@ -34,6 +35,7 @@ type attempt struct {
 	terms    *terms
 	collided time.Time // the slice's first event
 	cancel   context.CancelFunc
+	trace    trace
 
 	// The shift's lock guards these.
 	stage stage
@@ -82,6 +84,7 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 		Data: s.slots.arena.Bytes, From: slot.from + (4*entries+63)&^63, To: slot.to, Offsets: s.slots.arena.Offsets(slot.from, entries),
 	}
 	err = s.fetcher.Fetch(ctx, job)
+	a.trace.slowest, a.trace.waited = job.Slowest, job.Waited
 	result.Bytes, result.Released = result.Bytes+job.Bytes, job.Released
 	if err == nil && int64(job.Bytes) > int64(s.Site.Scenario.BufferBytes/2) {
 		err = fetch.ErrTooLarge // no store could ever take its parcel, were all its events parked

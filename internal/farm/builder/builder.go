@@ -34,6 +34,7 @@ type Builder struct {
 	ready, retired atomic.Bool
 
 	built, builtBytes, parked, unjudged *telemetry.Counter
+	stageUs                             [ended]*telemetry.Histogram
 }
 
 // New makes a builder with so many stage-one workers, and starts their processes.
@@ -43,6 +44,9 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 		sliceBytes: min(dispatch.BuilderSliceBytes(workers), int(env.Site.Scenario.BufferBytes/4)),
 		built:      env.Metrics.Counter("events_built"), builtBytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),
+		stageUs: [ended]*telemetry.Histogram{
+			env.Metrics.Histogram("slice_fetch_us"), env.Metrics.Histogram("slice_judge_us"), env.Metrics.Histogram("slice_write_us"),
+		},
 	}
 	sc := env.Site.Scenario
 	b.timing = dispatch.TimingFor(len(b.readouts), sc.ReadoutBuffer)

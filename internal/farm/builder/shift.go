@@ -139,7 +139,7 @@ func (s *shift) begin(ctx context.Context, assign wire.Assign, attempts *sync.Wa
 		return
 	}
 	building, cancel := context.WithCancel(ctx)
-	a := &attempt{Assign: assign, terms: s.terms, collided: s.heard.Add(-assign.Age), cancel: cancel}
+	a := &attempt{Assign: assign, terms: s.terms, collided: s.heard.Add(-assign.Age), cancel: cancel, since: s.heard}
 	if len(s.attempts) == 0 {
 		s.spoke = s.heard
 	}
@@ -148,9 +148,11 @@ func (s *shift) begin(ctx context.Context, assign wire.Assign, attempts *sync.Wa
 		defer cancel()
 		result := s.try(ctx, building, a)
 		s.mu.Lock()
-		defer s.mu.Unlock()
+		a.enter(ended)
 		delete(s.attempts, a.Attempt)
 		s.report(result)
+		s.mu.Unlock()
+		s.account(a, result.Ending)
 	})
 }
 
@@ -158,7 +160,7 @@ func (s *shift) begin(ctx context.Context, assign wire.Assign, attempts *sync.Wa
 func (s *shift) advance(a *attempt, to stage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a.stage, a.since = to, time.Now()
+	a.enter(to)
 	if to == writing && len(s.attempts) >= s.offered {
 		s.report()
 	}

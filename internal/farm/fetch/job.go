@@ -50,8 +50,11 @@ type Job struct {
 	Spread int
 	// Released comes with ErrReleased.
 	Released ids.Set
+	// Slowest is the readout that took longest from a grant to its answer, and Waited is how long.
+	Slowest int
+	Waited  time.Duration
 
-	// The fetcher's lock guards the rest, and Flaws and Bytes until the job is over.
+	// The fetcher's lock guards the rest, and the results above until the job is over.
 	waiting []request
 	// What its pieces have brought, and what as many average events would have.
 	brought, average float64

@@ -87,6 +87,9 @@ func (r *receiver) place() (asked request, at int, err error) {
 	if j.over || p.Answer != wire.Sent {
 		return asked, -1, nil
 	}
+	if waited := time.Since(r.start) - asked.at; waited > j.Waited {
+		j.Slowest, j.Waited = r.source.Index, waited
+	}
 	if rest := (ids.Range{First: asked.ids.First + events, End: asked.ids.End}); !rest.Empty() {
 		asked.ids.End = rest.First
 		askAgain(request{job: j, source: r.source, ids: rest, vouch: asked.vouch})
