@@ -53,6 +53,10 @@ func newStandingCommand(o *options) *cobra.Command {
 // checkWriteOff refuses to record a store as absent while that could destroy data
 // which bringing it back would save.
 func checkWriteOff(status api.Status, name string) error {
+	if slices.Contains(status.Backlog.Awaited, name) {
+		return fmt.Errorf("%s may hold the only result on events that a readout no longer has; "+
+			"bring it back, or add --lose-data if its disk is really gone", name)
+	}
 	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
 	if !holdsData || status.Storage.Unreachable == 0 {
 		return nil

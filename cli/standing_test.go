@@ -19,3 +19,13 @@ func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
 		t.Errorf("a readout holds no copies: %v", err)
 	}
 }
+
+func TestAnAwaitedStoreIsNotWrittenOffUnasked(t *testing.T) {
+	status := api.Status{Backlog: api.Backlog{Awaited: []string{"store-2"}}}
+	if checkWriteOff(status, "store-2") == nil {
+		t.Error("the awaited store may be written off")
+	}
+	if err := checkWriteOff(status, "store-1"); err != nil {
+		t.Error(err)
+	}
+}

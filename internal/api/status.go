@@ -76,6 +76,9 @@ type Backlog struct {
 	Leases      int     `json:"leases"`
 	OpenBlocks  uint64  `json:"open_blocks"`
 	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended
+	// Awaited names silent or stalled stores that may have the only result on events which a readout
+	// no longer has. Their blocks stay open until these return, or are recorded absent.
+	Awaited []string `json:"awaited_stores,omitempty"`
 }
 
 // Storage is the health of what the stores hold.

@@ -50,6 +50,9 @@ func (list *alarmList) ofLoss(s *api.Status) {
 	list.raise(s.Storage.Unreachable > 0, api.Critical, "data_unreachable",
 		fmt.Sprintf("%d segments have no intact copy on a store that answers", s.Storage.Unreachable),
 		"Bring the silent stores back. Only if their disks are destroyed, write them off with `kestrel node absent`.")
+	list.raise(len(s.Backlog.Awaited) > 0, api.Critical, "store_awaited",
+		"Blocks stay open, since the only result on some events may be on "+someOf(s.Backlog.Awaited),
+		"Bring those stores back, with room on their disks. Only if their disks are destroyed, write them off with `kestrel node absent`.")
 	list.raise(s.Storage.UnderReplicated > s.Storage.Unreachable, api.Warning, "under_replicated",
 		fmt.Sprintf("%d segments are not on two racks", s.Storage.UnderReplicated-s.Storage.Unreachable),
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.")

@@ -96,12 +96,17 @@ func insist(ctx context.Context, call func() error) error {
 }
 
 // writeOffHalted does as an operator would once the beam has ended: it records
-// as absent the readouts and stores that the scenario has halted for good.
-func (l *lead) writeOffHalted(ctx context.Context) {
+// as absent the readouts and stores that the scenario has halted for good,
+// and the stores that are awaited while their disks are full for good.
+func (l *lead) writeOffHalted(ctx context.Context, status api.Status) {
 	now := time.Since(l.run.Start)
 	for _, f := range l.plan {
-		if f.Permanent() && f.Halts() && f.InForce(now) {
+		switch {
+		case !f.Permanent() || !f.InForce(now):
+		case f.Halts():
 			l.writeOff(ctx, f.Nodes)
+		case f.Do == scenario.FillDisk:
+			l.writeOff(ctx, slices.DeleteFunc(slices.Clone(f.Nodes), func(n site.Node) bool { return !slices.Contains(status.Backlog.Awaited, n.Name()) }))
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (l *lead) await(ctx context.Context, phase string, patience time.Duration, 
 				return true
 			}
 			if !beamOn {
-				l.writeOffHalted(ctx)
+				l.writeOffHalted(ctx, status)
 			}
 		}
 		l.showProgress(phase, lacking, err == nil)

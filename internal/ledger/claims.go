@@ -1,10 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc64"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -13,16 +13,12 @@ import (
 	"valmont.example/kestrel/internal/parcel"
 )
 
-// weakPatience is how long a weak verdict waits for the offers of the last rack.
-// Those matter only if another rack has lost its disks, which cannot always be
-// told; but the last rack may itself be gone for good.
-const weakPatience = 10 * time.Second
-
 // offer is a buffer segment's bid for its IDs.
 type offer struct {
-	parts []api.Part
-	since time.Time
-	weak  bool // some part is
+	parts    []api.Part
+	since    time.Time
+	weak     bool   // some part is
+	firstRun uint32 // the oldest that it has a part of; set if it is weak
 }
 
 // byBlock is IDs by the block that they are in.
@@ -70,6 +66,7 @@ func (l *Ledger) openOffer(o api.Offer) *seg {
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: l.next()}, offer: &offer{parts: o.Parts, since: l.now}}
 	if slices.ContainsFunc(o.Parts, api.Part.Weak) {
 		s.offer.weak, l.lastWeak = true, s.Order
+		s.offer.firstRun = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Run, b.Run) }).Run
 	}
 	l.segments[s.id] = s
 	l.offers[s] = struct{}{}
@@ -171,13 +168,19 @@ func (l *Ledger) settleWeak() {
 	contested := func(p api.Part) bool {
 		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Run, p.Block)].Overlaps)
 	}
-	byAll, byAllButOne := l.offeredUpTo()
+	offered := map[uint32]uint64{} // by run
+	heard := func(s *seg) bool {
+		run := s.offer.firstRun
+		if _, known := offered[run]; !known {
+			offered[run] = l.offeredUpTo(run)
+		}
+		return s.Order < offered[run]
+	}
 	anyWeak := false
 	for s := range l.offers {
 		anyWeak = anyWeak || s.offer.weak
-		heard := s.Order < byAll || s.Order < byAllButOne && l.now.Sub(s.offer.since) >= weakPatience
 		switch {
-		case s.onTwoRacks(replica.usable) && (!s.offer.weak || heard):
+		case s.onTwoRacks(replica.usable) && (!s.offer.weak || heard(s)):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)
@@ -198,28 +201,4 @@ func (l *Ledger) settleWeak() {
 		})
 	}
 	l.claim(ready)
-}
-
-// offeredUpTo gives serials such that all stores, or all bar those of one rack,
-// have offered everything that they held before it. A result on two racks by
-// then has been seen.
-func (l *Ledger) offeredUpTo() (byAll, byAllButOne uint64) {
-	racks := map[int]uint64{}
-	for _, st := range l.stores {
-		if st.departed() {
-			continue
-		}
-		offered := st.offered
-		if !st.live {
-			offered = 0 // its offers are not waited for, so they must not count as made
-		}
-		if least, ok := racks[st.Node.Rack]; !ok || offered < least {
-			racks[st.Node.Rack] = offered
-		}
-	}
-	if len(racks) < 2 {
-		return math.MaxUint64, math.MaxUint64 // nothing is on two racks, so nothing can win anyway
-	}
-	serials := slices.Sorted(maps.Values(racks))
-	return serials[0], serials[1]
 }

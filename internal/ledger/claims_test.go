@@ -86,29 +86,6 @@ func TestAWeakVerdictLosesToAResultReleasedBeforeAPowerCut(t *testing.T) {
 	r.wantOn(deadTime)
 }
 
-func TestAWeakVerdictWinsWithOneRackDown(t *testing.T) {
-	r := newRig(t, 2)
-	r.cut(1, true)
-	r.disks[2].silent, r.disks[5].silent = true, true
-	only := r.park(weak(span(0, 100)), 0, 1)
-	r.pass(weakPatience + time.Second)
-	r.wantWinners(0, only)
-}
-
-// The result's other copy went with a wiped disk, whose store answers at once.
-func TestAWeakVerdictWaitsAWhileForTheLastRack(t *testing.T) {
-	r := newRig(t, 2)
-	r.cut(1, true)
-	released := r.park(span(0, 100), 2)
-	r.disks[2].silent = true
-	r.elect()
-	r.park(weak(span(0, 100)), 0, 1)
-	r.pass(weakPatience - time.Second)
-	r.disks[2].restart()
-	r.pass(3 * time.Second)
-	r.wantWinners(0, released)
-}
-
 func TestDeadTimeWaitsForALoneCopyThatKeptPartOfTheEvents(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)

@@ -104,7 +104,7 @@ func (l *Ledger) loadMember(_ string, record *memberRecord) error {
 		}
 		return nil
 	}
-	m.Standing, m.Scrubbed = record.Standing, record.Scrubbed
+	m.Standing, m.Scrubbed, m.Boot, m.Unsettled = record.Standing, record.Scrubbed, record.Boot, record.Unsettled
 	if m.store != nil {
 		m.store.live = m.Standing != api.Absent
 	}

@@ -25,6 +25,10 @@ type memberRecord struct {
 	Node     site.Node    `json:"node"`
 	Standing api.Standing `json:"standing"`
 	Scrubbed uint64       `json:"scrubbed,omitempty"`
+	// Boot is the store's process that last called. Unsettled was the newest run when
+	// the store last restarted, changed its standing or reported an unclaimed parcel damaged.
+	Boot      uint64 `json:"boot,omitempty"`
+	Unsettled uint32 `json:"unsettled,omitempty"`
 }
 
 func (l *Ledger) addMember(record memberRecord) *member {
@@ -110,7 +114,7 @@ func (l *Ledger) checkStanding(m *member, to api.Standing) error {
 		return api.ErrConflict.With("%s is the last readout present", name)
 	case role == site.Readout && !l.canDoWithout(m.Node.Index):
 		return api.ErrConflict.With("events are built only with more than half of the readouts, or half with readout-0; start %s again instead, on an empty disk if need be", name)
-	case role == site.Store && to == api.Absent && m.store.live:
+	case role == site.Store && to == api.Absent && m.store.live && !slices.Contains(l.awaited(), name):
 		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
 	case role == site.Store && to == api.Retired && l.racksWithout(m.store) < 2:
 		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)

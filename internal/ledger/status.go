@@ -53,7 +53,7 @@ func (l *Ledger) buffer() (b api.Buffer, complete bool) {
 }
 
 func (l *Ledger) backlog(now time.Time) api.Backlog {
-	b := api.Backlog{Held: l.head.Held, Offers: len(l.offers), Segments: l.unjudged, Leases: len(l.tasks.leases)}
+	b := api.Backlog{Held: l.head.Held, Offers: len(l.offers), Segments: l.unjudged, Leases: len(l.tasks.leases), Awaited: l.awaited()}
 	for _, r := range l.runs {
 		if open := uint64(len(r.blocks)) - r.complete - r.damaged; open > 0 {
 			b.OpenBlocks += open

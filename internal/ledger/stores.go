@@ -23,8 +23,8 @@ type store struct {
 
 // session is what the ledger has said to one start of a store's process.
 type session struct {
-	begun     bool
-	boot, seq uint64
+	begun bool
+	seq   uint64
 	// fresh means that the store has answered this leader. Until then a request
 	// may be an old one that was long on its way, and is not believed.
 	fresh bool
@@ -35,7 +35,8 @@ type session struct {
 	recheck     bool   // ask for another when this one is done
 	began       uint64 // serial of the session's start
 
-	round, offered uint64 // the full offer last asked for, and last finished
+	round, offered uint64    // the full offer last asked for, and last finished
+	asked          time.Time // when that was asked for
 
 	doomed  map[segment.ID]struct{} // ordered deleted, and not yet confirmed
 	deletes []segment.ID            // doomed in order, among some that no longer are
@@ -50,9 +51,6 @@ func newStore(m *member, now time.Time) *store {
 
 // takesWrites reports whether the store is a lasting home for data.
 func (st *store) takesWrites() bool { return st.live && st.Standing == api.Present }
-
-// departed reports whether the store has left the cluster with nothing of ours.
-func (st *store) departed() bool { return st.Standing != api.Present && !st.live && len(st.held) == 0 }
 
 func (st *store) isDoomed(id segment.ID) bool {
 	_, doomed := st.doomed[id]
@@ -119,8 +117,10 @@ func (l *Ledger) noticeSilence() {
 
 // restand follows a change of a store's standing.
 func (l *Ledger) restand(st *store) {
+	l.unsettle(st)
 	l.cancelCopies(st)
 	if st.Standing == api.Absent {
+		st.live = false
 		l.endSession(st)
 		for s := range st.held {
 			l.forgetCopy(s, st)

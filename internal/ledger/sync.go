@@ -57,9 +57,10 @@ func (l *Ledger) greet(sync api.StoreSync) (*store, error) {
 	if st.Standing == api.Absent {
 		return nil, api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
-	if !st.begun || st.boot != sync.Boot {
+	if !st.begun || st.Boot != sync.Boot {
+		l.noteBoot(st, sync.Boot)
 		l.endSession(st)
-		st.session = session{begun: true, boot: sync.Boot, began: l.next(), doomed: map[segment.ID]struct{}{}}
+		st.session = session{begun: true, began: l.next(), doomed: map[segment.ID]struct{}{}}
 		l.askInventory(st)
 	}
 	return st, nil
@@ -210,6 +211,9 @@ func (l *Ledger) finishInventory(st *store) {
 
 func (l *Ledger) takeDamage(st *store, id segment.ID) {
 	s := l.known(st, id)
+	if id.Kind == segment.Buffer && (s == nil || s.offer != nil) {
+		l.unsettle(st)
+	}
 	switch {
 	case s == nil && id.Kind == segment.Buffer && l.allClaimed():
 		st.orderDelete(id) // nobody can say what it holds, but it cannot matter
@@ -236,7 +240,7 @@ func (l *Ledger) giveOrders(st *store, reply *api.StoreOrders) {
 	// A round is finished before the next is asked for, so that a steady flow of
 	// weak offers cannot keep it from ever finishing.
 	if st.fresh && st.offered == st.round && st.round < l.lastWeak {
-		st.round = l.next()
+		st.round, st.asked = l.next(), l.now
 	}
 	if st.offered != st.round {
 		reply.Round = st.round

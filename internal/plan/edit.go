@@ -33,9 +33,12 @@ func (k *Keeper) Finish(run uint32) {
 	}
 }
 
+// editStores ignores orders from before the plan's run: the ledger counts on no
+// parcel of a run going to a store that was retired before it.
 func (k *Keeper) editStores() bool {
-	p := &k.record.Plan
-	if slices.Equal(p.Stores, k.orders.Stores) {
+	p, run := &k.record.Plan, k.orders.Run
+	stale := p.Run.Number != 0 && (run == nil || run.Number < p.Run.Number)
+	if stale || slices.Equal(p.Stores, k.orders.Stores) {
 		return false
 	}
 	p.Stores = k.orders.Stores

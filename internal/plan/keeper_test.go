@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/ledger"
+	"valmont.example/kestrel/internal/site"
 )
 
 // readouts is keepers on a perfect network, but for those that are down.
@@ -235,4 +236,13 @@ func TestAWipedDispatcherThatPromisesAnOlderTermStillLearnsItsOwn(t *testing.T) 
 	r.keepers[1].Answer(r.now, late)
 	r.pass(6 * time.Second)
 	r.dispatching(t, 1)
+}
+
+func TestOrdersFromBeforeTheRunBringNoStoreBack(t *testing.T) {
+	r := newReadouts(3)
+	r.keepers[0].Obey(api.Orders{Stores: []site.Node{{Role: site.Store}}})
+	r.pass(time.Second)
+	if stores := r.dispatching(t, 0).Stores; len(stores) > 0 {
+		t.Errorf("the plan has stores %v", stores)
+	}
 }

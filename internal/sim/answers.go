@@ -32,10 +32,6 @@ func (c *checker) shown(sources []api.Source) {
 
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
-	if lossOf(v.Reason) > e.worst && c.twoRacksOut() {
-		c.w.seen["loss excused by two racks being out"]++
-		e.worst = lossOf(v.Reason)
-	}
 	switch {
 	case lossOf(v.Reason) > e.worst:
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)

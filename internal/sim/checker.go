@@ -2,12 +2,10 @@ package sim
 
 import (
 	"math/bits"
-	"time"
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/beam"
 	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/ledger"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 )
@@ -23,8 +21,6 @@ type checker struct {
 	parcels  map[*parcel.Parcel]rackSet
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
-
-	disksLost, otherRackSilent bool
 }
 
 type blockRef struct {
@@ -114,17 +110,6 @@ func (c *checker) sameSetting(b blockRef, s setting) {
 		c.w.failf("two settings: block %d of run %d has both %v and %v", b.block, b.run, first, s)
 	}
 }
-
-// heard takes the times at which the leader last heard each store.
-func (c *checker) heard(times []time.Duration) {
-	for i, at := range times {
-		c.otherRackSilent = c.otherRackSilent || c.w.stores[i].node.Rack != lostRack && c.w.now-at > ledger.SilentAfter
-	}
-}
-
-// twoRacksOut reports whether the faults went beyond the design. With one rack's disks
-// lost and another silent for long, a released result cannot be told from none.
-func (c *checker) twoRacksOut() bool { return c.disksLost && c.otherRackSilent }
 
 // built takes a parcel as it leaves a builder.
 func (c *checker) built(p *parcel.Parcel) {

@@ -20,7 +20,6 @@ type quorum struct {
 type leader struct {
 	*process
 	ledger     *ledger.Ledger
-	heard      []time.Duration // from each store, for the checker
 	serving    bool
 	committing bool
 	waiting    []func(committed bool) // for the next commit
@@ -56,12 +55,11 @@ func (w *world) elect() {
 		return
 	}
 	p.logf("leads")
-	l := &leader{process: p, ledger: opened, heard: slices.Repeat([]time.Duration{w.now}, len(w.stores))}
+	l := &leader{process: p, ledger: opened}
 	p.leader, w.quorum.leader = l, l
 	l.await(func(committed bool) { l.serving = committed })
 	p.every(ledger.TickPeriod, func() bool {
 		if l.serving {
-			l.checker.heard(l.heard)
 			if l.ledger.Tick(l.wallClock()); l.ledger.Pending() > 0 {
 				l.await(func(bool) {})
 			}

@@ -10,6 +10,8 @@ import (
 
 const (
 	longestFault = 8 * time.Second
+	// longSilence is how many times longer than other faults a rack may be silent.
+	longSilence = 3
 	// lostRack is the one rack whose stores may lose what they have synced.
 	lostRack = 0
 )
@@ -38,6 +40,7 @@ var faults = append([]fault{
 	{"rack wiped", func(w *world, lasts time.Duration) { replaceDisks(w, lasts, make([]storeDisk, len(w.stores))) }},
 	{"rack rolled back", rollBack},
 	{"rack destroyed", destroyRack},
+	{"one rack lost, another silent", loseAndSilence},
 	{"store retired", retireStore},
 	{"readout replaced", replaceReadout},
 	{"menu switch", switchMenu},
@@ -120,7 +123,6 @@ func partition(w *world, lasts time.Duration) {
 // replaceDisks restarts the lost rack's stores on other disks, given by store.
 func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
 	crashAll(w.rack(lostRack), down)
-	w.checker.disksLost = true
 	for _, m := range w.rack(lostRack) {
 		m.storeDisk = disks[m.node.Index]
 	}
@@ -139,6 +141,22 @@ func destroyRack(w *world, lasts time.Duration) {
 	for _, m := range w.rack(lostRack) {
 		m.destroyed = w.racks > 2
 	}
+}
+
+// loseAndSilence has the readouts forget their last releases just as one copy of
+// those results is lost, and the other is out of reach for long.
+func loseAndSilence(w *world, lasts time.Duration) {
+	pick(w, func(w *world, lasts time.Duration) { replaceDisks(w, lasts/4, make([]storeDisk, len(w.stores))) }, destroyRack)(w, lasts)
+	silence := lasts * longSilence
+	for _, m := range w.rack(1 + w.random.IntN(w.racks-1)) {
+		if m.running == nil || w.oneIn(2) {
+			m.crash(silence, true)
+		} else {
+			m.pause(silence)
+		}
+	}
+	crashAll(pick(w, w.readouts, w.readouts[:1]), lasts/4)
+	w.calmAt = max(w.calmAt, w.now+silence+time.Second)
 }
 
 func retireStore(w *world, lasts time.Duration) {

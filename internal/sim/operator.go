@@ -24,8 +24,9 @@ type command func(l *ledger.Ledger, now time.Time) error
 
 // survey is all that a reader can learn from control at one moment.
 type survey struct {
-	runs   []api.RunInfo
-	blocks []api.Block
+	runs    []api.RunInfo
+	blocks  []api.Block
+	awaited []string // stores
 }
 
 func startOperator(p *process) {
@@ -90,8 +91,8 @@ func (o *operator) next() {
 	})
 }
 
-func takeSurvey(l *ledger.Ledger, _ time.Time) (survey, error) {
-	s := survey{runs: l.Runs()}
+func takeSurvey(l *ledger.Ledger, now time.Time) (survey, error) {
+	s := survey{runs: l.Runs(), awaited: l.Status(now).Backlog.Awaited}
 	for _, run := range s.runs {
 		page, err := l.Blocks(api.BlockQuery{Run: run.Number, Sources: true})
 		if err != nil {
@@ -108,6 +109,7 @@ func (o *operator) review(s survey, err error) {
 		return
 	}
 	o.checker.surveyed(s)
+	o.writeOff(s.awaited)
 	if len(s.runs) == int(o.started) && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
 		o.startRun(time.Second)
 	}
@@ -120,6 +122,18 @@ func (o *operator) review(s survey, err error) {
 		o.failf("no progress: %v after the last fault, %s", healWithin, unfinished)
 	}
 	o.after(o.between(100*time.Millisecond, 400*time.Millisecond), o.next)
+}
+
+// writeOff answers the alarm about awaited stores, for those that are really gone.
+func (o *operator) writeOff(awaited []string) {
+	for _, m := range o.stores {
+		if slices.Contains(awaited, m.node.Name()) {
+			if o.seen["store awaited"]++; m.destroyed {
+				o.seen["store written off"]++
+				o.setStanding(m, api.Absent)
+			}
+		}
+	}
 }
 
 // unfinished says what is left to do, if anything.

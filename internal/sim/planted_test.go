@@ -26,7 +26,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a stale commit", "ledger/tasks.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
 	{"a block closes by count", "ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a lone copy wins", "ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
-	{"weak claims do not wait", "ledger/claims.go", "heard := s.Order < byAll ||", "heard := true || s.Order < byAll ||"},
+	{"weak claims do not wait", "ledger/claims.go", "return s.Order < offered[run]", "return true"},
 	{"a wiped store is believed to have its copies", "ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
@@ -36,7 +36,8 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a run ends at a stop that is not agreed", "plan/plan.go", " || !p.StopAgreed {", " {"},
 	{"marks past the stop are dispatched", "plan/plan.go", "return p.Run.Number == run && p.StopBlock != 0", "return false && p.StopBlock != 0"},
 	{"all weak verdicts rank alike", "parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
-	{"the last rack is not waited for", "ledger/claims.go", "l.now.Sub(s.offer.since) >= weakPatience", "true"},
+	{"the last rack is not waited for", "ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
+	{"the last rack is given up on after 10 s", "ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
 	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = !k.record.Informed", "k.inquiring = false"},
 	{"a wiped dispatcher guesses the plan", "plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
 }

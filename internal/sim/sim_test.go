@@ -24,6 +24,7 @@ var rarePaths = []string{
 	"buffer full", "commit of unknown outcome", "complete block", "damaged block", "deposed grant",
 	"dispatch by another readout", "grant of released events", "overflow", "raised level",
 	"released event reported lost", "repair", "retry", "salvage", "spill", "stale commit",
+	"store awaited", "store written off",
 }
 
 func TestSchedules(t *testing.T) {

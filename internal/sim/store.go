@@ -48,12 +48,7 @@ func (s *store) report() {
 	request := s.account.Request()
 	request.Node, request.Boot, request.Ledger = s.node, s.id, s.disk.ledger
 	request.Room = api.Room{BufferBytes: s.bufferBytes, UsedBytes: s.disk.bufferUsed(), Full: s.left(97) == 0}
-	sync := func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
-		if leader := s.quorum.leader; leader.ledger == l {
-			leader.heard[s.node.Index] = s.now
-		}
-		return l.StoreSync(request, now)
-	}
+	sync := func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) { return l.StoreSync(request, now) }
 	ask(s.process, sync, func(orders api.StoreOrders, err error) {
 		if err != nil {
 			s.failf("the ledger refuses %s: %v", s.node.Name(), err)
