@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,10 @@ func newBlocksCommand(o *options) *cobra.Command {
 		Long: `List the blocks of a run whose beam time is over.
 
 The ledger counts a block's decisions when the block closes. Until then all its
-events show as undecided, unless --count-open reads them from the stores.`,
+events show as undecided, unless --count-open reads them from the stores.
+
+A menu such as 0123abcd+1 means that some of the block's events were judged under
+another menu or level; --json gives each share.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
@@ -45,6 +49,9 @@ func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Que
 func blockCells(s archive.Summary) []any {
 	cells := []any{s.Block, s.First, s.Last, s.State, s.Menu, s.Level,
 		s.Rejected, s.Saved, s.Undecided, s.DeadTime, s.Stage1Passed, s.Incomplete, countsCell(s.Prescales, 1), countsCell(s.Prescaled, 0)}
+	if len(s.Shares) > 1 {
+		cells[4] = fmt.Sprintf("%s+%d", s.Menu, len(s.Shares)-1)
+	}
 	if s.Events == 0 {
 		cells[1], cells[2] = "-", "-"
 	}

@@ -67,6 +67,9 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 			notice(cmd, "[%d/%d] %s is there already", done, f.Of, f.Path)
 		case f.Path != "":
 			notice(cmd, "[%d/%d] %s: %s, %.1f MB", done, f.Of, f.Path, english.Plural(int(f.Events), "event", ""), float64(f.Bytes)/1e6)
+			for _, path := range f.More {
+				notice(cmd, "block %d has another menu or level too; those of its events are in %s", f.Block, path)
+			}
 		}
 	}
 	result, err := export.Run(cmd.Context(), c)

@@ -25,6 +25,9 @@ type Block struct {
 	State  BlockState    `json:"state"`
 	Counts parcel.Counts `json:"counts"`          // zero while it is open
 	Closed time.Time     `json:"closed,omitzero"` // when it stopped being open
+	// Shares is set only if a closed block's verdicts have more than one menu or level.
+	// Once it is closed, its own Menu and Level are those of its first or only share.
+	Shares []Share `json:"shares,omitempty"`
 	// Archive holds all the block's verdicts and events. It is nil while the block
 	// is open, and if it is empty. It has no Stores if every copy was destroyed.
 	Archive *Source `json:"archive,omitempty"`

@@ -120,7 +120,8 @@ type Commit struct {
 	// sheets themselves. The ledger checks them against what the task was given,
 	// as a set, and refuses a mismatch with ErrInvalid.
 	Parts  []Part        `json:"parts"`
-	Counts parcel.Counts `json:"counts,omitzero"` // for Archive: of its sheet
+	Counts parcel.Counts `json:"counts,omitzero"`  // for Archive: the sum of Shares
+	Shares []Share       `json:"shares,omitempty"` // for Archive: of its sheets
 }
 
 // Commit makes the output visible and frees the inputs, in one step that only a

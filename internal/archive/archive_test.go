@@ -120,7 +120,7 @@ func TestReadFollowsABlockThatCloses(t *testing.T) {
 		return c.Reader.Read(ctx, b, b.Range())
 	}
 	err := archive.MapBlocks(t.Context(), c.Reader, []api.Block{c.Block(0)}, 1, read, func(got *archive.Contents) error {
-		if got.Block.State != api.Complete || got.Sheet.IDs().Len() != 300 {
+		if got.Block.State != api.Complete || got.Shares[0].Sheet.IDs().Len() != 300 {
 			t.Errorf("read %+v", got.Block)
 		}
 		return nil
@@ -194,7 +194,7 @@ func TestSummary(t *testing.T) {
 		s.LinePrescales["d0"] != s.Prescales["charm"] || s.LinePrescales["unbiased"] < 1000 {
 		t.Errorf("%+v", s)
 	}
-	if empty := archive.Summarize(api.Block{}, run.Menus[0], parcel.Counts{}); empty.Last != "-1" {
+	if empty := archive.Summarize(api.Block{}, run.Menus[0], api.Share{}); empty.Last != "-1" {
 		t.Errorf("an empty first block ends at %s", empty.Last)
 	}
 }

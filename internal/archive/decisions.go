@@ -59,16 +59,36 @@ func Streams(m *menu.Menu, o parcel.Outcome) []string {
 func (c *Contents) Decisions(want ids.Range) iter.Seq[Decision] {
 	return func(yield func(Decision) bool) {
 		rest := want.Clip(c.Block.Range())
-		for _, v := range c.Sheet.Verdicts {
+		for v, share := range c.verdicts {
 			if v.Range = v.Clip(rest); v.Empty() {
 				continue
 			}
-			if !c.gap(ids.Range{First: rest.First, End: v.First}, yield) || !yield(c.describe(v)) {
+			if !c.gap(ids.Range{First: rest.First, End: v.First}, yield) || !yield(c.describe(v, share)) {
 				return
 			}
 			rest.First = v.End
 		}
 		c.gap(rest, yield)
+	}
+}
+
+// verdicts yields those of all shares, in ID order.
+func (c *Contents) verdicts(yield func(parcel.Verdict, *Share) bool) {
+	rest := make([][]parcel.Verdict, len(c.Shares))
+	for i := range rest {
+		rest[i] = c.Shares[i].Sheet.Verdicts
+	}
+	for {
+		next := -1
+		for i, list := range rest {
+			if len(list) > 0 && (next < 0 || list[0].First < rest[next][0].First) {
+				next = i
+			}
+		}
+		if next < 0 || !yield(rest[next][0], &c.Shares[next]) {
+			return
+		}
+		rest[next] = rest[next][1:]
 	}
 }
 
@@ -96,9 +116,10 @@ func (c *Contents) decision(r ids.Range, decision parcel.Decision, reason string
 	return Decision{Run: b.Run, Block: b.Block, First: r.First, Last: r.End - 1, Decision: decision, Reason: reason, Menu: b.Menu, Level: b.Level}
 }
 
-func (c *Contents) describe(v parcel.Verdict) Decision {
-	m := c.Menu
+func (c *Contents) describe(v parcel.Verdict, share *Share) Decision {
+	m := share.Menu
 	d := c.decision(v.Range, v.Reason.Decision(), v.Reason.String())
+	d.Menu, d.Level = share.Sheet.Menu, share.Sheet.Level
 	d.Passed, d.Fired, d.Streams = m.LineNames(v.Passed), m.LineNames(v.Fired), Streams(m, v.Outcome)
 	switch v.Reason {
 	case parcel.Stage1:

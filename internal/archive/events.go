@@ -25,15 +25,15 @@ const QuarantineStream = "quarantine"
 
 // InStream is the events whose bytes a stream keeps. The empty name stands for
 // every saved event.
-func (c *Contents) InStream(name string) ids.Set {
-	return c.Sheet.Select(func(v *parcel.Verdict) bool {
+func (s *Share) InStream(name string) ids.Set {
+	return s.Sheet.Select(func(v *parcel.Verdict) bool {
 		switch name {
 		case "":
 			return v.Reason.Decision() == parcel.DecisionSaved
 		case QuarantineStream:
 			return v.Reason == parcel.Incomplete && v.Held
 		}
-		return slices.Contains(Streams(c.Menu, v.Outcome), name)
+		return slices.Contains(Streams(s.Menu, v.Outcome), name)
 	})
 }
 
@@ -44,7 +44,9 @@ func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) 
 		return nil
 	}
 	err := r.EachBlock(ctx, Query{Run: run.Number, Blocks: AllBlocks}, func(b api.Block) error {
-		versions[b.Menu] = true
+		for _, share := range b.EveryShare() {
+			versions[share.Menu] = true
+		}
 		return nil
 	})
 	if err != nil {
@@ -91,7 +93,10 @@ func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listin
 		return Listing{}, err
 	}
 	l := lister{reader: r, contents: c, found: make(map[uint64]Event)}
-	want := c.InStream(stream)
+	var want ids.Set
+	for _, share := range c.Shares {
+		want.AddSet(share.InStream(stream))
+	}
 	for _, p := range c.parts {
 		l.readCopies(ctx, p.Source, p.held.Intersect(want))
 	}
@@ -170,12 +175,12 @@ func (l *lister) add(store string, stored parcel.Stored) error {
 	sum := sha256.Sum256(stored.Data)
 	e, seen := l.found[stored.ID]
 	if digest := hex.EncodeToString(sum[:]); !seen {
-		b, m := &l.contents.Block, l.contents.Menu
-		v, _ := l.contents.Sheet.Find(stored.ID)
+		v, share := l.contents.find(stored.ID)
+		b, m := &l.contents.Block, share.Menu
 		parsed, whole := event.Parse(stored.Data, b.Run, stored.ID, l.reader.Boards())
 		e = Event{
 			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
-			Menu: b.Menu, Boards: parsed.Missing(), Bytes: len(stored.Data), SHA256: digest,
+			Menu: share.Sheet.Menu, Boards: parsed.Missing(), Bytes: len(stored.Data), SHA256: digest,
 		}
 		e.Fragments = l.reader.Boards() - len(e.Boards)
 		if v.Reason == parcel.Incomplete {

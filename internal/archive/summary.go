@@ -3,11 +3,11 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"strconv"
 
 	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/parcel"
 )
 
 // Summary is a block's record in the names that users see.
@@ -37,14 +37,18 @@ type Summary struct {
 	// prescale is its stream's times its own sample.
 	Prescales     map[string]uint64 `json:"prescales"`
 	LinePrescales map[string]uint64 `json:"line_prescales"`
+
+	// Shares is set only if the block's events were judged under more than one menu or
+	// level. The counts above are then their sums, and the prescales those of the first.
+	Shares []Summary `json:"shares,omitempty"`
 }
 
-// Summarize names a block's counts. IDs that they leave out are undecided while
-// the block is open, and dead time once it is not.
-func Summarize(b api.Block, m *menu.Menu, c parcel.Counts) Summary {
+// Summarize names the counts of one share of a block, whose menu is m.
+func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
+	c := &share.Counts
 	s := Summary{
-		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: b.Menu, Level: b.Level,
-		Events: b.Range().Len(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
+		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level,
+		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
 		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
 		Prescales: map[string]uint64{}, LinePrescales: map[string]uint64{},
@@ -52,18 +56,13 @@ func Summarize(b api.Block, m *menu.Menu, c parcel.Counts) Summary {
 	if b.End > 0 {
 		s.Last = json.Number(strconv.FormatUint(b.End-1, 10))
 	}
-	if uncounted := s.Events - min(s.Events, c.Events()); b.State == api.Open {
-		s.Undecided += uncounted
-	} else {
-		s.DeadTime += uncounted
-	}
 	for bit, stream := range m.Streams {
 		s.Streams[stream.Name], s.Prescaled[stream.Name] = at(c.Streams, bit), at(c.Prescaled, bit)
-		s.Prescales[stream.Name] = m.Prescale(bit, b.Level)
+		s.Prescales[stream.Name] = m.Prescale(bit, share.Level)
 	}
 	for bit, line := range m.Lines {
 		s.Lines[line.Name] = at(c.Lines, bit)
-		s.LinePrescales[line.Name] = m.Prescale(line.Stream, b.Level) * max(line.Sample, 1)
+		s.LinePrescales[line.Name] = m.Prescale(line.Stream, share.Level) * max(line.Sample, 1)
 	}
 	return s
 }
@@ -75,19 +74,63 @@ func at(list []uint64, i int) uint64 {
 	return 0
 }
 
-// Summary describes a block from the ledger alone or, if it is open and
-// countOpen is set, from the verdicts on the stores.
+// Summary describes a block from the ledger alone or, if it is open and countOpen
+// is set, from the verdicts on the stores. IDs that the counts leave out are
+// undecided while the block is open, and dead time once it is not.
 func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summary, error) {
-	m, err := r.Menu(ctx, b.Menu)
-	if err != nil {
-		return Summary{}, err
+	shares := b.EveryShare()
+	if b.State == api.Open && countOpen {
+		c, err := r.Read(ctx, b, b.Range())
+		if err != nil {
+			return Summary{}, err
+		}
+		shares = nil
+		for _, share := range c.Shares {
+			shares = append(shares, api.ShareOf(&share.Sheet))
+		}
 	}
-	if b.State != api.Open || !countOpen {
-		return Summarize(b, m, b.Counts), nil
+	summaries := make([]Summary, len(shares))
+	for i, share := range shares {
+		m, err := r.Menu(ctx, share.Menu)
+		if err != nil {
+			return Summary{}, err
+		}
+		summaries[i] = Summarize(b, m, share)
 	}
-	c, err := r.Read(ctx, b, b.Range())
-	if err != nil {
-		return Summary{}, err
+	s := sum(summaries)
+	uncounted := b.Range().Len() - min(b.Range().Len(), s.Events)
+	if s.Events = b.Range().Len(); b.State == api.Open {
+		s.Undecided += uncounted
+	} else {
+		s.DeadTime += uncounted
 	}
-	return Summarize(b, m, c.Sheet.Counts()), nil
+	return s, nil
+}
+
+func sum(shares []Summary) Summary {
+	s := shares[0]
+	if len(shares) == 1 {
+		return s
+	}
+	s.Shares, s.Streams, s.Lines, s.Prescaled = shares, maps.Clone(s.Streams), maps.Clone(s.Lines), maps.Clone(s.Prescaled)
+	for _, o := range shares[1:] {
+		s.Events += o.Events
+		s.Rejected += o.Rejected
+		s.Saved += o.Saved
+		s.Undecided += o.Undecided
+		s.DeadTime += o.DeadTime
+		s.Stage1Passed += o.Stage1Passed
+		s.Incomplete += o.Incomplete
+		s.Debug += o.Debug
+		addByName(s.Streams, o.Streams)
+		addByName(s.Lines, o.Lines)
+		addByName(s.Prescaled, o.Prescaled)
+	}
+	return s
+}
+
+func addByName(sums, more map[string]uint64) {
+	for name, n := range more {
+		sums[name] += n
+	}
 }

@@ -242,3 +242,26 @@ func BenchmarkFiveMillionEvents(b *testing.B) {
 		b.ReportMetric(float64(r.Rejudged), "rejudged")
 	}
 }
+
+func TestEachShareOfABlockIsAuditedUnderItsOwnMenu(t *testing.T) {
+	run := archivetest.Example(t)
+	second := run.Split().Second
+	c := run.Serve(t)
+	seeded, unseeded := config(run, c), config(run, c)
+	seeded.Sample, unseeded.Scenario, unseeded.Source = 1, nil, nil
+	if r := mustRun(t, seeded); r.Found > 0 || r.Rejudged != 900-r.Totals.Incomplete || r.Copies != 2*r.Kept {
+		t.Errorf("%+v", r)
+	}
+	if r := mustRun(t, unseeded); r.Found > 0 || r.Rejudged < r.Totals.Saved {
+		t.Errorf("with no seed: %+v", r)
+	}
+
+	hidden := c.Block(0)
+	hidden.Shares = nil
+	c.Set(hidden)
+	wantViolation(t, mustRun(t, seeded), "its sheets have 2 menus or levels")
+
+	second.Sheet.Menu, second.Sheet.Level = run.Menus[0].Version, 2
+	seeded.Reader = run.Serve(t).Reader
+	wantViolation(t, mustRun(t, seeded), "is recorded as")
+}

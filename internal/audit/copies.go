@@ -18,7 +18,11 @@ type digests map[uint64][sha256.Size]byte
 // checkCopies reads all that each store holds of the block, and returns the
 // stores on which nothing is wrong.
 func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []string) {
-	held, first := b.sheet.Held(), digests{}
+	var held ids.Set
+	for _, s := range b.sheets {
+		held.AddSet(s.Held())
+	}
+	first := digests{}
 	b.result.Kept = held.Len()
 	for _, store := range stores {
 		before := b.result.Found
@@ -54,7 +58,7 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 }
 
 func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digests) {
-	v, _ := b.sheet.Find(stored.ID)
+	v := b.verdict(stored.ID)
 	e, _ := event.Parse(stored.Data, b.block.Run, stored.ID, b.Reader.Boards())
 	sum := sha256.Sum256(stored.Data)
 	other, compared := first[e.ID]

@@ -7,13 +7,13 @@ import (
 )
 
 // rejudge judges again from the seed or, without one, from the stores whose copy is sound.
-func (b *blockAudit) rejudge(ctx context.Context, sound []string) error {
+func (b *shareAudit) rejudge(ctx context.Context, sound []string) error {
 	events := b.regenerated
 	if b.Source == nil {
 		events = func(add func(parcel.Stored) error) error { return b.stored(ctx, sound, add) }
 	}
 	tally, err := b.judge.Compare(ctx, b.menu.Text, &b.sheet, events)
-	b.result.Rejudged = tally.Events
+	b.result.Rejudged += tally.Events
 	for _, d := range tally.Differences {
 		b.violate("%v", d)
 	}
@@ -23,7 +23,7 @@ func (b *blockAudit) rejudge(ctx context.Context, sound []string) error {
 
 // regenerated gives every judged event that got past stage one or was parked
 // unjudged, and a sample of the others.
-func (b *blockAudit) regenerated(add func(parcel.Stored) error) error {
+func (b *shareAudit) regenerated(add func(parcel.Stored) error) error {
 	for i := range b.sheet.Verdicts {
 		v := &b.sheet.Verdicts[i]
 		if !v.Reason.Final() || v.Reason == parcel.Incomplete || v.Reason == parcel.DeadTime {
@@ -44,11 +44,12 @@ func (b *blockAudit) regenerated(add func(parcel.Stored) error) error {
 	return nil
 }
 
-func (b *blockAudit) stored(ctx context.Context, stores []string, add func(parcel.Stored) error) error {
-	if len(stores) == 0 {
+func (b *shareAudit) stored(ctx context.Context, stores []string, add func(parcel.Stored) error) error {
+	held := b.sheet.Held()
+	if len(stores) == 0 || len(held) == 0 {
 		return nil
 	}
-	return b.Reader.Stores.Scan(ctx, b.block.Archive.Segment, stores, nil, func(_ uint32, e parcel.Stored) error { return add(e) })
+	return b.Reader.Stores.Scan(ctx, b.block.Archive.Segment, stores, held, func(_ uint32, e parcel.Stored) error { return add(e) })
 }
 
 // regenerate is all that the boards sent for an event, valid until the next call.

@@ -11,7 +11,7 @@ import (
 )
 
 // checkVerdict checks what needs no judging.
-func (b *blockAudit) checkVerdict(v *parcel.Verdict) {
+func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 	saved := v.Reason.Decision() == parcel.DecisionSaved
 	switch {
 	case !v.Reason.Final():
@@ -34,7 +34,7 @@ func (b *blockAudit) checkVerdict(v *parcel.Verdict) {
 	}
 }
 
-func (b *blockAudit) checkDrop(v *parcel.Verdict) {
+func (b *shareAudit) checkDrop(v *parcel.Verdict) {
 	for bit, stream := range b.menu.Streams {
 		selected := v.Streams>>bit&1 != 0
 		for line := range parcel.Bits(v.Passed) {
@@ -43,15 +43,15 @@ func (b *blockAudit) checkDrop(v *parcel.Verdict) {
 		switch {
 		case selected && stream.Protected:
 			b.violate("events %v were dropped, though protected stream %s selected them", v.Range, stream.Name)
-		case selected && b.menu.Prescale(bit, b.block.Level) == 1:
-			b.violate("events %v were dropped from stream %s, which has no prescale at level %d", v.Range, stream.Name, b.block.Level)
+		case selected && b.menu.Prescale(bit, b.sheet.Level) == 1:
+			b.violate("events %v were dropped from stream %s, which has no prescale at level %d", v.Range, stream.Name, b.sheet.Level)
 		}
 	}
 }
 
 // checkInjection makes sure that an event is incomplete or in debug exactly if
 // the generator spoiled it that way.
-func (b *blockAudit) checkInjection(id uint64, v *parcel.Verdict) {
+func (b *shareAudit) checkInjection(id uint64, v *parcel.Verdict) {
 	bad := b.Source.Bad(id)
 	broken := bad.Kind == beam.Corrupt || bad.Kind == beam.Missing
 	trapped := (bad.Kind == beam.Poison || bad.Kind == beam.Fatal) &&

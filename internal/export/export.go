@@ -1,5 +1,5 @@
 // Package export writes closed blocks as files for physicists, one file for each
-// block. A file appears whole or not at all, and a closed block never changes,
+// block, or for each share of one. A file appears whole or not at all, and a closed block never changes,
 // so an export resumes by skipping the files that are there.
 package export
 
@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -42,7 +43,7 @@ type Config struct {
 	Reader *archive.Reader
 	Run    uint32    // 0: the newest
 	Blocks ids.Range // block numbers
-	Stream string    // see archive.Contents.InStream
+	Stream string    // see archive.Share.InStream
 	Format Format
 	Dir    string
 	// Follow waits for blocks to close, until the chosen ones or the run are done.
@@ -58,9 +59,10 @@ type File struct {
 	Run     uint32         `json:"run"`
 	Block   uint64         `json:"block"`
 	State   api.BlockState `json:"state"`
-	Path    string         `json:"file,omitempty"`    // none while the block is open, or destroyed
-	Resumed bool           `json:"resumed,omitempty"` // the file was there already
-	Events  uint64         `json:"events"`            // written now
+	Path    string         `json:"file,omitempty"`       // none while the block is open, or destroyed
+	More    []string       `json:"more_files,omitempty"` // for the block's shares after the first
+	Resumed bool           `json:"resumed,omitempty"`    // the file was there already
+	Events  uint64         `json:"events"`               // written now
 	Bytes   int64          `json:"bytes"`
 	Of      uint64         `json:"of"` // chosen blocks that the run has so far
 }
@@ -199,9 +201,12 @@ func (e *exporter) block(ctx context.Context, b api.Block) (File, error) {
 		name += "-" + e.Stream
 	}
 	f.Path = filepath.Join(e.Dir, name+"."+string(e.Format))
+	for i := 1; i < len(b.Shares); i++ {
+		f.More = append(f.More, filepath.Join(e.Dir, fmt.Sprintf("%s.%d.%s", name, i, e.Format)))
+	}
 	info, err := os.Stat(f.Path)
 	if f.Resumed = err == nil; errors.Is(err, fs.ErrNotExist) {
-		if f.Events, err = e.write(ctx, b, f.Path); err == nil {
+		if f.Events, err = e.write(ctx, b, append([]string{f.Path}, f.More...)); err == nil {
 			info, err = os.Stat(f.Path)
 		}
 	}
@@ -211,16 +216,31 @@ func (e *exporter) block(ctx context.Context, b api.Block) (File, error) {
 	return f, err
 }
 
-func (e *exporter) write(ctx context.Context, b api.Block, path string) (events uint64, err error) {
+// write makes a file of each share. The first comes last, since it stands for all when an export resumes.
+func (e *exporter) write(ctx context.Context, b api.Block, paths []string) (events uint64, err error) {
 	c, err := e.Reader.Read(ctx, b, b.Range())
 	if err != nil {
 		return 0, err
 	}
-	want := c.InStream(e.Stream)
+	if len(c.Shares) != len(paths) {
+		return 0, fmt.Errorf("the ledger records %d shares, and the stores have %d", len(paths), len(c.Shares))
+	}
+	for i, share := range slices.Backward(c.Shares) {
+		written, err := e.writeShare(ctx, c, &share, paths[i])
+		if err != nil {
+			return 0, err
+		}
+		events += written
+	}
+	return events, nil
+}
+
+func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *archive.Share, path string) (events uint64, err error) {
+	want := share.InStream(e.Stream)
 	front := raw.Front{
-		Header: raw.Header{Summary: archive.Summarize(b, c.Menu, b.Counts), Stream: e.Stream, Boards: e.Reader.Boards()},
-		Menu:   c.Menu.Text,
-		Sheet:  c.Sheet.Restrict(want),
+		Header: raw.Header{Summary: archive.Summarize(c.Block, share.Menu, api.ShareOf(&share.Sheet)), Stream: e.Stream, Boards: e.Reader.Boards()},
+		Menu:   share.Menu.Text,
+		Sheet:  share.Sheet.Restrict(want),
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.Dir), renameio.WithPermissions(0o644))
 	if err != nil {

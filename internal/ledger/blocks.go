@@ -32,6 +32,7 @@ type block struct {
 	api.BlockCut
 	Closed  time.Time     `json:"closed,omitzero"`
 	Counts  parcel.Counts `json:"counts,omitzero"`
+	Shares  []api.Share   `json:"shares,omitempty"`
 	Archive *segment.ID   `json:"archive,omitempty"`
 	Gone    packedSet     `json:"gone,omitzero"`
 }
@@ -150,12 +151,19 @@ func (l *Ledger) tally(r *run, b *block) {
 	} else {
 		r.damaged++
 	}
-	r.totals.Add(b.Counts, l.menu(b.Menu).Streams)
+	l.count(&r.totals, b)
 	if b.Closed.After(r.lastClosed) {
 		r.lastClosed = b.Closed
 	}
 	for r.firstOpen < uint64(len(r.blocks)) && r.blocks[r.firstOpen].closed() {
 		r.firstOpen++
+	}
+}
+
+// count adds a closed block to totals.
+func (l *Ledger) count(totals *api.Totals, b *block) {
+	for _, share := range (api.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
+		totals.Add(share.Counts, l.menu(share.Menu).Streams)
 	}
 }
 
@@ -209,7 +217,7 @@ func (l *Ledger) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 }
 
 func (l *Ledger) describe(r *run, b *block, withSources bool) api.Block {
-	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Closed: b.Closed, Gone: b.Gone.Set}
+	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: b.Gone.Set}
 	if w := r.open[b.Block]; w != nil && withSources {
 		for _, s := range w.segments {
 			if !s.Gone {

@@ -105,5 +105,11 @@ func (l *Ledger) commitArchive(archive *seg, held *lease, commit api.Commit) {
 	r := l.run(held.block.run())
 	b := r.blocks[held.block.block()]
 	b.Archive, b.Counts, b.Gone = new(archive.id), commit.Counts, packedSet{held.gone}
+	if len(commit.Shares) > 0 { // the sheets know better than a readout that lost its plan
+		b.Menu, b.Level = commit.Shares[0].Menu, commit.Shares[0].Level
+	}
+	if len(commit.Shares) > 1 {
+		b.Shares = commit.Shares
+	}
 	l.closeBlock(r, b)
 }

@@ -105,7 +105,7 @@ func (l *Ledger) streamRates(r *run) api.Rates {
 	}
 	var totals api.Totals
 	for _, b := range blocks {
-		totals.Add(b.Counts, l.menu(b.Menu).Streams)
+		l.count(&totals, b)
 	}
 	rates := api.Rates{Saved: float64(totals.Saved) / seconds, Streams: map[string]float64{}, Prescaled: map[string]float64{}}
 	for _, name := range l.menu(l.head.Menu).Streams {

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/archive"
 	"valmont.example/kestrel/internal/archive/archivetest"
 	"valmont.example/kestrel/internal/export"
+	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/judge"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/replay"
@@ -51,5 +52,24 @@ func TestReplayFindsTheSameHoweverItIsSpread(t *testing.T) {
 	}
 	if _, err := replay.Files(t.Context(), paths, replay.Options{Workers: 1}); err == nil {
 		t.Error("a file that was cut short passed")
+	}
+}
+
+func TestABlockWithTwoMenusIsExportedAndReplayedWhole(t *testing.T) {
+	run := archivetest.Example(t)
+	b := run.Split()
+	saved := b.Sheet.Counts().Saved + b.Second.Sheet.Counts().Saved
+	r, first, o := run.Serve(t).Reader, ids.One(0), replay.Options{Workers: 2}
+	var file export.File
+	_, err := export.Run(t.Context(), export.Config{Reader: r, Blocks: first, Format: export.Raw, Dir: t.TempDir(), Progress: func(f export.File) { file = f }})
+	if err != nil || file.Events != saved || len(file.More) != 1 {
+		t.Fatalf("exported %+v, %v; want %d events in two files", file, err, saved)
+	}
+	live, err := replay.Cluster(t.Context(), r, archivetest.Number, first, "", o)
+	if err != nil || live.Events != saved || live.Differing != 0 {
+		t.Errorf("replayed %+v, %v; want %d events", live, err, saved)
+	}
+	if files, err := replay.Files(t.Context(), append(file.More, file.Path), o); err != nil || !reflect.DeepEqual(files, live) {
+		t.Errorf("the files gave %+v, %v, and the cluster %+v", files, err, live)
 	}
 }

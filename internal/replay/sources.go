@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/ids"
 )
 
-// Cluster replays the committed events of a stream; see archive.Contents.InStream.
+// Cluster replays the committed events of a stream; see archive.Share.InStream.
 func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Range, stream string, o Options) (total Tally, err error) {
 	j, err := NewJudge(r.Boards(), o)
 	if err != nil {
@@ -29,7 +29,14 @@ func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Rang
 			if err != nil {
 				return Tally{}, err
 			}
-			return j.Compare(ctx, c.Menu.Text, &c.Sheet, r.Scan(ctx, c, c.InStream(stream)))
+			var block Tally
+			for _, share := range c.Shares {
+				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.InStream(stream)))
+				if block.Add(tally); err != nil {
+					return block, err
+				}
+			}
+			return block, nil
 		},
 		func(t Tally) error {
 			total.Add(t)

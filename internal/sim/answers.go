@@ -37,10 +37,12 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
+	case e.decided && e.setting != setting{s.Menu, s.Level}:
+		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %s, %d", id, s.Run, e.setting, s.Menu, s.Level)
 	case v.Reason.Final() && lossOf(v.Reason) == nothingLost && v.Outcome != decision(s.Run, id, s.Menu, s.Level):
 		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Run, v.Reason)
 	case v.Reason.Final():
-		e.decided, e.outcome = true, v.Outcome
+		e.decided, e.outcome, e.setting = true, v.Outcome, setting{s.Menu, s.Level}
 	}
 }
 
@@ -91,21 +93,29 @@ func (c *checker) closed(b api.Block) {
 	if c.shown([]api.Source{*b.Archive}); c.w.failure != nil {
 		return
 	}
-	sheet := c.segments[b.Archive.Segment].content[0].Sheet
-	var decided ids.Set
-	dead := false
-	c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
-		if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
-			decided.Add(ids.One(id))
-		}
-	})
+	var (
+		decided ids.Set
+		shares  []api.Share
+		dead    bool
+	)
+	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
+		shares = append(shares, api.Share{Menu: sheet.Menu, Level: sheet.Level, Counts: sheet.Counts()})
+		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
+			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
+				decided.Add(ids.One(id))
+			}
+		})
+	}
+	if len(shares) > 1 {
+		c.w.seen["block with shares"]++
+	}
 	switch {
 	case !slices.Equal(decided, ids.Of(b.Range())):
 		c.w.failf("not complete: block %d of run %d is %v, but has decisions on %v", b.Block, b.Run, b.Range(), decided)
 	case dead != (b.State == api.Damaged):
 		c.w.failf("not complete: block %d of run %d is %s; has dead time: %v", b.Block, b.Run, b.State, dead)
-	case !reflect.DeepEqual(b.Counts, sheet.Counts()):
-		c.w.failf("miscounted: block %d of run %d counts %+v, and its sheet %+v", b.Block, b.Run, b.Counts, sheet.Counts())
+	case !reflect.DeepEqual(b.EveryShare(), shares) || b.Menu != shares[0].Menu || b.Level != shares[0].Level || b.Counts.Events() != b.Range().Len():
+		c.w.failf("miscounted: block %d of run %d is recorded as %+v, and its sheets have %+v", b.Block, b.Run, b, shares)
 	}
 	c.w.seen[string(b.State)+" block"]++
 }

@@ -21,6 +21,8 @@ type checker struct {
 	parcels  map[*parcel.Parcel]rackSet
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
+
+	readoutsWiped int
 }
 
 type blockRef struct {
@@ -72,6 +74,7 @@ type history struct {
 	worst   loss
 	decided bool
 	outcome parcel.Outcome // that a reader was given
+	setting setting        // likewise
 }
 
 func newChecker(w *world) *checker {
@@ -103,10 +106,17 @@ func (c *checker) rangeOf(block uint64) ids.Range {
 	return ids.Range{First: c.schedule.IDAt(int64(block) * length), End: c.schedule.IDAt(int64(block+1) * length)}
 }
 
+// sameSetting demands one setting for a block, as long as the plan must have outlived
+// the loss of disks. Beyond that, each decision must still have one, and be right under it.
 func (c *checker) sameSetting(b blockRef, s setting) {
-	if first, ok := c.settings[b]; !ok {
+	first, known := c.settings[b]
+	switch {
+	case !known:
 		c.settings[b] = s
-	} else if first != s {
+	case first == s:
+	case c.readoutsWiped >= min(2, len(c.w.readouts)):
+		c.w.seen["second setting in a block"]++
+	default:
 		c.w.failf("two settings: block %d of run %d has both %v and %v", b.block, b.run, first, s)
 	}
 }

@@ -43,6 +43,7 @@ var faults = append([]fault{
 	{"one rack lost, another silent", loseAndSilence},
 	{"store retired", retireStore},
 	{"readout replaced", replaceReadout},
+	{"plan lost", losePlan},
 	{"menu switch", switchMenu},
 	{"change of leader", func(w *world, _ time.Duration) { w.elect() }},
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
@@ -179,12 +180,43 @@ func absentReadout(w *world, lasts time.Duration) {
 }
 
 // replaceReadout restarts a readout on an empty disk. That happens once at most,
-// and never to the only one, since the others must remember the plan.
+// and never to the only one, so that the plan must outlive it.
 func replaceReadout(w *world, lasts time.Duration) {
 	if m := pick(w, w.readouts...); len(w.readouts) > 1 && w.seen["readout replaced"] == 1 {
-		m.crash(lasts, true)
-		m.readoutDisk = readoutDisk{}
+		m.wipeReadout(lasts)
 	}
+}
+
+func (m *machine) wipeReadout(down time.Duration) {
+	m.crash(down, true)
+	m.readoutDisk = readoutDisk{}
+	m.checker.readoutsWiped++
+}
+
+// losePlan changes the menu, cuts the readouts off from control as soon as
+// they can have heard of it, and then wipes most of them or all.
+func losePlan(w *world, lasts time.Duration) {
+	switchMenu(w, 0)
+	var cutOff func()
+	until, before := w.now+time.Second, len(w.readouts[0].readoutDisk.record.Plan.Settings)
+	cutOff = func() {
+		if p := w.readouts[0].running; w.now < until && (p == nil || len(p.readout.edited.Settings) <= before) {
+			w.after(time.Millisecond, cutOff)
+			return
+		}
+		for _, m := range w.readouts {
+			for _, control := range w.controls {
+				m.cutUntil[control.number] = max(m.cutUntil[control.number], w.now+lasts)
+			}
+			if !w.oneIn(4) {
+				w.after(lasts*3/4, func() { m.wipeReadout(w.between(0, lasts/4)) })
+			}
+		}
+		// A cut only delays a call, so control must also be out of reach when that arrives.
+		w.after(lasts*3/4, func() { crashAll(w.controls, lasts/4) })
+		w.calmAt = max(w.calmAt, w.now+lasts+time.Second)
+	}
+	cutOff()
 }
 
 // cutOffReadout parts a readout from the others while the menu changes. Both sides still reach the farm and control.

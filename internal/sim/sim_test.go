@@ -21,7 +21,7 @@ var (
 
 // rarePaths must all be taken in a batch, or it has proved little.
 var rarePaths = []string{
-	"buffer full", "commit of unknown outcome", "complete block", "damaged block", "deposed grant",
+	"block with shares", "buffer full", "commit of unknown outcome", "complete block", "damaged block", "deposed grant",
 	"dispatch by another readout", "grant of released events", "overflow", "raised level",
 	"released event reported lost", "repair", "retry", "salvage", "spill", "stale commit",
 	"store awaited", "store written off",

@@ -63,8 +63,8 @@ func (t *task) readFrom(input int) {
 // decide returns the kind and the sheets of the task's output.
 func (t *task) decide() (segment.Kind, []parcel.Sheet, error) {
 	if t.Kind == api.Archive {
-		sheet, err := stagetwo.BlockSheet(t.Task, t.inputs.sheets())
-		return segment.Archive, []parcel.Sheet{sheet}, err
+		shares, err := stagetwo.BlockSheets(t.Task, t.inputs.sheets())
+		return segment.Archive, shares, err
 	}
 	sheets, err := stagetwo.Winning(t.inputs.sheets(), t.Inputs[0].Lost)
 	for i := 0; i < len(sheets) && err == nil; i++ {

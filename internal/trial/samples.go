@@ -126,7 +126,12 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 			return reader.Read(ctx, b, b.Range())
 		},
 		func(c *archive.Contents) error {
-			return r.add(ctx, c.Menu, &c.Sheet, reader.Boards(), reader.Scan(ctx, c, c.InStream(stream)))
+			for _, share := range c.Shares {
+				if err := r.add(ctx, share.Menu, &share.Sheet, reader.Boards(), reader.Scan(ctx, c, share.InStream(stream))); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	return r.finish(err, run.Rate)
 }

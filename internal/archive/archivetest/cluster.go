@@ -41,11 +41,16 @@ func (r *Run) Serve(t testing.TB) *Cluster {
 	}
 	for _, b := range r.Blocks {
 		record := api.Block{BlockCut: b.Cut, Run: Number, State: api.Complete, Counts: b.Sheet.Counts()}
+		parcels := []parcel.Parcel{b.Parcel}
+		if b.Second != nil {
+			parcels, record.Shares = append(parcels, *b.Second), []api.Share{api.ShareOf(&b.Sheet), api.ShareOf(&b.Second.Sheet)}
+			record.Counts = api.SumOf(record.Shares)
+		}
 		if record.Counts.DeadTime > 0 {
 			record.State = api.Damaged
 		}
 		if len(b.Sheet.Verdicts) > 0 {
-			record.Archive = new(c.Put(t, segment.Archive, b.Parcel))
+			record.Archive = new(c.Put(t, segment.Archive, parcels...))
 		}
 		c.blocks = append(c.blocks, record)
 	}

@@ -33,6 +33,7 @@ type Run struct {
 type Block struct {
 	Cut api.BlockCut
 	parcel.Parcel
+	Second *parcel.Parcel // its other share, after Split
 }
 
 // Scenario gives three blocks of 300 events with every kind of outcome, and an empty one.
@@ -125,6 +126,18 @@ func Example(t testing.TB) *Run {
 		b.Sheet.Verdicts, b.Events = slices.Clone(b.Sheet.Verdicts), slices.Clone(b.Events)
 	}
 	return &run
+}
+
+// Split has the middle third of block 0 judged under the second menu at level 1, as after the loss of a plan.
+func (r *Run) Split() *Block {
+	b := &r.Blocks[0]
+	cut, third := b.Cut, b.Cut.Range().Len()/3
+	cut.First, cut.End, cut.Menu, cut.Level = cut.First+third, cut.End-third, r.Menus[1].Version, 1
+	t := taker{source: r.Source, schedule: beam.NewSchedule(r.Scenario.Rate, r.Scenario.Beam), boards: r.Scenario.Detector.Boards}
+	b.Second = new(t.block(cut, r.Menus[1]).Parcel)
+	b.Forget(cut.Range())
+	b.Events = slices.DeleteFunc(b.Events, func(e parcel.Stored) bool { return cut.Range().Has(e.ID) })
+	return b
 }
 
 // First is the verdict on the block's first event with that reason, for that event alone.

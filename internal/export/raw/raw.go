@@ -42,7 +42,8 @@ var (
 	little     = binary.LittleEndian
 )
 
-// Header says what a file holds. Its counts are those of the whole block.
+// Header says what a file holds. Its counts are those of the whole block, or of
+// the file's share of it.
 type Header struct {
 	archive.Summary
 	Stream string `json:"stream"` // empty: every saved event

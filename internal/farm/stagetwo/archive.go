@@ -12,25 +12,25 @@ import (
 )
 
 func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
-	inputs, shares := make([]input, len(task.Inputs)), make([][]parcel.Sheet, len(task.Inputs))
+	inputs, parts := make([]input, len(task.Inputs)), make([][]parcel.Sheet, len(task.Inputs))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, source := range task.Inputs {
 		group.Go(func() error {
 			sheets, err := w.Stores.Sheets(reading, source.Segment, source.Stores)
 			for _, s := range sheets {
-				shares[i] = append(shares[i], shareOf(task, s))
+				parts[i] = append(parts[i], partOf(task, s))
 			}
-			inputs[i] = input{Source: source, held: heldBy(shares[i])}
+			inputs[i] = input{Source: source, held: heldBy(parts[i])}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return api.Commit{}, err
 	}
-	sheet, err := BlockSheet(task, slices.Concat(shares...))
+	shares, err := BlockSheets(task, slices.Concat(parts...))
 	if err != nil {
 		return api.Commit{}, err
 	}
-	return w.write(ctx, task, segment.Archive, []parcel.Sheet{sheet}, inputs)
+	return w.write(ctx, task, segment.Archive, shares, inputs)
 }

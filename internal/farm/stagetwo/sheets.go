@@ -14,7 +14,7 @@ import (
 
 // This file says what a task makes of its sheets. It does no I/O.
 
-// Winning is the verdicts that count in one segment, as one sheet for each
+// Winning is the verdicts that count in one segment, as the shares of each
 // block, in order of run and block.
 func Winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, error) {
 	byBlock := map[[2]uint64][]parcel.Sheet{}
@@ -25,11 +25,11 @@ func Winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, er
 	}
 	var merged []parcel.Sheet
 	for _, key := range slices.SortedFunc(maps.Keys(byBlock), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
-		s, err := parcel.Merge(byBlock[key])
+		shares, err := parcel.Shares(byBlock[key])
 		if err != nil {
 			return nil, err
 		}
-		merged = append(merged, s)
+		merged = append(merged, shares...)
 	}
 	return merged, nil
 }
@@ -75,32 +75,33 @@ func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 	return out, nil
 }
 
-// BlockSheet is the sheet that an archive task makes of its inputs' sheets. It
-// fails unless that gives each ID of the block exactly one final verdict.
-func BlockSheet(task *api.Task, sheets []parcel.Sheet) (parcel.Sheet, error) {
+// BlockSheets is the shares that an archive task makes of its inputs' sheets. It
+// fails unless they give each ID of the block exactly one final verdict.
+func BlockSheets(task *api.Task, sheets []parcel.Sheet) ([]parcel.Sheet, error) {
 	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Menu: task.Cut.Menu, Level: task.Cut.Level}
 	for _, r := range task.Gone {
 		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 	}
 	parts := []parcel.Sheet{gone}
 	for _, s := range sheets {
-		if s = shareOf(task, s); len(s.Verdicts) > 0 {
-			parts = append(parts, s)
-		}
+		parts = append(parts, partOf(task, s))
 	}
-	merged, err := parcel.Merge(parts)
+	shares, err := parcel.Shares(parts)
 	if err != nil {
-		return parcel.Sheet{}, err
+		return nil, err
 	}
-	final := merged.Select(func(v *parcel.Verdict) bool { return v.Reason.Final() })
+	var final ids.Set
+	for _, s := range shares {
+		final.AddSet(s.Select(func(v *parcel.Verdict) bool { return v.Reason.Final() }))
+	}
 	if missing := final.Missing(task.Cut.Range()); len(missing) > 0 {
-		return parcel.Sheet{}, fmt.Errorf("run %d block %d has no final verdict on %v", task.Run, task.Block, missing[0])
+		return nil, fmt.Errorf("run %d block %d has no final verdict on %v", task.Run, task.Block, missing[0])
 	}
-	return merged, nil
+	return shares, nil
 }
 
-// shareOf is the part of a result's sheet that belongs in the task's block.
-func shareOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
+// partOf is the part of a result's sheet that belongs in the task's block.
+func partOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
 	if s.Run != task.Run {
 		return parcel.Sheet{}
 	}
@@ -114,9 +115,10 @@ func CommitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []str
 	for _, s := range sheets {
 		commit.Parts = append(commit.Parts, api.Part{Run: s.Run, Block: s.Block, IDs: s.IDs()})
 		if task.Kind == api.Archive {
-			commit.Counts.Add(s.Counts())
+			commit.Shares = append(commit.Shares, api.ShareOf(&s))
 		}
 	}
+	commit.Counts = api.SumOf(commit.Shares)
 	return commit
 }
 

@@ -312,3 +312,22 @@ func TestArchiveMergesInIDOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
+	n := start(t)
+	events := map[uint64]toy{1: keeper, 4: keeper, 8: keeper}
+	middle := n.built(1, 0, span(3, 5), parcel.Parked, events)
+	middle.Sheet.Level = 1
+	result := do[api.Commit](n, judging(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
+	commit := do[api.Commit](n, api.Task{
+		Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version, Level: 1},
+		Inputs: []api.Source{{Segment: result.Segment, Stores: result.Stores}},
+	})
+	if s := commit.Shares; len(s) != 2 || s[0].Level != 0 || s[0].Counts.Events() != 7 || s[1].Level != 1 || commit.Counts.Saved != 3 {
+		t.Errorf("committed %+v", commit)
+	}
+	o := n.read(commit)
+	for id := range events {
+		o.expect(1, id, saved, false, keeper.Bytes(1, id))
+	}
+}
