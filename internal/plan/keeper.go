@@ -45,7 +45,7 @@ type Keeper struct {
 	// -1 while they do not all hold a plan of this term and run.
 	settled int
 	waiting time.Time // since when this readout has had reason to take over
-	called  time.Time // when the last Sync came
+	called  time.Time // when a dispatcher last called
 	// inquiring means that it calls the others only to learn their term.
 	inquiring bool
 	start     time.Time // of the plan's run, on the monotonic clock
@@ -140,7 +140,9 @@ func (k *Keeper) stuck(now time.Time, readout int) bool {
 
 // Answer takes a Sync.
 func (k *Keeper) Answer(now time.Time, s Sync) Status {
-	k.called = now
+	if s.Term != 0 { // an inquiry is no sign of a dispatcher
+		k.called = now
+	}
 	if s.Term >= k.record.Promised && s.Term.Readout() < len(k.peers) {
 		k.follow(s.Term)
 		k.observe(now, s.Term.Readout(), s.Progress)

@@ -246,3 +246,18 @@ func TestOrdersFromBeforeTheRunBringNoStoreBack(t *testing.T) {
 		t.Errorf("the plan has stores %v", stores)
 	}
 }
+
+// The first to ask the others must not keep the dispatcher from asking too.
+func TestAWipedDispatcherIsNotLulledByAnotherWipedReadout(t *testing.T) {
+	r := newReadouts(3)
+	r.order("first", 0)
+	r.pass(time.Second)
+	r.order("first")
+	r.pass(time.Second)
+	r.restart(0, Record{})
+	r.restart(1, Record{})
+	r.pass(10 * time.Second)
+	if p := r.dispatching(t, 1); p.Run.Number != 1 {
+		t.Errorf("the plan is %+v", p)
+	}
+}

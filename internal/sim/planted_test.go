@@ -39,6 +39,9 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"the last rack is not waited for", "ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
 	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = !k.record.Informed", "k.inquiring = false"},
+	{"an inquiry passes for a dispatcher's call", "plan/keeper.go", "if s.Term != 0 {", "if true {"},
+	{"a block with two settings is refused", "parcel/shares.go", "return g[0].Menu == s.Menu && g[0].Level == s.Level", "return true"},
+	{"a block keeps the setting that was guessed", "ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
 	{"a wiped dispatcher guesses the plan", "plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
 }
 
