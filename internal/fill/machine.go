@@ -21,7 +21,7 @@ func cores() int { return runtime.GOMAXPROCS(0) }
 // to take the whole machine, their idle threads would spin against each other.
 // The one extra lets a process take up the slack of a dead one.
 func shareOfCores(cores, processes int) int {
-	return max(2, min(cores, cores/processes+1))
+	return min(cores, max(2, cores/processes+1))
 }
 
 // ErrMemory refuses a rate that is too high for this machine.
