@@ -14,8 +14,12 @@ import (
 )
 
 const (
-	// aheadWait is how long a grant that came ahead of its data waits for it.
-	aheadWait = 50 * time.Millisecond
+	// aheadWait is how long a grant that came ahead of its data waits for it. Each refusal
+	// brings another grant, so a short wait would bury a readout that is behind already.
+	aheadWait = 250 * time.Millisecond
+	// queuedWithin covers the grants that were queued behind one that waited in vain. They do not wait
+	// again, since a retry of an older slice may be behind them.
+	queuedWithin = 5 * time.Millisecond
 	// leastLentBytes is the size from which lending pages is worth its extra system calls.
 	leastLentBytes = 128 << 10
 )
@@ -25,7 +29,7 @@ type sender struct {
 	*readout
 	socket  *link.Socket
 	scratch hold.Scratch
-	lagging bool // the last wait for data was in vain
+	gaveUp  time.Time // the last wait for data that was in vain
 	frame   []byte
 	vectors [][]byte
 	unsent  []byte // what the socket had no room for
@@ -90,10 +94,9 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 	for {
 		head, moved := h.Head()
 		if head.Ended || head.NextID >= end {
-			s.lagging = false
 			return true
 		}
-		if s.lagging {
+		if time.Since(s.gaveUp) < queuedWithin {
 			return false
 		}
 		if timeout == nil {
@@ -105,7 +108,8 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 				return false // the hold is closed
 			}
 		case <-timeout:
-			s.lagging = true
+			s.gaveUp = time.Now()
+			return false
 		}
 	}
 }

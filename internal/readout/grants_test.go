@@ -3,7 +3,10 @@ package readout
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/wire"
 )
 
@@ -19,4 +22,37 @@ func TestAPieceEndsWithinItsGrant(t *testing.T) {
 			t.Errorf("within %d bytes: %d events, %q", c.maxBytes, len(kept), got)
 		}
 	}
+}
+
+// Each refusal brings another grant, which costs a readout that is behind the processor that it lacks.
+func TestAReadoutThatIsBehindKeepsGrantsWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, err := hold.NewMemory(1 << 20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		h, err := hold.Open(hold.Config{Dir: t.TempDir(), Run: 1, Start: time.Now(), Block: time.Hour, Buffer: time.Hour, Memory: memory})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _, _ = h.Close(), memory.Close() }()
+		if err := h.Mark(0, 0); err != nil {
+			t.Fatal(err)
+		}
+		s := &sender{}
+		if s.await(h, 10) {
+			t.Fatal("events that never came were said to be there")
+		}
+		if began := time.Now(); s.await(h, 20) || time.Since(began) > 0 {
+			t.Error("a grant that was queued behind a wait in vain waited again")
+		}
+		time.AfterFunc(time.Second, func() { _ = h.Mark(1, 10) })
+		refusals := 0
+		for time.Sleep(20 * time.Millisecond); !s.await(h, 10); time.Sleep(20 * time.Millisecond) {
+			refusals++
+		}
+		if refusals > 4 {
+			t.Errorf("%d refusals in a second", refusals)
+		}
+	})
 }
