@@ -12,14 +12,6 @@ import (
 	"valmont.example/kestrel/internal/wire"
 )
 
-const (
-	// leastJudging is what stage one gets even for a slice that is late already.
-	leastJudging = 150 * time.Millisecond
-	// parkingCap is the buffer fill past which events are no longer parked
-	// unjudged: that takes 30 times the room, and only stage two frees any.
-	parkingCap = 0.5
-)
-
 type stage uint8
 
 const (
@@ -135,20 +127,10 @@ func (s *shift) judge(ctx context.Context, a *attempt, built *slice, offsetsAt i
 	for i := range batch.IDs {
 		batch.IDs[i] = a.Range.First + uint64(i)
 	}
-	inTime, cancel := s.inTime(ctx, a)
-	defer cancel()
-	if _, err := s.pool.Judge(inTime, batch, outcomes); err != nil {
-		return nil, err
-	}
-	return outcomes, ctx.Err()
-}
-
-// inTime ends when the rest of a slice is to be parked unjudged, if it may be.
-func (s *shift) inTime(ctx context.Context, a *attempt) (context.Context, context.CancelFunc) {
-	if a.Age >= s.timing.Live || s.writer.Fill() >= parkingCap {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, max(leastJudging, time.Until(a.collided.Add(s.timing.Park))))
+	return outcomes, s.untilParking(ctx, a, batch.Skip, outcomes, func(ctx context.Context) error {
+		_, err := s.pool.Judge(ctx, batch, outcomes)
+		return err
+	})
 }
 
 func (b *Builder) count(job *fetch.Job, outcomes []parcel.Outcome, p *parcel.Parcel) {
