@@ -1,9 +1,15 @@
 package dispatch
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 )
+
+// restPerPace turns a builder's pace into its place in line: one that takes 100 ms
+// longer than the others waits 5 s longer for its next slice, if they can do the work.
+// So the slow ones are tried often enough to show that they have recovered.
+const restPerPace = 50
 
 // Builder is the dispatcher's record of one connection to a builder.
 type Builder struct {
@@ -16,8 +22,9 @@ type Builder struct {
 	heard      time.Duration // its last word, or the end of its last idle time
 	silent     bool          // suspected, until its next word
 	gone       bool
-	turn       uint64 // its last attempt, so that equals take turns
-	place      int    // in the queue
+	given      time.Duration // its last attempt
+	pace       time.Duration // what its recent attempts took; 0 before the first
+	place      int           // in the queue
 }
 
 func (b *Builder) free() int {
@@ -27,7 +34,12 @@ func (b *Builder) free() int {
 	return b.credit - b.open
 }
 
-// queue is a heap of builders, the one with most free credit first.
+// took learns from an attempt. The last one counts for half, since a machine's speed changes at once.
+func (b *Builder) took(d time.Duration) { b.pace = (cmp.Or(b.pace, d) + d) / 2 }
+
+func (b *Builder) rested() time.Duration { return b.given + restPerPace*b.pace }
+
+// queue is a heap of builders: by most free credit, and then by who is rested first.
 type queue []*Builder
 
 func (q queue) Len() int { return len(q) }
@@ -36,7 +48,7 @@ func (q queue) Less(i, j int) bool {
 	if a, b := q[i].free(), q[j].free(); a != b {
 		return a > b
 	}
-	return q[i].turn < q[j].turn
+	return q[i].rested() < q[j].rested()
 }
 
 func (q queue) Swap(i, j int) {
@@ -54,6 +66,17 @@ func (q *queue) Pop() any {
 	last := (*q)[len(*q)-1]
 	*q = (*q)[:len(*q)-1]
 	return last
+}
+
+// quickest is the builder with the best pace among those with most free credit.
+func (q queue) quickest() *Builder {
+	best := q[0]
+	for _, b := range q {
+		if b.free() == best.free() && b.pace > 0 && (best.pace == 0 || b.pace < best.pace) {
+			best = b
+		}
+	}
+	return best
 }
 
 // Join adds a builder. It gets work once it has reported credit.

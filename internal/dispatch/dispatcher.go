@@ -37,7 +37,8 @@ type attempt struct {
 	slice     ids.Range
 	builder   *Builder
 	given     time.Duration
-	progress  time.Duration // when it was given, or last seen in stage one
+	progress  time.Duration // when it was given, plus the time for which it was seen in stage one
+	silenced  bool          // its builder stopped meanwhile, so it tells nothing of that builder's pace
 	takenBack bool          // its IDs were given out again; its result still counts
 	cancelled bool
 	ended     bool
@@ -93,12 +94,12 @@ func (d *Dispatcher) Unspilled(age time.Duration) { d.unspilled = age }
 
 // Report takes a builder's report.
 func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
-	b.credit, b.heard, b.silent = r.Credit, now, false
 	for _, number := range r.Judging {
 		if a := d.attempts[number]; a != nil {
-			a.progress = now
+			a.progress += now - max(b.heard, a.progress)
 		}
 	}
+	b.credit, b.heard, b.silent = r.Credit, now, false
 	for _, result := range r.Results {
 		a := d.attempts[result.Attempt]
 		if a == nil || a.builder != b {
@@ -109,6 +110,9 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 		if result.Ending == wire.Durable {
 			d.Release(now, ids.Set{a.slice})
 			d.retry.succeeded(now, a)
+		}
+		if !a.silenced && (result.Ending == wire.Durable || a.takenBack) {
+			b.took(min(now-a.given, longestSample))
 		}
 		d.end(a)
 	}
@@ -136,6 +140,10 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	for len(d.todo) > 0 && len(d.builders) > 0 && d.builders[0].free() > 0 {
 		b := d.builders[0]
 		slice, block, ok := d.cutLive(now, b)
+		if ok && d.tried.Has(slice.First) { // it has used up some of its time already
+			b = d.builders.quickest()
+			slice, block, ok = d.cutLive(now, b)
+		}
 		if !ok && b.free() >= Depth {
 			slice, block, ok = d.cut(now, b, d.todo[0])
 		}
@@ -187,7 +195,7 @@ func (d *Dispatcher) give(now time.Duration, b *Builder, slice ids.Range, block 
 		b.heard = now
 	}
 	b.open++
-	b.turn = a.number
+	b.given = now
 	d.reorder(b)
 	return Order{To: b, Assign: wire.Assign{
 		Attempt: a.number, Range: slice, Block: block,

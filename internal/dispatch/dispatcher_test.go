@@ -22,12 +22,14 @@ type bench struct {
 	beam  bool
 	// A builder answers at once, unless it is hung (silent) or stalled (talks, but finishes nothing).
 	hung, stalled map[*Builder]bool
+	// It takes its time, if it has one.
+	takes map[*Builder]time.Duration
 }
 
 func newBench(builders int) *bench {
 	b := &bench{
 		Dispatcher: New(Config{Timing: TimingFor(8, 2*time.Second), Readouts: 8, EventBytes: 120000}),
-		beam:       true, hung: map[*Builder]bool{}, stalled: map[*Builder]bool{},
+		beam:       true, hung: map[*Builder]bool{}, stalled: map[*Builder]bool{}, takes: map[*Builder]time.Duration{},
 	}
 	b.Allow(math.MaxUint64)
 	for range builders {
@@ -62,7 +64,7 @@ func (b *bench) speak(builder *Builder) {
 	}
 	report := wire.Report{Credit: Depth}
 	b.open = slices.DeleteFunc(b.open, func(o Order) bool {
-		done := o.To == builder && !b.stalled[builder]
+		done := o.To == builder && !b.stalled[builder] && b.now-b.attempts[o.Attempt].given >= b.takes[builder]
 		if done {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Bytes: 120000 * int(o.Range.Len())})
 		}

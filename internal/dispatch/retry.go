@@ -18,6 +18,8 @@ const (
 	leastStall = 210 * time.Millisecond
 	// lastResort is when a slice is tried elsewhere although nothing else gets through either.
 	lastResort = 2 * time.Second
+	// longestSample keeps one stall from spoiling an average of attempts' times.
+	longestSample = lastResort / 4
 )
 
 // retryState is the evidence by which a slow builder is told from a slow source or slow stores.
@@ -30,7 +32,7 @@ type retryState struct {
 }
 
 func (s *retryState) succeeded(now time.Duration, a *attempt) {
-	s.typical = smooth(s.typical, min(now-a.given, lastResort/4))
+	s.typical = smooth(s.typical, min(now-a.given, longestSample))
 	s.newest = max(s.newest, a.given)
 	s.budget = min(s.budget+retryShare, retryBurst)
 }
@@ -67,7 +69,7 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 		case d.released.Covers(a.slice):
 			orders = append(orders, d.cancel(a))
 		case now-b.heard > d.timing.Patience:
-			b.silent = true
+			b.silent, a.silenced = true, true
 			d.reorder(b)
 			d.takeBack(a)
 		case !a.takenBack && d.retry.worthwhile(now, a, d.timing.Patience):

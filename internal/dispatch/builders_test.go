@@ -1,0 +1,70 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/wire"
+)
+
+func (b *bench) share(builder *Builder) float64 {
+	others := slices.DeleteFunc(slices.Clone(b.given), func(o Order) bool { return o.To == builder })
+	return 1 - float64(len(others))/float64(len(b.given))
+}
+
+func unevenBench() *bench {
+	b := newBench(10)
+	for i, builder := range b.all {
+		b.takes[builder] = 20*ms + time.Duration(i)*ms
+	}
+	return b
+}
+
+func TestASlowBuilderIsSparedUntilItRecovers(t *testing.T) {
+	b := unevenBench()
+	slow := b.all[0]
+	b.takes[slow] = 100 * ms
+	b.run(20 * time.Second)
+	if share := b.share(slow); share == 0 || share > 0.01 {
+		t.Errorf("the slow one of ten builders got %.1f%% of the slices", 100*share)
+	}
+	b.takes[slow] = 20 * ms
+	b.run(10 * time.Second)
+	b.given = nil
+	b.run(time.Second)
+	if share := b.share(slow); share < 0.1 {
+		t.Errorf("once it was the quickest it got %.1f%%", 100*share)
+	}
+}
+
+func TestARetryGoesToTheQuickestBuilderThatIsIdle(t *testing.T) {
+	b := unevenBench()
+	b.run(time.Second)
+	b.beam = false
+	b.run(100 * ms)
+	b.Mark(b.now-b.timing.Gather, b.Dispatcher.beam.head()+5, nil, false)
+	first := b.Assign(b.now, nil)[0]
+	b.Report(b.now, b.Join("new", 28<<20), wire.Report{Credit: Depth})
+	b.Leave(first.To)
+	quickest := b.all[slices.IndexFunc(b.all, func(other *Builder) bool { return other != first.To })]
+	if again := b.Assign(b.now, nil); len(again) != 1 || again[0].To != quickest {
+		t.Errorf("the retry went as %+v", again)
+	}
+}
+
+func TestAGlimpseOfStageOneDoesNotRestartASlicesClock(t *testing.T) {
+	b := newBench(3)
+	b.run(500 * ms)
+	stuck := b.all[1]
+	b.stalled[stuck] = true
+	b.run(200 * ms)
+	report := wire.Report{Credit: Depth}
+	for _, o := range b.open {
+		report.Judging = append(report.Judging, o.Attempt)
+	}
+	b.Report(b.now, stuck, report)
+	if worst := b.worstLag(time.Second); worst > 2*b.timing.Patience {
+		t.Errorf("events waited %v", worst)
+	}
+}
