@@ -105,6 +105,8 @@ type PlanCopy struct {
 	Plan json.RawMessage `json:"plan,omitempty"` // without its menus; control does not read it
 	// Menus has the versions that the plan names. Only control fills in their texts.
 	Menus map[string][]byte `json:"menus,omitempty"`
+	// Ended comes with the copy in full: the newest run that has ended, which the copy may not know.
+	Ended uint32 `json:"ended,omitempty"`
 }
 
 // KeepPlan has control keep a copy unless it has a newer one, and returns the Term

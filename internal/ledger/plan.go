@@ -15,6 +15,11 @@ func (l *Ledger) KeepPlan(offered api.PlanCopy) api.PlanCopy {
 		for version := range kept.Menus {
 			whole.Menus[version] = l.menu(version).Text
 		}
+		for _, r := range l.runs {
+			if r.Ended {
+				whole.Ended = r.Number
+			}
+		}
 		return whole
 	}
 	if cmp.Or(cmp.Compare(offered.Term, kept.Term), cmp.Compare(offered.Edit, kept.Edit)) > 0 {

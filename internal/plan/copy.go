@@ -69,7 +69,7 @@ func (k *Keeper) HearControl(call ControlCall, kept api.PlanCopy) {
 	if call.Plan != nil {
 		k.copied = call.gist
 	} else if k.role == asking {
-		k.recalling, k.recalled = false, true
+		k.recalling, k.recalled, k.ended = false, true, max(k.ended, kept.Ended)
 		var p Plan
 		if json.Unmarshal(kept.Plan, &p) == nil {
 			p.Menus = kept.Menus

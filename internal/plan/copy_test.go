@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/api"
 )
 
 func wantSameRun(t *testing.T, got, want *Plan) {
@@ -96,5 +98,25 @@ func TestAWipedReadoutChangesNoBlockOfAFedRunUntilItIsFed(t *testing.T) {
 	r.pass(time.Second)
 	if p := r.dispatching(t, 0); p.SettingOf(9).Menu != "first" || p.SettingOf(10).Menu != "second" {
 		t.Errorf("settings %+v", p.Settings)
+	}
+}
+
+func TestARunThatHasEndedIsNotTakenUpAgainFromAnOldCopy(t *testing.T) {
+	r := newReadouts(1)
+	_, err := r.control.StartRun("test", api.StartRun{Menu: "first"}, nil, r.now)
+	if err == nil {
+		_, err = r.control.ReportBlocks(api.BlockReport{Run: 1, Ended: true}, r.now)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.restart(0, Record{})
+	for range 10 {
+		if r.pass(100 * time.Millisecond); r.keepers[0].Leading() && r.keepers[0].record.Plan.Active() {
+			t.Fatal("it dispatches the run")
+		}
+	}
+	if p := r.dispatching(t, 0); p.Run.Number != 1 {
+		t.Errorf("the plan is %+v", p)
 	}
 }

@@ -15,6 +15,9 @@ const notice = 300 * time.Millisecond
 // edit brings the dispatcher's plan into line with control's orders and the readouts' health.
 func (k *Keeper) edit(now time.Time) {
 	p := &k.record.Plan
+	if p.Run.Number <= k.ended { // the plan that said so may have been lost
+		k.Finish(p.Run.Number)
+	}
 	changed := k.editAbsences(now)
 	if k.orders != nil {
 		// Every editor runs: the first to report a change must not stop the rest.
@@ -48,7 +51,7 @@ func (k *Keeper) editStores() bool {
 // editRun starts the run that control has ordered. Control orders none before the last is all released.
 func (k *Keeper) editRun(now time.Time) bool {
 	p, run := &k.record.Plan, k.orders.Run
-	if run == nil || run.Ended || run.Number <= p.Run.Number {
+	if run == nil || run.Number <= max(p.Run.Number, k.ended) {
 		return false
 	}
 	*p = Plan{

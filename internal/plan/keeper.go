@@ -41,6 +41,7 @@ type Keeper struct {
 	role   role
 	peers  []peer
 	orders *api.Orders
+	ended  uint32 // the newest run that control is known to have ended
 	// settled is how many of the plan's settings all present readouts hold, or
 	// -1 while they do not all hold a plan of this term and run.
 	settled int
@@ -122,7 +123,12 @@ func (k *Keeper) EndAgreed() bool {
 }
 
 // Obey takes control's newest orders.
-func (k *Keeper) Obey(orders api.Orders) { k.orders = &orders }
+func (k *Keeper) Obey(orders api.Orders) {
+	k.orders = &orders
+	if run := orders.Run; run != nil && run.Ended {
+		k.ended = max(k.ended, run.Number)
+	}
+}
 
 // observe notes a readout's progress. Marks go on while there is no beam, so
 // one whose beam time stands still in a run is stuck.
