@@ -40,6 +40,7 @@ seventh in 6 of 30,000 once replaced readouts were added.
 The 10 s is a trade. A rolled-back disk cannot always be noticed, so the last rack's word may always matter; but that rack may be
 gone for good. So with a store down, blocks with weak verdicts close 10 s later, and a rack that loses its disks while another is
 silent for longer than that can still turn a released event into dead time.
+The timer was [later removed](waiting-for-the-last-rack.md).
 
 ## A harsher mix
 

@@ -175,9 +175,9 @@ func (e *exporter) record(f File) {
 	case f.Path == "":
 		r.Destroyed.Add(block)
 	case f.Resumed:
-		r.Resumed++
+		r.Resumed += 1 + uint64(len(f.More))
 	default:
-		r.Written++
+		r.Written += 1 + uint64(len(f.More))
 	}
 	if f.State == api.Damaged && f.Path != "" {
 		r.Damaged.Add(block)
