@@ -2,7 +2,9 @@ package production
 
 import (
 	"context"
+	"flag"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -18,14 +20,21 @@ import (
 	"valmont.example/kestrel/internal/telemetry"
 )
 
-const (
-	// speed is how much faster than production every node's clock runs.
-	speed = 2
-	// taskTime keeps nearly all lanes busy, and so renewing.
-	taskTime = 31 * time.Second / speed
-	// warmUp outlasts the first block's way to the archive.
-	warmUp, measured = 26 * time.Second, 15 * time.Second
+var (
+	speed    = flag.Float64("speed", 2, "how much faster than production every node's clock runs in BenchmarkControl")
+	measured = flag.Duration("measure", time.Minute, "how long BenchmarkControl measures")
 )
+
+// These are by the nodes' clocks.
+const (
+	// taskTime keeps nearly all lanes busy, and so renewing.
+	taskTime = 31 * time.Second
+	// warmUp outlasts the first block's way to the archive.
+	warmUp = 60 * time.Second
+)
+
+// sped is how long a time by the nodes' clocks really takes.
+func sped(d time.Duration) time.Duration { return time.Duration(float64(d) / *speed) }
 
 // load is the production site's calls on control, each node with a client of its own.
 type load struct {
@@ -49,8 +58,8 @@ func (l *load) timed(name string, call func() error) {
 // every repeats fn at a real node's period, sped up, from a random phase.
 func (l *load) every(period time.Duration, fn func()) {
 	l.running.Go(func() {
-		pace.Sleep(l.ctx, rand.N(period/speed))
-		ticker := time.NewTicker(period / speed)
+		pace.Sleep(l.ctx, rand.N(sped(period)))
+		ticker := time.NewTicker(sped(period))
 		defer ticker.Stop()
 		for ; l.ctx.Err() == nil; <-ticker.C {
 			fn()
@@ -104,7 +113,7 @@ func (l *load) lane(client *api.Client, n site.Node) {
 		if task == nil || err != nil {
 			continue
 		}
-		for end := time.Now().Add(taskTime); err == nil && task.Kind == api.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, api.RenewPeriod/speed); {
+		for end := time.Now().Add(sped(taskTime)); err == nil && task.Kind == api.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(api.RenewPeriod)); {
 			l.timed("renew", func() error { err = client.Renew(l.ctx, task.Lease); return err })
 		}
 		if err != nil {
@@ -131,7 +140,7 @@ func (l *load) startBeam(b *testing.B, client *api.Client) {
 	}, time.Hour, dispatch.SealAfter(production.Farm), l.disks)
 	began, told := time.Now(), uint64(0)
 	l.every(beamStep, func() {
-		t.advanceTo(time.Since(began) * speed)
+		t.advanceTo(time.Duration(float64(time.Since(began)) * *speed))
 		if report := t.blocks(told, version); len(report.Blocks) > 0 {
 			l.timed("blocks", func() (err error) { told, err = client.ReportBlocks(l.ctx, report); return err })
 		}
@@ -140,7 +149,7 @@ func (l *load) startBeam(b *testing.B, client *api.Client) {
 }
 
 // BenchmarkControl has three real members serve the production site at twice its
-// speed, so it keeps up if it closes two blocks a second. It needs 15,000 open files.
+// speed. It keeps up if its lag does not grow. It needs 15,000 open files.
 func BenchmarkControl(b *testing.B) {
 	ctx, stop := context.WithCancel(b.Context())
 	l := &load{ctx: ctx, site: localSite(production, b.TempDir()), metrics: telemetry.NewSet()}
@@ -156,10 +165,10 @@ func BenchmarkControl(b *testing.B) {
 		}
 	}
 	l.startBeam(b, client)
-	time.Sleep(warmUp)
+	time.Sleep(sped(warmUp))
 	first, before := must(client.Status(ctx)), l.metrics.Snapshot()
 	cpu := cpuSeconds(members[first.Leader])
-	time.Sleep(measured)
+	lags := watchLag(ctx, client)
 	last, after := must(client.Status(ctx)), l.metrics.Snapshot()
 
 	seconds := last.Time.Sub(first.Time).Seconds()
@@ -169,11 +178,33 @@ func BenchmarkControl(b *testing.B) {
 	}
 	b.Logf("the leader was %s and is %s, with %d open files", first.Leader, last.Leader, openFiles(members[last.Leader]))
 	b.Logf("the backlog went from %+v to %+v", first.Backlog, last.Backlog)
+	b.Logf("open blocks, second by second: %v", lags)
+	b.ReportMetric(slope(lags), "lag-growth-blocks/s")
+	b.ReportMetric(slices.Max(lags), "most-open-blocks")
 	b.ReportMetric(float64(last.Run.Complete-first.Run.Complete)/seconds, "blocks/s")
 	b.ReportMetric(float64(after.Counters["failed"]-before.Counters["failed"]), "failed-calls")
 	b.ReportMetric((cpuSeconds(members[first.Leader])-cpu)/seconds, "leader-cores")
 	b.ReportMetric(databaseMB(l.site.NodeDir(l.site.Of(site.Control)[0])), "etcd-MB")
 	b.ReportMetric(takeOver(ctx, client, members[last.Leader], last.Backlog.Leases).Seconds(), "takeover-s")
+}
+
+// watchLag returns the number of open blocks at each second of the measurement.
+func watchLag(ctx context.Context, client *api.Client) (lags []float64) {
+	for began := time.Now(); time.Since(began) < *measured; {
+		time.Sleep(time.Until(began.Add(time.Duration(len(lags)+1) * time.Second)))
+		lags = append(lags, float64(must(client.Status(ctx)).Backlog.OpenBlocks))
+	}
+	return lags
+}
+
+// slope fits a line by least squares. Blocks close in bursts, so the two ends alone mislead.
+func slope(values []float64) float64 {
+	var covariance, variance float64
+	for i, value := range values {
+		x := float64(i) - float64(len(values)-1)/2
+		covariance, variance = covariance+x*value, variance+x*x
+	}
+	return covariance / variance
 }
 
 // takeOver kills the leader, and returns the time until half as many leases are held again.
