@@ -4,6 +4,7 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -40,6 +41,11 @@ type ID struct {
 	Kind  Kind
 	Name  uint64 // random for Buffer; the lease for the others
 	Bytes int64  // the length of the sealed file
+}
+
+// Compare orders IDs by kind, then name, then length.
+func (id ID) Compare(o ID) int {
+	return cmp.Or(cmp.Compare(id.Kind, o.Kind), cmp.Compare(id.Name, o.Name), cmp.Compare(id.Bytes, o.Bytes))
 }
 
 // String has the form buffer-00000000000000ff-4096.

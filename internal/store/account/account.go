@@ -163,14 +163,9 @@ func (a *Account) inState(s state) []segment.ID {
 		}
 	}
 	slices.SortFunc(list, func(x, y segment.ID) int {
-		return cmp.Or(cmp.Compare(a.active[x].sent, a.active[y].sent), compare(x, y))
+		return cmp.Or(cmp.Compare(a.active[x].sent, a.active[y].sent), x.Compare(y))
 	})
 	return list
-}
-
-// compare gives IDs an order, so that no output depends on that of a map.
-func compare(x, y segment.ID) int {
-	return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.Name, y.Name), cmp.Compare(x.Bytes, y.Bytes))
 }
 
 // Scrub is the number of the full scrub that was last ordered, and whether it is unfinished.

@@ -154,7 +154,7 @@ func (a *Account) turnPage(page *api.InventoryPage, settled map[segment.ID]bool)
 // begin starts the work that new numbers ask for.
 func (a *Account) begin(orders api.StoreOrders) {
 	if n := orders.Inventory; n != 0 && n != a.inventory.number {
-		a.inventory = inventory{number: n, rest: slices.SortedFunc(maps.Keys(a.segments), compare), due: true}
+		a.inventory = inventory{number: n, rest: slices.SortedFunc(maps.Keys(a.segments), segment.ID.Compare), due: true}
 		a.news = true
 	}
 	if n := orders.Round; n != 0 && n != a.round.number {
