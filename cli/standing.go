@@ -58,11 +58,15 @@ func checkWriteOff(status api.Status, name string) error {
 			"bring it back, or add --lose-data if its disk is really gone", name)
 	}
 	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
-	if !holdsData || status.Storage.Unreachable == 0 {
-		return nil
+	switch {
+	case holdsData && status.Storage.Unreachable > 0:
+		return fmt.Errorf("%d segments are only on silent stores, so %s may hold a last copy; "+
+			"bring a store back, or add --lose-data if its disk is really gone", status.Storage.Unreachable, name)
+	case holdsData && status.Storage.Unchecked > 0:
+		return fmt.Errorf("control has yet to check %d older segments, so %s may hold a last copy; "+
+			"wait for the repair, or add --lose-data if its disk is really gone", status.Storage.Unchecked, name)
 	}
-	return fmt.Errorf("%d segments are only on silent stores, so %s may hold a last copy; "+
-		"bring a store back, or add --lose-data if its disk is really gone", status.Storage.Unreachable, name)
+	return nil
 }
 
 // awaitEmpty waits until a node holds nothing. It must stay so for a while, since

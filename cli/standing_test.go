@@ -11,7 +11,11 @@ func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
 	if err := checkWriteOff(status, "store-0"); err != nil {
 		t.Errorf("with every segment on a live store: %v", err)
 	}
-	status.Storage.Unreachable = 1
+	status.Storage.Unchecked = 1
+	if checkWriteOff(status, "store-0") == nil {
+		t.Error("a store was written off before its older segments were checked")
+	}
+	status.Storage = api.Storage{Unreachable: 1}
 	if checkWriteOff(status, "store-0") == nil {
 		t.Error("a store that may hold a last copy was written off")
 	}

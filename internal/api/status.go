@@ -87,6 +87,9 @@ type Storage struct {
 	UnderReplicated int `json:"under_replicated"` // not intact on two racks of live stores that take writes
 	Unreachable     int `json:"unreachable"`      // of those, with no intact copy on any live store
 	Gone            int `json:"gone"`             // with every copy destroyed
+	// Unchecked is the older archives that control has yet to look at after a store's
+	// silence or inventory. The counts above may lack some of them until it has.
+	Unchecked int `json:"unchecked"`
 	// Chores counts copies, deletions and inventories that live stores still owe.
 	Chores int `json:"chores"`
 	// ScrubAsked is the last scrub asked for, and Scrubbed the last that every
@@ -97,7 +100,7 @@ type Storage struct {
 
 // Sound reports whether the given scrub, and all repair, are finished.
 func (s Storage) Sound(scrub uint64) bool {
-	return s.Scrubbed >= scrub && s.UnderReplicated == 0 && s.Chores == 0
+	return s.Scrubbed >= scrub && s.UnderReplicated == 0 && s.Unchecked == 0 && s.Chores == 0
 }
 
 // NodeStatus is one node.

@@ -93,8 +93,9 @@ func (p Part) Weak() bool { return p.Grade != parcel.Firm }
 
 // InventoryPage is a piece of the list of all sealed segments, damaged and
 // unsettled ones too, that the store had when Number first arrived, less those
-// deleted since. A page is sent until a call that carries it is answered. An
-// empty disk sends one empty page. The ledger forgets every copy not listed.
+// deleted since. The list is in the order of segment.ID.Compare. A page is sent
+// until a call that carries it is answered. An empty disk sends one empty page.
+// The ledger forgets every copy not listed.
 type InventoryPage struct {
 	Number   uint64       `json:"number"`
 	Page     int          `json:"page"` // from 0

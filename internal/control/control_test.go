@@ -28,10 +28,18 @@ type memory struct {
 	refuse  func(puts map[string][]byte) bool
 }
 
-func (m *memory) Load(context.Context) (map[string][]byte, error) {
+func (m *memory) Load(_ context.Context, end string) (map[string][]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return maps.Clone(m.records), nil
+	loaded := maps.Clone(m.records)
+	maps.DeleteFunc(loaded, func(key string, _ []byte) bool { return key >= end })
+	return loaded, nil
+}
+
+func (m *memory) Get(_ context.Context, key string) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.records[key], nil
 }
 
 func (m *memory) Commit(_ context.Context, puts map[string][]byte, deletes []string) error {

@@ -38,11 +38,12 @@ type leader struct {
 // lead keeps the ledger for as long as this member leads.
 func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	began := time.Now()
-	stored, err := store.Load(ctx)
+	stored, err := store.Load(ctx, ledger.ColdPrefix)
 	if err != nil {
 		return err
 	}
-	book, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text()}, stored, time.Now())
+	get := func(key string) ([]byte, error) { return store.Get(ctx, key) }
+	book, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), Read: get}, stored, time.Now())
 	if err != nil {
 		return err
 	}

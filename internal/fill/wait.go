@@ -127,6 +127,8 @@ func unsound(s api.Storage, scrub uint64) string {
 		return ""
 	case s.Scrubbed < scrub:
 		return "the scrub is not finished"
+	case s.Unchecked > 0:
+		return fmt.Sprintf("control has yet to check %d segments", s.Unchecked)
 	}
 	return fmt.Sprintf("%d segments lack a second copy, and stores owe %d chores", s.UnderReplicated, s.Chores)
 }

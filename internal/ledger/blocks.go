@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"valmont.example/kestrel/internal/api"
@@ -13,9 +12,6 @@ import (
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
 )
-
-// maxPageSources ends a page of blocks early, to bound the reply.
-const maxPageSources = 8192
 
 // blockKey is a run and a block in it.
 type blockKey [2]uint64
@@ -51,8 +47,8 @@ type work struct {
 
 // takes reports whether a block can still use verdicts.
 func (r *run) takes(number uint64) bool {
-	if number < uint64(len(r.blocks)) {
-		return !r.blocks[number].closed()
+	if number < r.count() {
+		return number >= r.firstOpen && !r.block(number).closed()
 	}
 	return !r.Ended
 }
@@ -72,9 +68,9 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 	if err != nil {
 		return 0, err
 	}
-	limit := len(r.blocks) + api.MaxBlockCuts
+	limit := r.count() + api.MaxBlockCuts
 	for _, cut := range report.Blocks {
-		if r.Ended || cut.Block != uint64(len(r.blocks)) || len(r.blocks) == limit {
+		if r.Ended || cut.Block != r.count() || r.count() == limit {
 			continue
 		}
 		if cut.End < cut.First || cut.Block > 0 && cut.First != r.span().End {
@@ -82,10 +78,10 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 		}
 		l.addBlock(r, cut)
 	}
-	if report.Ended && !r.Ended && report.Total <= uint64(len(r.blocks)) {
+	if report.Ended && !r.Ended && report.Total <= r.count() {
 		l.endRun(r)
 	}
-	return uint64(len(r.blocks)), nil
+	return r.count(), nil
 }
 
 func (l *Ledger) addBlock(r *run, cut api.BlockCut) {
@@ -108,7 +104,7 @@ func (l *Ledger) endRun(r *run) {
 			l.dropWork(r, number)
 		}
 	}
-	l.record("readout", "run end", fmt.Sprintf("run %d, %d blocks, %d events", r.Number, len(r.blocks), r.span().Len()))
+	l.record("readout", "run end", fmt.Sprintf("run %d, %d blocks, %d events", r.Number, r.count(), r.span().Len()))
 	l.reviseOrders()
 }
 
@@ -116,10 +112,10 @@ func (l *Ledger) endRun(r *run) {
 // which IDs they lack. It compares sets: a count would let a double hide a loss.
 func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
 	w := r.open[number]
-	if w == nil || number >= uint64(len(r.blocks)) {
+	if w == nil || number >= r.count() {
 		return nil, false
 	}
-	span := r.blocks[number].Range()
+	span := r.block(number).Range()
 	if w.covered.Covers(span) {
 		return nil, true
 	}
@@ -151,11 +147,8 @@ func (l *Ledger) tally(r *run, b *block) {
 	} else {
 		r.damaged++
 	}
-	l.count(&r.totals, b)
-	if b.Closed.After(r.lastClosed) {
-		r.lastClosed = b.Closed
-	}
-	for r.firstOpen < uint64(len(r.blocks)) && r.blocks[r.firstOpen].closed() {
+	l.addClosed(&r.closedSum, b)
+	for r.firstOpen < r.count() && r.block(r.firstOpen).closed() {
 		r.firstOpen++
 	}
 }
@@ -185,60 +178,4 @@ func (l *Ledger) dropIfSpent(s *seg) {
 	if s.id.Kind == segment.Result && !needed && !s.Gone {
 		l.discard(s)
 	}
-}
-
-// Blocks returns a page of a run's blocks.
-func (l *Ledger) Blocks(query api.BlockQuery) (api.BlockPage, error) {
-	r, err := l.findRun(query.Run)
-	if err != nil {
-		return api.BlockPage{}, err
-	}
-	page := api.BlockPage{Total: uint64(len(r.blocks))}
-	from, limit := min(query.From, page.Total), api.MaxBlockPage
-	if query.Limit > 0 {
-		limit = min(limit, query.Limit)
-	}
-	if query.ID != nil {
-		if !r.span().Has(*query.ID) {
-			return page, nil
-		}
-		from, limit = uint64(sort.Search(len(r.blocks), func(i int) bool { return r.blocks[i].End > *query.ID })), 1
-	}
-	sources := 0
-	for _, b := range r.blocks[from:] {
-		if len(page.Blocks) == limit || sources > maxPageSources {
-			break
-		}
-		described := l.describe(r, b, query.Sources)
-		sources += len(described.Sources)
-		page.Blocks = append(page.Blocks, described)
-	}
-	return page, nil
-}
-
-func (l *Ledger) describe(r *run, b *block, withSources bool) api.Block {
-	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: b.Gone.Set}
-	if w := r.open[b.Block]; w != nil && withSources {
-		for _, s := range w.segments {
-			if !s.Gone {
-				out.Sources = append(out.Sources, s.source())
-			}
-		}
-	}
-	if !b.closed() {
-		return out
-	}
-	out.State = api.Damaged
-	if b.Archive != nil {
-		s := l.segments[*b.Archive]
-		out.Archive = new(s.source())
-		if s.Gone {
-			out.Gone = ids.Of(b.Range())
-			return out
-		}
-	}
-	if b.whole() {
-		out.State = api.Complete
-	}
-	return out
 }

@@ -44,7 +44,7 @@ func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([
 	if held.seg != nil {
 		want = held.seg.WonSum
 	} else {
-		span := l.run(held.block.run()).blocks[held.block.block()].Range()
+		span := l.run(held.block.run()).block(held.block.block()).Range()
 		kind, want = segment.Archive, byBlock{held.block: ids.Of(span)}.sum()
 		if commit.Counts.Undecided != 0 || commit.Counts.Events() != span.Len() {
 			return nil, api.ErrInvalid.With("%v counts %d events, %d of them undecided, for a block of %d", commit.Segment, commit.Counts.Events(), commit.Counts.Undecided, span.Len())
@@ -103,7 +103,7 @@ func (l *Ledger) commitArchive(archive *seg, held *lease, commit api.Commit) {
 	l.admit(archive)
 	l.saveSegment(archive)
 	r := l.run(held.block.run())
-	b := r.blocks[held.block.block()]
+	b := r.block(held.block.block())
 	b.Archive, b.Counts, b.Gone = new(archive.id), commit.Counts, packedSet{held.gone}
 	if len(commit.Shares) > 0 { // the sheets know better than a readout that lost its plan
 		b.Menu, b.Level = commit.Shares[0].Menu, commit.Shares[0].Level

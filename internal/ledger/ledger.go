@@ -1,16 +1,20 @@
 // Package ledger decides which attempt at an event counts, and tracks it from the
 // buffer to the archive: claims, leases, block completion, repair and garbage.
 //
-// A Ledger is a pure state machine. It does no I/O, reads no clock, and gives
-// the same results for the same calls. Its owner must keep one rule: nothing
+// A Ledger is a pure state machine. It does no I/O but through Config.Read, reads no clock,
+// and gives the same results for the same calls. Its owner must keep one rule: nothing
 // that a call returns may leave the process until the Changes that follow the
 // call are durable, in a commit that fails if another leader has begun.
 //
 // What is not stored is safe to forget. A new leader has no leases and no
 // offers, and asks every store for an inventory.
+//
+// Finished work is filed in cold records, so that the memory and the start of a
+// leader do not grow with it: closed blocks in volumes, and archives in the catalog.
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"valmont.example/kestrel/internal/api"
@@ -29,6 +33,10 @@ type Config struct {
 	Nodes []site.Node // from the site file
 	// NewID names the ledger if nothing is stored yet. Draw it at random.
 	NewID string
+	// Read returns the stored value of a key that begins with ColdPrefix.
+	Read func(key string) ([]byte, error)
+	// VolumeBlocks and PageArchives are how many are filed together; 0 for the default.
+	VolumeBlocks, PageArchives int
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
@@ -54,6 +62,10 @@ type Ledger struct {
 	lastWeak uint64 // serial of the newest offer with a weak part
 	unjudged int
 
+	cold         cold
+	catalog      catalog
+	volumeBlocks int
+
 	tasks    tasks
 	repairs  repairs
 	governor Governor
@@ -74,6 +86,7 @@ type head struct {
 }
 
 // Open begins a new leader's term from the records that earlier Changes left.
+// It needs none of the cold ones.
 func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, error) {
 	l := &Ledger{
 		now:      now,
@@ -86,6 +99,10 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 		gone:     map[*seg]struct{}{},
 		tasks:    newTasks(),
 		repairs:  newRepairs(),
+
+		cold:         cold{read: config.Read, fresh: map[string][]byte{}},
+		catalog:      newCatalog(cmp.Or(config.PageArchives, defaultPageArchives)),
+		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks),
 	}
 	for _, n := range config.Nodes {
 		l.addMember(memberRecord{Node: n, Standing: api.Present}).listed = true
@@ -106,6 +123,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.noticeSilence()
 	l.settleWeak()
 	l.expireLeases()
+	l.file()
 	l.repair()
 	l.govern()
 }

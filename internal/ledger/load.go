@@ -44,7 +44,9 @@ var recordKinds = []struct {
 	{changePrefix, loads(func(l *Ledger, _ string, c *api.Change) error { l.history = append(l.history, *c); return nil })},
 	{runPrefix, loads((*Ledger).loadRun)},
 	{claimedPrefix, loads((*Ledger).loadClaimed)},
+	{filedPrefix, loads((*Ledger).loadFiled)},
 	{blockPrefix, loads((*Ledger).loadBlock)},
+	{catalogPrefix, (*Ledger).loadSummary},
 }
 
 var errOutOfPlace = errors.New("it does not fit the other records")
@@ -63,7 +65,7 @@ func (l *Ledger) load(stored map[string][]byte) error {
 		if prefix == segmentPrefix {
 			order, _ := binary.Uvarint(value[min(len(value), len(magic)+1):])
 			segments = append(segments, storedSeg{order, key, value})
-		} else {
+		} else if !strings.HasPrefix(key, ColdPrefix) {
 			keys[prefix] = append(keys[prefix], key)
 		}
 	}
@@ -140,7 +142,7 @@ func (l *Ledger) loadClaimed(key string, claimed *packedSet) error {
 
 func (l *Ledger) loadBlock(key string, b *block) error {
 	r := l.runOfKey(key, blockPrefix)
-	if r == nil || b.Block != uint64(len(r.blocks)) {
+	if r == nil || b.Block != r.count() {
 		return errOutOfPlace
 	}
 	r.blocks = append(r.blocks, b)
@@ -165,18 +167,17 @@ func (l *Ledger) loadSegment(key string, value []byte) error {
 		return err
 	}
 	misplaced := func(k blockKey) bool {
-		r := l.run(k.run())
-		return r == nil || id.Kind == segment.Archive && k.block() >= uint64(len(r.blocks))
+		return l.run(k.run()) == nil || id.Kind == segment.Archive && !l.hasBlock(k)
 	}
 	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || id.Kind == segment.Result && len(s.IDs) != len(s.Blocks) {
 		return errOutOfPlace
 	}
 	for _, stored := range copies {
-		at, ok := l.storeIndex(stored.index())
-		if !ok {
-			return fmt.Errorf("it is on store-%d, which is not in the site file; put that back, and retire it first", stored.index())
+		st, err := l.storedStore(stored.index())
+		if err != nil {
+			return err
 		}
-		if st := l.stores[at]; st.Standing != api.Absent {
+		if st.Standing != api.Absent {
 			c, _ := s.attach(st)
 			c.damaged = stored.damaged()
 		}
@@ -185,12 +186,21 @@ func (l *Ledger) loadSegment(key string, value []byte) error {
 	return nil
 }
 
+// storedStore returns a store that a record names.
+func (l *Ledger) storedStore(index int) (*store, error) {
+	at, ok := l.storeIndex(index)
+	if !ok {
+		return nil, fmt.Errorf("it is on store-%d, which is not in the site file; put that back, and retire it first", index)
+	}
+	return l.stores[at], nil
+}
+
 // resumeBlocks checks that closed blocks have their archives, and queues the open
 // ones that are ready for theirs.
 func (l *Ledger) resumeBlocks() error {
 	for _, r := range l.runs {
 		for _, b := range r.blocks {
-			if b.Archive != nil && l.segments[*b.Archive] == nil {
+			if b.Archive != nil && l.segments[*b.Archive] == nil && l.catalog.pageOf(*b.Archive) == nil {
 				return fmt.Errorf("ledger record %s: %w", blockRecordKey(r.Number, b.Block), errOutOfPlace)
 			}
 			l.considerArchive(r, b.Block)

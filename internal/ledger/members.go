@@ -166,7 +166,7 @@ func (l *Ledger) Members() []Member {
 	for _, m := range l.members {
 		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.listed})
 		if m.store != nil {
-			list[len(list)-1].Segments = len(m.store.held)
+			list[len(list)-1].Segments = m.store.segments()
 		}
 	}
 	slices.SortFunc(list, func(a, b Member) int {

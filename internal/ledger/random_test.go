@@ -32,6 +32,8 @@ func TestRandomFaults(t *testing.T) {
 // new leaders, while the stores of one rack fail in every way.
 func randomFill(t *testing.T, seed uint64) map[string][]byte {
 	r, random := newRig(t, 2), rand.New(rand.NewPCG(seed, 0))
+	r.config.VolumeBlocks, r.config.PageArchives, r.pageSegments = int(seed%3), int(seed%4), int(seed%5)
+	r.elect()
 	pair := func() (int, int) { a := random.IntN(6); return a, (a + 1 + random.IntN(2)) % 6 }
 	var parked uint64
 	var commits []api.Commit

@@ -7,8 +7,12 @@ package ledger
 //	menu/N, change/N      menus and history, in order
 //	run/RUN               a run
 //	claimed/RUN/N         some of the IDs that have been won in it
-//	block/RUN/N           a block whose range is known
-//	segment/ID            an accepted segment, until it is deleted
+//	block/RUN/N           a block whose range is known, until it is filed
+//	segment/ID            an accepted segment, until it is deleted or filed
+//	filed/RUN             the sums of a run's filed blocks
+//	catalog/N             the summary of a page of filed archives
+//	~blocks/RUN/N         a volume of filed blocks; cold
+//	~catalog/N            a page's entries; cold
 //
 // Numbers in keys are 16 hex digits, so that keys sort. Each value is
 //
@@ -17,7 +21,8 @@ package ledger
 //	+-----+-----+---------+---------------+----------------------------------+
 //	   1     1       1           n                 4, little endian
 //
-// A record is JSON, except for a segment's, which segrecord.go describes.
+// A record is JSON, except for those that segrecord.go, volumerecord.go and
+// catalogrecord.go describe. Version 1 is version 2 with nothing filed.
 
 import (
 	"bytes"
@@ -34,7 +39,7 @@ import (
 
 const (
 	magic         = "KL"
-	formatVersion = 1
+	formatVersion = 2
 
 	headKey       = "head"
 	memberPrefix  = "node/"
@@ -44,6 +49,10 @@ const (
 	claimedPrefix = "claimed/"
 	blockPrefix   = "block/"
 	segmentPrefix = "segment/"
+	filedPrefix   = "filed/"
+	catalogPrefix = "catalog/"
+	volumePrefix  = ColdPrefix + "blocks/"
+	entriesPrefix = ColdPrefix + "catalog/"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -70,12 +79,13 @@ func (l *Ledger) saveSegment(s *seg) {
 }
 
 // Pending is about the number of keys that Changes would return.
-func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) }
+func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) + len(l.catalog.open) }
 
 // Changes returns what has changed since it was last called. It must be stored
-// atomically, and in order. If that fails, the Ledger must be thrown away.
+// atomically, before the next call. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	l.saveClaims()
+	l.closePages()
 	puts = make(map[string][]byte, len(l.dirty))
 	for key, record := range l.dirty {
 		switch record := record.(type) {
@@ -83,10 +93,13 @@ func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 			deletes = append(deletes, key)
 		case *seg:
 			puts[key] = seal(key, record.appendRecord(nil))
+		case []byte:
+			puts[key] = seal(key, record)
 		default:
 			puts[key] = seal(key, mustJSON(record))
 		}
 	}
+	l.cold.commit(puts)
 	slices.Sort(deletes)
 	l.dirty = map[string]any{}
 	return puts, deletes
@@ -107,8 +120,8 @@ func unseal(key string, value []byte) ([]byte, error) {
 	switch {
 	case end <= len(magic) || !bytes.HasPrefix(value, []byte(magic)):
 		return nil, errors.New("it is not a ledger record")
-	case value[len(magic)] != formatVersion:
-		return nil, fmt.Errorf("it has format version %d, and this program reads version %d", value[len(magic)], formatVersion)
+	case value[len(magic)] == 0 || value[len(magic)] > formatVersion:
+		return nil, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", value[len(magic)], formatVersion)
 	case binary.LittleEndian.Uint32(value[end:]) != checksum(key, value[:end]):
 		return nil, errors.New("its checksum is wrong")
 	}

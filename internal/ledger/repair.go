@@ -75,10 +75,20 @@ func (s *seg) assess() danger {
 	return lastRack
 }
 
+// mending is 1 for an archive that has a usable copy and needs another.
+func (s *seg) mending() int {
+	if s.id.Kind == segment.Archive && s.danger >= leaving && s.danger < unreachable {
+		return 1
+	}
+	return 0
+}
+
 func (l *Ledger) setDanger(s *seg, to danger) {
 	l.repairs.count[s.danger]--
 	l.repairs.count[to]++
+	l.catalog.mending -= s.mending()
 	s.danger = to
+	l.catalog.mending += s.mending()
 	if to == safe {
 		s.queuedAs = safe
 	}
@@ -92,6 +102,7 @@ func (l *Ledger) review(s *seg) {
 		l.saveSegment(s)
 	}
 	l.setDanger(s, s.assess())
+	l.catalog.noteSafe(s)
 	if s.danger != s.queuedAs && s.copier == nil {
 		s.queuedAs = s.danger
 		l.repairs.due.add(repairEntry{s, s.danger})
@@ -101,6 +112,9 @@ func (l *Ledger) review(s *seg) {
 func (l *Ledger) reviewAll(st *store) {
 	for s := range st.held {
 		l.review(s)
+	}
+	for _, p := range l.catalog.pages {
+		l.catalog.reviewShare(p, st)
 	}
 }
 

@@ -21,11 +21,13 @@ const blockIDs = 100
 type rig struct {
 	testing.TB
 	*Ledger
-	config Config
-	stored map[string][]byte
-	clock  time.Time
-	disks  []*disk
-	names  uint64
+	config       Config
+	stored       map[string][]byte
+	clock        time.Time
+	disks        []*disk
+	names        uint64
+	reads        int // of cold records
+	pageSegments int // in a page of an inventory; 0 for all
 }
 
 // disk is a model store.
@@ -34,6 +36,7 @@ type disk struct {
 	files     map[segment.ID]*file
 	next      api.StoreSync
 	inventory uint64
+	unlisted  []segment.ID // of that inventory
 	silent    bool
 	failing   bool // its disk takes no copy
 }
@@ -44,9 +47,10 @@ type file struct {
 	rotten             bool // damaged, and the store does not know yet
 }
 
-// newRig has six stores, store n in rack n mod 3, and a run under way.
+// newRig has six stores, store n in rack n mod 3, and a run under way. It files all it can.
 func newRig(t testing.TB, farms int) *rig {
-	r := &rig{TB: t, stored: map[string][]byte{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), config: Config{NewID: "test"}}
+	r := &rig{TB: t, stored: map[string][]byte{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	r.config = Config{NewID: "test", Read: r.read, VolumeBlocks: 1, PageArchives: 1}
 	for role, count := range map[site.Role]int{site.Readout: 2, site.Farm: farms, site.Store: 6} {
 		for i := range count {
 			r.config.Nodes = append(r.config.Nodes, site.Node{Role: role, Index: i, Host: "h", Rack: i % 3})
@@ -60,6 +64,11 @@ func newRig(t testing.TB, farms int) *rig {
 	r.start("one")
 	r.pass(time.Second)
 	return r
+}
+
+func (r *rig) read(key string) ([]byte, error) {
+	r.reads++
+	return r.stored[key], nil
 }
 
 func (r *rig) addDisk(node site.Node) {
@@ -104,6 +113,7 @@ func (r *rig) pass(d time.Duration) {
 	for end := r.clock.Add(d); r.clock.Before(end); {
 		r.clock = r.clock.Add(TickPeriod)
 		r.Tick(r.clock)
+		r.flush()
 		for _, d := range r.disks {
 			if !d.silent {
 				r.obey(d, r.call(d))
@@ -113,7 +123,7 @@ func (r *rig) pass(d time.Duration) {
 }
 
 func (d *disk) sorted() []segment.ID {
-	return slices.SortedFunc(maps.Keys(d.files), func(a, b segment.ID) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name)) })
+	return slices.SortedFunc(maps.Keys(d.files), segment.ID.Compare)
 }
 
 // call sends a store's report. The reply is lost unless it is passed to obey.
@@ -134,8 +144,9 @@ func (r *rig) call(d *disk) api.StoreOrders {
 }
 
 func (r *rig) obey(d *disk, orders api.StoreOrders) {
-	if d.next.Inventory != nil {
-		for _, id := range d.next.Inventory.Segments {
+	sent := d.next.Inventory
+	if sent != nil {
+		for _, id := range sent.Segments {
 			d.files[id].unsettled = true
 		}
 	}
@@ -150,8 +161,10 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 		r.copyTo(d, order)
 	}
 	if orders.Inventory != 0 && orders.Inventory != d.inventory {
-		d.inventory = orders.Inventory
-		d.next.Inventory = &api.InventoryPage{Number: orders.Inventory, Segments: d.sorted(), Last: true}
+		d.inventory, d.unlisted = orders.Inventory, d.sorted()
+		r.nextPage(d, 0)
+	} else if sent != nil && !sent.Last {
+		r.nextPage(d, sent.Page+1)
 	} else if orders.Round != 0 {
 		d.next.Offered = orders.Round
 	}
@@ -161,6 +174,13 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 			f.damaged = f.rotten
 		}
 	}
+}
+
+func (r *rig) nextPage(d *disk, number int) {
+	d.unlisted = slices.DeleteFunc(d.unlisted, func(id segment.ID) bool { return d.files[id] == nil })
+	size := min(cmp.Or(r.pageSegments, len(d.unlisted)), len(d.unlisted))
+	d.next.Inventory = &api.InventoryPage{Number: d.inventory, Page: number, Segments: d.unlisted[:size], Last: size == len(d.unlisted)}
+	d.unlisted = d.unlisted[size:]
 }
 
 func (r *rig) copyTo(d *disk, order api.CopyOrder) {

@@ -18,14 +18,14 @@ type run struct {
 	// parcel can turn up at any time, and is one range once the run has drained.
 	claimed ids.Set
 	log     claimLog
-	blocks  []*block         // those whose range is known
+	filed   filed
+	blocks  []*block         // those whose range is known, after the filed ones
 	open    map[uint64]*work // by block, whether its range is known or not
 
-	// These follow from blocks.
+	// These follow from filed and blocks.
 	firstOpen         uint64
 	complete, damaged uint64
-	totals            api.Totals
-	lastClosed        time.Time
+	closedSum
 }
 
 type runRecord struct {
@@ -126,12 +126,37 @@ func (l *Ledger) StopRun(who string, number uint32, now time.Time) (api.Run, err
 	return r.Run, nil
 }
 
+// count is the number of blocks whose range is known.
+func (r *run) count() uint64 { return r.filed.end().Block + uint64(len(r.blocks)) }
+
+// block returns one of those that is not filed.
+func (r *run) block(number uint64) *block { return r.blocks[number-r.filed.end().Block] }
+
+func (l *Ledger) hasBlock(k blockKey) bool {
+	r := l.run(k.run())
+	return r != nil && k.block() < r.count()
+}
+
+// closedWhole reports whether every ID of a closed block got a decision.
+func (r *run) closedWhole(number uint64) bool {
+	if number < r.filed.end().Block {
+		return !r.filed.Damaged.Has(number)
+	}
+	return r.block(number).whole()
+}
+
+func (r *run) drained() bool { return r.Ended && r.firstOpen == r.count() }
+
 // span is the IDs of the blocks whose range is known.
 func (r *run) span() ids.Range {
-	if len(r.blocks) == 0 {
-		return ids.Range{}
+	span := ids.Range{First: r.filed.FirstID, End: r.filed.end().ID}
+	if len(r.blocks) > 0 {
+		span.End = r.blocks[len(r.blocks)-1].End
+		if len(r.filed.Volumes) == 0 {
+			span.First = r.blocks[0].First
+		}
 	}
-	return ids.Range{First: r.blocks[0].First, End: r.blocks[len(r.blocks)-1].End}
+	return span
 }
 
 // allClaimed reports whether no segment can win anything, whatever it holds.
@@ -151,12 +176,12 @@ func (l *Ledger) Runs() []api.RunInfo {
 func (l *Ledger) info(r *run) api.RunInfo {
 	info := api.RunInfo{
 		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent,
-		Blocks: uint64(len(r.blocks)), Complete: r.complete, Damaged: r.damaged,
-		Drained: r.Ended && r.firstOpen == uint64(len(r.blocks)), LastClosed: r.lastClosed, Totals: r.totals,
+		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
+		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
 	}
-	info.Totals.Streams, info.Totals.Prescaled = maps.Clone(r.totals.Streams), maps.Clone(r.totals.Prescaled)
+	info.Totals.Streams, info.Totals.Prescaled = maps.Clone(r.Totals.Streams), maps.Clone(r.Totals.Prescaled)
 	for s := range l.gone {
-		if s.id.Kind == segment.Archive && s.Blocks[0].run() == r.Number && r.blocks[s.Blocks[0].block()].whole() {
+		if s.id.Kind == segment.Archive && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
 			info.Complete--
 			info.Damaged++
 		}

@@ -69,6 +69,8 @@ func (r *rig) commitProduction() api.TaskKind {
 
 func withBacklog(b *testing.B) *rig {
 	r := newRig(b, 1)
+	r.config.VolumeBlocks, r.config.PageArchives = 0, 0
+	r.elect()
 	for n := range uint64(*backlog) {
 		r.offerProduction(n)
 	}

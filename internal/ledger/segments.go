@@ -19,6 +19,7 @@ type seg struct {
 
 	danger   danger
 	queuedAs danger // its entry in the repair queue, if any
+	toFile   bool   // it is in the catalog's queue
 	copier   *store // that is making a copy now
 	refuser  *store // that last failed to
 }

@@ -18,7 +18,7 @@ func (l *Ledger) Status(now time.Time) api.Status {
 	status.Buffer, _ = l.buffer()
 	if r := l.newest(); r != nil {
 		status.Run = new(l.info(r))
-		status.DeadTimeEvents = r.totals.DeadTime
+		status.DeadTimeEvents = r.Totals.DeadTime
 		if !status.Run.Drained {
 			status.Rates = l.streamRates(r)
 		}
@@ -55,7 +55,7 @@ func (l *Ledger) buffer() (b api.Buffer, complete bool) {
 func (l *Ledger) backlog(now time.Time) api.Backlog {
 	b := api.Backlog{Held: l.head.Held, Offers: len(l.offers), Segments: l.unjudged, Leases: len(l.tasks.leases), Awaited: l.awaited()}
 	for _, r := range l.runs {
-		if open := uint64(len(r.blocks)) - r.complete - r.damaged; open > 0 {
+		if open := r.count() - r.complete - r.damaged; open > 0 {
 			b.OpenBlocks += open
 			ended := r.Start.Add(time.Duration(r.firstOpen+1) * r.Block)
 			b.OldestOpenS = max(b.OldestOpenS, now.Sub(ended).Seconds())
@@ -93,12 +93,14 @@ func (l *Ledger) storage() api.Storage {
 			s.Chores++
 		}
 	}
+	l.countFiled(&s)
 	return s
 }
 
 // streamRates is what the last blocks that closed in turn saved and dropped.
 func (l *Ledger) streamRates(r *run) api.Rates {
-	blocks := r.blocks[r.firstOpen-min(r.firstOpen, rateBlocks) : r.firstOpen]
+	closed := r.firstOpen - r.filed.end().Block
+	blocks := r.blocks[closed-min(closed, rateBlocks) : closed]
 	seconds := float64(len(blocks)) * r.Block.Seconds()
 	if seconds <= 0 {
 		return api.Rates{}

@@ -15,6 +15,7 @@ const SilentAfter = 5 * time.Second
 type store struct {
 	*member
 	held  map[*seg]struct{}
+	filed int // archives that it holds besides
 	heard time.Time
 	live  bool
 	room  api.Room
@@ -31,6 +32,7 @@ type session struct {
 
 	inventory   uint64 // the newest asked for
 	nextPage    int
+	listedTo    segment.ID // how far its pages have reached
 	inventoried bool
 	recheck     bool   // ask for another when this one is done
 	began       uint64 // serial of the session's start
@@ -51,6 +53,8 @@ func newStore(m *member, now time.Time) *store {
 
 // takesWrites reports whether the store is a lasting home for data.
 func (st *store) takesWrites() bool { return st.live && st.Standing == api.Present }
+
+func (st *store) segments() int { return len(st.held) + st.filed }
 
 func (st *store) isDoomed(id segment.ID) bool {
 	_, doomed := st.doomed[id]
@@ -83,6 +87,7 @@ func (st *store) nextDeletes() []segment.ID {
 
 func (l *Ledger) askInventory(st *store) {
 	st.inventory, st.nextPage, st.inventoried, st.recheck = l.next(), 0, false, false
+	st.listedTo = segment.ID{}
 }
 
 // endSession forgets what was said to a store's process, and what it offered.

@@ -77,6 +77,8 @@ func checkSync(sync api.StoreSync) error {
 		return api.ErrInvalid.With("%s sent a list of more than %d segments", name, api.MaxOffers)
 	case sync.Inventory != nil && len(sync.Inventory.Segments) > api.MaxInventoryPage:
 		return api.ErrInvalid.With("%s sent an inventory page of more than %d segments", name, api.MaxInventoryPage)
+	case sync.Inventory != nil && !slices.IsSortedFunc(sync.Inventory.Segments, segment.ID.Compare):
+		return api.ErrInvalid.With("%s sent an inventory page that is out of order", name)
 	}
 	for _, o := range sync.Offers {
 		if err := checkParts(o.Parts); err != nil {
@@ -125,7 +127,8 @@ func (l *Ledger) takeReport(st *store, sync api.StoreSync, page *api.InventoryPa
 	if sync.Offered == st.round {
 		st.offered = st.round
 	}
-	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= l.head.Scrub {
+	// While the catalog is busy, some of the damage that the scrub found may not have been taken.
+	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= l.head.Scrub && !l.catalog.busy() {
 		st.Scrubbed = sync.Scrubbed
 		l.saveMember(st.member)
 	}
@@ -137,6 +140,9 @@ func (l *Ledger) takeReport(st *store, sync api.StoreSync, page *api.InventoryPa
 func (l *Ledger) known(st *store, id segment.ID) *seg {
 	if st.isDoomed(id) {
 		return nil // the order may be on its way, so this copy must never count again
+	}
+	if l.looksFiled(st, id) && !l.unfile(id) {
+		return nil // the store will name it again
 	}
 	s := l.segments[id]
 	if s == nil && id.Kind != segment.Buffer && l.leaseIsDead(id.Name) {
@@ -169,7 +175,12 @@ func (l *Ledger) takeInventory(st *store, page *api.InventoryPage) (accepted []s
 		l.askInventory(st)
 		return nil
 	}
+	var filed []segment.ID
 	for _, id := range page.Segments {
+		if l.looksFiled(st, id) {
+			filed = append(filed, id)
+			continue
+		}
 		s := l.known(st, id)
 		if s == nil {
 			continue
@@ -185,11 +196,12 @@ func (l *Ledger) takeInventory(st *store, page *api.InventoryPage) (accepted []s
 	}
 	if page.Page == st.nextPage && !st.inventoried {
 		st.nextPage++
+		l.compareInventory(st, page, filed)
 		if page.Last {
 			l.finishInventory(st)
 		}
 	}
-	return accepted
+	return append(accepted, filed...) // garbage among them is deleted when its page is checked
 }
 
 // finishInventory forgets the copies that a store with an empty or old disk lacks.

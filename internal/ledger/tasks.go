@@ -141,7 +141,7 @@ func (l *Ledger) describeTask(t *task) (*api.Task, []*seg) {
 		r.open[number].hasTask = false
 		return nil, nil
 	}
-	out := &api.Task{Kind: api.Archive, Run: r.Number, Block: number, Cut: r.blocks[number].BlockCut, Gone: gone}
+	out := &api.Task{Kind: api.Archive, Run: r.Number, Block: number, Cut: r.block(number).BlockCut, Gone: gone}
 	var inputs []*seg
 	for _, s := range r.open[number].segments {
 		if s.id.Kind == segment.Result && !s.Gone {

@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/ledger"
 	"valmont.example/kestrel/internal/scenario"
 	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
@@ -35,7 +36,7 @@ func databaseMB(dir string) float64 {
 }
 
 // throughEtcd stores records in a quorum of one and restarts it. It logs the size of
-// the database, and how long a new leader takes to read it all.
+// the database, and how long a new leader takes to read what it needs.
 func throughEtcd(t testing.TB, records map[string][]byte) {
 	s := localSite(scenario.Cluster{Readout: 1, Control: 1}, t.TempDir())
 	config := quorum.Config{Site: s, Node: s.Of(site.Control)[0], Dir: s.Dir, Credentials: nodeCredentials(t, s), Log: slog.New(slog.DiscardHandler)}
@@ -56,21 +57,22 @@ func throughEtcd(t testing.TB, records map[string][]byte) {
 	began := time.Now()
 	lead(func(ctx context.Context, store quorum.Store) error {
 		started, began := time.Since(began), time.Now()
-		loaded, err := store.Load(ctx)
-		t.Logf("etcd has %d records in %.0f MB on disk; it restarts in %v, and they are read in %v",
-			len(loaded), databaseMB(s.Dir), started.Round(time.Millisecond), time.Since(began).Round(time.Millisecond))
+		loaded, err := store.Load(ctx, ledger.ColdPrefix)
+		t.Logf("etcd has %.0f MB on disk; it restarts in %v, and a leader reads its %d records in %v",
+			databaseMB(s.Dir), started.Round(time.Millisecond), len(loaded), time.Since(began).Round(time.Millisecond))
 		return err
 	})
 }
 
 func commitAll(ctx context.Context, store quorum.Store, records map[string][]byte) error {
-	batch := map[string][]byte{}
+	batch, bytes := map[string][]byte{}, 0
 	for key, value := range records {
-		if batch[key] = value; len(batch) == 1000 {
+		batch[key], bytes = value, bytes+len(value)
+		if len(batch) == 1000 || bytes > quorum.MaxCommitBytes/8 {
 			if err := store.Commit(ctx, batch, nil); err != nil {
 				return err
 			}
-			batch = map[string][]byte{}
+			batch, bytes = map[string][]byte{}, 0
 		}
 	}
 	return store.Commit(ctx, batch, nil)

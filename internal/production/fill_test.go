@@ -4,6 +4,7 @@ import (
 	"flag"
 	"maps"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/ledger"
 	"valmont.example/kestrel/internal/scenario"
-	"valmont.example/kestrel/internal/segment"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -52,13 +52,15 @@ type fills struct {
 	segments                           uint64
 	mostFill, mostLagS, lagAtSecondRun float64
 	worstWait                          time.Duration
+	syncing                            time.Duration // real time that the ledger has spent on stores' reports
 }
 
 // election is what one change of leader measured.
 type election struct {
-	waiting                            int
-	storedBytes, oldHeap, rebuiltBytes int
-	rebuild                            time.Duration
+	waiting                  int
+	storedBytes, loadedBytes int
+	oldHeap, rebuiltBytes    int
+	rebuild                  time.Duration
 }
 
 func (f *fills) clock() time.Time { return f.start.Add(f.now) }
@@ -161,7 +163,7 @@ func (f *fills) serve() api.Status {
 	}
 	for _, s := range f.disks.stores {
 		if !s.down {
-			f.must(f.disks.sync(s, func(request api.StoreSync) (api.StoreOrders, error) { return f.book.StoreSync(request, now) }))
+			f.must(f.disks.sync(s, f.storeSync))
 		}
 	}
 	f.book.Tick(now)
@@ -175,6 +177,11 @@ func (f *fills) serve() api.Status {
 		delete(f.stored, key)
 	}
 	return status
+}
+
+func (f *fills) storeSync(request api.StoreSync) (api.StoreOrders, error) {
+	defer func(began time.Time) { f.syncing += time.Since(began) }(time.Now())
+	return f.book.StoreSync(request, f.clock())
 }
 
 // lane is one of a farm node's two places for a task.
@@ -217,7 +224,8 @@ func (f *fills) finish(task *api.Task) {
 
 func (f *fills) open() {
 	var err error
-	f.book, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production"}, f.stored, f.clock())
+	read := func(key string) ([]byte, error) { return f.stored[key], nil }
+	f.book, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production", Read: read}, f.stored, f.clock())
 	f.must(err)
 }
 
@@ -232,15 +240,17 @@ func heapBytes() int {
 func (f *fills) elect() {
 	e := election{waiting: f.book.Status(f.clock()).Backlog.Segments, oldHeap: heapBytes()}
 	for key, value := range f.stored {
-		e.storedBytes += len(key) + len(value)
+		if e.storedBytes += len(key) + len(value); key < ledger.ColdPrefix {
+			e.loadedBytes += len(key) + len(value)
+		}
 	}
 	f.book = nil
 	without, began := heapBytes(), time.Now()
 	f.open()
 	e.rebuild, e.oldHeap, e.rebuiltBytes = time.Since(began), e.oldHeap-without, heapBytes()-without
 	f.elections = append(f.elections, e)
-	f.Logf("%9v: %7d segments wait, %7d records of %6.1f MB, heap %6.1f MB, rebuilt as %6.1f MB in %v",
-		f.now, e.waiting, len(f.stored), mb(e.storedBytes), mb(e.oldHeap), mb(e.rebuiltBytes), e.rebuild.Round(time.Millisecond))
+	f.Logf("%9v: %7d segments wait, %7d records of %6.1f MB (%6.2f MB to load), heap %6.1f MB, rebuilt as %6.1f MB in %v",
+		f.now, e.waiting, len(f.stored), mb(e.storedBytes), mb(e.loadedBytes), mb(e.oldHeap), mb(e.rebuiltBytes), e.rebuild.Round(time.Millisecond))
 }
 
 func mb(bytes int) float64 { return float64(bytes) / 1e6 }
@@ -255,15 +265,7 @@ func (f *fills) check() {
 		}
 		blocks += int(want)
 	}
-	for id, file := range f.disks.files {
-		if id.Kind != segment.Archive || len(file.on) != 2 || file.on[0].node.Rack == file.on[1].node.Rack {
-			f.Fatalf("%v is left on %d stores", id, len(file.on))
-		}
-	}
-	last := f.elections[len(f.elections)-1]
-	if len(f.disks.files) != blocks || last.storedBytes > 1024*blocks {
-		f.Errorf("%d blocks leave %d segments, and %d bytes in the ledger", blocks, len(f.disks.files), last.storedBytes)
-	}
+	f.checkLeftovers(blocks)
 	if f.mostLagS < (f.length/3).Seconds() || f.lagAtSecondRun == 0 {
 		f.Errorf("stage two was at most %.0f s behind, and %.0f s when the second fill began", f.mostLagS, f.lagAtSecondRun)
 	}
@@ -273,6 +275,25 @@ func (f *fills) check() {
 	f.Logf("%d blocks from %d segments by %v; %d farm faults, %d store deaths, %d changes of leader, %d history entries",
 		blocks, f.segments, f.now, f.faults, f.storeDeaths, len(f.elections), f.book.HistoryLen())
 	f.Logf("worst wait %v, lag %.0f s (%.0f s at the second start), buffer %.3f, level %d", f.worstWait, f.mostLagS, f.lagAtSecondRun, f.mostFill, f.mostLevel)
+}
+
+// checkLeftovers demands that the disks have only the blocks' archives, where the ledger says.
+func (f *fills) checkLeftovers(blocks int) {
+	if last := f.elections[len(f.elections)-1]; len(f.disks.files) != blocks || last.storedBytes > 256*blocks {
+		f.Errorf("%d blocks leave %d segments, and %d bytes in the ledger", blocks, len(f.disks.files), last.storedBytes)
+	}
+	for _, run := range f.book.Runs() {
+		for from := uint64(0); from < run.Blocks; from += api.MaxBlockPage {
+			page, err := f.book.Blocks(api.BlockQuery{Run: run.Number, From: from})
+			f.must(err)
+			for _, b := range page.Blocks {
+				on, named := f.disks.files[b.Archive.Segment].on, b.Archive.Stores
+				if len(on) != 2 || on[0].node.Rack == on[1].node.Rack || !slices.Contains(named, on[0].node.Name()) || !slices.Contains(named, on[1].node.Name()) {
+					f.Fatalf("%+v is on %d stores, or on others", b.Archive, len(on))
+				}
+			}
+		}
+	}
 }
 
 func TestTwoFillsWithABacklogCloseEveryBlock(t *testing.T) {

@@ -3,11 +3,13 @@ package production
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
 	"valmont.example/kestrel/internal/segment"
@@ -187,15 +189,26 @@ func (d *disks) perform(task *api.Task) (api.Commit, error) {
 		commit.Segment.Kind, commit.Counts = segment.Archive, parcel.Counts{Rejected: out.ids.Len()}
 		slices.SortFunc(out.ids, func(a, b ids.Range) int { return cmp.Compare(a.First, b.First) })
 		out.ids = ids.Of(out.ids...)
-		addUsualCounts(&commit.Counts)
+		addUsualCounts(&commit)
 	}
 	commit.Parts, commit.Stores = d.parts(out), d.write(commit.Segment, out, d.pair()...)
 	return commit, nil
 }
 
 // addUsualCounts gives a block's record its size under a menu of 8 streams and 32 lines.
-func addUsualCounts(c *parcel.Counts) {
-	c.Stage1Passed, c.Saved = c.Rejected/30, c.Rejected/10_000
+// They scatter as real counts do, since a filed block keeps only differences.
+func addUsualCounts(commit *api.Commit) {
+	random, c := rand.New(rand.NewPCG(commit.Lease, 0)), &commit.Counts
+	about := func(mean uint64) uint64 {
+		return uint64(max(0, float64(mean)+random.NormFloat64()*math.Sqrt(float64(mean))))
+	}
+	c.Stage1Passed, c.Saved = about(c.Rejected/30), about(c.Rejected/10_000)
 	c.Rejected -= c.Saved
-	c.Streams, c.Lines = slices.Repeat([]uint64{c.Saved / 8}, 8), slices.Repeat([]uint64{c.Saved / 32}, 32)
+	commit.Segment.Bytes += int64(c.Saved) * dispatchtest.EventBytes
+	for range 8 {
+		c.Streams = append(c.Streams, about(c.Saved/8))
+	}
+	for range 32 {
+		c.Lines = append(c.Lines, about(c.Saved/32))
+	}
 }

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/ledger"
@@ -48,14 +50,17 @@ func (w *world) elect() {
 		return
 	}
 	p := pick(w, able...)
-	nodes := nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls))
-	opened, err := ledger.Open(ledger.Config{Nodes: nodes, NewID: "sim"}, w.quorum.records, p.wallClock())
-	if err != nil {
+	l := &leader{process: p}
+	config := ledger.Config{
+		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: "sim",
+		Read: l.readCold, VolumeBlocks: w.volumeBlocks, PageArchives: w.pageArchives,
+	}
+	var err error
+	if l.ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {
 		w.failf("the ledger does not open: %v", err)
 		return
 	}
 	p.logf("leads")
-	l := &leader{process: p, ledger: opened}
 	p.leader, w.quorum.leader = l, l
 	l.await(func(committed bool) { l.serving = committed })
 	p.every(ledger.TickPeriod, func() bool {
@@ -66,6 +71,15 @@ func (w *world) elect() {
 		}
 		return p.leader == l
 	})
+}
+
+func (l *leader) readCold(key string) ([]byte, error) {
+	if l.quorum.leader != l {
+		return nil, errors.New("deposed")
+	}
+	kind, _, _ := strings.Cut(strings.TrimPrefix(key, ledger.ColdPrefix), "/")
+	l.seen["read of filed "+kind]++
+	return l.quorum.records[key], nil
 }
 
 // await calls done once all that the ledger has done is durable, or may never be.

@@ -39,7 +39,7 @@ type Outcome struct {
 // Run plays the schedule of a seed. Its error names the seed and the first
 // promise that was broken. If trace is not nil, the story is written to it.
 func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}}
+	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}}
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.failf("panic: %v\n%s", cause, debug.Stack())
@@ -59,19 +59,21 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
 
 // shape is the site and beam of one schedule.
 type shape struct {
-	rate                      float64
-	block, beam               time.Duration
-	runs, racks               int
-	markEvery, sealAfter      time.Duration
-	memoryEvents, spillEvents uint64
-	bufferBytes               int64
-	timing                    dispatch.Timing
+	rate                       float64
+	block, beam                time.Duration
+	runs, racks                int
+	markEvery, sealAfter       time.Duration
+	memoryEvents, spillEvents  uint64
+	bufferBytes                int64
+	timing                     dispatch.Timing
+	volumeBlocks, pageArchives int // so few that the ledger files during the faults; or 0, its default
 }
 
 // world is everything in one schedule.
 type world struct {
 	shape
 	clock
+	seed   uint64
 	random *rand.Rand
 
 	machines                         []*machine
@@ -94,6 +96,9 @@ func (w *world) build() {
 		markEvery: pick(w, 50*time.Millisecond, 100*time.Millisecond), sealAfter: pick(w, 400*time.Millisecond, time.Second),
 		bufferBytes: pick[int64](w, 30_000, 1_000_000),
 	}
+	// These have a source of their own, so that a seed's site and faults do not depend on them.
+	filing := rand.New(rand.NewPCG(w.seed, 1))
+	w.volumeBlocks, w.pageArchives = filing.IntN(4), filing.IntN(5)
 	w.memoryEvents = uint64(w.rate*readoutBuffer.Seconds()) + 2
 	w.spillEvents = pick[uint64](w, 1, 1, 100) * w.memoryEvents
 	w.readouts = w.addMachines(site.Readout, pick(w, 1, 2, 3, 3, 3, 4), startReadout)

@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 }
 
 func count(ctx context.Context, store Store) error {
-	state, err := store.Load(ctx)
+	state, err := store.Load(ctx, pastAllKeys)
 	if err != nil {
 		return err
 	}

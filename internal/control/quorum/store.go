@@ -15,8 +15,12 @@ import (
 // error the spell is over: the outcome of the call is unknown, every later call
 // fails, and the next Load, by whichever member, tells what happened.
 type Store interface {
-	// Load returns every key and value, as of all earlier commits by any leader.
-	Load(ctx context.Context) (map[string][]byte, error)
+	// Load returns every key that sorts before end, and its value, as of all earlier
+	// commits by any leader.
+	Load(ctx context.Context, end string) (map[string][]byte, error)
+	// Get returns a key's value, or nil, as of this spell's last commit. It asks no
+	// other member, so it proves nothing about leadership.
+	Get(ctx context.Context, key string) ([]byte, error)
 	// Commit applies all of the change or none, and returns nil once a majority has
 	// synced it. It takes effect only if no later leader has begun. A key in both
 	// puts and deletes is put. An empty commit proves leadership and syncs nothing.
@@ -28,7 +32,6 @@ var ErrDeposed = errors.New("this member no longer leads")
 
 const (
 	dataPrefix = "d/"
-	dataEnd    = "d0" // the first key after all those with dataPrefix
 	fenceKey   = "fence"
 	barrierKey = "barrier"
 )
@@ -77,8 +80,8 @@ func shrink(server *etcdserver.EtcdServer, quota int64) error {
 
 // Load reads all at once. For each page etcd would count all the keys that remain,
 // which takes minutes when there are millions.
-func (s *fencedStore) Load(ctx context.Context) (map[string][]byte, error) {
-	request := &pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataEnd)}
+func (s *fencedStore) Load(ctx context.Context, end string) (map[string][]byte, error) {
+	request := &pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataPrefix + end)}
 	reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
 	if err != nil {
 		return nil, fmt.Errorf("load control's state: %w", err)
@@ -89,6 +92,18 @@ func (s *fencedStore) Load(ctx context.Context) (map[string][]byte, error) {
 		all[strings.TrimPrefix(string(kv.Key), dataPrefix)] = kv.Value
 	}
 	return all, nil
+}
+
+func (s *fencedStore) Get(ctx context.Context, key string) ([]byte, error) {
+	request := &pb.RangeRequest{Key: []byte(dataPrefix + key), Serializable: true}
+	reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	if records := reply.Responses[0].GetResponseRange().Kvs; len(records) > 0 {
+		return records[0].Value, nil
+	}
+	return nil, nil
 }
 
 func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, deletes []string) error {

@@ -18,6 +18,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
+const pastAllKeys = "\xff\xff"
+
 func newLoneMember(t *testing.T, s *site.Site) *Member {
 	creds, err := credentials.Load(s.Credentials, credentials.Node)
 	must(t, err)
@@ -56,10 +58,28 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 		}
 	})
 	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
-		got, err := store.Load(ctx)
+		got, err := store.Load(ctx, pastAllKeys)
 		must(t, err)
 		if !maps.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("loaded %d keys that differ from the %d committed", len(got), len(want))
+		}
+	})
+}
+
+func TestKeysThatAreNotLoadedCanBeFetched(t *testing.T) {
+	t.Parallel()
+	spells(t, newLoneMember(t, newSite(t, 1)), func(ctx context.Context, store Store) {
+		for value := range byte(50) {
+			must(t, store.Commit(ctx, map[string][]byte{"a": {1}, "m": {value}}, nil))
+			if got, err := store.Get(ctx, "m"); err != nil || !bytes.Equal(got, []byte{value}) {
+				t.Errorf("after a commit of %d, Get gave %v, %v", value, got, err)
+			}
+		}
+		if got, err := store.Get(ctx, "z"); err != nil || got != nil {
+			t.Errorf("a key that was never put gave %v, %v", got, err)
+		}
+		if got, err := store.Load(ctx, "m"); err != nil || len(got) != 1 || got["a"] == nil {
+			t.Errorf("the keys before m are %v, %v", got, err)
 		}
 	})
 }
@@ -81,8 +101,15 @@ func TestALaterFenceStopsEveryCall(t *testing.T) {
 			t.Error("an oversized commit was taken")
 		}
 	}
-	spells(t, m, deposed(map[string][]byte{"stale": {1}}), deposed(nil), oversized, func(ctx context.Context, store Store) {
-		if got, err := store.Load(ctx); err != nil || len(got) != 0 {
+	staleRead := func(ctx context.Context, store Store) {
+		_, err := raiseFence(ctx, func(error) {}, m.running())
+		must(t, err)
+		if _, err := store.Get(ctx, "any"); !errors.Is(err, ErrDeposed) {
+			t.Errorf("a read behind an old fence: %v", err)
+		}
+	}
+	spells(t, m, deposed(map[string][]byte{"stale": {1}}), deposed(nil), staleRead, oversized, func(ctx context.Context, store Store) {
+		if got, err := store.Load(ctx, pastAllKeys); err != nil || len(got) != 0 {
 			t.Errorf("state after refused commits: %d keys, %v", len(got), err)
 		}
 	})
