@@ -70,7 +70,7 @@ func (c *checker) surveyed(s survey) {
 		c.blocks[ref] = b
 		switch {
 		case known && before.State != api.Open:
-			if b.State != before.State || b.BlockCut != before.BlockCut || b.Archive != nil && b.Archive.Segment != before.Archive.Segment {
+			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s", b.Block, b.Run, before.State, b.State)
 			}
 		case b.Range() != c.rangeOf(b.Block):
@@ -82,6 +82,14 @@ func (c *checker) surveyed(s survey) {
 			}
 		}
 	}
+}
+
+// wherever is a closed block's record without its stores, which alone may change.
+func wherever(b api.Block) api.Block {
+	if b.Archive != nil {
+		b.Archive = &api.Source{Segment: b.Archive.Segment}
+	}
+	return b
 }
 
 // closed checks a block that has just stopped being open.
@@ -121,7 +129,7 @@ func (c *checker) closed(b api.Block) {
 }
 
 // untidy says how the disks differ from the end that they must come to: every
-// archive on two racks, and nothing else left.
+// archive on two racks, just where the ledger says, and nothing else left.
 func (c *checker) untidy(s survey) string {
 	archives := map[segment.ID]bool{}
 	for _, b := range s.blocks {
@@ -130,13 +138,17 @@ func (c *checker) untidy(s survey) string {
 		}
 		archives[b.Archive.Segment] = true
 		var racks rackSet
+		var holders []string
 		for _, m := range c.w.stores {
 			if m.storeDisk.sealed[b.Archive.Segment] != nil && !m.destroyed {
-				racks |= 1 << m.node.Rack
+				racks, holders = racks|1<<m.node.Rack, append(holders, m.node.Name())
 			}
 		}
 		if !racks.two() {
 			return fmt.Sprintf("%v is not on two racks", b.Archive.Segment)
+		}
+		if !slices.Equal(holders, slices.Sorted(slices.Values(b.Archive.Stores))) {
+			return fmt.Sprintf("%v is on %v, and the ledger says %v", b.Archive.Segment, holders, b.Archive.Stores)
 		}
 	}
 	for _, m := range c.w.stores {
@@ -145,6 +157,9 @@ func (c *checker) untidy(s survey) string {
 				return m.node.Name() + " keeps garbage"
 			}
 		}
+	}
+	if s.storage.UnderReplicated+s.storage.Unchecked > 0 {
+		return fmt.Sprintf("the ledger's storage is %+v", s.storage)
 	}
 	return ""
 }

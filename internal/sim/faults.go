@@ -36,8 +36,8 @@ var faults = append([]fault{
 	{"slow disk", func(w *world, lasts time.Duration) { w.anyNode().slowDiskUntil = w.now + lasts }},
 	{"slow link", func(w *world, lasts time.Duration) { w.anyNode().slowLinkUntil = w.now + lasts }},
 	{"partition", partition},
-	{"rack down", func(w *world, lasts time.Duration) { crashAll(w.rack(w.random.IntN(w.racks)), lasts) }},
-	{"rack wiped", func(w *world, lasts time.Duration) { replaceDisks(w, lasts, make([]storeDisk, len(w.stores))) }},
+	{"rack down", rackDown},
+	{"rack wiped", wipeRack},
 	{"rack rolled back", rollBack},
 	{"rack destroyed", destroyRack},
 	{"one rack lost, another silent", loseAndSilence},
@@ -45,11 +45,23 @@ var faults = append([]fault{
 	{"readout replaced", replaceReadout},
 	{"plan lost", losePlan},
 	{"menu switch", switchMenu},
-	{"change of leader", func(w *world, _ time.Duration) { w.elect() }},
+	{"change of leader", changeLeader},
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
 	{"stage two held", holdStageTwo},
 	{"buffer filled", fillBuffer},
 }, readoutFaults...)
+
+// archiveFaults are those that matter once only archives are left.
+var archiveFaults = []fault{
+	{"store down", func(w *world, lasts time.Duration) { pick(w, w.stores...).crash(lasts, true) }},
+	{"rack down", rackDown},
+	{"rack wiped", wipeRack},
+	{"rack rolled back", rollBack},
+	{"rack destroyed", destroyRack},
+	{"store retired", retireStore},
+	{"change of leader", changeLeader},
+	{"power loss to everything", powerLoss},
+}
 
 // drawFaults plans the schedule. Each one draws from a few kinds only, and often
 // bunches its faults, since that finds more than an even mix does.
@@ -66,16 +78,31 @@ func (w *world) drawFaults() {
 		if at += w.between(0, time.Second); w.oneIn(2) || at > w.beam+4*time.Second {
 			at = w.between(time.Second, w.beam+4*time.Second)
 		}
-		f, lasts := pick(w, kinds...), w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault))
-		w.calmAt = max(w.calmAt, at+lasts)
-		w.after(max(at, time.Second/4), func() {
-			w.logf("FAULT %s for %v", f.name, lasts)
-			w.seen[f.name]++
-			f.begin(w, lasts)
-		})
+		w.plan(pick(w, kinds...), at, w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault)))
 	}
 	w.calmAt += time.Second
 }
+
+// drawAftermath plans faults for a site that has drained, and so filed most of its archives.
+func (w *world) drawAftermath() {
+	w.seen["faults after the drain"]++
+	for range 1 + w.random.IntN(5) {
+		w.plan(pick(w, archiveFaults...), w.between(0, longestFault), w.between(10*time.Millisecond, pick(w, longestFault/4, 2*longestFault)))
+	}
+	w.calmAt += time.Second
+}
+
+// plan has a fault begin some time from now.
+func (w *world) plan(f fault, in, lasts time.Duration) {
+	w.calmAt = max(w.calmAt, w.now+in+lasts)
+	w.after(max(in, time.Second/4), func() {
+		w.logf("FAULT %s for %v", f.name, lasts)
+		w.seen[f.name]++
+		f.begin(w, lasts)
+	})
+}
+
+func changeLeader(w *world, _ time.Duration) { w.elect() }
 
 // anyNode favours the first readout, since it is usually the dispatcher.
 func (w *world) anyNode() *machine {
@@ -129,6 +156,12 @@ func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
 	}
 }
 
+func rackDown(w *world, lasts time.Duration) { crashAll(w.rack(w.random.IntN(w.racks)), lasts) }
+
+func wipeRack(w *world, lasts time.Duration) {
+	replaceDisks(w, lasts, make([]storeDisk, len(w.stores)))
+}
+
 func rollBack(w *world, lasts time.Duration) {
 	var disks []storeDisk
 	for _, m := range w.stores {
@@ -138,7 +171,7 @@ func rollBack(w *world, lasts time.Duration) {
 }
 
 func destroyRack(w *world, lasts time.Duration) {
-	replaceDisks(w, lasts, make([]storeDisk, len(w.stores)))
+	wipeRack(w, lasts)
 	for _, m := range w.rack(lostRack) {
 		m.destroyed = w.racks > 2
 	}

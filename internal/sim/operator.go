@@ -27,6 +27,7 @@ type survey struct {
 	runs    []api.RunInfo
 	blocks  []api.Block
 	awaited []string // stores
+	storage api.Storage
 }
 
 func startOperator(p *process) {
@@ -92,7 +93,8 @@ func (o *operator) next() {
 }
 
 func takeSurvey(l *ledger.Ledger, now time.Time) (survey, error) {
-	s := survey{runs: l.Runs(), awaited: l.Status(now).Backlog.Awaited}
+	status := l.Status(now)
+	s := survey{runs: l.Runs(), awaited: status.Backlog.Awaited, storage: status.Storage}
 	for _, run := range s.runs {
 		page, err := l.Blocks(api.BlockQuery{Run: run.Number, Sources: true})
 		if err != nil {
@@ -108,7 +110,9 @@ func (o *operator) review(s survey, err error) {
 		o.failf("the blocks cannot be listed: %v", err)
 		return
 	}
-	o.checker.surveyed(s)
+	if o.checker.surveyed(s); s.storage.Unchecked > 0 {
+		o.seen["check of filed archives"]++
+	}
 	o.writeOff(s.awaited)
 	if len(s.runs) == int(o.started) && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
 		o.startRun(time.Second)
@@ -117,7 +121,9 @@ func (o *operator) review(s survey, err error) {
 	switch {
 	case unfinished == "" && o.now > o.calmAt:
 		o.checker.finish(s)
-		o.finished = true
+		if o.finished = o.seen["faults after the drain"] > 0; !o.finished {
+			o.drawAftermath()
+		}
 	case o.now > o.calmAt+healWithin:
 		o.failf("no progress: %v after the last fault, %s", healWithin, unfinished)
 	}

@@ -28,6 +28,9 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a lone copy wins", "ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
 	{"weak claims do not wait", "ledger/claims.go", "return s.Order < offered[run]", "return true"},
 	{"a wiped store is believed to have its copies", "ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
+	{"a store is believed to have its filed copies", "ledger/catalogcheck.go", "(int(held.count) != count || held.sum != sum)", "int(held.count) < count"},
+	{"a silent store's filed copies are not made again", "ledger/catalogcheck.go", "return !a.takesWrites() || !b.takesWrites()", "return false"},
+	{"a filed archive is taken for garbage", "ledger/sync.go", "l.looksFiled(st, id) && !l.unfile(id)", "false"},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 

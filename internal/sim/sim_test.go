@@ -21,10 +21,10 @@ var (
 
 // rarePaths must all be taken in a batch, or it has proved little.
 var rarePaths = []string{
-	"block with shares", "buffer full", "commit of unknown outcome", "complete block", "damaged block", "deposed grant",
-	"dispatch by another readout", "grant of released events", "overflow", "raised level",
-	"released event reported lost", "repair", "retry", "salvage", "spill", "stale commit",
-	"store awaited", "store written off",
+	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
+	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
+	"read of filed blocks", "read of filed catalog", "released event reported lost", "repair", "retry", "salvage", "spill",
+	"stale commit", "store awaited", "store written off",
 }
 
 func TestSchedules(t *testing.T) {
