@@ -24,9 +24,11 @@ const (
 )
 
 // oldRun has a drained run, all filed, with its archives spread over the stores.
-func oldRun(t *testing.T) *rig {
+func oldRun(t *testing.T) *rig { return oldRunInPages(t, pageSize) }
+
+func oldRunInPages(t *testing.T, pageArchives int) *rig {
 	r := newRig(t, 1)
-	r.config.VolumeBlocks, r.config.PageArchives = 7, pageSize
+	r.config.VolumeBlocks, r.config.PageArchives = 7, pageArchives
 	r.elect()
 	r.cut(oldBlocks, true)
 	r.park(span(0, oldBlocks*blockIDs), 0, 1)
@@ -35,7 +37,7 @@ func oldRun(t *testing.T) *rig {
 		commit, _ := r.perform(r.Lease("farm-0", r.clock), i%6, (i+1+i/6%2)%6)
 		r.must(r.Commit(commit, r.clock))
 	}
-	r.pass(5 * time.Second)
+	r.pass(15 * time.Second)
 	r.elect()
 	r.pass(time.Second)
 	r.wantAllFiled()
@@ -241,6 +243,43 @@ func TestFiledArchivesSurviveRandomFaults(t *testing.T) {
 			r.wantPlacesKnown()
 		})
 	}
+}
+
+func TestACopyThatIsListedAndThenWipedDoesNotCount(t *testing.T) {
+	r := oldRun(t)
+	archive := r.blocks(1)[0].Archive.Segment
+	lost := r.holders(archive)[0]
+	beside := r.disks[(lost+3)%6]
+	listBeforeAnyTick := func(d *disk) {
+		d.restart()
+		r.obey(d, r.call(d))
+		r.obey(d, r.call(d))
+	}
+	beside.files[archive] = r.disks[lost].files[archive]
+	listBeforeAnyTick(beside)
+	for _, d := range []*disk{beside, r.disks[lost]} {
+		delete(d.files, archive)
+		listBeforeAnyTick(d)
+	}
+	r.pass(5 * time.Second)
+	r.wantPlacesKnown()
+}
+
+func TestAScrubIsNotFinishedWhileItsDamageWaitsForACommit(t *testing.T) {
+	r := oldRunInPages(t, 1)
+	scrub := r.Scrub("op", r.clock)
+	for _, d := range []*disk{r.disks[0], r.disks[3]} {
+		for _, f := range d.files {
+			f.rotten = true
+		}
+		r.obey(d, r.call(d))
+		r.obey(d, r.call(d))
+	}
+	if open := len(r.catalog.open); open != maxOpenPages || r.stores[3].Scrubbed == scrub {
+		t.Fatalf("%d pages are open, and store-3 has finished scrub %d", open, r.stores[3].Scrubbed)
+	}
+	r.pass(20 * time.Second)
+	r.wantPlacesKnown()
 }
 
 func TestFiledCopiesPartWhenTheirStoresComeToShareARack(t *testing.T) {
