@@ -64,6 +64,9 @@ func throughEtcd(t testing.TB, records map[string][]byte) {
 	})
 }
 
+// smallCommits is enough for etcd to take two snapshots.
+const smallCommits = 4500
+
 func commitAll(ctx context.Context, store quorum.Store, records map[string][]byte) error {
 	batch, bytes := map[string][]byte{}, 0
 	for key, value := range records {
@@ -75,7 +78,12 @@ func commitAll(ctx context.Context, store quorum.Store, records map[string][]byt
 			batch, bytes = map[string][]byte{}, 0
 		}
 	}
-	return store.Commit(ctx, batch, nil)
+	err := store.Commit(ctx, batch, nil)
+	// A running member has a recent snapshot. Without one, a restart would replay all of the above.
+	for i := 0; i < smallCommits && err == nil; i++ {
+		err = store.Commit(ctx, map[string][]byte{"scratch": {1}}, nil)
+	}
+	return err
 }
 
 // BenchmarkLoad reads as many records, of the same size, as four hours of backlog make.
