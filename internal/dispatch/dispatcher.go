@@ -38,6 +38,7 @@ type attempt struct {
 	builder   *Builder
 	given     time.Duration
 	progress  time.Duration // when it was given, plus the time for which it was seen in stage one
+	again     bool          // its IDs were given out before
 	silenced  bool          // its builder stopped meanwhile, so it tells nothing of that builder's pace
 	takenBack bool          // its IDs were given out again; its result still counts
 	cancelled bool
@@ -173,7 +174,9 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, r ids.Range) (ids.Range,
 	size := d.sizer.events(b.sliceBytes)
 	again := d.tried.Has(r.First)
 	if again && float64(size)*d.sizer.eventBytes >= splitBytes {
-		size = (size + 1) / 2
+		if size = (size + 1) / 2; r.Len() <= size+size/4 {
+			size = r.Len() // a sliver would cost as many messages as a slice
+		}
 	}
 	growing := !again && !closed && !d.beam.ended && r.End == d.beam.head()
 	if block >= d.blockLimit || growing && r.Len() < size && now-d.beam.timeOf(r.First) < d.timing.Gather {
@@ -185,7 +188,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, r ids.Range) (ids.Range,
 
 func (d *Dispatcher) give(now time.Duration, b *Builder, slice ids.Range, block uint64) Order {
 	d.numbered++
-	a := &attempt{number: d.numbered, slice: slice, builder: b, given: now, progress: now}
+	a := &attempt{number: d.numbered, slice: slice, builder: b, given: now, progress: now, again: d.tried.Has(slice.First)}
 	d.attempts[a.number] = a
 	d.order = append(d.order, a)
 	d.todo.Remove(slice)

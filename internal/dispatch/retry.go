@@ -41,8 +41,11 @@ func (s *retryState) succeeded(now time.Duration, a *attempt) {
 // Only when a later attempt has overtaken it is the builder to blame. Otherwise
 // all wait for the same source or stores, and retries would only add load.
 func (s *retryState) worthwhile(now time.Duration, a *attempt, patience time.Duration) bool {
-	stalled := now - a.progress
-	if stalled > max(leastStall, 2*s.typical) && s.newest > a.given+patience/2 && s.budget >= 1 {
+	stalled, allowed, overtakenBy := now-a.progress, max(leastStall, 2*s.typical), patience/2
+	if a.again { // it is half a slice, with the quickest builder, and late already
+		allowed, overtakenBy = allowed/2, 0
+	}
+	if stalled > allowed && s.newest > a.given+overtakenBy && s.budget >= 1 {
 		s.budget--
 		return true
 	}
