@@ -24,6 +24,8 @@ const (
 	leastLentBytes = 128 << 10
 )
 
+var padding [wire.MaxExerciseBytes]byte
+
 // sender answers the grants of one builder, one at a time.
 type sender struct {
 	*readout
@@ -57,6 +59,10 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 }
 
 func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
+	if g.Range.Empty() {
+		bytes := min(g.MaxBytes, len(padding))
+		return s.send(&wire.Piece{Answer: wire.NotYet, Bytes: bytes}, [][]byte{padding[:bytes]}, false)
+	}
 	if err := s.intake.releaseRiding(g); err != nil {
 		return err
 	}

@@ -32,7 +32,11 @@ func (f *fields) release() Release {
 	return Release{Serial: serial, Set: f.Rest}
 }
 
+// MaxExerciseBytes is the most padding that a grant may ask for.
+const MaxExerciseBytes = 1 << 20
+
 // Grant lets a readout send its fragments of some events. Grants are answered in order.
+// One for no events exercises the link: its answer is NotYet, with MaxBytes of padding.
 type Grant struct {
 	// Term is that of the dispatcher that gave the slice out.
 	Term  uint64

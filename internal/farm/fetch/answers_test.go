@@ -33,7 +33,9 @@ func play(l net.Listener, answers []answer) {
 	}
 	defer func() { _ = conn.Close() }()
 	in := wire.NewReader(conn)
-	_, err = in.Expect(wire.KindHello)
+	_, _ = in.Expect(wire.KindHello)
+	_, _ = in.Expect(wire.KindGrant) // for no events, to exercise the link
+	_, err = conn.Write((&wire.Piece{Answer: wire.NotYet}).Append(nil))
 	for ; err == nil; answers = answers[1:] {
 		body, _ := in.Expect(wire.KindGrant)
 		grant, bad := wire.DecodeGrant(body)

@@ -26,13 +26,18 @@ type receiver struct {
 	flaws  []Flaw
 }
 
-// receive takes the answer to the oldest grant.
-func (r *receiver) receive() error {
+// nextPiece reads a piece's frame, and leaves the bytes that follow it.
+func (r *receiver) nextPiece() error {
 	body, err := r.in.Expect(wire.KindPiece)
 	if err != nil {
 		return err
 	}
-	if err := r.piece.Decode(body); err != nil {
+	return r.piece.Decode(body)
+}
+
+// receive takes the answer to the oldest grant.
+func (r *receiver) receive() error {
+	if err := r.nextPiece(); err != nil {
 		return err
 	}
 	began := time.Since(r.start)

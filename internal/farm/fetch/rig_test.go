@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,6 +68,8 @@ type rig struct {
 	tamper func(*exchange)
 	// busy events have fragments of 20 times the usual size.
 	busy ids.Range
+	// padded counts the bytes sent to exercise links.
+	padded atomic.Int64
 }
 
 func startRig(t *testing.T, readouts int, busy ids.Range, tamper func(*exchange)) *rig {
@@ -122,8 +125,10 @@ func (r *rig) serve(readout int, conn net.Conn) {
 			r.t.Error(err)
 			return
 		}
-		r.answer(&e)
-		if r.tamper != nil {
+		if e.grant.Range.Empty() {
+			e.piece, e.data = wire.Piece{Answer: wire.NotYet, Bytes: e.grant.MaxBytes}, make([]byte, e.grant.MaxBytes)
+			r.padded.Add(int64(e.grant.MaxBytes))
+		} else if r.answer(&e); r.tamper != nil {
 			r.tamper(&e)
 		}
 		half := len(e.data) / 2

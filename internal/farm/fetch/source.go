@@ -16,6 +16,7 @@ import (
 // source is the link to one readout.
 type source struct {
 	site.Node
+	exercised bool // so that a link that broke is back in use at once
 
 	sending sync.Mutex // keeps grants in order on the socket, and guards spare
 	spare   []byte
@@ -89,10 +90,12 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	}
 	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn}
 	segmentBytes := conn.Path().SegmentBytes
-	f.change(func() {
-		s.conn, s.told = conn, wire.ReleaseID{}
-		f.window.linked(segmentBytes)
-	})
+	f.change(func() { f.window.linked(segmentBytes) })
+	if !s.exercised && r.exercise(ctx) != nil {
+		return false
+	}
+	s.exercised = true
+	f.change(func() { s.conn, s.told = conn, wire.ReleaseID{} })
 	for err == nil {
 		err = r.receive()
 	}
