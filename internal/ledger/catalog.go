@@ -173,10 +173,14 @@ func (l *Ledger) fileArchive(p *page, s *seg) {
 	l.dirty[segmentKey(s.id)] = nil
 }
 
-// takeOut makes segs of those entries of an open page that are wanted.
+// takeOut makes segs of those entries of an open page that are wanted, and counts the unreachable among the rest.
 func (l *Ledger) takeOut(p *page, wanted func(entry) bool) {
+	p.unreachable = 0
 	p.entries = slices.DeleteFunc(p.entries, func(e entry) bool {
 		if !wanted(e) {
+			if !e.stores[0].live && !e.stores[1].live {
+				p.unreachable++
+			}
 			return false
 		}
 		p.count(e, -1)

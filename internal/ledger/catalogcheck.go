@@ -108,7 +108,7 @@ func (l *Ledger) checkPages() {
 // One whose stores are both silent stays, since nothing can be done for it.
 func (l *Ledger) checkPage(p *page) {
 	doubts := slices.DeleteFunc(p.doubts, doubt.outdated)
-	p.doubts, p.isDue, p.unreachable = nil, false, 0
+	p.doubts, p.isDue = nil, false
 	type copyOf struct {
 		id    segment.ID
 		store *store
@@ -133,7 +133,6 @@ func (l *Ledger) checkPage(p *page) {
 		case len(missing) > before || a.Standing == api.Absent || b.Standing == api.Absent || a.Node.Rack == b.Node.Rack:
 			return true
 		case !a.live && !b.live:
-			p.unreachable++
 			return false
 		}
 		return !a.takesWrites() || !b.takesWrites()

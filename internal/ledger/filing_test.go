@@ -322,6 +322,24 @@ func TestArchivesOnlyOnSilentStoresStayFiled(t *testing.T) {
 	r.wantPlacesKnown()
 }
 
+func TestAFiledArchiveIsNoLongerUnreachableOnceAnotherCopyTurnsUp(t *testing.T) {
+	r := oldRun(t)
+	r.disks[0].silent, r.disks[1].silent = true, true
+	r.pass(time.Minute)
+	if r.Status(r.clock).Storage.Unreachable == 0 {
+		t.Fatal("no archive was only on the silent stores")
+	}
+	for id, f := range r.disks[0].files {
+		if slices.Equal(r.holders(id), []int{0, 1}) {
+			r.write(id, f.parts, 2)
+		}
+	}
+	r.pass(time.Minute)
+	if storage := r.Status(r.clock).Storage; storage.Unreachable != 0 {
+		t.Fatalf("storage is %+v", storage)
+	}
+}
+
 func TestAFiledBlockWhoseArchiveIsDestroyedCountsAsDamaged(t *testing.T) {
 	r := oldRun(t)
 	archive := r.blocks(1)[3].Archive.Segment
