@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// restPerPace turns a builder's pace into its place in line: one that takes 100 ms
-// longer than the others waits 5 s longer for its next slice, if they can do the work.
-// So the slow ones are tried often enough to show that they have recovered.
-const restPerPace = 50
+// restPerExcess sets a slow builder back in line: by 5 s for each 100 ms that its pace is over
+// one and a half times the typical. It still gets work when the others are busy, and
+// often enough to show that it has recovered. The others take turns, since a machine that is never idle slows down.
+const restPerExcess = 50
 
 // Builder is the dispatcher's record of one connection to a builder.
 type Builder struct {
@@ -24,6 +24,7 @@ type Builder struct {
 	gone       bool
 	given      time.Duration // its last attempt
 	pace       time.Duration // what its recent attempts took; 0 before the first
+	rest       time.Duration // how far it is set back
 	place      int           // in the queue
 }
 
@@ -35,9 +36,12 @@ func (b *Builder) free() int {
 }
 
 // took learns from an attempt. The last one counts for half, since a machine's speed changes at once.
-func (b *Builder) took(d time.Duration) { b.pace = (cmp.Or(b.pace, d) + d) / 2 }
+func (b *Builder) took(d, typical time.Duration) {
+	b.pace = (cmp.Or(b.pace, d) + d) / 2
+	b.rest = restPerExcess * max(0, b.pace-typical*3/2)
+}
 
-func (b *Builder) rested() time.Duration { return b.given + restPerPace*b.pace }
+func (b *Builder) rested() time.Duration { return b.given + b.rest }
 
 // queue is a heap of builders: by most free credit, and then by who is rested first.
 type queue []*Builder

@@ -33,8 +33,8 @@ func TestASlowBuilderIsSparedUntilItRecovers(t *testing.T) {
 	b.run(10 * time.Second)
 	b.given = nil
 	b.run(time.Second)
-	if share := b.share(slow); share < 0.1 {
-		t.Errorf("once it was the quickest it got %.1f%%", 100*share)
+	if share := b.share(slow); share < 0.09 || share > 0.11 {
+		t.Errorf("once it had recovered it got %.1f%%", 100*share)
 	}
 }
 

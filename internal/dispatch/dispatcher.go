@@ -113,7 +113,7 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 			d.retry.succeeded(now, a)
 		}
 		if !a.silenced && (result.Ending == wire.Durable || a.takenBack) {
-			b.took(min(now-a.given, longestSample))
+			b.took(min(now-a.given, longestSample), d.retry.typical)
 		}
 		d.end(a)
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,8 @@ type retryState struct {
 }
 
 func (s *retryState) succeeded(now time.Duration, a *attempt) {
-	s.typical = smooth(s.typical, min(now-a.given, longestSample))
+	took := min(now-a.given, longestSample)
+	s.typical = smooth(cmp.Or(s.typical, took), took)
 	s.newest = max(s.newest, a.given)
 	s.budget = min(s.budget+retryShare, retryBurst)
 }
