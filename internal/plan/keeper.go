@@ -47,7 +47,7 @@ type Keeper struct {
 	settled int
 	waiting time.Time // since when this readout has had reason to take over
 	called  time.Time // when a dispatcher last called
-	// inquiring means that it calls the others only to learn their term.
+	// inquiring means that it calls only to learn their term.
 	inquiring bool
 	start     time.Time // of the plan's run, on the monotonic clock
 
@@ -69,8 +69,30 @@ func NewKeeper(now time.Time, self, readouts int, boot uint64, record Record) *K
 // Record is what must be on disk.
 func (k *Keeper) Record() Record { return k.record }
 
-// Calling reports whether this readout is to send Syncs to the others.
-func (k *Keeper) Calling() bool { return k.role != following || k.inquiring }
+// Callees says whom a readout is to send Syncs to: the one with that index, Nobody or Everybody.
+type Callees int
+
+// The Callees that are not one readout.
+const (
+	Nobody    Callees = -1
+	Everybody Callees = -2
+)
+
+// Has reports whether the readout is to be called.
+func (c Callees) Has(readout int) bool { return c == Everybody || int(c) == readout }
+
+// Callees is whom to call now. A follower that gets no calls asks for the term, since a
+// dispatcher that lost its disk does not know that it is waited for. A blank one asks
+// everybody, and any other the readout that it takes for the dispatcher.
+func (k *Keeper) Callees() Callees {
+	switch {
+	case k.role != following || k.inquiring && !k.record.Informed:
+		return Everybody
+	case k.inquiring:
+		return Callees(k.record.Promised.Readout())
+	}
+	return Nobody
+}
 
 // Leading reports whether this readout is the dispatcher.
 func (k *Keeper) Leading() bool { return k.role == leading }
@@ -172,7 +194,7 @@ func (k *Keeper) adopt(p Plan) {
 	}
 }
 
-// SyncFor is the call to make to a readout, while Calling.
+// SyncFor is the call to make to one of the Callees.
 func (k *Keeper) SyncFor(readout int) Sync {
 	own := k.record.Plan
 	s := Sync{Term: k.record.Promised, Stamp: own.Stamp, Progress: k.peers[k.self].progress}
@@ -187,8 +209,12 @@ func (k *Keeper) SyncFor(readout int) Sync {
 
 // Hear takes a readout's answer to a Sync.
 func (k *Keeper) Hear(now time.Time, readout int, s Status) {
+	termOnly := k.role == following && k.record.Informed
 	if s.Promised > k.record.Promised && s.Promised.Readout() < len(k.peers) {
 		k.follow(s.Promised)
+	}
+	if termOnly { // a dispatcher that answers but does not call must still count as stuck
+		return
 	}
 	if k.role != leading && s.Plan != nil {
 		k.adopt(*s.Plan)
@@ -212,8 +238,11 @@ func (k *Keeper) Step(now time.Time, own Progress) {
 	if k.role == following && k.shouldLead(now) {
 		k.ask()
 	}
-	// A dispatcher that is back on an empty disk does not know that the others wait for it.
-	k.inquiring = !k.record.Informed && k.role == following && now.Sub(k.called) > stuckAfter+time.Duration(k.self)*time.Second
+	patience := stuckAfter
+	if !k.record.Informed {
+		patience += time.Duration(k.self) * time.Second
+	}
+	k.inquiring = k.role == following && now.Sub(k.called) > patience
 	if k.role == asking {
 		k.countPromises(now)
 	}

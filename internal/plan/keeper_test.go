@@ -63,7 +63,7 @@ func (r *readouts) pass(d time.Duration) {
 				k.HearControl(call, r.control.KeepPlan(call.PlanCopy))
 			}
 			for j, other := range r.keepers {
-				if j != i && k.Calling() && !r.down[j] {
+				if j != i && k.Callees().Has(j) && !r.down[j] {
 					k.Hear(r.now, j, other.Answer(r.now, k.SyncFor(j)))
 				}
 			}
@@ -114,7 +114,7 @@ func TestADeadDispatcherIsWaitedForUntilAnOperatorSaysOtherwise(t *testing.T) {
 	r := newReadouts(4)
 	r.down[0] = true
 	r.pass(20 * time.Second)
-	if r.keepers[1].Calling() {
+	if r.keepers[1].record.Promised.Readout() != 0 {
 		t.Fatal("readout 1 took over unasked")
 	}
 	r.order("first", 0)
@@ -260,4 +260,18 @@ func TestAWipedDispatcherIsNotLulledByAnotherWipedReadout(t *testing.T) {
 	if p := r.dispatching(t, 1); p.Run.Number != 1 {
 		t.Errorf("the plan is %+v", p)
 	}
+}
+
+// The dispatcher steps down for a term that its owner has forgotten, along with its disk.
+func TestALateCallOfAWipedReadoutLeavesNobodyWaiting(t *testing.T) {
+	r := newReadouts(3)
+	r.keepers[1].ask()
+	r.keepers[1].ask()
+	late := r.keepers[1].SyncFor(0)
+	r.restart(1, Record{})
+	r.pass(time.Second)
+	r.dispatching(t, 0)
+	r.keepers[0].Answer(r.now, late)
+	r.pass(6 * time.Second)
+	r.dispatching(t, 1)
 }

@@ -22,9 +22,10 @@ const stepEvery = 100 * time.Millisecond
 // view is the keeper's state at one moment, published after its record was synced.
 type view struct {
 	plan.Record
-	calling, leading bool
-	settledBelow     uint64        // use agreement.blockLimit
-	superseded       chan struct{} // closed when there is a newer view
+	callees      plan.Callees
+	leading      bool
+	settledBelow uint64        // use agreement.blockLimit
+	superseded   chan struct{} // closed when there is a newer view
 }
 
 // agreement runs a plan.Keeper on the disk and the network.
@@ -54,7 +55,7 @@ func newAgreement(env node.Env, in *intake) (*agreement, error) {
 	}
 	readouts := len(env.Site.Of(site.Readout))
 	a := &agreement{Env: env, intake: in, copyDue: make(chan struct{}, 1), edited: record.Plan, keeper: plan.NewKeeper(time.Now(), env.Node.Index, readouts, env.Boot, record)}
-	a.current.Store(&view{Record: record, superseded: make(chan struct{})})
+	a.current.Store(&view{Record: record, callees: plan.Nobody, superseded: make(chan struct{})})
 	for range readouts {
 		a.nudges = append(a.nudges, make(chan struct{}, 1))
 	}
@@ -99,12 +100,12 @@ func (a *agreement) update(change func(k *plan.Keeper, now time.Time)) {
 	k.Step(now, a.intake.progress())
 	a.edited = k.Record().Plan
 	a.editing.Unlock()
-	v := &view{Record: k.Record(), calling: k.Calling(), leading: k.Leading(), settledBelow: k.BlockLimit()}
+	v := &view{Record: k.Record(), callees: k.Callees(), leading: k.Leading(), settledBelow: k.BlockLimit()}
 	rewritten := v.Promised != old.Promised || v.Plan.Stamp != old.Plan.Stamp
 	if rewritten || a.unsaved {
 		a.save(v.Record)
 	}
-	if rewritten || v.calling != old.calling || v.leading != old.leading || v.settledBelow != old.settledBelow {
+	if rewritten || v.callees != old.callees || v.leading != old.leading || v.settledBelow != old.settledBelow {
 		v.superseded = make(chan struct{})
 		a.current.Store(v)
 		close(old.superseded)
@@ -172,22 +173,21 @@ func (a *agreement) run(ctx context.Context) {
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	for ctx.Err() == nil {
-		a.stepWhile(ctx, false)
+		callees, pause := a.view().callees, 50*time.Millisecond
+		if callees != plan.Everybody { // all the other readouts may be calling the same one
+			pause = time.Second
+		}
 		calls, stop := context.WithCancel(ctx)
 		for _, peer := range a.Site.Of(site.Readout) {
-			if peer.Index != a.Node.Index {
-				callers.Go(func() { pace.Repeat(calls, 50*time.Millisecond, func(ctx context.Context) { _ = a.call(ctx, peer) }) })
+			if peer.Index != a.Node.Index && callees.Has(peer.Index) {
+				callers.Go(func() { pace.Repeat(calls, pause, func(ctx context.Context) { _ = a.call(ctx, peer) }) })
 			}
 		}
-		a.stepWhile(ctx, true)
+		for a.view().callees == callees && ctx.Err() == nil {
+			a.update(func(*plan.Keeper, time.Time) {})
+			pace.Sleep(ctx, stepEvery)
+		}
 		stop()
-	}
-}
-
-func (a *agreement) stepWhile(ctx context.Context, calling bool) {
-	for a.view().calling == calling && ctx.Err() == nil {
-		a.update(func(*plan.Keeper, time.Time) {})
-		pace.Sleep(ctx, stepEvery)
 	}
 }
 
@@ -232,7 +232,7 @@ func (a *agreement) syncFor(readout int) (plan.Sync, bool) {
 	defer a.mu.Unlock()
 	call := a.keeper.SyncFor(readout)
 	call.Progress = a.intake.progress()
-	return call, a.keeper.Calling()
+	return call, a.keeper.Callees().Has(readout)
 }
 
 // serve answers a dispatcher's calls.

@@ -15,8 +15,9 @@ import (
 // view is the keeper's state at one moment, published after its record was synced.
 type view struct {
 	plan.Record
-	calling, leading bool
-	settledBelow     uint64
+	callees      plan.Callees
+	leading      bool
+	settledBelow uint64
 }
 
 type readout struct {
@@ -37,7 +38,7 @@ type readout struct {
 func startReadout(p *process) {
 	record, n := p.readoutDisk.record, len(p.readouts)
 	r := &readout{
-		process: p, started: p.wallClock(), view: view{Record: record}, edited: record.Plan,
+		process: p, started: p.wallClock(), view: view{Record: record, callees: plan.Nobody}, edited: record.Plan,
 		keeper: plan.NewKeeper(p.wallClock(), p.node.Index, n, p.id, record), calls: make([]bool, n), nudged: make([]bool, n),
 	}
 	p.readout = r
@@ -91,9 +92,9 @@ func (r *readout) update(change func(k *plan.Keeper, now time.Time), then func()
 			r.copying = true
 			r.soon(func() { r.locked(r.callControl) })
 		}
-		v := view{Record: k.Record(), calling: k.Calling(), leading: k.Leading(), settledBelow: k.BlockLimit()}
+		v := view{Record: k.Record(), callees: k.Callees(), leading: k.Leading(), settledBelow: k.BlockLimit()}
 		if v.Promised == r.view.Promised && v.Plan.Stamp == r.view.Plan.Stamp {
-			if v.calling != r.view.calling || v.leading != r.view.leading || v.settledBelow != r.view.settledBelow {
+			if v.callees != r.view.callees || v.leading != r.view.leading || v.settledBelow != r.view.settledBelow {
 				r.publish(v)
 			}
 			then()
@@ -143,7 +144,7 @@ func (r *readout) callAll(nudge bool) {
 	for i := range r.calls {
 		if r.calls[i] {
 			r.nudged[i] = r.nudged[i] || nudge
-		} else if i != r.node.Index && r.view.calling {
+		} else if i != r.node.Index && r.view.callees.Has(i) {
 			r.calls[i] = true
 			r.locked(func() { r.call(i) })
 		}
@@ -151,7 +152,7 @@ func (r *readout) callAll(nudge bool) {
 }
 
 func (r *readout) call(peer int) {
-	if r.calls[peer], r.nudged[peer] = r.keeper.Calling(), false; !r.calls[peer] {
+	if r.calls[peer], r.nudged[peer] = r.keeper.Callees().Has(peer), false; !r.calls[peer] {
 		return
 	}
 	sync := r.keeper.SyncFor(peer)
