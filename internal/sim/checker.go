@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/internal/beam"
 	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/plan"
 	"valmont.example/kestrel/internal/segment"
 )
 
@@ -23,6 +24,8 @@ type checker struct {
 	blocks   map[blockRef]api.Block // as last seen
 
 	readoutsWiped int
+	copied        plan.Plan // the newest that control is known to keep
+	controlMissed bool      // it lacked what a wiped readout knew, or kept one waiting for long
 }
 
 type blockRef struct {
@@ -106,6 +109,19 @@ func (c *checker) rangeOf(block uint64) ids.Range {
 	return ids.Range{First: c.schedule.IDAt(int64(block) * length), End: c.schedule.IDAt(int64(block+1) * length)}
 }
 
+// planKept takes control's word that it keeps a plan.
+func (c *checker) planKept(p plan.Plan) {
+	if c.copied.Stamp.Before(p.Stamp) {
+		c.copied = p
+	}
+}
+
+// wiped takes the record that a readout has lost with its disk.
+func (c *checker) wiped(r plan.Record) {
+	c.readoutsWiped++
+	c.controlMissed = c.controlMissed || r.Promised > c.copied.Stamp.Term || r.Plan.Run.Number > c.copied.Run.Number || len(r.Plan.Settings) > len(c.copied.Settings)
+}
+
 // sameSetting demands one setting for a block, as long as the plan must have outlived
 // the loss of disks. Beyond that, each decision must still have one, and be right under it.
 func (c *checker) sameSetting(b blockRef, s setting) {
@@ -114,7 +130,7 @@ func (c *checker) sameSetting(b blockRef, s setting) {
 	case !known:
 		c.settings[b] = s
 	case first == s:
-	case c.readoutsWiped >= min(2, len(c.w.readouts)):
+	case c.controlMissed && c.readoutsWiped >= min(2, len(c.w.readouts)):
 		c.w.seen["second setting in a block"]++
 	default:
 		c.w.failf("two settings: block %d of run %d has both %v and %v", b.block, b.run, first, s)

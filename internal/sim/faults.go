@@ -222,8 +222,8 @@ func replaceReadout(w *world, lasts time.Duration) {
 
 func (m *machine) wipeReadout(down time.Duration) {
 	m.crash(down, true)
+	m.checker.wiped(m.readoutDisk.record)
 	m.readoutDisk = readoutDisk{}
-	m.checker.readoutsWiped++
 }
 
 // losePlan changes the menu, cuts the readouts off from control as soon as

@@ -109,7 +109,12 @@ func (r *readout) callControl() {
 	if r.copying = due; !due {
 		return
 	}
+	sent, answered := r.keeper.Record().Plan, false
+	r.after(longestFault, func() { r.checker.controlMissed = r.checker.controlMissed || !answered })
 	ask(r.process, func(l *ledger.Ledger, _ time.Time) (api.PlanCopy, error) { return l.KeepPlan(call.PlanCopy), nil }, func(kept api.PlanCopy, _ error) {
+		if answered = true; call.Plan != nil {
+			r.checker.planKept(sent)
+		}
 		r.update(func(k *plan.Keeper, _ time.Time) { r.copying = false; k.HearControl(call, kept) }, func() {})
 	})
 }
