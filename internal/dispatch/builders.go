@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"container/heap"
 	"time"
+
+	"valmont.example/kestrel/internal/wire"
 )
 
 // restPerExcess sets a slow builder back in line: by 5 s for each 100 ms that its pace is over
@@ -22,6 +24,7 @@ type Builder struct {
 	heard      time.Duration // its last word, or the end of its last idle time
 	silent     bool          // suspected, until its next word
 	gone       bool
+	dropping   bool          // it dropped its last attempt unasked
 	given      time.Duration // its last attempt
 	pace       time.Duration // what its recent attempts took; 0 before the first
 	rest       time.Duration // how far it is set back
@@ -35,10 +38,17 @@ func (b *Builder) free() int {
 	return b.credit - b.open
 }
 
-// took learns from an attempt. The last one counts for half, since a machine's speed changes at once.
-func (b *Builder) took(d, typical time.Duration) {
-	b.pace = (cmp.Or(b.pace, d) + d) / 2
-	b.rest = restPerExcess * max(0, b.pace-typical*3/2)
+// learn takes an attempt's end. Its time counts for half, since a machine's speed changes
+// at once. One that was overtaken shows only that the builder needs at least so long.
+func (b *Builder) learn(a *attempt, ending wire.Ending, took, typical time.Duration) {
+	finished := ending == wire.Durable
+	if finished || !a.takenBack {
+		b.dropping = ending == wire.Dropped
+	}
+	if !a.silenced && (finished || a.takenBack && took > b.pace) {
+		b.pace = (cmp.Or(b.pace, took) + took) / 2
+		b.rest = restPerExcess * max(0, b.pace-typical*3/2)
+	}
 }
 
 func (b *Builder) rested() time.Duration { return b.given + b.rest }
@@ -72,11 +82,11 @@ func (q *queue) Pop() any {
 	return last
 }
 
-// quickest is the builder with the best pace among those with most free credit.
+// quickest is the builder with the best pace among those with most free credit, unless it drops its slices.
 func (q queue) quickest() *Builder {
 	best := q[0]
 	for _, b := range q {
-		if b.free() == best.free() && b.pace > 0 && (best.pace == 0 || b.pace < best.pace) {
+		if b.free() == best.free() && b.pace > 0 && !b.dropping && (best.dropping || best.pace == 0 || b.pace < best.pace) {
 			best = b
 		}
 	}

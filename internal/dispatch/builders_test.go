@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/ids"
 	"valmont.example/kestrel/internal/wire"
 )
 
@@ -66,5 +67,32 @@ func TestAGlimpseOfStageOneDoesNotRestartASlicesClock(t *testing.T) {
 	b.Report(b.now, stuck, report)
 	if worst := b.worstLag(time.Second); worst > 2*b.timing.Patience {
 		t.Errorf("events waited %v", worst)
+	}
+}
+
+func TestABuilderThatDropsEverythingIsNotGivenEveryRetry(t *testing.T) {
+	b := unevenBench()
+	b.run(2 * time.Second)
+	b.dropper, b.takes[b.all[0]] = b.all[0], 5*ms
+	if worst := b.worstLag(5 * time.Second); worst > 100*ms {
+		t.Errorf("events waited %v", worst)
+	}
+}
+
+// An attempt that is cancelled early shows only that its builder needs at least that long.
+func TestACancelledAttemptDoesNotMakeABuilderQuicker(t *testing.T) {
+	b := newBench(1)
+	slow := b.all[0]
+	b.takes[slow] = 200 * ms
+	b.run(2000 * ms)
+	for n := len(b.given); len(b.given) == n; {
+		b.run(ms)
+	}
+	o, before := b.given[len(b.given)-1], slow.pace
+	b.Release(b.now, ids.Set{o.Range}) // its twin has finished
+	b.Tick(b.now, nil)
+	b.Report(b.now+2*ms, slow, wire.Report{Credit: Depth, Results: []wire.Result{{Attempt: o.Attempt, Ending: wire.Dropped}}})
+	if slow.pace < before {
+		t.Errorf("its pace went from %v to %v with nothing finished", before, slow.pace)
 	}
 }

@@ -112,9 +112,7 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 			d.Release(now, ids.Set{a.slice})
 			d.retry.succeeded(now, a)
 		}
-		if !a.silenced && (result.Ending == wire.Durable || a.takenBack) {
-			b.took(min(now-a.given, longestSample), d.retry.typical)
-		}
+		b.learn(a, result.Ending, min(now-a.given, longestSample), d.retry.typical)
 		d.end(a)
 	}
 	d.reorder(b)

@@ -24,6 +24,8 @@ type bench struct {
 	hung, stalled map[*Builder]bool
 	// It takes its time, if it has one.
 	takes map[*Builder]time.Duration
+	// dropper ends each attempt as Dropped.
+	dropper *Builder
 }
 
 func newBench(builders int) *bench {
@@ -65,7 +67,9 @@ func (b *bench) speak(builder *Builder) {
 	report := wire.Report{Credit: Depth}
 	b.open = slices.DeleteFunc(b.open, func(o Order) bool {
 		done := o.To == builder && !b.stalled[builder] && b.now-b.attempts[o.Attempt].given >= b.takes[builder]
-		if done {
+		if done && builder == b.dropper {
+			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Ending: wire.Dropped})
+		} else if done {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Bytes: 120000 * int(o.Range.Len())})
 		}
 		return done
