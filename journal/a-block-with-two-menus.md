@@ -43,6 +43,7 @@ The waits for control on small sites stay. They are no longer needed for a right
 | 1164, 2438 and six more of 20,000 | The dispatcher and another readout were wiped. The other's inquiries counted as calls from a dispatcher, so the real one never asked for its term, and the run never ended | An inquiry is not a call |
 | 29475 and 141840, of 150,000 | Control had the run's end, but a copy of the plan from before its stop. Wiped readouts took the run up again, and released events that no block would hold | Control says which runs have ended, with the copy and in its orders |
 | 2081503, of 500,000 more | A readout asked for a term, was wiped and rejoined. Its call then arrived, and the dispatcher stepped down for a term that nobody owned. Each waited for the other | Any follower that gets no calls asks for the term. One that has its disk asks only the dispatcher: if all 480 asked all, a dispatcher's death would cost 230,000 connections |
+| 4065769, of 350,000 more | One readout had ended at a stop that the others lost, and they went on to a later one. It then took over and ended the run short of a block that the ledger had | The furthest readout ends any run, as it already did with boards |
 
 The checker still demands one setting for each block unless two readouts' disks, or a lone one's, were lost while control was behind or long out of reach. (Without that last
 condition, a planted bug that ignores control's copy went uncaught in 20,000 schedules.) In those schedules it demands one

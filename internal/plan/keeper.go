@@ -128,13 +128,10 @@ func (k *Keeper) ReportLimit() uint64 {
 	return limit
 }
 
-// EndAgreed reports whether the run ends where this readout's marks do. The
-// generator ends alike everywhere. Feeders may not, and the furthest counts.
+// EndAgreed reports whether the run ends where this readout's marks do. Feeders
+// may end apart, and so may generators if a stop was lost. The furthest counts.
 func (k *Keeper) EndAgreed() bool {
 	p, own := &k.record.Plan, k.peers[k.self].progress
-	if !p.Run.External {
-		return true
-	}
 	for i := range k.peers {
 		other := k.peers[i].progress
 		if !p.IsAbsent(i) && (other.Run != p.Run.Number || !other.Ended || other.beyond(own)) {

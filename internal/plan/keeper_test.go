@@ -275,3 +275,16 @@ func TestALateCallOfAWipedReadoutLeavesNobodyWaiting(t *testing.T) {
 	r.pass(6 * time.Second)
 	r.dispatching(t, 1)
 }
+
+// Readout 0 ended at a stop that the others lost with their disks, so they went on to a later one.
+func TestTheFurthestReadoutEndsARunWhoseStopWasLost(t *testing.T) {
+	r := newReadouts(3)
+	at := func(block uint64) Progress {
+		return Progress{Run: 1, NextID: block, BeamNs: int64(block) * 1e9, Ended: true}
+	}
+	r.progress = []Progress{at(9), at(10), at(10)}
+	r.pass(2 * time.Second)
+	if r.dispatching(t, 1); r.keepers[0].EndAgreed() || !r.keepers[1].EndAgreed() {
+		t.Error("the run may end with readout 0's marks, or not with readout 1's")
+	}
+}

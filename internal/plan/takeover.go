@@ -14,10 +14,11 @@ func (k *Keeper) orderedAbsent(readout int) bool {
 }
 
 // outran reports whether this readout has been fed events past the dispatcher's
-// end. Only a dispatcher that has their marks can give them out.
+// end. Only a dispatcher that has their marks can give them out. A generator
+// may pass the stop for a moment, so only its end counts.
 func (k *Keeper) outran(holder int) bool {
 	p, own, other := &k.record.Plan, k.peers[k.self].progress, k.peers[holder].progress
-	return p.Active() && p.Run.External && own.Run == p.Run.Number && other.Run == own.Run && other.Ended && own.beyond(other)
+	return p.Active() && (p.Run.External || own.Ended) && own.Run == p.Run.Number && other.Run == own.Run && other.Ended && own.beyond(other)
 }
 
 // shouldLead reports whether the dispatcher's duty falls to this readout: it
