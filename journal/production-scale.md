@@ -45,7 +45,8 @@ The dispatcher's own logic needed no change: one goroutine has about ten times w
 ## What is left
 
 A change of leader at the full backlog stops stage two for 20 to 30 s, though not the beam. Followers that kept a ledger ready would
-avoid it, at the cost of a second way to apply every change. Closed blocks stay in the ledger, so that pause also grows with each fill.
+avoid it, at the cost of a second way to apply every change. Closed blocks stayed in the ledger, so that pause also grew with each fill,
+until [they were filed](filing-closed-blocks.md).
 
 ## The planner
 
