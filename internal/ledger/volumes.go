@@ -10,7 +10,7 @@ import (
 	"valmont.example/kestrel/internal/ids"
 )
 
-// defaultVolumeBlocks makes a volume about 80 KB, which is read in a millisecond.
+// defaultVolumeBlocks makes a volume about 70 KB.
 const defaultVolumeBlocks = 1024
 
 // filed is what stays in memory of a run's oldest blocks. They are all closed, so
