@@ -58,7 +58,7 @@ The version 1 program took a real fill of 5,000 blocks. The new one opened its f
 With a second round of faults after the drain, 40% do.
 
 **A count went stale.** An archive on two silent stores is counted as unreachable and stays filed. If a third store then showed a copy, it was taken
-out but stayed counted, and the alarm never cleared. The first 28,000 seeds passed, and the code was merged; 3 of the next 200,000 failed. No data was at risk.
+out but stayed counted, and the alarm never cleared. The first 20,000 seeds passed, and the code was merged; 3 of the next 200,000 failed. No data was at risk.
 
 **Two guards had no test.** Of seven that we removed by hand, two failed nothing: dropping the pieces of an outdated inventory, and holding back a scrub's end. Each has a test now.
 
