@@ -81,5 +81,5 @@ passed 49, in three runs of each version in turn. There was no bottleneck to fix
 | 6 | 5.56, 4.42, 4.70 | 5.09, 5.14, 4.28 |
 | 8 | 3.76, 0.56, did not end | 2.12, 3.37, did not end |
 
-Past its ceiling control does less, not the same: calls time out, and the leader can run out of its 20,000 open files. We did not profile that.
+The new version also kept up at speeds 4 and 5, in three runs each on a busy machine. Past its ceiling control does less, not the same: calls time out, and the leader can run out of its 20,000 open files. We did not profile that.
 These runs are too short to file anything, so they show only that the rest is no slower.
