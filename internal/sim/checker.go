@@ -22,6 +22,7 @@ type checker struct {
 	parcels  map[*parcel.Parcel]rackSet
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
+	stops    map[uint32]uint64      // by run: where a readout first ended it
 
 	readoutsWiped int
 	copied        plan.Plan // the newest that control is known to keep
@@ -84,6 +85,7 @@ func newChecker(w *world) *checker {
 	return &checker{
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, settings: map[blockRef]setting{},
 		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{},
+		stops: map[uint32]uint64{},
 	}
 }
 
@@ -122,6 +124,18 @@ func (c *checker) wiped(r plan.Record) {
 	c.controlMissed = c.controlMissed || r.Promised > c.copied.Stamp.Term || r.Plan.Run.Number > c.copied.Run.Number || len(r.Plan.Settings) > len(c.copied.Settings)
 }
 
+// planAtRisk reports whether more disks were lost than the readouts' plan must outlive.
+func (c *checker) planAtRisk() bool { return c.readoutsWiped >= min(2, len(c.w.readouts)) }
+
+// ended takes a readout's end of a run. One that ends early drops fragments that the others keep.
+func (c *checker) ended(run uint32, stop uint64) {
+	if first, known := c.stops[run]; !known {
+		c.stops[run] = stop
+	} else if first != stop && !c.planAtRisk() {
+		c.w.failf("two stops: run %d ends at block %d, and at block %d", run, first, stop)
+	}
+}
+
 // sameSetting demands one setting for a block, as long as the plan must have outlived
 // the loss of disks. Beyond that, each decision must still have one, and be right under it.
 func (c *checker) sameSetting(b blockRef, s setting) {
@@ -130,7 +144,7 @@ func (c *checker) sameSetting(b blockRef, s setting) {
 	case !known:
 		c.settings[b] = s
 	case first == s:
-	case c.controlMissed && c.readoutsWiped >= min(2, len(c.w.readouts)):
+	case c.controlMissed && c.planAtRisk():
 		c.w.seen["second setting in a block"]++
 	default:
 		c.w.failf("two settings: block %d of run %d has both %v and %v", b.block, b.run, first, s)

@@ -103,6 +103,7 @@ func (h *holding) end() bool {
 	if stop == 0 || uint64(h.book.Head.BeamNs/int64(h.run.Block)) < stop {
 		return false
 	}
+	h.checker.ended(h.run.Number, stop)
 	h.book.EndAt(stop)
 	h.book.DropFrom(h.book.Head.NextID)
 	h.logf("ends run %d at block %d", h.run.Number, stop)
