@@ -16,6 +16,8 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 
 - [one-decision-wins.md](one-decision-wins.md): How one of several durable verdicts comes to count.
 - [decision-records.md](decision-records.md): How a trillion decisions are stored and looked up.
+- [waiting-for-the-last-rack.md](waiting-for-the-last-rack.md): Why no timer may end the wait for a silent rack.
+- [a-block-with-two-menus.md](a-block-with-two-menus.md): How a block completes after the plan is lost.
 - [control-rejoin.md](control-rejoin.md): How a control member rejoins with a wiped or old disk.
 - [isolation-in-children.md](isolation-in-children.md): Why algorithms run in child processes.
 - [prescales.md](prescales.md): Which events a prescale drops.
@@ -38,4 +40,6 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [baseline.md](baseline.md): The rates of the first commit that ran whole.
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
 - [many-machines.md](many-machines.md): Fills on many machines.
+- [the-tail.md](the-tail.md): Why slices were late at 480 readouts, and what cured it.
+- [filing-closed-blocks.md](filing-closed-blocks.md): Keeping past fills out of the leader, and control's ceiling.
 - [production-scale.md](production-scale.md): What breaks at 30 MHz, found without 2,000 machines.
