@@ -24,7 +24,7 @@ type Builder struct {
 	heard      time.Duration // its last word, or the end of its last idle time
 	silent     bool          // suspected, until its next word
 	gone       bool
-	dropping   bool          // it dropped its last attempt unasked
+	benched    int           // attempts that it dropped unasked, within the last Patience
 	given      time.Duration // its last attempt
 	pace       time.Duration // what its recent attempts took; 0 before the first
 	rest       time.Duration // how far it is set back
@@ -32,7 +32,7 @@ type Builder struct {
 }
 
 func (b *Builder) free() int {
-	if b.silent {
+	if b.silent || b.benched > 0 {
 		return 0
 	}
 	return b.credit - b.open
@@ -41,11 +41,7 @@ func (b *Builder) free() int {
 // learn takes an attempt's end. Its time counts for half, since a machine's speed changes
 // at once. One that was overtaken shows only that the builder needs at least so long.
 func (b *Builder) learn(a *attempt, ending wire.Ending, took, typical time.Duration) {
-	finished := ending == wire.Durable
-	if finished || !a.takenBack {
-		b.dropping = ending == wire.Dropped
-	}
-	if !a.silenced && (finished || a.takenBack && took > b.pace) {
+	if !a.silenced && (ending == wire.Durable || a.takenBack && took > b.pace) {
 		b.pace = (cmp.Or(b.pace, took) + took) / 2
 		b.rest = restPerExcess * max(0, b.pace-typical*3/2)
 	}
@@ -82,11 +78,11 @@ func (q *queue) Pop() any {
 	return last
 }
 
-// quickest is the builder with the best pace among those with most free credit, unless it drops its slices.
+// quickest is the builder with the best pace among those with most free credit.
 func (q queue) quickest() *Builder {
 	best := q[0]
 	for _, b := range q {
-		if b.free() == best.free() && b.pace > 0 && !b.dropping && (best.dropping || best.pace == 0 || b.pace < best.pace) {
+		if b.free() == best.free() && b.pace > 0 && (best.pace == 0 || b.pace < best.pace) {
 			best = b
 		}
 	}
@@ -108,6 +104,26 @@ func (d *Dispatcher) Leave(b *Builder) {
 		if a.builder == b && !a.ended {
 			d.end(a)
 		}
+	}
+}
+
+// benching keeps a builder that dropped a slice from work for a while. One that
+// fails at once always has credit, and would be given the same slice for ever.
+type benching struct {
+	builder *Builder
+	until   time.Duration
+}
+
+func (d *Dispatcher) bench(now time.Duration, b *Builder) {
+	b.benched++
+	d.benched = append(d.benched, benching{b, now + d.timing.Patience})
+}
+
+func (d *Dispatcher) unbench(now time.Duration) {
+	for ; len(d.benched) > 0 && d.benched[0].until <= now; d.benched = d.benched[1:] {
+		b := d.benched[0].builder
+		b.benched--
+		d.reorder(b)
 	}
 }
 

@@ -96,3 +96,19 @@ func TestACancelledAttemptDoesNotMakeABuilderQuicker(t *testing.T) {
 		t.Errorf("its pace went from %v to %v with nothing finished", before, slow.pace)
 	}
 }
+
+func TestABuilderThatDropsEverythingHoldsNoSliceWhileTheOthersAreBusy(t *testing.T) {
+	b := newBench(4)
+	for _, builder := range b.all {
+		b.takes[builder] = 60 * ms
+	}
+	b.run(2 * time.Second)
+	b.dropper, b.takes[b.all[0]] = b.all[0], 5*ms
+	if worst := b.worstLag(5 * time.Second); worst > 100*ms {
+		t.Errorf("events waited %v", worst)
+	}
+	b.dropper, b.given = nil, nil
+	if b.run(time.Second); b.share(b.all[0]) == 0 {
+		t.Error("it got no work once it had recovered")
+	}
+}

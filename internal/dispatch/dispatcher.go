@@ -51,6 +51,7 @@ type Dispatcher struct {
 	sizer    sizer
 	beam     beam
 	builders queue
+	benched  []benching // oldest first
 	retry    retryState
 
 	released   ids.Set
@@ -111,6 +112,9 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 		if result.Ending == wire.Durable {
 			d.Release(now, ids.Set{a.slice})
 			d.retry.succeeded(now, a)
+		}
+		if result.Ending == wire.Dropped && !a.takenBack && len(result.Released) == 0 {
+			d.bench(now, b)
 		}
 		b.learn(a, result.Ending, min(now-a.given, longestSample), d.retry.typical)
 		d.end(a)

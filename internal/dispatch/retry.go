@@ -62,6 +62,7 @@ func (s *retryState) worthwhile(now time.Duration, a *attempt, patience time.Dur
 // cancelling of attempts whose slices are durable already.
 func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 	d.order = slices.DeleteFunc(d.order, func(a *attempt) bool { return a.ended })
+	d.unbench(now)
 	// A dispatcher that was held up itself has reports waiting, and blames nobody.
 	heldUp := now-d.retry.ticked > d.timing.Patience/2
 	d.retry.ticked = now
