@@ -27,6 +27,7 @@ type checker struct {
 	readoutsWiped int
 	copied        plan.Plan // the newest that control is known to keep
 	controlMissed bool      // it lacked what a wiped readout knew, or kept one waiting for long
+	stopMissed    bool      // it lacked a wiped readout's stop, which excuses no second setting
 }
 
 type blockRef struct {
@@ -122,6 +123,7 @@ func (c *checker) planKept(p plan.Plan) {
 func (c *checker) wiped(r plan.Record) {
 	c.readoutsWiped++
 	c.controlMissed = c.controlMissed || r.Promised > c.copied.Stamp.Term || r.Plan.Run.Number > c.copied.Run.Number || len(r.Plan.Settings) > len(c.copied.Settings)
+	c.stopMissed = c.stopMissed || r.Plan.Run.Number == c.copied.Run.Number && r.Plan.StopBlock != 0 && r.Plan.StopBlock != c.copied.StopBlock
 }
 
 // planAtRisk reports whether more disks were lost than the readouts' plan must outlive.
@@ -131,7 +133,7 @@ func (c *checker) planAtRisk() bool { return c.readoutsWiped >= min(2, len(c.w.r
 func (c *checker) ended(run uint32, stop uint64) {
 	if first, known := c.stops[run]; !known {
 		c.stops[run] = stop
-	} else if first != stop && !c.planAtRisk() {
+	} else if first != stop && (!c.planAtRisk() || !c.controlMissed && !c.stopMissed) {
 		c.w.failf("two stops: run %d ends at block %d, and at block %d", run, first, stop)
 	}
 }
