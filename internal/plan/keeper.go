@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/api"
@@ -12,6 +13,10 @@ const (
 	stuckAfter = 3 * time.Second
 	// nearlyFull is the spill's fill at which the others stop waiting for it.
 	nearlyFull = 0.8
+	// inquiryTurn is how long a blank readout tries one peer before the next.
+	inquiryTurn = time.Second
+	// readmitEvery is the time between takeovers while absent readouts return blank one by one.
+	readmitEvery = 10 * time.Second
 )
 
 type role uint8
@@ -26,6 +31,7 @@ const (
 type peer struct {
 	promised bool // to the keeper's own term
 	blank    bool // it said so in that term, and has not been informed since
+	putOff   bool // it is absent, and has returned blank since that term began
 	stamp    Stamp
 	progress Progress
 	moved    time.Time // when it was last seen to keep up with the beam
@@ -47,9 +53,10 @@ type Keeper struct {
 	settled int
 	waiting time.Time // since when this readout has had reason to take over
 	called  time.Time // when a dispatcher last called
-	// inquiring means that it calls only to learn their term.
-	inquiring bool
-	start     time.Time // of the plan's run, on the monotonic clock
+	// inquiry is whom it calls, while it follows, to compare terms.
+	inquiry    Callees
+	readmitted time.Time // when it last took over anew for a blank readout
+	start      time.Time // of the plan's run, on the monotonic clock
 
 	recalling, recalled bool      // control's copy is needed, or has been seen, in this term
 	recalledRun         uint32    // that copy's
@@ -59,7 +66,7 @@ type Keeper struct {
 
 // NewKeeper resumes readout self, of so many, from its record.
 func NewKeeper(now time.Time, self, readouts int, boot uint64, record Record) *Keeper {
-	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1, called: now, notDue: now}
+	k := &Keeper{self: self, boot: boot, record: record, peers: make([]peer, readouts), settled: -1, called: now, inquiry: Nobody, notDue: now}
 	for i := range k.peers {
 		k.peers[i].moved = now
 	}
@@ -81,17 +88,26 @@ const (
 // Has reports whether the readout is to be called.
 func (c Callees) Has(readout int) bool { return c == Everybody || int(c) == readout }
 
-// Callees is whom to call now. A follower that gets no calls asks for the term, since a
-// dispatcher that lost its disk does not know that it is waited for. A blank one asks
-// everybody, and any other the readout that it takes for the dispatcher.
+// Callees is whom to call now. A follower calls one readout at most.
 func (k *Keeper) Callees() Callees {
-	switch {
-	case k.role != following || k.inquiring && !k.record.Informed:
+	if k.role != following {
 		return Everybody
-	case k.inquiring:
-		return Callees(k.record.Promised.Readout())
 	}
-	return Nobody
+	return k.inquiry
+}
+
+// whomToInquireOf is whom a follower is to compare terms with. One that gets no calls
+// tries the dispatcher, which does not know that it is waited for if it lost its disk.
+// A blank one may be wrong about who that is, so it gives every other turn to the next peer.
+func (k *Keeper) whomToInquireOf(now time.Time) Callees {
+	overdue, others := now.Sub(k.called)-stuckAfter, len(k.peers)-1
+	if k.role != following || overdue <= 0 || others == 0 {
+		return Nobody
+	}
+	if turn := int(overdue / inquiryTurn); !k.record.Informed && turn%2 == 1 {
+		return Callees((k.self + 1 + turn/2%others) % len(k.peers))
+	}
+	return Callees(k.record.Promised.Readout())
 }
 
 // Leading reports whether this readout is the dispatcher.
@@ -168,6 +184,7 @@ func (k *Keeper) Answer(now time.Time, s Sync) Status {
 	if s.Term != 0 { // an inquiry is no sign of a dispatcher
 		k.called = now
 	}
+	k.learn(s.Promised)
 	if s.Term >= k.record.Promised && s.Term.Readout() < len(k.peers) {
 		k.follow(s.Term)
 		k.observe(now, s.Term.Readout(), s.Progress)
@@ -185,6 +202,13 @@ func (k *Keeper) Answer(now time.Time, s Sync) Status {
 
 func (k *Keeper) follow(term Term) { k.record.Promised, k.role = term, following }
 
+// learn follows a term that another readout has promised, if it is later than any known here.
+func (k *Keeper) learn(term Term) {
+	if term > k.record.Promised && term.Readout() < len(k.peers) {
+		k.follow(term)
+	}
+}
+
 func (k *Keeper) adopt(p Plan) {
 	if k.record.Plan.Stamp.Before(p.Stamp) {
 		k.record.Plan = p
@@ -196,9 +220,9 @@ func (k *Keeper) SyncFor(readout int) Sync {
 	own := k.record.Plan
 	s := Sync{Term: k.record.Promised, Stamp: own.Stamp, Progress: k.peers[k.self].progress}
 	if k.role == following {
-		s.Term = 0 // an inquiry, which must not pass for a call of the dispatcher
+		s.Term, s.Promised = 0, k.record.Promised // an inquiry, which must not pass for a call of the dispatcher
 	}
-	if p := &k.peers[readout]; k.role == leading && (p.stamp != own.Stamp || p.blank) {
+	if p := &k.peers[readout]; k.role == leading && !p.putOff && (p.stamp != own.Stamp || p.blank) {
 		s.Plan, s.Vouched = &own, p.blank
 	}
 	return s
@@ -207,21 +231,35 @@ func (k *Keeper) SyncFor(readout int) Sync {
 // Hear takes a readout's answer to a Sync.
 func (k *Keeper) Hear(now time.Time, readout int, s Status) {
 	termOnly := k.role == following && k.record.Informed
-	if s.Promised > k.record.Promised && s.Promised.Readout() < len(k.peers) {
-		k.follow(s.Promised)
-	}
+	k.learn(s.Promised)
 	if termOnly { // a dispatcher that answers but does not call must still count as stuck
 		return
 	}
 	if k.role != leading && s.Plan != nil {
 		k.adopt(*s.Plan)
 	}
-	if k.role == leading && s.Blank && !k.peers[readout].blank {
+	p := &k.peers[readout]
+	wiped := k.role == leading && s.Blank && !p.blank
+	if p.putOff = wiped && k.canPutOff(now, readout); p.putOff {
+		p.promised = false // which keeps it absent
+		return
+	}
+	if wiped {
+		k.readmitted = now
 		k.ask() // it may have forgotten a promise to a later dispatcher
 	}
-	k.peers[readout].promised, k.peers[readout].blank = s.Promised == k.record.Promised, s.Blank
-	k.peers[readout].stamp = s.Stamp
+	p.promised, p.blank, p.stamp = s.Promised == k.record.Promised, s.Blank, s.Stamp
 	k.observe(now, readout, s.Progress)
+}
+
+// canPutOff reports whether a wiped readout can be treated as still silent. Nothing
+// rests on an absent one, and a later takeover serves all that have returned by then.
+// The last to return does not wait, since it alone keeps events from being whole.
+func (k *Keeper) canPutOff(now time.Time, readout int) bool {
+	p := &k.record.Plan
+	staysAway := func(a Absence) bool { return a.Readout != readout && (a.ByOperator || !k.peers[a.Readout].putOff) }
+	return p.IsAbsent(readout) &&
+		(k.orderedAbsent(readout) || now.Sub(k.readmitted) < readmitEvery && slices.ContainsFunc(p.Absent, staysAway))
 }
 
 // Step moves on, given this readout's own progress. Call it after Hear and
@@ -235,11 +273,7 @@ func (k *Keeper) Step(now time.Time, own Progress) {
 	if k.role == following && k.shouldLead(now) {
 		k.ask()
 	}
-	patience := stuckAfter
-	if !k.record.Informed {
-		patience += time.Duration(k.self) * time.Second
-	}
-	k.inquiring = k.role == following && now.Sub(k.called) > patience
+	k.inquiry = k.whomToInquireOf(now)
 	if k.role == asking {
 		k.countPromises(now)
 	}

@@ -117,6 +117,11 @@ func TestADeadDispatcherIsWaitedForUntilAnOperatorSaysOtherwise(t *testing.T) {
 	if r.keepers[1].record.Promised.Readout() != 0 {
 		t.Fatal("readout 1 took over unasked")
 	}
+	for range 50 {
+		if r.pass(100 * time.Millisecond); r.keepers[1].Callees() != 0 {
+			t.Fatalf("readout 1 calls %d, and should call only the dispatcher", r.keepers[1].Callees())
+		}
+	}
 	r.order("first", 0)
 	r.pass(time.Second)
 	if !r.dispatching(t, 1).IsAbsent(0) {

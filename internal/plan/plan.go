@@ -135,8 +135,11 @@ func (p Progress) beyond(other Progress) bool {
 }
 
 // Sync is the dispatcher's call to a readout, made on a timer and on any news.
+// With no Term, it is a follower's inquiry.
 type Sync struct {
 	Term Term `json:"term"`
+	// Promised is the inquirer's term, which may be one that the readout called has lost with its disk.
+	Promised Term `json:"promised,omitempty"`
 	// Stamp is that of the dispatcher's plan, which is attached if the readout lacks it.
 	Stamp    Stamp    `json:"stamp"`
 	Plan     *Plan    `json:"plan,omitempty"`

@@ -215,7 +215,7 @@ func (a *agreement) call(ctx context.Context, peer site.Node) error {
 		}
 		a.intake.release(status.Progress.Run, status.Progress.Released)
 		a.update(func(k *plan.Keeper, now time.Time) { k.Hear(now, peer.Index, status) })
-		if v := a.view(); v.leading && call.Plan == nil && status.Stamp != v.Plan.Stamp {
+		if v := a.view(); v.leading && call.Plan == nil && !status.Blank && status.Stamp != v.Plan.Stamp {
 			continue
 		}
 		select {

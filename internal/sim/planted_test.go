@@ -41,7 +41,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"all weak verdicts rank alike", "parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
-	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiring = k.role == following", "k.inquiring = false && k.role == following"},
+	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiry = k.whomToInquireOf(now)", "k.inquiry = Nobody"},
 	{"an inquiry passes for a dispatcher's call", "plan/keeper.go", "if s.Term != 0 {", "if true {"},
 	{"a block with two settings is refused", "parcel/shares.go", "return g[0].Menu == s.Menu && g[0].Level == s.Level", "return true"},
 	{"a block keeps the setting that was guessed", "ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},

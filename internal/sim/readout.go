@@ -170,7 +170,7 @@ func (r *readout) call(peer int) {
 		}
 		r.release(status.Progress.Run, status.Progress.Released)
 		r.update(func(k *plan.Keeper, now time.Time) { k.Hear(now, peer, status) }, func() {
-			if r.calls[peer] = r.nudged[peer] || r.view.leading && sync.Plan == nil && status.Stamp != r.view.Plan.Stamp; r.calls[peer] {
+			if r.calls[peer] = r.nudged[peer] || r.view.leading && sync.Plan == nil && !status.Blank && status.Stamp != r.view.Plan.Stamp; r.calls[peer] {
 				r.locked(func() { r.call(peer) })
 			}
 		})
