@@ -24,8 +24,11 @@ func TestAWipedDispatcherIsBackAfterThreeSecondsWhateverItsIndex(t *testing.T) {
 		r.restart(holder, Record{})
 		r.down[0] = true // so that only the followers' inquiries can tell it in time
 		r.pass(stuckAfter + 300*time.Millisecond)
+		if r.keepers[holder].Callees() != Everybody {
+			t.Fatalf("readout %d has not begun to take over", holder)
+		}
 		r.down[0] = false
-		r.pass(500 * time.Millisecond)
+		r.pass(300 * time.Millisecond)
 		r.dispatching(t, holder)
 	}
 }
