@@ -1,15 +1,21 @@
 package readout
 
 import (
+	"context"
 	"math"
+	"net"
+	"sync"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/link"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/plan"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/wire"
 )
 
 // A dispatcher acts on the view that it last adopted. However long the next one
@@ -49,5 +55,52 @@ func TestAHeadThatWillMoveBackIsKeptFromTheDispatcher(t *testing.T) {
 		if got := a.overran(1, head); got != want {
 			t.Errorf("%+v: overran is %v", head, got)
 		}
+	}
+}
+
+// It lacks the plan and is sent none, which must not make the dispatcher call again at once.
+func TestAnAbsentBlankReadoutIsCalledAtTheUsualPace(t *testing.T) {
+	key := make([]byte, 32)
+	listener, err := link.Listen("127.0.0.1:0", key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer func() { _ = listener.Close() }()
+	self := site.Node{Role: site.Readout, Host: "127.0.0.1"}
+	peer := site.Node{Role: site.Readout, Index: 1, Host: "127.0.0.1", Port: listener.Addr().(*net.TCPAddr).Port}
+	a, err := newAgreement(node.Env{Site: &site.Site{Nodes: []site.Node{self, peer}}, Node: self, Dir: t.TempDir(), Credentials: &credentials.Set{DataKey: key}}, &intake{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.obey(api.Orders{Absent: []int{1}})
+	call, _ := a.keeper.CallControl()
+	if a.update(func(k *plan.Keeper, _ time.Time) { k.HearControl(call, api.PlanCopy{}) }); !a.view().leading {
+		t.Fatal("readout 0 does not lead")
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	caller.Go(func() { _ = a.call(ctx, peer) })
+	conn, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = conn.Close() }()
+	in, began := wire.NewReader(conn), time.Now()
+	if _, err := in.Expect(wire.KindHello); err != nil {
+		t.Fatal(err)
+	}
+	for range 6 {
+		call, err := wire.ReadJSON[plan.Sync](in, wire.KindSync)
+		if err == nil {
+			err = wire.Send(conn, wire.JSON(wire.KindStatus, plan.Status{Promised: call.Term, Blank: true}), callTimeout)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := time.Since(began); took < 2*stepEvery {
+		t.Errorf("six calls in %v", took)
 	}
 }
