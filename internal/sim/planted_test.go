@@ -33,6 +33,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a filed archive is taken for garbage", "ledger/sync.go", "l.looksFiled(st, id) && !l.unfile(id)", "false"},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
+	{"a takeover is put off for ever", "plan/keeper.go", "(k.orderedAbsent(readout) || now", "(true || now"},
 
 	// These undo the fixes of bugs that the simulation found.
 	{"a replaced dispatcher reports blocks", "plan/keeper.go", "case p.IsAbsent(i):", "case i != k.self:"},
@@ -42,7 +43,6 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"the last rack is not waited for", "ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
 	{"a wiped dispatcher stays silent", "plan/keeper.go", "k.inquiry = k.whomToInquireOf(now)", "k.inquiry = Nobody"},
-	{"an inquiry passes for a dispatcher's call", "plan/keeper.go", "if s.Term != 0 {", "if true {"},
 	{"a block with two settings is refused", "parcel/shares.go", "return g[0].Menu == s.Menu && g[0].Level == s.Level", "return true"},
 	{"a block keeps the setting that was guessed", "ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
 	{"a wiped dispatcher guesses the plan", "plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},

@@ -169,7 +169,12 @@ func (r *readout) call(peer int) {
 			return
 		}
 		r.release(status.Progress.Run, status.Progress.Released)
-		r.update(func(k *plan.Keeper, now time.Time) { k.Hear(now, peer, status) }, func() {
+		hear := func(k *plan.Keeper, now time.Time) {
+			if k.Hear(now, peer, status); status.Blank && k.Leading() && !k.SyncFor(peer).Vouched {
+				r.seen["takeover put off"]++
+			}
+		}
+		r.update(hear, func() {
 			if r.calls[peer] = r.nudged[peer] || r.view.leading && sync.Plan == nil && !status.Blank && status.Stamp != r.view.Plan.Stamp; r.calls[peer] {
 				r.locked(func() { r.call(peer) })
 			}
