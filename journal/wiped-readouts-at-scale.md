@@ -45,6 +45,9 @@ be a busy loop (six calls in 0.7 ms), so blank answers are exempt.
   and settings. One schedule in about 15,000 wiped all three readouts when control lacked only the stop. A missed stop is now noted
   apart, so that it excuses no second setting.
 - **That the simulation would notice a takeover that is put off for ever.** It passed 20,000 schedules, since a run drains without an
-  absent readout. It now demands that all end present, and a new fault replaces a readout while it is absent.
+  absent readout. It now demands that all end present.
+- **That a new fault is free.** One that replaces a readout while it is absent put off a takeover in 3,422 of 100,000 schedules, and all passed.
+  But it redrew every schedule, and the default 400 lost their only block with shares, which they must have. It was not kept:
+  the other faults put off a takeover in 302 of 100,000.
 - **That every planted bug would stay a bug.** An inquiry that passes for a call stalled none of 20,000 schedules, now that the inquiry itself tells
   a wiped dispatcher its term. A unit test guards that rule instead.
