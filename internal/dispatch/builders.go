@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"time"
-
-	"valmont.example/kestrel/internal/wire"
 )
 
 // restPerExcess sets a slow builder back in line: by 5 s for each 100 ms that its pace is over
@@ -38,13 +36,10 @@ func (b *Builder) free() int {
 	return b.credit - b.open
 }
 
-// learn takes an attempt's end. Its time counts for half, since a machine's speed changes
-// at once. One that was overtaken shows only that the builder needs at least so long.
-func (b *Builder) learn(a *attempt, ending wire.Ending, took, typical time.Duration) {
-	if !a.silenced && (ending == wire.Durable || a.takenBack && took > b.pace) {
-		b.pace = (cmp.Or(b.pace, took) + took) / 2
-		b.rest = restPerExcess * max(0, b.pace-typical*3/2)
-	}
+// learn takes an attempt's time. It counts for half, since a machine's speed changes at once.
+func (b *Builder) learn(took, typical time.Duration) {
+	b.pace = (cmp.Or(b.pace, took) + took) / 2
+	b.rest = restPerExcess * max(0, b.pace-typical*3/2)
 }
 
 func (b *Builder) rested() time.Duration { return b.given + b.rest }

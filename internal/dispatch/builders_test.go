@@ -73,7 +73,7 @@ func TestAGlimpseOfStageOneDoesNotRestartASlicesClock(t *testing.T) {
 func TestABuilderThatDropsEverythingIsNotGivenEveryRetry(t *testing.T) {
 	b := unevenBench()
 	b.run(2 * time.Second)
-	b.dropper, b.takes[b.all[0]] = b.all[0], 5*ms
+	b.drops[b.all[0]], b.takes[b.all[0]] = true, 5*ms
 	if worst := b.worstLag(5 * time.Second); worst > 100*ms {
 		t.Errorf("events waited %v", worst)
 	}
@@ -103,12 +103,32 @@ func TestABuilderThatDropsEverythingHoldsNoSliceWhileTheOthersAreBusy(t *testing
 		b.takes[builder] = 60 * ms
 	}
 	b.run(2 * time.Second)
-	b.dropper, b.takes[b.all[0]] = b.all[0], 5*ms
+	b.drops[b.all[0]], b.takes[b.all[0]] = true, 5*ms
 	if worst := b.worstLag(5 * time.Second); worst > 100*ms {
 		t.Errorf("events waited %v", worst)
 	}
-	b.dropper, b.given = nil, nil
+	b.drops, b.given = nil, nil
 	if b.run(time.Second); b.share(b.all[0]) == 0 {
 		t.Error("it got no work once it had recovered")
+	}
+}
+
+func TestSeveralBuildersThatDropDoNotPassASliceAround(t *testing.T) {
+	for droppers, after := range map[int]time.Duration{3: 75 * ms, 4: 50 * ms, 8: 25 * ms} {
+		b := newBench(200)
+		var quickest []*Builder
+		for i, builder := range b.all {
+			b.takes[builder] = 25 * ms
+			if i%(len(b.all)/droppers) == 0 && len(quickest) < droppers {
+				b.takes[builder], quickest = 20*ms, append(quickest, builder)
+			}
+		}
+		b.run(5 * time.Second)
+		for _, builder := range quickest {
+			b.drops[builder], b.takes[builder] = true, after
+		}
+		if worst := b.worstLag(10 * time.Second); worst > 300*ms {
+			t.Errorf("with %d builders that drop after %v, events waited %v", droppers, after, worst)
+		}
 	}
 }

@@ -113,10 +113,15 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 			d.Release(now, ids.Set{a.slice})
 			d.retry.succeeded(now, a)
 		}
-		if result.Ending == wire.Dropped && !a.takenBack && len(result.Released) == 0 {
+		took := min(now-a.given, longestSample)
+		switch {
+		case result.Ending == wire.Dropped && !a.takenBack && len(result.Released) == 0:
 			d.bench(now, b)
+			b.learn(longestSample, d.retry.typical)
+		case a.silenced:
+		case result.Ending == wire.Durable, a.takenBack && took > b.pace: // if overtaken, it needs at least so long
+			b.learn(took, d.retry.typical)
 		}
-		b.learn(a, result.Ending, min(now-a.given, longestSample), d.retry.typical)
 		d.end(a)
 	}
 	d.reorder(b)
@@ -200,7 +205,7 @@ func (d *Dispatcher) give(now time.Duration, b *Builder, slice ids.Range, block 
 		b.heard = now
 	}
 	b.open++
-	b.given = now
+	b.given, d.retry.lastGiven = now, now
 	d.reorder(b)
 	return Order{To: b, Assign: wire.Assign{
 		Attempt: a.number, Range: slice, Block: block,

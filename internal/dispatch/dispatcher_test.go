@@ -24,14 +24,15 @@ type bench struct {
 	hung, stalled map[*Builder]bool
 	// It takes its time, if it has one.
 	takes map[*Builder]time.Duration
-	// dropper ends each attempt as Dropped.
-	dropper *Builder
+	// It ends each attempt as Dropped, if it drops.
+	drops map[*Builder]bool
 }
 
 func newBench(builders int) *bench {
 	b := &bench{
 		Dispatcher: New(Config{Timing: TimingFor(8, 2*time.Second), Readouts: 8, EventBytes: 120000}),
 		beam:       true, hung: map[*Builder]bool{}, stalled: map[*Builder]bool{}, takes: map[*Builder]time.Duration{},
+		drops: map[*Builder]bool{},
 	}
 	b.Allow(math.MaxUint64)
 	for range builders {
@@ -67,7 +68,7 @@ func (b *bench) speak(builder *Builder) {
 	report := wire.Report{Credit: Depth}
 	b.open = slices.DeleteFunc(b.open, func(o Order) bool {
 		done := o.To == builder && !b.stalled[builder] && b.now-b.attempts[o.Attempt].given >= b.takes[builder]
-		if done && builder == b.dropper {
+		if done && b.drops[builder] {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Ending: wire.Dropped})
 		} else if done {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Bytes: 120000 * int(o.Range.Len())})

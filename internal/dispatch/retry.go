@@ -28,6 +28,7 @@ type retryState struct {
 	ticked    time.Duration
 	typical   time.Duration // from assignment to durable
 	newest    time.Duration // when the youngest successful attempt was given
+	lastGiven time.Duration // when the youngest attempt of all was given
 	budget    float64
 	lastTried time.Duration // the last retry with no evidence for it
 }
@@ -42,12 +43,15 @@ func (s *retryState) succeeded(now time.Duration, a *attempt) {
 // worthwhile reports whether a live builder's slow attempt should get a twin, and pays for it.
 // Only when a later attempt has overtaken it is the builder to blame. Otherwise
 // all wait for the same source or stores, and retries would only add load.
-func (s *retryState) worthwhile(now time.Duration, a *attempt, patience time.Duration) bool {
+// If no later attempt was given and none is due, as when the beam stops, one twin serves as that test.
+func (s *retryState) worthwhile(now time.Duration, a *attempt, patience time.Duration, moreDue bool) bool {
 	stalled, allowed, overtakenBy := now-a.progress, max(leastStall, 2*s.typical), patience/2
 	if a.again { // it is half a slice, with the quickest builder, and late already
 		allowed, overtakenBy = allowed/2, 0
 	}
-	if stalled > allowed && s.newest > a.given+overtakenBy && s.budget >= 1 {
+	overtaken := s.newest > a.given+overtakenBy
+	last := !a.again && !moreDue && s.lastGiven <= a.given+overtakenBy
+	if stalled > allowed && (overtaken || last) && s.budget >= 1 {
 		s.budget--
 		return true
 	}
@@ -78,7 +82,7 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 			b.silent, a.silenced = true, true
 			d.reorder(b)
 			d.takeBack(a)
-		case !a.takenBack && d.retry.worthwhile(now, a, d.timing.Patience):
+		case !a.takenBack && d.retry.worthwhile(now, a, d.timing.Patience, len(d.todo) > 0):
 			b.silent = true // until its next word, so that the twin goes elsewhere
 			d.reorder(b)
 			d.takeBack(a)

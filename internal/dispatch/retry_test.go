@@ -45,3 +45,39 @@ func TestARetryLeavesNoSliver(t *testing.T) {
 		t.Errorf("%d events were given out again as %+v", size, again)
 	}
 }
+
+// lastSlicesStall stops the beam just after so many builders have begun to finish nothing.
+func lastSlicesStall(stalled int) *bench {
+	b := newBench(6)
+	b.run(500 * ms)
+	for b.given = nil; len(b.given) < stalled; {
+		for _, builder := range b.all {
+			b.stalled[builder] = true
+		}
+		b.run(ms)
+	}
+	clear(b.stalled)
+	for _, o := range b.given {
+		b.stalled[o.To] = true
+	}
+	b.beam = false
+	return b
+}
+
+func TestTheBeamsLastSlicesGetTwinsWithNoLaterOneToOvertakeThem(t *testing.T) {
+	for stalled := 1; stalled <= 3; stalled++ {
+		b := lastSlicesStall(stalled)
+		b.run(2 * b.timing.Patience)
+		if missing := b.released.Missing(ids.Range{End: b.Dispatcher.beam.head()}); len(missing) > 0 {
+			t.Errorf("with %d slices stalled, %v still wait", stalled, missing)
+		}
+	}
+}
+
+func TestOneTwinTellsThatAllWaitAfterTheBeam(t *testing.T) {
+	b := lastSlicesStall(6)
+	b.given = nil
+	if b.run(lastResort - 200*ms); len(b.given) != 1 {
+		t.Errorf("%d slices were given out again", len(b.given))
+	}
+}
