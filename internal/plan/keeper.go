@@ -188,9 +188,9 @@ func (k *Keeper) Answer(now time.Time, s Sync) Status {
 	if s.Term >= k.record.Promised && s.Term.Readout() < len(k.peers) {
 		k.follow(s.Term)
 		k.observe(now, s.Term.Readout(), s.Progress)
-		if s.Plan != nil && (k.record.Informed || s.Vouched) {
+		if s.Plan != nil {
 			k.adopt(*s.Plan)
-			k.record.Informed = true
+			k.record.Informed = k.record.Informed || s.Vouched
 		}
 	}
 	status := Status{Promised: k.record.Promised, Stamp: k.record.Plan.Stamp, Progress: k.peers[k.self].progress, Blank: !k.record.Informed}
@@ -222,7 +222,7 @@ func (k *Keeper) SyncFor(readout int) Sync {
 	if k.role == following {
 		s.Term, s.Promised = 0, k.record.Promised // an inquiry, which must not pass for a call of the dispatcher
 	}
-	if p := &k.peers[readout]; k.role == leading && !p.putOff && (p.stamp != own.Stamp || p.blank) {
+	if p := &k.peers[readout]; k.role == leading && (p.stamp != own.Stamp || p.blank) {
 		s.Plan, s.Vouched = &own, p.blank
 	}
 	return s
@@ -239,6 +239,7 @@ func (k *Keeper) Hear(now time.Time, readout int, s Status) {
 		k.adopt(*s.Plan)
 	}
 	p := &k.peers[readout]
+	p.stamp = s.Stamp
 	wiped := k.role == leading && s.Blank && !p.blank
 	if p.putOff = wiped && k.canPutOff(now, readout); p.putOff {
 		p.promised = false // which keeps it absent
@@ -248,11 +249,11 @@ func (k *Keeper) Hear(now time.Time, readout int, s Status) {
 		k.readmitted = now
 		k.ask() // it may have forgotten a promise to a later dispatcher
 	}
-	p.promised, p.blank, p.stamp = s.Promised == k.record.Promised, s.Blank, s.Stamp
+	p.promised, p.blank = s.Promised == k.record.Promised, s.Blank
 	k.observe(now, readout, s.Progress)
 }
 
-// canPutOff reports whether a wiped readout can be treated as still silent. Nothing
+// canPutOff reports whether a wiped readout can stay blank, and only follow the plan. Nothing
 // rests on an absent one, and a later takeover serves all that have returned by then.
 // The last to return does not wait, since it alone keeps events from being whole.
 func (k *Keeper) canPutOff(now time.Time, readout int) bool {

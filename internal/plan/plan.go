@@ -115,7 +115,7 @@ type Record struct {
 	Promised Term `json:"promised"`
 	Plan     Plan `json:"plan"`
 	// Informed means that a dispatcher has vouched for a plan on this disk. Until
-	// then the readout may have forgotten plans and promises.
+	// then the readout may have forgotten plans and promises, so it answers no grant.
 	Informed bool `json:"informed,omitempty"`
 }
 

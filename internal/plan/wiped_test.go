@@ -3,6 +3,8 @@ package plan
 import (
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/api"
 )
 
 func (r *readouts) round() Term { return r.keepers[0].record.Promised >> 40 }
@@ -101,8 +103,8 @@ func TestWipedReadoutsThatAreOrderedAbsentShareOneTakeover(t *testing.T) {
 		r.restart(i, Record{})
 		r.order("first", lost...)
 		r.pass(2 * readmitEvery)
-		if call := r.keepers[0].SyncFor(i); call.Plan != nil || r.keepers[i].record.Informed {
-			t.Fatalf("readout %d is sent the plan, or vouched for, in a term from before its return", i)
+		if call := r.keepers[0].SyncFor(i); call.Vouched || r.keepers[i].record.Informed {
+			t.Fatalf("readout %d is vouched for in a term from before its return", i)
 		}
 	}
 	if r.round() != before {
@@ -117,6 +119,51 @@ func TestWipedReadoutsThatAreOrderedAbsentShareOneTakeover(t *testing.T) {
 	}
 	if r.round() != before+1 {
 		t.Errorf("%d takeovers", r.round()-before)
+	}
+}
+
+// Without a plan it is never ready, and with an old one it takes a finished run until its spill is full.
+func TestAReadoutWhoseTakeoverIsPutOffFollowsThePlan(t *testing.T) {
+	r := newReadouts(5)
+	r.order("first", 3)
+	r.pass(time.Second)
+	before := r.round()
+	r.restart(3, Record{})
+	follows := func(what string) {
+		t.Helper()
+		r.order("first", 3)
+		r.pass(time.Second)
+		if got, want := r.keepers[3].Record(), r.dispatching(t, 0); got.Plan.Stamp != want.Stamp || got.Informed {
+			t.Errorf("after %s it has plan %v and not %v; informed: %v", what, got.Plan.Stamp, want.Stamp, got.Informed)
+		}
+		if r.keepers[0].SyncFor(3).Plan != nil {
+			t.Errorf("after %s it is sent the plan again and again", what)
+		}
+	}
+	follows("its return")
+	r.run.Stop = true
+	follows("the stop")
+	r.keepers[0].Finish(1)
+	follows("the run's end")
+	r.run = api.Run{Number: 2, Start: r.now, Block: time.Second}
+	follows("the next run's start")
+	if run := r.keepers[3].record.Plan.Run.Number; run != 2 || r.round() != before {
+		t.Errorf("it is in run %d, after %d takeovers", run, r.round()-before)
+	}
+}
+
+// It kept up until a moment ago, so the dispatcher does not take it for stuck.
+func TestAReadoutWhoseTakeoverIsPutOffStaysAbsentUntilThen(t *testing.T) {
+	r := newReadouts(5)
+	r.order("first", 3)
+	r.pass(time.Second)
+	r.restart(3, Record{})
+	r.pass(300 * time.Millisecond)
+	r.down[3] = true // so that no answer of its own brings the takeover
+	r.order("first")
+	r.pass(time.Second)
+	if !r.dispatching(t, 0).IsAbsent(3) {
+		t.Error("it is present in a term from before its return")
 	}
 }
 

@@ -101,7 +101,7 @@ func (a *agreement) update(change func(k *plan.Keeper, now time.Time)) {
 	a.edited = k.Record().Plan
 	a.editing.Unlock()
 	v := &view{Record: k.Record(), callees: k.Callees(), leading: k.Leading(), settledBelow: k.BlockLimit()}
-	rewritten := v.Promised != old.Promised || v.Plan.Stamp != old.Plan.Stamp
+	rewritten := v.Promised != old.Promised || v.Plan.Stamp != old.Plan.Stamp || v.Informed != old.Informed
 	if rewritten || a.unsaved {
 		a.save(v.Record)
 	}
@@ -215,7 +215,7 @@ func (a *agreement) call(ctx context.Context, peer site.Node) error {
 		}
 		a.intake.release(status.Progress.Run, status.Progress.Released)
 		a.update(func(k *plan.Keeper, now time.Time) { k.Hear(now, peer.Index, status) })
-		if v := a.view(); v.leading && call.Plan == nil && !status.Blank && status.Stamp != v.Plan.Stamp {
+		if v := a.view(); v.leading && call.Plan == nil && status.Stamp != v.Plan.Stamp {
 			continue
 		}
 		select {

@@ -58,7 +58,7 @@ func TestAHeadThatWillMoveBackIsKeptFromTheDispatcher(t *testing.T) {
 	}
 }
 
-// It lacks the plan and is sent none, which must not make the dispatcher call again at once.
+// Its answers, which bring no takeover, must not make the dispatcher call again at once.
 func TestAnAbsentBlankReadoutIsCalledAtTheUsualPace(t *testing.T) {
 	key := make([]byte, 32)
 	listener, err := link.Listen("127.0.0.1:0", key)

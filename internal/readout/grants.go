@@ -68,7 +68,8 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 	}
 	refusal, err := wire.Piece{Answer: wire.NotYet}, error(nil)
 	s.intake.with(g.Run, func(h *hold.Hold) {
-		if !s.await(h, g.Range.End) || s.deposed(g) {
+		// A blank readout cannot tell whether it has promised to refuse the grant's term.
+		if !s.await(h, g.Range.End) || !s.agreement.view().Informed || s.deposed(g) {
 			return
 		}
 		refusal.Answer = wire.Sent

@@ -93,7 +93,7 @@ func (r *readout) update(change func(k *plan.Keeper, now time.Time), then func()
 			r.soon(func() { r.locked(r.callControl) })
 		}
 		v := view{Record: k.Record(), callees: k.Callees(), leading: k.Leading(), settledBelow: k.BlockLimit()}
-		if v.Promised == r.view.Promised && v.Plan.Stamp == r.view.Plan.Stamp {
+		if v.Promised == r.view.Promised && v.Plan.Stamp == r.view.Plan.Stamp && v.Informed == r.view.Informed {
 			if v.callees != r.view.callees || v.leading != r.view.leading || v.settledBelow != r.view.settledBelow {
 				r.publish(v)
 			}
@@ -175,7 +175,7 @@ func (r *readout) call(peer int) {
 			}
 		}
 		r.update(hear, func() {
-			if r.calls[peer] = r.nudged[peer] || r.view.leading && sync.Plan == nil && !status.Blank && status.Stamp != r.view.Plan.Stamp; r.calls[peer] {
+			if r.calls[peer] = r.nudged[peer] || r.view.leading && sync.Plan == nil && status.Stamp != r.view.Plan.Stamp; r.calls[peer] {
 				r.locked(func() { r.call(peer) })
 			}
 		})
@@ -239,7 +239,7 @@ func (r *readout) answer(g wire.Grant) wire.Piece {
 	case plan.Term(g.Term) < v.Promised || g.Run < v.Plan.Run.Number || g.Run == v.Plan.Run.Number && v.Plan.Finished:
 		r.seen["deposed grant"]++
 		return wire.Piece{Answer: wire.Deposed}
-	case h == nil || !h.book.Head.Ended && h.book.Head.NextID < g.Range.End:
+	case h == nil || !v.Informed || !h.book.Head.Ended && h.book.Head.NextID < g.Range.End:
 		return wire.Piece{Answer: wire.NotYet}
 	case h.book.Released.Overlaps(g.Range):
 		r.seen["grant of released events"]++

@@ -79,7 +79,7 @@ type Answer uint8
 const (
 	Sent     Answer = iota // the records follow
 	Released               // some of the range is durable already, and gone from the readout
-	NotYet                 // the readout has not got that far: ask again
+	NotYet                 // the readout has not got that far, or is blank: ask again
 	Deposed                // a newer dispatcher has taken over, or a newer run
 )
 
