@@ -87,21 +87,27 @@ func (h *host) checkUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ready := map[string]bool{}
-	for _, n := range status.Nodes {
-		ready[n.Name] = n.Alive && n.Ready
-	}
-	for _, n := range h.own {
-		if !ready[n.Name()] {
-			return api.ErrNotReady.With("%s is not ready", n.Name())
-		}
-	}
-	if status.Menu != "" {
-		return nil
+	if err := checkNodesUp(h.own, status); err != nil || status.Menu != "" {
+		return err
 	}
 	stored, err := h.putMenu(ctx, 0)
 	if err == nil {
 		_, err = h.control.SwitchMenu(ctx, stored.Version)
 	}
 	return err
+}
+
+// checkNodesUp names the first node that is not up. No run waits for one
+// that is absent or retired, so that one only has to be alive.
+func checkNodesUp(nodes []site.Node, status api.Status) error {
+	up := map[string]bool{}
+	for _, n := range status.Nodes {
+		up[n.Name] = n.Alive && (n.Ready || n.Standing == api.Absent || n.Standing == api.Retired)
+	}
+	for _, n := range nodes {
+		if !up[n.Name()] {
+			return api.ErrNotReady.With("%s is not ready", n.Name())
+		}
+	}
+	return nil
 }
