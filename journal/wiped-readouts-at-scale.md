@@ -23,21 +23,27 @@ square, and it made a wiped dispatcher as slow as its index.
 
 ## Takeovers
 
-The dispatcher must not count on a readout that may have forgotten a later term. It counts on no absent one, so it can treat
-that one's answers as lost, which the protocol must survive anyway.
+The dispatcher must not count on a readout that may have forgotten a later term. It counts on no absent one, so the
+takeover for that one can be put off.
 
 | Option | Verdict |
 |---|---|
 | Wait until the readout is made present | Built, for an operator's absences. One for spill ends as soon as the readout answers, so this alone saves nothing there |
 | One takeover in 10 s at most | The last readout to return would keep every event incomplete for up to 10 s more |
 | The same, but never wait if no other readout would stay absent | Built |
-| Send the plan meanwhile, without vouching for it | The readout would keep fragments sooner. But it would answer grants of a term that it may have promised to refuse, and that was not shown safe |
+| Send no plan meanwhile | Built, and withdrawn: see below |
+| Send no plan, but put nothing off for over 10 s | Not built. Readouts that return more than 10 s apart would cost a takeover each. One that answers just after a takeover would wait again, and a stale plan would still be followed meanwhile |
+| Send the plan meanwhile, without vouching for it | Built. A blank readout answers no grant, since it may have promised to refuse that term. That also covers one that got the plan from a peer, which used to answer |
 
-It has two costs. The readout keeps no fragments until the takeover. And it stays blank for longer, so on a small site
-the loss of a second disk in that time makes the next dispatcher wait for control's copy.
+It has two costs. The readout stays blank for longer, so on a small site the loss of a second disk in that time makes the next
+dispatcher wait for control's copy. And a wiped readout that builders reach, but the dispatcher does not, is waited for like one that is down.
 
-The dispatcher calls again at once when an answer shows that a readout lacks the plan. For a readout that is put off, that would
-be a busy loop (six calls in 0.7 ms), so blank answers are exempt.
+Sending no plan broke two things, both shown with five readouts on one machine:
+
+| Case | With no plan sent | With the plan |
+|---|---|---|
+| `kestrel up` with readout 3 recorded absent and wiped | It never became ready if it missed the first takeover, and `up` failed in 2 starts of 12 | 24 of 24 start. `up` also no longer waits for an absent node to be ready, as `run start` never did |
+| Readout 3 returns wiped while the dispatcher is paused for 6 s, and gets the plan from a peer | It never heard the stop. Its spill filled, and `status` showed 2,660 events of dead time in a run that had none | Its spill is empty, and `status` shows 0 |
 
 ## Wrong guesses
 
@@ -47,7 +53,10 @@ be a busy loop (six calls in 0.7 ms), so blank answers are exempt.
 - **That the simulation would notice a takeover that is put off for ever.** It passed 20,000 schedules, since a run drains without an
   absent readout. It now demands that all end present.
 - **That a new fault is free.** One that replaces a readout while it is absent put off a takeover in 3,422 of 100,000 schedules, and all passed.
-  But it redrew every schedule, and the default 400 lost their only block with shares, which they must have. It was not kept:
-  the other faults put off a takeover in 302 of 100,000.
+  But it redrew every schedule, and the default 400 lost their only block with shares, which they must have. Withdrawing it
+  was wrong too: the other faults put off a takeover in 302 of 100,000, and in none of the default 400. With it, 15 of them do.
+  Shares come in 694 schedules of 100,000, so any redrawing has one chance in 16 of losing them. A batch without them now goes on until it finds some.
+- **That a readout which nothing rests on can be left without the plan.** It still reports readiness, spill and dead time, and it can get a plan from a peer.
+  The simulation models none of those reports.
 - **That every planted bug would stay a bug.** An inquiry that passes for a call stalled none of 20,000 schedules, now that the inquiry itself tells
   a wiped dispatcher its term. A unit test guards that rule instead.

@@ -43,6 +43,7 @@ var faults = append([]fault{
 	{"one rack lost, another silent", loseAndSilence},
 	{"store retired", retireStore},
 	{"readout replaced", replaceReadout},
+	{"absent readout replaced", replaceAbsentReadout},
 	{"plan lost", losePlan},
 	{"menu switch", switchMenu},
 	{"change of leader", changeLeader},
@@ -218,6 +219,14 @@ func replaceReadout(w *world, lasts time.Duration) {
 	if m := pick(w, w.readouts...); len(w.readouts) > 1 && w.seen["readout replaced"] == 1 {
 		m.wipeReadout(lasts)
 	}
+}
+
+// replaceAbsentReadout brings a readout back on an empty disk before the operator makes it present.
+func replaceAbsentReadout(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts...)
+	w.operator.setStanding(m, api.Absent)
+	w.after(w.between(0, lasts/2), func() { m.wipeReadout(w.between(0, lasts/4)) })
+	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
 }
 
 func (m *machine) wipeReadout(down time.Duration) {
