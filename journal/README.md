@@ -41,5 +41,6 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
 - [many-machines.md](many-machines.md): Fills on many machines.
 - [the-tail.md](the-tail.md): Why slices were late at 480 readouts, and what cured it.
+- [wiped-readouts-at-scale.md](wiped-readouts-at-scale.md): Three costs of a blank disk that grew with the site.
 - [filing-closed-blocks.md](filing-closed-blocks.md): Keeping past fills out of the leader, and control's ceiling.
 - [production-scale.md](production-scale.md): What breaks at 30 MHz, found without 2,000 machines.

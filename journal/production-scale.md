@@ -57,6 +57,10 @@ message costs a readout 190 µs, and its bytes 0.53 s/GB.
 CPU time alone would have put the ceiling of 129 machines at over 400,000 events/s. They broke near 90,000, since the network's cost lies
 outside the processes. The speed that bare sockets had got there, given as the link's, predicts 88,000.
 
+After [the work on the tail](the-tail.md) the same costs were 1.2 to 2.2 times too high for fills on 30 to 660 machines. A new fit came within a few percent of four of them, with
+0.21 s/GB and 60 µs a message for a readout. We did not take it: one readout at 7.5 GB/s on a large machine really uses 4.0 cores, which is the old 0.53 s/GB,
+and production is sized from such machines. A planner that errs should err high.
+
 ## Two half-hour fills, neither clean
 
 The first, at 1,500 events/s with stage two about two minutes behind, lost 10,122 of 2,790,000 events as dead time after minute 23.

@@ -66,6 +66,12 @@ We first blamed the larger TCP window for that loss. It was the policy: a machin
 **What we got wrong.** A builder whose stage one is broken fails at once, so it stayed the quickest and was given the same slice until it spilled:
 1,136 ms on the dispatcher's test bench, against 28 before. A review found that. Passing it over among equals was not enough, as a second review showed,
 since it alone has credit when the others are busy. It now sits out for the patience after each drop, and costs 5 ms more than a dead builder.
+A third review had three such builders pass a slice among themselves, each back from its rest and still the quickest: 1,162 ms. A drop now also counts
+as an attempt of 500 ms, and the wait stays under 300.
+
+**The beam's last slice.** A slice got a twin only when a later one had overtaken it, and the last has none. On 659 machines one stalled link made
+that slice take 896 ms, where no other in the run took 500. If nothing later was given out and nothing is due, one twin now serves as the test.
+Twinning every stalled slice then would be simpler, but if the stores are what they all wait for it spends the whole retry budget.
 
 ## Parking unjudged
 
@@ -80,6 +86,18 @@ It answered "not yet" at once, and each builder asked again 20 ms later. By arit
 would explain why one starved machine took in only a third of its events. It now keeps a grant waiting for 250 ms. **We could not show a gain.**
 With a readout paused for 400 ms and another slowed to a third, on 262 machines, the worst residence was 780 ms against 833.
 Neither fault leaves a readout short of processor while it runs, which is the case that the change is for.
+
+## The result
+
+At full size the median residence fell from 270 to 209 ms and the worst from 1,191 to 889, with nothing spilled. The farm's machines differed too
+([many-machines.md](many-machines.md#the-second-attempt)). On one 32-core machine, in three alternating runs against `f41365d`, little changed:
+
+| Worst residence, ms | Before | After (`14c9d04`) |
+|---|---|---|
+| `stragglers.yaml` | 703, 681, 788 | 574, 578, 614 |
+| `reference.yaml` at 70,000 events/s | 372, 357, 187 | 548, 247, 302 |
+| `building.yaml` at 125,000, the edge of that machine | 3,640 with dead time, 1,101, 693 | 1,440 with spill, 978, 943 |
+| Its CPU-s/GB | 1.80, 1.83, 1.80 | 1.82, 1.82, 1.83 |
 
 ## What is left
 

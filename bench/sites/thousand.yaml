@@ -1,4 +1,5 @@
-# For 1,000 machines. From outside, destroy a store at 70 s, and cut the control leader's power at 150 s.
+# For 480 readout machines and 144 farm nodes, of which the last step kills a tenth.
+# From outside, destroy a store at about 95 s, and cut the control leader's power at about 175 s.
 name: thousand
 seed: 1000
 rate: 200000
@@ -13,5 +14,5 @@ steps:
   - {at: 18s, do: pause, role: farm, count: 1, for: 4s, every: 5s}
   - {at: 30s, do: hold_stage2, for: 60s}
   - {at: 50s, do: switch_menu}
-  - {at: 120s, do: kill, role: farm, count: 47, for: 20s}
+  - {at: 120s, do: kill, role: farm, count: 15, for: 20s}
 expect: {dead_time: 0, max_residence: 1s, shed: none, spill: none}

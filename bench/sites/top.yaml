@@ -7,7 +7,7 @@ buffer_bytes: 6GiB
 spill_bytes: 1GiB
 beam:
   - {for: 15s, rate: 0.05, to: 1.0}
-  - {for: 30s, rate: 1.0}
+  - {for: 70s, rate: 1.0}
 steps:
   - {at: 18s, do: kill, role: farm, count: 1, for: 4s, every: 10s}
   - {at: 23s, do: pause, role: farm, count: 1, for: 4s, every: 10s}
