@@ -195,7 +195,11 @@ func TestLostReadoutMustBeAllowed(t *testing.T) {
 	b.Replace(parcel.Verdict{Range: ids.Range{First: 290, End: 300}, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 
 	c := config(run, run.Serve(t))
-	wantViolation(t, mustRun(t, c), fmt.Sprintf("event %d lacks boards %d-23, all of a readout", v.First, lost.FirstBoard))
+	refused := mustRun(t, c)
+	wantViolation(t, refused, fmt.Sprintf("event %d lacks boards %d-23, all of a readout", v.First, lost.FirstBoard))
+	if refused.Found != 1 {
+		t.Errorf("what did arrive is intact, but the audit found %q", refused.Violations)
+	}
 	c.ReadoutLost = true
 	if r := mustRun(t, c); r.Found > 0 || r.Totals.DeadTime != 10 {
 		t.Errorf("%+v", r)

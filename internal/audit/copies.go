@@ -89,5 +89,6 @@ func (b *blockAudit) asGenerated(stored *event.Event, v *parcel.Verdict) bool {
 	for _, board := range lost {
 		made.Offsets[board] = event.Absent
 	}
-	return b.ReadoutLost && len(lost) > 0 && bytes.Equal(stored.AppendTo(nil), made.AppendTo(nil))
+	// A loss that is not allowed is reported once, by checkIncomplete.
+	return (b.ReadoutLost && len(lost) > 0 || b.beyondSpoiling(stored.ID, lost)) && bytes.Equal(stored.AppendTo(nil), made.AppendTo(nil))
 }

@@ -53,7 +53,7 @@ func (b *shareAudit) checkDrop(v *parcel.Verdict) {
 // the generator spoiled it that way.
 func (b *shareAudit) checkInjection(id uint64, v *parcel.Verdict) {
 	bad := b.Source.Bad(id)
-	broken := bad.Kind == beam.Corrupt || bad.Kind == beam.Missing
+	broken := spoils(bad.Kind)
 	trapped := (bad.Kind == beam.Poison || bad.Kind == beam.Fatal) &&
 		slices.ContainsFunc(b.menu.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" })
 	switch {
@@ -70,7 +70,7 @@ func (b *shareAudit) checkInjection(id uint64, v *parcel.Verdict) {
 
 func (b *blockAudit) checkIncomplete(id uint64, v *parcel.Verdict, broken bool, board uint16) {
 	want := b.lostBoards(v)
-	if len(want) > 0 && !b.ReadoutLost && (len(want) > 1 || !broken) {
+	if !b.ReadoutLost && b.beyondSpoiling(id, want) {
 		b.violate("event %d lacks boards %s, all of a readout that is not known to have been lost (see --readout-lost)", id, archive.BoardsText(want))
 		return
 	}
@@ -86,6 +86,13 @@ func (b *blockAudit) checkIncomplete(id uint64, v *parcel.Verdict, broken bool, 
 	if !slices.Equal(v.Boards, want) {
 		b.violate("event %d is incomplete in boards %s, but those spoiled or lost are %s", id, archive.BoardsText(v.Boards), archive.BoardsText(want))
 	}
+}
+
+func spoils(kind beam.BadKind) bool { return kind == beam.Corrupt || kind == beam.Missing }
+
+// beyondSpoiling reports whether an event lacks more readouts' boards than a spoiled fragment explains.
+func (b *blockAudit) beyondSpoiling(id uint64, lost []uint16) bool {
+	return len(lost) > 1 || len(lost) == 1 && !spoils(b.Source.Bad(id).Kind)
 }
 
 // lostBoards is the boards of every readout that v lacks altogether.

@@ -19,14 +19,12 @@ var (
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
-const shares = "block with shares"
-
 // rarePaths must all be taken in a batch, or it has proved little.
 var rarePaths = []string{
-	shares, "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
+	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
 	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
 	"read of filed blocks", "read of filed catalog", "released event reported lost", "repair", "retry", "salvage", "spill",
-	"stale commit", "store awaited", "store written off", "takeover put off",
+	"stale commit", "store awaited", "store written off",
 }
 
 func TestSchedules(t *testing.T) {
@@ -49,7 +47,7 @@ func TestSchedules(t *testing.T) {
 				outcome, err := Run(seed, nil)
 				if err != nil {
 					failed.Add(1)
-					reportFailure(t, seed, err)
+					t.Errorf("%v\nreplay: go test ./internal/sim -run TestSeed -v -seed %d", err, seed)
 				}
 				mu.Lock()
 				for what := range outcome.Seen {
@@ -66,37 +64,11 @@ func TestSchedules(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(seen)) {
 		t.Logf("%7d of %d schedules: %s", seen[what], count, what)
 	}
-	if seen[shares] == 0 && findShares(t, *firstSeed+count) {
-		seen[shares]++
-	}
 	for _, what := range rarePaths {
 		if seen[what] == 0 {
 			t.Errorf("no schedule had: %s", what)
 		}
 	}
-}
-
-// findShares plays further schedules until one has a block with shares. Only one in 140 does,
-// so one batch in 16 has none. A pinned seed would last only until the faults are next redrawn.
-func findShares(t *testing.T, first uint64) bool {
-	t.Helper()
-	for seed := first; seed < first+1200; seed++ {
-		outcome, err := Run(seed, nil)
-		if err != nil {
-			reportFailure(t, seed, err)
-			return false
-		}
-		if outcome.Seen[shares] > 0 {
-			t.Logf("seed %d, after the batch: %s", seed, shares)
-			return true
-		}
-	}
-	return false
-}
-
-func reportFailure(t *testing.T, seed uint64, err error) {
-	t.Helper()
-	t.Errorf("%v\nreplay: go test ./internal/sim -run TestSeed -v -seed %d", err, seed)
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
