@@ -14,17 +14,20 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
-	schedules = flag.Uint64("schedules", 400, "how many schedules the batch has")
+	schedules = flag.Uint64("schedules", 1600, "how many schedules the batch has")
 	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
+
+// leastEvery is how seldom a rare path may be taken. A batch is several times as long, so that chance counts for little.
+const leastEvery = 400
 
 // rarePaths must all be taken in a batch, or it has proved little.
 var rarePaths = []string{
 	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
 	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
 	"read of filed blocks", "read of filed catalog", "released event reported lost", "repair", "retry", "salvage", "spill",
-	"stale commit", "store awaited", "store written off",
+	"stale commit", "store awaited", "store written off", "takeover put off",
 }
 
 func TestSchedules(t *testing.T) {
@@ -58,15 +61,15 @@ func TestSchedules(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if t.Failed() || count < 400 {
+	if t.Failed() || count < leastEvery {
 		return
 	}
 	for _, what := range slices.Sorted(maps.Keys(seen)) {
 		t.Logf("%7d of %d schedules: %s", seen[what], count, what)
 	}
 	for _, what := range rarePaths {
-		if seen[what] == 0 {
-			t.Errorf("no schedule had: %s", what)
+		if uint64(seen[what]) < count/leastEvery {
+			t.Errorf("only %d of %d schedules had: %s", seen[what], count, what)
 		}
 	}
 }
