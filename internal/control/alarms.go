@@ -61,7 +61,7 @@ func (list *alarmList) ofLoss(s *api.Status) {
 func (list *alarmList) ofNodes(s *api.Status) {
 	silent, answering := map[site.Role][]string{}, map[site.Role]int{}
 	racks := map[int]bool{}
-	var absent []string
+	var absent, unreached []string
 	for _, n := range s.Nodes {
 		switch {
 		case n.Standing != api.Present:
@@ -72,6 +72,9 @@ func (list *alarmList) ofNodes(s *api.Status) {
 			silent[n.Role] = append(silent[n.Role], n.Name)
 		default:
 			answering[n.Role]++
+			if n.Metrics["uncalled_s"] >= aliveFor.Seconds() {
+				unreached = append(unreached, n.Name)
+			}
 			if n.Role == site.Store {
 				racks[n.Rack] = true
 			}
@@ -86,6 +89,8 @@ func (list *alarmList) ofNodes(s *api.Status) {
 	}
 	running := s.Run != nil && !s.Run.Ended
 	ofRole(site.Readout, running, "No event can be built without it, and the other readouts spill to disk. Restart it, or go on without its boards with `kestrel node absent`.")
+	list.raise(running && len(unreached) > 0, api.Critical, "readout_unreached", "Running, but not reached by a dispatcher: "+someOf(unreached),
+		"Events may wait for it, or be built without it. Restart any silent readout, and check the network between the readouts.")
 	ofRole(site.Farm, running && answering[site.Farm] == 0, "Other farm nodes take over its work. Restart it, or take it off the list with `kestrel node retire`.")
 	ofRole(site.Store, len(racks) < 2, "Writes need stores in two racks, and its copies are made again elsewhere. Restart it, or replace its disk.")
 	ofRole(site.Control, false, "Restart it; an empty disk will do. Without a majority of control nodes the beam goes on, but stage two stops.")

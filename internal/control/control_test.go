@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -258,6 +259,20 @@ func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
 	}
 	if a := status.Alarms; len(a) < 2 || a[0].Name != "dead_time" || a[len(a)-1].Name != "stage2_held" {
 		t.Errorf("the alarms are %+v", a)
+	}
+}
+
+func TestAReadoutThatNoDispatcherReachesRaisesAnAlarm(t *testing.T) {
+	c := newCluster(t)
+	c.startRun()
+	for uncalledS, want := range map[float64]bool{1: false, 6: true} {
+		c.beat(site.Readout, telemetry.Snapshot{Gauges: map[string]float64{"uncalled_s": uncalledS}})
+		alarms := must(c.reader.Status(t.Context())).Alarms
+		if slices.ContainsFunc(alarms, func(a api.Alarm) bool {
+			return a.Name == "readout_unreached" && strings.Contains(a.Message, "readout-0")
+		}) != want {
+			t.Errorf("after %v s without a call the alarms are %+v", uncalledS, alarms)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // shownMetrics is what the list of nodes gives for each, kept short since a site
 // has thousands.
 var shownMetrics = map[site.Role]struct{ gauges, rates []string }{
-	site.Readout: {[]string{"memory_fill", "spill_fill", "oldest_age_ms"}, []string{"events_in"}},
+	site.Readout: {[]string{"memory_fill", "spill_fill", "oldest_age_ms", "uncalled_s"}, []string{"events_in"}},
 	site.Farm:    {nil, []string{"events_built", "stage2_events"}},
 	site.Store:   {[]string{"buffer_fill"}, []string{"bytes_written"}},
 }

@@ -113,6 +113,14 @@ func (k *Keeper) whomToInquireOf(now time.Time) Callees {
 // Leading reports whether this readout is the dispatcher.
 func (k *Keeper) Leading() bool { return k.role == leading }
 
+// Uncalled is how long this readout has gone without a dispatcher's call, unless it is the dispatcher.
+func (k *Keeper) Uncalled(now time.Time) time.Duration {
+	if k.role == leading {
+		return 0
+	}
+	return now.Sub(k.called)
+}
+
 // BlockLimit is the first block that may not be given out yet.
 func (k *Keeper) BlockLimit() uint64 {
 	switch settings := k.record.Plan.Settings; {

@@ -214,3 +214,18 @@ func TestAWipedReadoutIsNeverPresentInATermFromBeforeItsReturn(t *testing.T) {
 		t.Errorf("readout 1's change is lost: %+v", p.Settings)
 	}
 }
+
+func TestAReadoutKnowsHowLongNoDispatcherHasCalled(t *testing.T) {
+	r := newReadouts(4)
+	r.pass(10 * time.Second)
+	for i, k := range r.keepers {
+		if uncalled := k.Uncalled(r.now); uncalled > time.Second {
+			t.Errorf("readout %d of a sound site has had no call for %v", i, uncalled)
+		}
+	}
+	r.down[0] = true
+	r.restart(2, Record{}) // it asks its peers for the plan, which is no call to them
+	if r.pass(10 * time.Second); r.keepers[2].Uncalled(r.now) < 9*time.Second || r.keepers[3].Uncalled(r.now) < 9*time.Second {
+		t.Errorf("with no dispatcher, the last calls were %v and %v ago", r.keepers[2].Uncalled(r.now), r.keepers[3].Uncalled(r.now))
+	}
+}

@@ -184,7 +184,7 @@ func (a *agreement) run(ctx context.Context) {
 			}
 		}
 		for a.view().callees == callees && ctx.Err() == nil {
-			a.update(func(*plan.Keeper, time.Time) {})
+			a.update(func(k *plan.Keeper, now time.Time) { a.Metrics.Gauge("uncalled_s").Set(k.Uncalled(now).Seconds()) })
 			pace.Sleep(ctx, stepEvery)
 		}
 		stop()
