@@ -86,6 +86,9 @@ It also doubled their slices, which nearly halves each readout's messages, to 48
 | 500 | The same | 300,000 | 70 s | 1,160 ms, 120 spilled | We expected an easy pass, and did not keep the trace |
 | 130 | 60 | 92,000; 85,000 | 70 s | 1,515 ms; passed, 436 ms | One readout's machine was slow for 6 s. The site recovered in 5 s more |
 | 130 | 60, with 5 machines swapped out | 97,000 | 70 s | Passed, 833 ms | 95% of the long waits were for one readout, which had been unremarkable before |
+| 30 | 14 | 25,000 | 70 s | 67% dead time; 5.7% with another machine for the dispatcher | We suspected the last fixes. The commit before them lost 36% and 18%, so it was this cluster's machines |
+| 30 | The same | 22,000 | 70 s | Passed, 440 ms | Against this rate, every larger size is over 90% of linear by machines. The manual takes the stricter 25,000 |
+| 30 | 480, on 14 machines | 4,000 | 70 s | Passed, 760 ms | The last commit, with 480 readouts starting blank |
 
 **Choosing machines helps little.** We thought that a machine was fast or slow. It is slow for a while, presumably when its host is busy, and each
 run had a new slowest readout. What helped was room: at 470,000 events/s, second cores for the readouts did more than 96 more readouts.

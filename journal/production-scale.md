@@ -61,11 +61,15 @@ After [the work on the tail](the-tail.md) the same costs were 1.2 to 2.2 times t
 0.21 s/GB and 60 µs a message for a readout. We did not take it: one readout at 7.5 GB/s on a large machine really uses 4.0 cores, which is the old 0.53 s/GB,
 and production is sized from such machines. A planner that errs should err high.
 
-## Two half-hour fills, neither clean
+## The half-hour fills
 
 The first, at 1,500 events/s with stage two about two minutes behind, lost 10,122 of 2,790,000 events as dead time after minute 23.
 Benchmarks were using the same disk, and stores took up to 3 s to confirm; that is the likely cause, and it was not proved.
 
 The second had a machine to itself, and we sized it wrongly: we guessed that stage two would clear three minutes of backlog in the
 2 s that it was given, and it cleared about one. So it shows flat memory under a deep backlog, and the ladder to its end, but not a fill that
-passes. Its figures are in `docs/capacity.md`. A passing half hour needs stage two to run about 10 s in every 180.
+passes: at 3,000 events/s the backlog grew to 21 minutes, and after 29 minutes 38,684 of 5,430,000 events became dead time.
+
+Switching stage two on and off was the mistake, since its speed when on depends on the machine. The third fill holds it once, for five minutes, and
+gives it a cost at which four workers just keep pace, so the backlog stands by itself. That passed twice, on two seeds and commits, with worst residences
+of 183 and 184 ms. A run between those was lost with its machine; it was clean when last seen, at 14 minutes. The figures are in `docs/capacity.md`.

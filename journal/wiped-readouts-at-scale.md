@@ -55,8 +55,11 @@ Sending no plan broke two things, both shown with five readouts on one machine:
 - **That a new fault is free.** One that replaces a readout while it is absent put off a takeover in 3,422 of 100,000 schedules, and all passed.
   But it redrew every schedule, and the default 400 lost their only block with shares, which they must have. Withdrawing it
   was wrong too: the other faults put off a takeover in 302 of 100,000, and in none of the default 400. With it, 15 of them do.
-  Shares come in 694 schedules of 100,000, so any redrawing has one chance in 16 of losing them. A batch without them now goes on until it finds some.
+  Shares come in 694 schedules of 100,000, so any redrawing has one chance in 16 of losing them. Playing on until some turned up was looser, as a review showed:
+  it caught a tenfold drop a third of the time, where the old rule caught three quarters. A batch now has 1,600 schedules, and must take each rare path four times.
 - **That a readout which nothing rests on can be left without the plan.** It still reports readiness, spill and dead time, and it can get a plan from a peer.
   The simulation models none of those reports.
+- **That a readout which answers control is well.** On real machines, one that only the dispatcher could not reach showed as up while nothing was built.
+  Readouts now report how long they have gone without a dispatcher's call, and control raises `readout_unreached`.
 - **That every planted bug would stay a bug.** An inquiry that passes for a call stalled none of 20,000 schedules, now that the inquiry itself tells
   a wiped dispatcher its term. A unit test guards that rule instead.
