@@ -113,9 +113,9 @@ func (k *Keeper) whomToInquireOf(now time.Time) Callees {
 // Leading reports whether this readout is the dispatcher.
 func (k *Keeper) Leading() bool { return k.role == leading }
 
-// Uncalled is how long this readout has gone without a dispatcher's call, unless it is the dispatcher.
+// Uncalled is how long this readout has gone without a dispatcher's call, unless it is the one that calls.
 func (k *Keeper) Uncalled(now time.Time) time.Duration {
-	if k.role == leading {
+	if k.role != following {
 		return 0
 	}
 	return now.Sub(k.called)

@@ -229,3 +229,14 @@ func TestAReadoutKnowsHowLongNoDispatcherHasCalled(t *testing.T) {
 		t.Errorf("with no dispatcher, the last calls were %v and %v ago", r.keepers[2].Uncalled(r.now), r.keepers[3].Uncalled(r.now))
 	}
 }
+
+func TestADispatcherThatTakesOverAnewDoesNotCountAsUncalled(t *testing.T) {
+	r := newReadouts(4)
+	r.pass(30 * time.Second)
+	r.down[3] = true
+	r.restart(2, Record{})
+	r.pass(time.Second)
+	if k := r.keepers[0]; k.role != asking || k.Uncalled(r.now) > 0 {
+		t.Errorf("in role %d it has had no call for %v", k.role, k.Uncalled(r.now))
+	}
+}
