@@ -79,7 +79,7 @@ It also doubled their slices, which nearly halves each readout's messages, to 48
 | 660 | 480 | 200,000 | 180 s | **Passed, 889 ms** | The worst slice, at 49 s, needed four attempts. The mass kill, the store and the leader did not show in the worst residence |
 | 500 | 192 | 350,000 | 30 s | Passed, 994 ms | A third of all slices waited over 100 ms for one readout, which was 99% busy. The median was 53% |
 | 659 | 264 | 470,000 | 30 s | 57% dead time | Six one-core readouts at 100%, with a median of 54% |
-| 659 | 168, most on two cores | 470,000 | 30 s | 2.1% dead time | 492 ms for 30 s. Then one machine went from 63% to 97% at the same load |
+| 659 | 168, most on two cores | 470,000 | 30 s | 2.1% dead time | 492 ms for the first 15 s at full rate. Then one machine went from 63% to 97% at the same load |
 | 659 | The same, with 12 machines swapped out | 400,000 | 30 s | Passed, 974 ms | 458 ms but for the beam's last slice, which could get no twin. Fixed |
 | 659 | The same | 450,000 | 70 s | **Passed, 440 ms** | |
 | 500 | 192, with 15 slow machines kept off | 360,000 | 70 s | 54% dead time | Other machines were the slowest now |
@@ -88,7 +88,7 @@ It also doubled their slices, which nearly halves each readout's messages, to 48
 | 130 | 60, with 5 machines swapped out | 97,000 | 70 s | Passed, 833 ms | 95% of the long waits were for one readout, which had been unremarkable before |
 | 30 | 14 | 25,000 | 70 s | 67% dead time; 5.7% with another machine for the dispatcher | We suspected the last fixes. The commit before them lost 36% and 18%, so it was this cluster's machines |
 | 30 | The same | 22,000 | 70 s | Passed, 440 ms | Against this rate, every larger size is over 90% of linear by machines. The manual takes the stricter 25,000 |
-| 30 | 480, on 14 machines | 4,000 | 70 s | Passed, 760 ms | The last commit, with 480 readouts starting blank |
+| 30 | 480, on 14 machines | 4,000 | 70 s | Passed, 760 ms | At `7136c83`, with 480 readouts starting blank |
 
 **Choosing machines helps little.** We thought that a machine was fast or slow. It is slow for a while, presumably when its host is busy, and each
 run had a new slowest readout. What helped was room: at 470,000 events/s, second cores for the readouts did more than 96 more readouts.

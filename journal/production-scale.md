@@ -54,8 +54,15 @@ Its costs were first fitted to two fills on 129 machines, assuming that a messag
 fill on 500 machines tested that: the farm was within 4%, but readouts used 52 cores where 32 were planned. With that fill in the fit, a
 message costs a readout 190 µs, and its bytes 0.53 s/GB.
 
+| Cores in use, planned / measured (* in the fit) | Readout | Farm | Store |
+|---|---|---|---|
+| 25,000/s, 129 machines, 480 readouts | 18.6 / 18.9* | 5.8 / 5.9* | 0.67 / 0.70* |
+| 75,000/s, 129 machines, 60 readouts | 9.2 / 9.3* | 10.1 / 10.3* | 0.94 / 0.95* |
+| 100,000/s, 500 machines, 480 readouts | 51.4 / 52.5* | 22.2 / 21.4 | not compared |
+| 70,000/s, 128 machines, 60 readouts | 8.7 / 9.6 | 9.6 / 10.2 | 0.91 / 1.23 |
+
 CPU time alone would have put the ceiling of 129 machines at over 400,000 events/s. They broke near 90,000, since the network's cost lies
-outside the processes. The speed that bare sockets had got there, given as the link's, predicts 88,000.
+outside the processes. The speed that bare sockets had got there, 1.55 Gbit/s, given as the link's, predicts 88,000.
 
 After [the work on the tail](the-tail.md) the same costs were 1.2 to 2.2 times too high for fills on 30 to 660 machines. A new fit came within a few percent of four of them, with
 0.21 s/GB and 60 µs a message for a readout. We did not take it: one readout at 7.5 GB/s on a large machine really uses 4.0 cores, which is the old 0.53 s/GB,
