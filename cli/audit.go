@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/archive"
-	"valmont.example/kestrel/internal/audit"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/audit"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -7,9 +7,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/archive"
-	"valmont.example/kestrel/internal/export"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/export"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func init() { commands = append(commands, newExportCommand) }

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/judge"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func init() { commands = append(commands, newHistoryCommand) }

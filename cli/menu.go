@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/reco"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/trigger"
 )
 

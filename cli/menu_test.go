@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/reco"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/reco"
 )
 
 func TestMenuCommands(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/archive"
-	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/scenario"
-	"valmont.example/kestrel/internal/trial"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/trial"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // trialSample says which events a menu is tried on.

@@ -10,10 +10,10 @@ import (
 
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/farm"
-	"valmont.example/kestrel/internal/fill/janitor"
-	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/harness/fill/janitor"
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store"
 )
 

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/capacity"
+	"valmont.example/kestrel/internal/offline/capacity"
 )
 
 func init() { commands = append(commands, newPlanCommand) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // commandGroup is a command that only holds others. Unlike a bare cobra command,

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/archive"
-	"valmont.example/kestrel/internal/archive/archivetest"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
 )
 
 func capturedCommand(t *testing.T) (cmd *cobra.Command, out, notices *bytes.Buffer) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/archive"
-	"valmont.example/kestrel/internal/replay"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func init() { commands = append(commands, newReplayCommand) }

@@ -16,9 +16,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/judge"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 )
 

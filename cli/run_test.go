@@ -8,12 +8,12 @@ import (
 	"sync"
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/control"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 // startControlAlone runs a real control node, among nodes that only send heartbeats.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/fill"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/fill"
+	"valmont.example/kestrel/internal/harness/scenario"
 )
 
 func init() { commands = append(commands, newScenarioCommand) }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/control/web"
-	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -3,7 +3,7 @@ package cli
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {

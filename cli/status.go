@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/control/view"
 	"valmont.example/kestrel/internal/control/web"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 func init() { commands = append(commands, newStatusCommand) }

@@ -7,7 +7,7 @@
 together, with every byte written and every fragment's own CRC checked.
 
 The figures are from a 32-vCPU AMD EPYC (Zen 5) virtual machine that was doing other work at the time, so treat a
-difference of under 20% as noise. Benchmarks are in `internal/beam` (`go test -bench . -cpu 1,32`), with 30 boards to a
+difference of under 20% as noise. Benchmarks are in `internal/emulator/beam` (`go test -bench . -cpu 1,32`), with 30 boards to a
 readout and fragments of 250 bytes; each figure is the median of five runs.
 
 ## Making fragments

@@ -47,7 +47,7 @@ Three traps showed while designing this, and the first two have tests of their o
 
 ## Cost
 
-`go test -run - -bench . ./internal/ledger`, on a shared 32-core AMD EPYC. The load is 30 MHz as
+`go test -run - -bench . ./internal/control/ledger`, on a shared 32-core AMD EPYC. The load is 30 MHz as
 1,000 segments a second of 40 interleaved slices each. It covers the ledger and the encoding of its records, not HTTP or etcd.
 
 | | Backlog of 100,000 segments | 2,000,000 (`-backlog`) |

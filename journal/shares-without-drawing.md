@@ -23,7 +23,7 @@ removed so that this check can demand zero:
 
 ```
 GOARCH=arm64 go build -gcflags=-S ./detector ./internal/{exact,reco,collision} 2>&1 | grep -cE 'FN?M(ADD|SUB)'
-GOARCH=arm64 go test -exec qemu-aarch64 ./internal/reco -run SameBits
+GOARCH=arm64 go test -exec qemu-aarch64 ./internal/selection/reco -run SameBits
 ```
 
 The second compares digests of a whole library, and of every table made from it, with those from amd64.

@@ -1,7 +1,7 @@
 # Wiped readouts at scale
 
 The simulation has four readouts at most, so it hid three costs of a blank disk that grow with the site. The figures are for 480
-keepers on a perfect network and a simulated clock, as in `internal/plan/wiped_test.go`.
+keepers on a perfect network and a simulated clock, as in `internal/readout/plan/wiped_test.go`.
 
 | Case | Before | After |
 |---|---|---|

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/bench/internal/fabric"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/plan"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/readout/plan"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // host is one machine of the site. The first has all the readouts and control.

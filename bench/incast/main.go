@@ -15,7 +15,7 @@ import (
 	"syscall"
 
 	"valmont.example/kestrel/bench/internal/fabric"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
 )
 
 type options struct {

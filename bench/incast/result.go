@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/bench/internal/fabric"
-	"valmont.example/kestrel/internal/fill"
-	"valmont.example/kestrel/internal/fill/fault"
+	"valmont.example/kestrel/internal/harness/fill"
+	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
 )
 

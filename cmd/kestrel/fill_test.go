@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"valmont.example/kestrel/internal/fill"
+	"valmont.example/kestrel/internal/harness/fill"
 )
 
 func (s scratch) report(name string) (report fill.Report) {

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/archive"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // rejectedUnder lists the newest run's stage-one rejections under a menu.

@@ -15,8 +15,8 @@ import (
 
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/control/web"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 // Run is a control node. It returns when ctx ends.

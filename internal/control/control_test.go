@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/scenario"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // memory is a quorum.Store that a test can depose.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
-	"valmont.example/kestrel/internal/ledger"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"unicode"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 )
 

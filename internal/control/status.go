@@ -3,10 +3,10 @@ package control
 import (
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ledger"
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // shownMetrics is what the list of nodes gives for each, kept short since a site

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ledger"
-	"valmont.example/kestrel/internal/menu"
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/stagetwo"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/store/storeclient"
 )
 
 // Run is one farm node, until ctx ends.

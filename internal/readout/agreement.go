@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/plan"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const stepEvery = 100 * time.Millisecond

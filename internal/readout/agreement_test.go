@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/plan"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 // A dispatcher acts on the view that it last adopted. However long the next one

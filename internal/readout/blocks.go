@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const reportEvery = 50 * time.Millisecond

@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/readout/plan"
 )
 
 const (

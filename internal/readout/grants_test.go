@@ -7,14 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/plan"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 func TestAPieceEndsWithinItsGrant(t *testing.T) {

@@ -10,14 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/beam"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 // spareBytes comes on top of the readout buffer, for pages that are partly filled.

@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 // callTimeout bounds a write to a peer, and the wait for an answer that needs no work.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"valmont.example/kestrel/internal/durable"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/util/durable"
 )
 
 // The plan file is one line of magic, version and the XXH3 of the rest, then the record as JSON.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/plan"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/plan"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/readout/plan"
 )
 
 // session runs a dispatch.Dispatcher for one term and one run. It begins before

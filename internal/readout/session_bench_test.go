@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/dispatch/dispatchtest"
-	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
 )
 
 var benchKey = make([]byte, 32)

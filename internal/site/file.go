@@ -12,8 +12,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"valmont.example/kestrel/internal/durable"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/util/durable"
 )
 
 // file is the YAML form of a site.

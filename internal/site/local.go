@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
 )
 
 // Local lays the scenario's cluster out on this machine, with its files under dir.

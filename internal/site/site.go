@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
 )
 
 // Role is the job of one process.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
 )
 
 const large = `dir: /var/lib/kestrel

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // newsGap is the least time between two calls to the ledger.

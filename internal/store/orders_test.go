@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/storetest"

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/shelf"
 )

@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"time"
 
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // patrolRest is the pause before each pass of the background scrub.

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/shelf"
-	"valmont.example/kestrel/internal/storewire"
 )
 
 const (

@@ -12,17 +12,17 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/shelf"
-	"valmont.example/kestrel/internal/storeclient"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Run is the store node. It returns when ctx ends, with its open segments sealed.

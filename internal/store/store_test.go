@@ -14,16 +14,16 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment"
-	"valmont.example/kestrel/internal/segment/segmenttest"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/format/segment/segmenttest"
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/store/storeclient"
 	"valmont.example/kestrel/internal/store/storetest"
-	"valmont.example/kestrel/internal/storeclient"
-	"valmont.example/kestrel/internal/storewire"
 )
 
 const (

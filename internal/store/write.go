@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/shelf"
-	"valmont.example/kestrel/internal/storewire"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
-	"valmont.example/kestrel/internal/credentials"
+	"valmont.example/kestrel/internal/proto/credentials"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"valmont.example/kestrel/internal/durable"
+	"valmont.example/kestrel/internal/util/durable"
 )
 
 // disk is a member's etcd folder. Membership never changes, so the member and

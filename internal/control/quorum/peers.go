@@ -11,8 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
 )
 
 // The peer port carries etcd's own traffic and these two calls.

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 )
 

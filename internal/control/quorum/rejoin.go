@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Tone says how a thing should look. Alarms decide it; the view has no limits of its own.

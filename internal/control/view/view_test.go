@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 

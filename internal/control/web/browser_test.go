@@ -11,7 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/proto/link"
 )
 
 type browser struct {

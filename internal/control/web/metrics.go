@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"valmont.example/kestrel/internal/api"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // metricsHandler exports the whole cluster, so Prometheus scrapes a few control

@@ -17,10 +17,10 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
-	"valmont.example/kestrel/internal/api"
 	"valmont.example/kestrel/internal/control/view"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
 )
 

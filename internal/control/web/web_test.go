@@ -14,11 +14,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/link"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const markup = `<img src=x onerror="document.title='run'">`

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/judge"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 type stage uint8

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment/segmenttest"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment/segmenttest"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/store"
+	"valmont.example/kestrel/internal/store/storeclient"
 	"valmont.example/kestrel/internal/store/storetest"
-	"valmont.example/kestrel/internal/storeclient"
 )
 
 // The dispatcher gives no twin to a slice that is reported to be in stage one.

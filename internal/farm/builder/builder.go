@@ -9,14 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/judge"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/storeclient"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Builder is the building half of a farm node.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 const (

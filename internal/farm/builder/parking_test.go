@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/store/storeclient"
 )
 
 func TestOnlyStageOnesOwnSlownessParksEventsUnjudged(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/plan"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 const (

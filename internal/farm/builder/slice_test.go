@@ -7,10 +7,10 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/parcel"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
 )
 
 func TestWhatASheetSaysOfAnEvent(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/judge"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/readout/dispatch"
 )
 
 // slot is one slice's memory, in the arena that the judging processes can read.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // trace is where an attempt's time went.

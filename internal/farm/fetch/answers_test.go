@@ -13,13 +13,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/credentials"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/scenario"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/site/node"
 )
 
 // answer is a readout's record of an event, and what the network makes of it. With none, the event is released.

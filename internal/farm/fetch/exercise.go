@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // exerciseEvents is about what a slice has.

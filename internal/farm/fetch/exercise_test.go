@@ -3,7 +3,7 @@ package fetch
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 func TestALinkCarriesAPieceOfPaddingBeforeItCountsAsUp(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 var noneBusy ids.Range

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // The reasons for which a slice cannot be built.

@@ -7,9 +7,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // askAgainAfter is the pause before a readout that has not got so far is asked again.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/link"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // source is the link to one readout.

@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error) {

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // These bound a task's memory, whatever the size of its segments.

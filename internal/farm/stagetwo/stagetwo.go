@@ -14,15 +14,15 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/judge"
-	"valmont.example/kestrel/internal/menu"
-	"valmont.example/kestrel/internal/pace"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (

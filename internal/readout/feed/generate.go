@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/beam"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/beam"
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/scenario"
-	"valmont.example/kestrel/internal/telemetry"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func must(t testing.TB, err error) {

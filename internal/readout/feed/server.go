@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/pace"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Once a stop has been requested, a run ends at its last mark after this long

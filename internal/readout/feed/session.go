@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (

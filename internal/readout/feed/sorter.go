@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/beam"
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 

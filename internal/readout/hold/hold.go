@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // ErrClosed is returned by a Hold that has been closed.

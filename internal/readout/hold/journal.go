@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/durable"
+	"valmont.example/kestrel/internal/util/durable"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold/book"
-	"valmont.example/kestrel/internal/wire"
 )
 
 // The limits of one Read, which bound its Scratch.

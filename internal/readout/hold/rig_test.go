@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/telemetry"
-	"valmont.example/kestrel/internal/wire"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // rig is a hold whose event id comes at id milliseconds. Tests that use time run

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"valmont.example/kestrel/internal/durable"
-	"valmont.example/kestrel/internal/pace"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/util/durable"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 

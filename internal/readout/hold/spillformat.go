@@ -15,7 +15,7 @@ import (
 	"syscall"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 

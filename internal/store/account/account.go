@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 type state uint8

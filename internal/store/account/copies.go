@@ -3,8 +3,8 @@ package account
 import (
 	"slices"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // copies is the ledger's copy orders.

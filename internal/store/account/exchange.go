@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // maxOfferedRanges keeps a request to a few megabytes of JSON.

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"path"
 
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/disk"
 )
 

@@ -1,10 +1,10 @@
 package shelf
 
 import (
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/ids"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // partList is the IDs of a buffer segment's sheets, as the ledger wants them.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"sync"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // How far, in percent, each kind of write may fill the buffer. Only stage two

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/disk"
 )
 

@@ -17,10 +17,10 @@ import (
 	"strings"
 	"sync"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const sealedSuffix, openSuffix, scratchSuffix = ".seg", ".open", ".tmp"

@@ -12,13 +12,13 @@ import (
 	"syscall"
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/parcel"
-	"valmont.example/kestrel/internal/segment"
-	"valmont.example/kestrel/internal/segment/segmenttest"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/format/segment/segmenttest"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/disk/disktest"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // news is an Observer that keeps the current state.

@@ -10,14 +10,14 @@ import (
 	"sync"
 	"testing"
 
-	"valmont.example/kestrel/internal/api"
-	"valmont.example/kestrel/internal/segment"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/shelf"
-	"valmont.example/kestrel/internal/storeclient"
-	"valmont.example/kestrel/internal/telemetry"
+	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Racks is how many racks the stores are dealt over.

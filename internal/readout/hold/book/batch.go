@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // Batch is the records of consecutive events, written together. It is the unit

@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // Hooks tell the book's owner what to do. All must be set.

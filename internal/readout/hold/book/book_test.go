@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/ids"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // model follows a book event by event. Event id comes at id milliseconds.

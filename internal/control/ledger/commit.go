@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Commit accepts a task's output and frees its inputs, if its lease is alive.
+// Output that is not what the task asked for fails the task.
+func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
+	l.now = now
+	if commit.Segment.Name == commit.Lease && commit.Segment.Kind != segment.Buffer && l.segments[commit.Segment] != nil {
+		return nil // a repeat
+	}
+	held := l.tasks.leases[commit.Lease]
+	if held == nil || held.seg != nil && held.seg.Gone {
+		return api.ErrLeaseLost
+	}
+	written := byBlock{}
+	stores, err := l.checkCommit(commit, held, written)
+	if err != nil {
+		l.Fail(api.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
+		return err
+	}
+	delete(l.tasks.leases, commit.Lease)
+	s := &seg{id: commit.Segment, segRecord: segRecord{Order: l.next(), Blocks: written.keys()}}
+	for _, st := range stores {
+		l.attachWritten(s, st, commit.Lease)
+	}
+	if held.seg != nil {
+		l.commitResult(s, held.seg, written)
+	} else {
+		l.commitArchive(s, held, commit)
+	}
+	return nil
+}
+
+// checkCommit gathers a commit's IDs into written, and returns its stores.
+func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([]*store, error) {
+	kind, want := segment.Result, uint64(0)
+	if held.seg != nil {
+		want = held.seg.WonSum
+	} else {
+		span := l.run(held.block.run()).block(held.block.block()).Range()
+		kind, want = segment.Archive, byBlock{held.block: ids.Of(span)}.sum()
+		if commit.Counts.Undecided != 0 || commit.Counts.Events() != span.Len() {
+			return nil, api.ErrInvalid.With("%v counts %d events, %d of them undecided, for a block of %d", commit.Segment, commit.Counts.Events(), commit.Counts.Undecided, span.Len())
+		}
+	}
+	if commit.Segment.Kind != kind || commit.Segment.Name != commit.Lease {
+		return nil, api.ErrInvalid.With("%v is not the %v segment of lease %x", commit.Segment, kind, commit.Lease)
+	}
+	if err := checkParts(commit.Parts); err != nil {
+		return nil, err
+	}
+	for _, p := range commit.Parts {
+		written.add(keyOf(p.Run, p.Block), p.IDs)
+	}
+	if len(written) == 0 || written.sum() != want {
+		return nil, api.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
+	}
+	var stores []*store
+	racks := map[int]bool{}
+	for _, name := range commit.Stores {
+		if m := l.members[name]; m != nil && m.store != nil && m.Standing != api.Absent {
+			stores, racks[m.Node.Rack] = append(stores, m.store), true
+		}
+	}
+	if len(racks) < 2 {
+		return nil, api.ErrInvalid.With("%v is on %v, which are not stores in two racks", commit.Segment, commit.Stores)
+	}
+	return stores, nil
+}
+
+// attachWritten takes a farm node's word for a copy. If the store has restarted
+// since the lease began, the copy may have gone with its disk, so it is asked.
+func (l *Ledger) attachWritten(s *seg, st *store, lease uint64) {
+	s.attach(st)
+	switch {
+	case st.began < lease:
+	case st.inventoried:
+		l.askInventory(st)
+	default:
+		st.recheck = true
+	}
+}
+
+func (l *Ledger) commitResult(result, buffer *seg, written byBlock) {
+	for _, k := range result.Blocks {
+		result.IDs = append(result.IDs, written[k])
+	}
+	l.admit(result)
+	l.saveSegment(result)
+	l.discard(buffer)
+	l.eachWork(result, func(r *run, _ *work, i int) { l.considerArchive(r, result.Blocks[i].block()) })
+	l.dropIfSpent(result)
+}
+
+func (l *Ledger) commitArchive(archive *seg, held *lease, commit api.Commit) {
+	l.admit(archive)
+	l.saveSegment(archive)
+	r := l.run(held.block.run())
+	b := r.block(held.block.block())
+	b.Archive, b.Counts, b.Gone = new(archive.id), commit.Counts, packedSet{held.gone}
+	if len(commit.Shares) > 0 { // the sheets know better than a readout that lost its plan
+		b.Menu, b.Level = commit.Shares[0].Menu, commit.Shares[0].Level
+	}
+	if len(commit.Shares) > 1 {
+		b.Shares = commit.Shares
+	}
+	l.closeBlock(r, b)
+}

@@ -1,0 +1,379 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	oldBlocks = 120
+	pageSize  = 4
+)
+
+// oldRun has a drained run, all filed, with its archives spread over the stores.
+func oldRun(t *testing.T) *rig { return oldRunInPages(t, pageSize) }
+
+func oldRunInPages(t *testing.T, pageArchives int) *rig {
+	r := newRig(t, 1)
+	r.config.VolumeBlocks, r.config.PageArchives = 7, pageArchives
+	r.elect()
+	r.cut(oldBlocks, true)
+	r.park(span(0, oldBlocks*blockIDs), 0, 1)
+	r.pass(time.Second)
+	for i := 0; r.HasTasks(); i++ {
+		commit, _ := r.perform(r.Lease("farm-0", r.clock), i%6, (i+1+i/6%2)%6)
+		r.must(r.Commit(commit, r.clock))
+	}
+	r.pass(15 * time.Second)
+	r.elect()
+	r.pass(time.Second)
+	r.wantAllFiled()
+	return r
+}
+
+// wantAllFiled demands that a leader would load no block and no segment.
+func (r *rig) wantAllFiled() {
+	r.Helper()
+	for key := range r.stored {
+		if strings.HasPrefix(key, blockPrefix) || strings.HasPrefix(key, segmentPrefix) {
+			r.Fatalf("%s is not filed", key)
+		}
+	}
+}
+
+// wantPlacesKnown demands that the ledger names exactly the stores that have each archive.
+func (r *rig) wantPlacesKnown() {
+	r.Helper()
+	r.wantOnlyArchives()
+	for _, b := range r.blocks(1) {
+		var holders []string
+		for _, i := range r.holders(b.Archive.Segment) {
+			holders = append(holders, r.disks[i].node.Name())
+		}
+		if !slices.Equal(slices.Sorted(slices.Values(b.Archive.Stores)), holders) || b.State != api.Complete {
+			r.Fatalf("block %d is %s on %v, and the disks have it on %v", b.Block, b.State, b.Archive.Stores, holders)
+		}
+	}
+	for _, m := range r.Members() {
+		if m.Node.Role == site.Store && m.Segments != len(r.disks[m.Node.Index].files) {
+			r.Fatalf("%s has %d segments, and the ledger counts %d", m.Node.Name(), len(r.disks[m.Node.Index].files), m.Segments)
+		}
+	}
+}
+
+func TestANewLeaderOfASoundSiteReadsNothingCold(t *testing.T) {
+	r := oldRun(t)
+	r.reads = 0
+	r.elect()
+	r.pass(time.Second)
+	storage, run := r.Status(r.clock).Storage, r.Runs()[0]
+	if r.reads != 0 || !storage.Sound(0) || storage.Segments != oldBlocks {
+		t.Errorf("it read %d cold records, and storage is %+v", r.reads, storage)
+	}
+	if !run.Drained || run.Complete != oldBlocks || run.Totals.Rejected != oldBlocks*blockIDs || run.IDs.End != oldBlocks*blockIDs {
+		t.Errorf("the run is %+v", run)
+	}
+}
+
+func TestFiledBlocksAreFoundByNumberAndByID(t *testing.T) {
+	r := oldRun(t)
+	all := r.blocks(1)
+	if len(all) != oldBlocks {
+		t.Fatalf("%d blocks are listed", len(all))
+	}
+	for n := range uint64(oldBlocks) {
+		for query, want := range map[api.BlockQuery][]api.Block{
+			{Run: 1, From: n, Limit: 9}:               all[n:min(n+9, oldBlocks)],
+			{Run: 1, ID: new(n * blockIDs)}:           all[n : n+1],
+			{Run: 1, ID: new((n+1)*blockIDs - 1)}:     all[n : n+1],
+			{Run: 1, ID: new(n + oldBlocks*blockIDs)}: nil,
+			{Run: 1, From: n + uint64(len(all))}:      nil,
+		} {
+			if page, err := r.Blocks(query); err != nil || !reflect.DeepEqual(page.Blocks, want) || all[n].First != n*blockIDs {
+				t.Fatalf("near block %d, %+v gave %+v, %v", n, query, page, err)
+			}
+		}
+	}
+}
+
+// Counts are set by reflection, so that a new one cannot be left out of volumes unnoticed.
+func TestAVolumeKeepsEveryField(t *testing.T) {
+	random, at := rand.New(rand.NewPCG(1, 2)), volumeEnd{5, 1 << 63}
+	number := func() uint64 { return random.Uint64() >> random.IntN(65) }
+	var blocks []*block
+	end := at
+	for range 200 {
+		b := &block{Closed: time.Unix(0, random.Int64()).UTC()}
+		b.BlockCut = api.BlockCut{Block: end.Block, First: end.ID, End: end.ID + random.Uint64N(3), Menu: strings.Repeat("é", random.IntN(3)), Level: random.IntN(9)}
+		for _, field := range reflect.ValueOf(&b.Counts).Elem().Fields() {
+			if field.Kind() != reflect.Slice {
+				field.SetUint(number())
+				continue
+			}
+			for range random.IntN(4) {
+				field.Set(reflect.Append(field, reflect.ValueOf(number())))
+			}
+		}
+		if random.IntN(2) == 0 {
+			b.Archive, b.Gone.Set = new(archiveID(number(), number())), ids.Set{{First: 1, End: 3}, {First: 7, End: math.MaxUint64}}
+			b.Shares = []api.Share{{Menu: "a", Counts: b.Counts}, {Menu: "b", Level: 2}}
+		}
+		blocks, end = append(blocks, b), volumeEnd{b.Block + 1, b.End}
+	}
+	if got, err := decodeVolume(encodeVolume(blocks), at, end); err != nil || !reflect.DeepEqual(got, blocks) {
+		t.Fatalf("the blocks came back changed: %v", err)
+	}
+	if fields := reflect.TypeFor[block]().NumField() + reflect.TypeFor[api.BlockCut]().NumField(); fields != 11 {
+		t.Error("a block has a field that this test does not set")
+	}
+}
+
+func TestAnOldParcelLosesToAFiledBlock(t *testing.T) {
+	r := oldRun(t)
+	late := r.park(span(50, 250), 2, 3)
+	r.pass(time.Second)
+	r.wantOn(late)
+	r.wantPlacesKnown()
+}
+
+func TestFiledArchivesAreKeptOnTwoRacks(t *testing.T) {
+	stand := func(r *rig, name string, standing api.Standing) {
+		r.must(r.SetStanding("op", api.SetStanding{Node: name, Standing: standing}, r.clock))
+	}
+	troubles := map[string]func(*rig){
+		"a rack is wiped": func(r *rig) { r.disks[0].wipe(); r.disks[3].wipe() },
+		"a file is swapped for garbage": func(r *rig) {
+			id := r.disks[1].sorted()[9]
+			delete(r.disks[1].files, id)
+			id.Bytes++
+			r.disks[1].files[id] = &file{}
+			r.disks[1].restart()
+		},
+		"a store is rolled back": func(r *rig) {
+			earlier := maps.Clone(r.disks[2].files)
+			r.disks[2].wipe()
+			r.pass(10 * time.Second)
+			r.disks[2].files = earlier
+			r.disks[2].restart()
+		},
+		"a store is silent for long": func(r *rig) {
+			r.disks[2].silent = true
+			r.pass(20 * time.Second)
+			if held := r.stores[2].segments(); held != 0 {
+				r.Errorf("%d archives still count on it", held)
+			}
+			r.disks[2].silent = false
+		},
+		"a store is destroyed": func(r *rig) {
+			r.disks[4].wipe()
+			r.disks[4].silent = true
+			r.pass(SilentAfter + time.Second)
+			stand(r, "store-4", api.Absent)
+		},
+		"a store retires": func(r *rig) { stand(r, "store-5", api.Retired) },
+		"a disk rots": func(r *rig) {
+			for _, f := range r.disks[0].files {
+				f.rotten = true
+			}
+			r.Scrub("op", r.clock)
+		},
+	}
+	for name, trouble := range troubles {
+		for _, pageSegments := range []int{0, 1, 7} {
+			t.Run(fmt.Sprint(name, ", pages of ", pageSegments), func(t *testing.T) {
+				r := oldRun(t)
+				r.pageSegments = pageSegments
+				trouble(r)
+				r.pass(500 * time.Millisecond)
+				r.elect()
+				r.pass(30 * time.Second)
+				r.wantPlacesKnown()
+				if len(r.segments) >= pageSize {
+					t.Errorf("%d archives were not filed again", len(r.segments))
+				}
+			})
+		}
+	}
+}
+
+// Inventories of many pages overlap with filing, with repair and with each other here.
+func TestFiledArchivesSurviveRandomFaults(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			r, random := oldRun(t), rand.New(rand.NewPCG(seed, 1))
+			r.pageSegments = 1 + random.IntN(12)
+			earlier := maps.Clone(r.disks[0].files)
+			for range 40 {
+				victim, other := r.disks[3*random.IntN(2)], r.disks[random.IntN(6)]
+				switch random.IntN(8) {
+				case 0:
+					victim.wipe()
+				case 1:
+					r.disks[0].files, earlier = earlier, r.disks[0].files
+					r.disks[0].restart()
+				case 2:
+					other.silent = !other.silent
+				case 3:
+					other.restart()
+				case 4:
+					r.call(other)
+				case 5:
+					r.elect()
+				}
+				r.pass(time.Duration(random.IntN(1<<random.IntN(7))) * TickPeriod)
+			}
+			for _, d := range r.disks {
+				d.silent = false
+			}
+			r.pass(30 * time.Second)
+			r.wantPlacesKnown()
+		})
+	}
+}
+
+func TestACopyThatIsListedAndThenWipedDoesNotCount(t *testing.T) {
+	r := oldRun(t)
+	archive := r.blocks(1)[0].Archive.Segment
+	lost := r.holders(archive)[0]
+	beside := r.disks[(lost+3)%6]
+	listBeforeAnyTick := func(d *disk) {
+		d.restart()
+		r.obey(d, r.call(d))
+		r.obey(d, r.call(d))
+	}
+	beside.files[archive] = r.disks[lost].files[archive]
+	listBeforeAnyTick(beside)
+	for _, d := range []*disk{beside, r.disks[lost]} {
+		delete(d.files, archive)
+		listBeforeAnyTick(d)
+	}
+	r.pass(5 * time.Second)
+	r.wantPlacesKnown()
+}
+
+func TestAScrubIsNotFinishedWhileItsDamageWaitsForACommit(t *testing.T) {
+	r := oldRunInPages(t, 1)
+	scrub := r.Scrub("op", r.clock)
+	for _, d := range []*disk{r.disks[0], r.disks[3]} {
+		for _, f := range d.files {
+			f.rotten = true
+		}
+		r.obey(d, r.call(d))
+		r.obey(d, r.call(d))
+	}
+	if open := len(r.catalog.open); open != maxOpenPages || r.stores[3].Scrubbed == scrub {
+		t.Fatalf("%d pages are open, and store-3 has finished scrub %d", open, r.stores[3].Scrubbed)
+	}
+	r.pass(20 * time.Second)
+	r.wantPlacesKnown()
+}
+
+func TestFiledCopiesPartWhenTheirStoresComeToShareARack(t *testing.T) {
+	r := oldRun(t)
+	at := slices.Index(r.config.Nodes, r.disks[1].node)
+	r.config.Nodes[at].Rack, r.disks[1].node.Rack = 0, 0
+	r.elect()
+	r.pass(10 * time.Second)
+	for _, b := range r.blocks(1) {
+		if on := r.holders(b.Archive.Segment); len(on) != 2 || r.disks[on[0]].node.Rack == r.disks[on[1]].node.Rack {
+			t.Fatalf("block %d is on stores %v", b.Block, on)
+		}
+	}
+}
+
+func TestRepairTakesOutOnlyWhatItCanWorkOn(t *testing.T) {
+	r := oldRun(t)
+	for _, d := range r.disks {
+		d.failing = true
+	}
+	lost := len(r.disks[0].files)
+	r.disks[0].silent = true
+	r.pass(time.Minute)
+	if storage := r.Status(r.clock).Storage; len(r.segments) > (mendingPages+1)*pageSize || storage.UnderReplicated != lost || storage.Unchecked == 0 {
+		t.Fatalf("of %d archives on a silent store %d are in memory; storage is %+v", lost, len(r.segments), storage)
+	}
+}
+
+func TestArchivesOnlyOnSilentStoresStayFiled(t *testing.T) {
+	r := oldRun(t)
+	for _, silent := range []bool{true, false} {
+		for _, d := range r.disks {
+			d.silent = silent
+		}
+		r.pass(time.Minute)
+		if storage := r.Status(r.clock).Storage; silent && (storage.Unreachable != oldBlocks || storage.UnderReplicated != oldBlocks || len(r.segments) != 0) {
+			t.Fatalf("%d archives are in memory; storage is %+v", len(r.segments), storage)
+		}
+	}
+	r.wantPlacesKnown()
+}
+
+func TestAFiledArchiveIsNoLongerUnreachableOnceAnotherCopyTurnsUp(t *testing.T) {
+	r := oldRun(t)
+	r.disks[0].silent, r.disks[1].silent = true, true
+	r.pass(time.Minute)
+	if r.Status(r.clock).Storage.Unreachable == 0 {
+		t.Fatal("no archive was only on the silent stores")
+	}
+	for id, f := range r.disks[0].files {
+		if slices.Equal(r.holders(id), []int{0, 1}) {
+			r.write(id, f.parts, 2)
+		}
+	}
+	r.pass(time.Minute)
+	if storage := r.Status(r.clock).Storage; storage.Unreachable != 0 {
+		t.Fatalf("storage is %+v", storage)
+	}
+}
+
+func TestAFiledBlockWhoseArchiveIsDestroyedCountsAsDamaged(t *testing.T) {
+	r := oldRun(t)
+	archive := r.blocks(1)[3].Archive.Segment
+	for _, i := range r.holders(archive) {
+		delete(r.disks[i].files, archive)
+		r.disks[i].restart()
+	}
+	r.pass(2 * time.Second)
+	r.elect()
+	if b, run := r.blocks(1)[3], r.Runs()[0]; b.State != api.Damaged || b.Gone.Len() != blockIDs || run.Damaged != 1 || run.Complete != oldBlocks-1 {
+		t.Fatalf("the block is %+v, in the run %+v", b, run)
+	}
+}
+
+func TestAnUnreadablePageDeletesNothingAndIsReported(t *testing.T) {
+	r := oldRun(t)
+	r.stored[numberedKey(entriesPrefix, 0)][5]++
+	before := maps.Clone(r.disks[1].files)
+	for _, f := range r.disks[1].files {
+		f.unsettled = true
+	}
+	r.pass(5 * time.Second)
+	if !maps.Equal(before, r.disks[1].files) || r.Status(r.clock).Storage.Sound(0) {
+		t.Errorf("of %d files %d are left; storage is %+v", len(before), len(r.disks[1].files), r.Status(r.clock).Storage)
+	}
+	if !slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == "record damaged" }) {
+		t.Error("the history does not tell of it")
+	}
+}
+
+func TestAnInventoryOutOfOrderIsRefused(t *testing.T) {
+	r := newRig(t, 1)
+	page := &api.InventoryPage{Segments: []segment.ID{archiveID(2, 1), archiveID(1, 1)}}
+	if _, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Inventory: page}, r.clock); !errors.Is(err, api.ErrInvalid) {
+		t.Fatalf("it gave %v", err)
+	}
+}

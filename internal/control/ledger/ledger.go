@@ -1,0 +1,135 @@
+// Package ledger decides which attempt at an event counts, and tracks it from the
+// buffer to the archive: claims, leases, block completion, repair and garbage.
+//
+// A Ledger is a pure state machine. It does no I/O but through Config.Read, reads no clock,
+// and gives the same results for the same calls. Its owner must keep one rule: nothing
+// that a call returns may leave the process until the Changes that follow the
+// call are durable, in a commit that fails if another leader has begun.
+//
+// What is not stored is safe to forget. A new leader has no leases and no
+// offers, and asks every store for an inventory.
+//
+// Finished work is filed in cold records, so that the memory and the start of a
+// leader do not grow with it: closed blocks in volumes, and archives in the catalog.
+package ledger
+
+import (
+	"cmp"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// TickPeriod is how often the owner should call Tick.
+const TickPeriod = 100 * time.Millisecond
+
+// termShift puts the leader's term above the count in a serial number.
+const termShift = 40
+
+// Config is what a ledger needs besides its stored state.
+type Config struct {
+	Nodes []site.Node // from the site file
+	// NewID names the ledger if nothing is stored yet. Draw it at random.
+	NewID string
+	// Read returns the stored value of a key that begins with ColdPrefix.
+	Read func(key string) ([]byte, error)
+	// VolumeBlocks and PageArchives are how many are filed together; 0 for the default.
+	VolumeBlocks, PageArchives int
+}
+
+// Ledger is one leader's state. It is not safe for concurrent use. Values that
+// it returns are never changed afterwards, and values passed to it must not be.
+type Ledger struct {
+	now    time.Time
+	serial uint64
+	head   head
+	dirty  map[string]any // by key: the record to store, or nil to delete
+	// claiming is the runs whose claimed IDs have grown since the last Changes.
+	claiming map[*run]struct{}
+
+	members map[string]*member
+	stores  []*store // by index
+	orders  *api.Orders
+	menus   []api.Menu
+	history []api.Change
+	runs    []*run // run n is runs[n-1]
+
+	segments map[segment.ID]*seg // accepted and offered
+	offers   map[*seg]struct{}   // those not accepted yet
+	gone     map[*seg]struct{}
+	lastWeak uint64 // serial of the newest offer with a weak part
+	unjudged int
+
+	cold         cold
+	catalog      catalog
+	volumeBlocks int
+
+	tasks    tasks
+	repairs  repairs
+	governor Governor
+}
+
+// head is the record of what belongs to no run, node or segment.
+type head struct {
+	ID            string `json:"id"`
+	Term          uint64 `json:"term"` // how many leaders there have been
+	OrdersVersion uint64 `json:"orders_version"`
+	OrdersSum     uint64 `json:"orders_sum"`
+	Menu          string `json:"menu"`
+	Level         int    `json:"level"`
+	Held          bool   `json:"held"`
+	Scrub         uint64 `json:"scrub"`
+
+	Plan api.PlanCopy `json:"plan,omitzero"`
+}
+
+// Open begins a new leader's term from the records that earlier Changes left.
+// It needs none of the cold ones.
+func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, error) {
+	l := &Ledger{
+		now:      now,
+		head:     head{ID: config.NewID},
+		dirty:    map[string]any{},
+		claiming: map[*run]struct{}{},
+		members:  map[string]*member{},
+		segments: make(map[segment.ID]*seg, len(stored)),
+		offers:   map[*seg]struct{}{},
+		gone:     map[*seg]struct{}{},
+		tasks:    newTasks(),
+		repairs:  newRepairs(),
+
+		cold:         cold{read: config.Read, fresh: map[string][]byte{}},
+		catalog:      newCatalog(cmp.Or(config.PageArchives, defaultPageArchives)),
+		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks),
+	}
+	for _, n := range config.Nodes {
+		l.addMember(memberRecord{Node: n, Standing: api.Present}).listed = true
+	}
+	if err := l.load(stored); err != nil {
+		return nil, err
+	}
+	l.head.Term++
+	l.serial = l.head.Term << termShift
+	l.saveHead()
+	l.reviseOrders()
+	return l, nil
+}
+
+// Tick does all that depends on time.
+func (l *Ledger) Tick(now time.Time) {
+	l.now = now
+	l.noticeSilence()
+	l.settleWeak()
+	l.expireLeases()
+	l.file()
+	l.repair()
+	l.govern()
+}
+
+// next returns a number above all that this or any earlier leader has used.
+func (l *Ledger) next() uint64 {
+	l.serial++
+	return l.serial
+}

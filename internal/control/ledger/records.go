@@ -1,0 +1,146 @@
+package ledger
+
+// The stored form is a set of keys and values:
+//
+//	head                  the ledger's name, term, menu, level, hold and scrub, and the readouts' plan
+//	node/NAME             a node that joined, or whose standing or scrub changed
+//	menu/N, change/N      menus and history, in order
+//	run/RUN               a run
+//	claimed/RUN/N         some of the IDs that have been won in it
+//	block/RUN/N           a block whose range is known, until it is filed
+//	segment/ID            an accepted segment, until it is deleted or filed
+//	filed/RUN             the sums of a run's filed blocks
+//	catalog/N             the summary of a page of filed archives
+//	~blocks/RUN/N         a volume of filed blocks; cold
+//	~catalog/N            a page's entries; cold
+//
+// Numbers in keys are 16 hex digits, so that keys sort. Each value is
+//
+//	+-----+-----+---------+---------------+----------------------------------+
+//	| 'K' | 'L' | version |    record     | CRC-32C of key and all before it |
+//	+-----+-----+---------+---------------+----------------------------------+
+//	   1     1       1           n                 4, little endian
+//
+// A record is JSON, except for those that segrecord.go, volumerecord.go and
+// catalogrecord.go describe. Version 1 is version 2 with nothing filed.
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+const (
+	magic         = "KL"
+	formatVersion = 2
+
+	headKey       = "head"
+	memberPrefix  = "node/"
+	menuPrefix    = "menu/"
+	changePrefix  = "change/"
+	runPrefix     = "run/"
+	claimedPrefix = "claimed/"
+	blockPrefix   = "block/"
+	segmentPrefix = "segment/"
+	filedPrefix   = "filed/"
+	catalogPrefix = "catalog/"
+	volumePrefix  = ColdPrefix + "blocks/"
+	entriesPrefix = ColdPrefix + "catalog/"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func numberedKey(prefix string, n uint64) string { return fmt.Sprintf("%s%016x", prefix, n) }
+func segmentKey(id segment.ID) string            { return segmentPrefix + id.String() }
+
+func runRecordKey(prefix string, run uint32, n uint64) string {
+	return numberedKey(numberedKey(prefix, uint64(run))+"/", n)
+}
+
+func blockRecordKey(run uint32, block uint64) string { return runRecordKey(blockPrefix, run, block) }
+
+func (l *Ledger) saveHead()            { l.dirty[headKey] = &l.head }
+func (l *Ledger) saveMember(m *member) { l.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
+func (l *Ledger) saveRun(r *run)       { l.dirty[numberedKey(runPrefix, uint64(r.Number))] = &r.runRecord }
+
+func (l *Ledger) saveBlock(r *run, b *block) { l.dirty[blockRecordKey(r.Number, b.Block)] = b }
+
+func (l *Ledger) saveSegment(s *seg) {
+	if s.offer == nil {
+		l.dirty[segmentKey(s.id)] = s
+	}
+}
+
+// Pending is about the number of keys that Changes would return.
+func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) + len(l.catalog.open) }
+
+// Changes returns what has changed since it was last called. It must be stored
+// atomically, before the next call. If that fails, the Ledger must be thrown away.
+func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
+	l.saveClaims()
+	l.closePages()
+	puts = make(map[string][]byte, len(l.dirty))
+	for key, record := range l.dirty {
+		switch record := record.(type) {
+		case nil:
+			deletes = append(deletes, key)
+		case *seg:
+			puts[key] = seal(key, record.appendRecord(nil))
+		case []byte:
+			puts[key] = seal(key, record)
+		default:
+			puts[key] = seal(key, mustJSON(record))
+		}
+	}
+	l.cold.commit(puts)
+	slices.Sort(deletes)
+	l.dirty = map[string]any{}
+	return puts, deletes
+}
+
+func checksum(key string, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
+}
+
+// seal makes a record into the value for a key, and unseal does the reverse.
+func seal(key string, record []byte) []byte {
+	value := slices.Concat([]byte(magic), []byte{formatVersion}, record)
+	return binary.LittleEndian.AppendUint32(value, checksum(key, value))
+}
+
+func unseal(key string, value []byte) ([]byte, error) {
+	end := len(value) - crc32.Size
+	switch {
+	case end <= len(magic) || !bytes.HasPrefix(value, []byte(magic)):
+		return nil, errors.New("it is not a ledger record")
+	case value[len(magic)] == 0 || value[len(magic)] > formatVersion:
+		return nil, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", value[len(magic)], formatVersion)
+	case binary.LittleEndian.Uint32(value[end:]) != checksum(key, value[:end]):
+		return nil, errors.New("its checksum is wrong")
+	}
+	return value[len(magic)+1 : end], nil
+}
+
+// packedSet is a set that is stored in its binary form, at a few bytes a range.
+type packedSet struct{ ids.Set }
+
+func (p packedSet) IsZero() bool { return len(p.Set) == 0 }
+
+func (p packedSet) MarshalText() ([]byte, error) {
+	return base64.RawStdEncoding.AppendEncode(nil, p.Append(nil)), nil
+}
+
+func (p *packedSet) UnmarshalText(text []byte) error {
+	packed, err := base64.RawStdEncoding.AppendDecode(nil, text)
+	if err == nil {
+		p.Set, _, err = ids.Decode(packed)
+	}
+	return err
+}

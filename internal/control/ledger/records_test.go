@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+var update = flag.Bool("update", false, "write the golden file of the current format version")
+
+func goldenFile(version int) string { return fmt.Sprintf("testdata/ledger-v%d.json", version) }
+
+// everyKindOfRecord has a complete block that is filed, and an open one with a result and a
+// buffer segment that has lost IDs and a strike.
+func everyKindOfRecord(t testing.TB) *rig {
+	r := newRig(t, 2)
+	r.must(r.Join(site.Node{Role: site.Farm, Index: 7, Host: "late"}, r.clock))
+	r.cut(2, true)
+	r.park(span(0, 150), 0, 1)
+	r.drain(1, 2)
+	r.park(span(140, 200), 3, 4)
+	r.pass(time.Second)
+	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Strikes: []api.EventRef{{Run: 1, ID: 160}}}, r.clock)
+	r.makeVolume(r.runs[0], 1) // it would wait for more blocks
+	r.flush()
+	return r
+}
+
+func TestEveryVersionStillOpens(t *testing.T) {
+	if *update {
+		r := everyKindOfRecord(t)
+		text, err := json.MarshalIndent(r.stored, "", "\t")
+		r.must(err)
+		r.must(os.WriteFile(goldenFile(formatVersion), append(text, '\n'), 0o644))
+	}
+	for version := 1; version <= formatVersion; version++ {
+		t.Run(goldenFile(version), func(t *testing.T) { checkSample(t, withSample(t, version)) })
+	}
+}
+
+// withSample is everyKindOfRecord with the records that some version stored for it.
+func withSample(t *testing.T, version int) *rig {
+	r := everyKindOfRecord(t)
+	text, err := os.ReadFile(goldenFile(version))
+	r.must(err)
+	r.Ledger, r.stored = nil, nil
+	r.must(json.Unmarshal(text, &r.stored))
+	r.elect()
+	return r
+}
+
+func TestVersion1IsFiledAndReadsTheSame(t *testing.T) {
+	r := withSample(t, 1)
+	first := r.blocks(1)[0]
+	commit, _ := r.perform(r.Lease("farm-7", r.clock), 0, 1)
+	r.must(r.Commit(commit, r.clock))
+	r.drain(0, 1)
+	blocks, runs := r.blocks(1), r.Runs()
+	r.elect()
+	r.wantAllFiled()
+	if !reflect.DeepEqual(blocks[0], first) || !reflect.DeepEqual(r.blocks(1), blocks) || !reflect.DeepEqual(r.Runs(), runs) {
+		t.Errorf("block 0 was %+v, and the blocks are %+v", first, r.blocks(1))
+	}
+	r.pass(time.Second)
+	r.wantOnlyArchives()
+}
+
+func checkSample(t *testing.T, r *rig) {
+	r.wantStates(api.Complete, api.Open)
+	if run := r.Runs()[0]; !run.Ended || run.Totals.Rejected != 100 || run.StartedBy != "op" || len(r.History(0)) != 4 {
+		t.Errorf("the run is %+v, with history %+v", run, r.History(0))
+	}
+	if got := string(r.Orders().MenuText); got != "name: first" {
+		t.Errorf("the menu is %q", got)
+	}
+	task := r.Lease("farm-7", r.clock)
+	if in := task.Inputs[0]; in.Lost[1].Len() != 10 || !slices.Equal(in.Stores, []string{"store-3", "store-4"}) || len(task.Strikes) != 1 {
+		t.Fatalf("the task is %+v", task)
+	}
+	commit, _ := r.perform(task, 0, 1)
+	r.must(r.Commit(commit, r.clock))
+	if task = r.Lease("farm-7", r.clock); task.Kind != api.Archive || len(task.Inputs) != 2 {
+		t.Errorf("the next task is %+v", task)
+	}
+}
+
+func TestANewLeaderSeesWhatTheOldOneDid(t *testing.T) {
+	r := everyKindOfRecord(t)
+	view := func() []any { return []any{r.Runs(), r.blocks(1), r.Menus(), r.History(0), r.Orders(), r.Members()} }
+	before := view()
+	r.elect()
+	if after := view(); !reflect.DeepEqual(before, after) {
+		t.Fatalf("before: %+v\nafter:  %+v", before, after)
+	}
+}
+
+// openAndList reads every record, the cold ones too.
+func (r *rig) openAndList(stored map[string][]byte) (*Ledger, error) {
+	config := r.config
+	config.Read = func(key string) ([]byte, error) { return stored[key], nil }
+	l, err := Open(config, stored, r.clock)
+	if err == nil {
+		_, err = l.Blocks(api.BlockQuery{Run: 1})
+	}
+	return l, err
+}
+
+func TestABadRecordIsRefusedByName(t *testing.T) {
+	r := everyKindOfRecord(t)
+	for key := range r.stored {
+		for at, cause := range map[int]string{0: "not a ledger record", 2: "format version", 4: "checksum"} {
+			stored := maps.Clone(r.stored)
+			stored[key] = slices.Clone(stored[key])
+			stored[key][at]++
+			if _, err := r.openAndList(stored); err == nil || !strings.Contains(err.Error(), key) || !strings.Contains(err.Error(), cause) {
+				t.Errorf("byte %d of %s gave %v, want %q", at, key, err, cause)
+			}
+		}
+	}
+}
+
+// FuzzOpen replaces one record, with a valid checksum so that its content is read.
+func FuzzOpen(f *testing.F) {
+	r := everyKindOfRecord(f)
+	for key, value := range r.stored {
+		f.Add(key, value[len(magic)+1:len(value)-4])
+	}
+	f.Fuzz(func(t *testing.T, key string, record []byte) {
+		stored := maps.Clone(r.stored)
+		stored[key] = seal(key, record)
+		if l, _ := r.openAndList(stored); l != nil {
+			l.Tick(r.clock)
+			l.Status(r.clock)
+			l.Lease("farm-1", r.clock)
+		}
+	})
+}

@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// archived completes one block, whose archive is on stores 0 and 1.
+func archived(t *testing.T) (*rig, segment.ID) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.park(span(0, 100), 0, 1)
+	r.drain(0, 1)
+	return r, r.blocks(1)[0].Archive.Segment
+}
+
+func TestARolledBackStoreLosesItsNewFilesAndItsOldOnes(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	earlier := maps.Clone(r.disks[0].files)
+	r.drain(0, 1)
+	r.disks[0].files = earlier
+	r.disks[0].restart()
+	r.pass(2 * time.Second)
+	r.wantOnlyArchives()
+}
+
+func TestACopyWipedBeforeItsCommitIsMadeAgain(t *testing.T) {
+	r, task := leased(t, 2)
+	commit, _ := r.perform(task, 2, 3)
+	r.disks[2].wipe()
+	r.pass(time.Second)
+	r.must(r.Commit(commit, r.clock))
+	r.pass(2 * time.Second)
+	r.wantTwoRacks(commit.Segment)
+}
+
+func TestASilentStoresCopyIsMadeAgainAndTrimmedOnItsReturn(t *testing.T) {
+	r, archive := archived(t)
+	r.disks[0].silent = true
+	r.pass(SilentAfter - time.Second)
+	r.wantOn(archive, 0, 1)
+	r.pass(2 * time.Second)
+	if on := r.holders(archive); len(on) != 3 {
+		t.Fatalf("the archive is on %v, want a third copy", on)
+	}
+	r.disks[0].silent = false
+	r.pass(2 * time.Second)
+	r.wantOnlyArchives()
+}
+
+func TestSilenceNeverWritesDataOff(t *testing.T) {
+	r, _ := archived(t)
+	r.disks[0].silent, r.disks[1].silent = true, true
+	r.pass(time.Minute)
+	if storage := r.Status(r.clock).Storage; storage.Unreachable != 1 || storage.Gone != 0 {
+		t.Fatalf("storage is %+v", storage)
+	}
+	r.wantStates(api.Complete)
+
+	for _, name := range []string{"store-0", "store-1"} {
+		r.must(r.SetStanding("op", api.SetStanding{Node: name, Standing: api.Absent}, r.clock))
+	}
+	r.pass(time.Second)
+	r.elect()
+	r.wantStates(api.Damaged)
+
+	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Present}, r.clock))
+	r.disks[0].restart()
+	r.pass(time.Second)
+	r.wantStates(api.Complete)
+}
+
+func TestTheMostEndangeredIsRepairedFirst(t *testing.T) {
+	r := newRig(t, 2)
+	leaving, lost := r.park(span(0, 50), 0, 1), r.park(span(50, 100), 3, 4)
+	r.pass(time.Second)
+	for _, d := range r.disks {
+		d.next.Room.Full = true
+	}
+	r.disks[3].wipe()
+	r.pass(time.Second)
+	r.disks[2].next.Room.Full = false
+	r.obey(r.disks[2], r.call(r.disks[2]))
+	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock))
+	r.Tick(r.clock.Add(time.Second))
+	if orders := r.call(r.disks[2]).Copy; len(orders) != 2 || orders[0].Segment != lost || orders[1].Segment != leaving {
+		t.Fatalf("the orders are %+v, want %v and then %v", orders, lost, leaving)
+	}
+}
+
+func TestAScrubIsSoundOnlyOnceDamageIsMended(t *testing.T) {
+	r, archive := archived(t)
+	r.disks[0].files[archive].rotten = true
+	r.disks[1].silent = true
+	scrub := r.Scrub("op", r.clock)
+	r.pass(time.Minute)
+	r.wantOn(archive, 0, 1) // the damaged copy is kept
+	if storage := r.Status(r.clock).Storage; storage.Sound(scrub) || storage.Gone != 0 {
+		t.Fatalf("storage is %+v", storage)
+	}
+	r.disks[1].silent = false
+	r.pass(2 * time.Second)
+	r.wantOnlyArchives()
+	if storage := r.Status(r.clock).Storage; !storage.Sound(scrub) {
+		t.Fatalf("storage is %+v", storage)
+	}
+}
+
+func TestABlockWhoseDataIsDestroyedEndsAsDamaged(t *testing.T) {
+	for name, destroy := range map[string]func(*rig, segment.ID){
+		"wiped": func(r *rig, _ segment.ID) { r.disks[2].wipe(); r.disks[3].wipe() },
+		"rotten": func(r *rig, id segment.ID) {
+			r.disks[2].files[id].rotten, r.disks[3].files[id].rotten = true, true
+			r.Scrub("op", r.clock)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.cut(2, true)
+			doomed := r.park(span(0, 30), 2, 3)
+			r.pass(time.Second)
+			destroy(r, doomed)
+			r.drain(0, 1)
+			r.elect()
+			r.wantStates(api.Open, api.Open) // the rest of the block is still to come
+			r.park(span(30, 200), 0, 1)
+			r.drain(0, 1)
+			r.elect()
+			r.wantStates(api.Damaged, api.Complete)
+			if gone := r.blocks(1)[0].Gone; !slices.Equal(gone, ids.Of(ids.Range{End: 30})) {
+				t.Fatalf("gone are %v, want [0,30)", gone)
+			}
+			if !slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == "data destroyed" }) {
+				t.Fatal("the history does not tell of the loss")
+			}
+		})
+	}
+}
+
+func TestAStoreRetiresWithoutLoss(t *testing.T) {
+	r, archive := archived(t)
+	retire := func(name string) error {
+		return r.SetStanding("op", api.SetStanding{Node: name, Standing: api.Retired}, r.clock)
+	}
+	for _, name := range []string{"store-0", "store-2", "store-5"} {
+		r.must(retire(name))
+	}
+	if err := retire("store-3"); !errors.Is(err, api.ErrConflict) {
+		t.Fatalf("retiring the last store of a second rack gave %v", err)
+	}
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "new", Rack: 0})
+	r.pass(TickPeriod)
+	r.must(retire("store-3"))
+	for range 30 {
+		if r.pass(TickPeriod); len(r.holders(archive)) < 2 {
+			t.Fatalf("the archive is on %v alone", r.holders(archive))
+		}
+	}
+	r.wantOn(archive, 1, 6)
+}

@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+type run struct {
+	runRecord
+	// claimed is every ID that some segment has won. It is kept forever, since a
+	// parcel can turn up at any time, and is one range once the run has drained.
+	claimed ids.Set
+	log     claimLog
+	filed   filed
+	blocks  []*block         // those whose range is known, after the filed ones
+	open    map[uint64]*work // by block, whether its range is known or not
+
+	// These follow from filed and blocks.
+	firstOpen         uint64
+	complete, damaged uint64
+	closedSum
+}
+
+type runRecord struct {
+	api.Run
+	Token     string `json:"token"`
+	StartedBy string `json:"started_by"`
+	Absent    []int  `json:"absent,omitempty"`
+}
+
+func (l *Ledger) addRun(record runRecord) *run {
+	r := &run{runRecord: record, open: map[uint64]*work{}}
+	l.runs = append(l.runs, r)
+	return r
+}
+
+// run returns the run with this number, or nil.
+func (l *Ledger) run(number uint32) *run {
+	if number == 0 || int(number) > len(l.runs) {
+		return nil
+	}
+	return l.runs[number-1]
+}
+
+func (l *Ledger) newest() *run { return l.run(uint32(len(l.runs))) }
+
+func (l *Ledger) findRun(number uint32) (*run, error) {
+	if r := l.run(number); r != nil {
+		return r, nil
+	}
+	if len(l.runs) == 0 {
+		return nil, api.ErrNotFound.With("there has been no run yet")
+	}
+	return nil, api.ErrNotFound.With("there is no run %d; the newest is %d", number, len(l.runs))
+}
+
+// StartRun starts a run whose Rate and Block the caller has filled in. notReady
+// is why the nodes cannot start one, if they cannot; it does not keep a repeated
+// request from getting the run that it started.
+func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now time.Time) (api.Run, error) {
+	l.now = now
+	for _, r := range l.runs {
+		if r.Token == request.Token && r.Token != "" {
+			return r.Run, nil
+		}
+	}
+	if r := l.newest(); r != nil && !r.Ended {
+		return api.Run{}, api.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`", r.Number)
+	}
+	if _, err := l.Menu(request.Menu); err != nil {
+		return api.Run{}, err
+	}
+	if notReady != nil {
+		return api.Run{}, notReady
+	}
+	menu, err := l.SwitchMenu(who, request.Menu, now)
+	if err != nil {
+		return api.Run{}, err
+	}
+	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: api.Run{
+		Number: uint32(len(l.runs)) + 1, Start: now.Add(l.startLead()).UTC(), Block: request.Block,
+		External: request.External, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Level: l.head.Level,
+	}})
+	l.noteAbsent(r)
+	l.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
+	l.reviseOrders()
+	return r.Run, nil
+}
+
+// startLead grows for the largest sites, whose heartbeats are up to 2 s apart.
+func (l *Ledger) startLead() time.Duration {
+	return api.StartLead + time.Duration(min(max(len(l.members)-1000, 0), 1000))*time.Millisecond
+}
+
+// noteAbsent adds the readouts that are absent now to the run's record.
+func (l *Ledger) noteAbsent(r *run) {
+	absent := slices.Concat(r.Absent, l.indexes(site.Readout, false))
+	slices.Sort(absent)
+	r.Absent = slices.Compact(absent)
+	l.saveRun(r)
+}
+
+// StopRun asks a run, or with 0 the newest, to end.
+func (l *Ledger) StopRun(who string, number uint32, now time.Time) (api.Run, error) {
+	l.now = now
+	if number == 0 {
+		number = uint32(len(l.runs))
+	}
+	r, err := l.findRun(number)
+	if err != nil {
+		return api.Run{}, err
+	}
+	if !r.Stop && !r.Ended {
+		r.Stop = true
+		l.saveRun(r)
+		l.record(who, "run stop", fmt.Sprintf("run %d", number))
+		l.reviseOrders()
+	}
+	return r.Run, nil
+}
+
+// count is the number of blocks whose range is known.
+func (r *run) count() uint64 { return r.filed.end().Block + uint64(len(r.blocks)) }
+
+// block returns one of those that is not filed.
+func (r *run) block(number uint64) *block { return r.blocks[number-r.filed.end().Block] }
+
+func (l *Ledger) hasBlock(k blockKey) bool {
+	r := l.run(k.run())
+	return r != nil && k.block() < r.count()
+}
+
+// closedWhole reports whether every ID of a closed block got a decision.
+func (r *run) closedWhole(number uint64) bool {
+	if number < r.filed.end().Block {
+		return !r.filed.Damaged.Has(number)
+	}
+	return r.block(number).whole()
+}
+
+func (r *run) drained() bool { return r.Ended && r.firstOpen == r.count() }
+
+// span is the IDs of the blocks whose range is known.
+func (r *run) span() ids.Range {
+	span := ids.Range{First: r.filed.FirstID, End: r.filed.end().ID}
+	if len(r.blocks) > 0 {
+		span.End = r.blocks[len(r.blocks)-1].End
+		if len(r.filed.Volumes) == 0 {
+			span.First = r.blocks[0].First
+		}
+	}
+	return span
+}
+
+// allClaimed reports whether no segment can win anything, whatever it holds.
+func (l *Ledger) allClaimed() bool {
+	return !slices.ContainsFunc(l.runs, func(r *run) bool { return !r.Ended || !r.claimed.Covers(r.span()) })
+}
+
+// Runs lists every run, oldest first.
+func (l *Ledger) Runs() []api.RunInfo {
+	list := make([]api.RunInfo, len(l.runs))
+	for i, r := range l.runs {
+		list[i] = l.info(r)
+	}
+	return list
+}
+
+func (l *Ledger) info(r *run) api.RunInfo {
+	info := api.RunInfo{
+		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent,
+		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
+		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
+	}
+	info.Totals.Streams, info.Totals.Prescaled = maps.Clone(r.Totals.Streams), maps.Clone(r.Totals.Prescaled)
+	for s := range l.gone {
+		if s.id.Kind == segment.Archive && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
+			info.Complete--
+			info.Damaged++
+		}
+	}
+	return info
+}

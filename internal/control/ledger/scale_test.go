@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+var backlog = flag.Int("backlog", 100_000, "buffer segments that wait for stage two in the benchmarks")
+
+// Production at its most segments: 30 MHz as 40,000 slices in 1,000 segments a block.
+const (
+	sliceIDs         = 750
+	slicesPerSegment = 40
+	segmentsPerBlock = 1000
+	productionIDs    = sliceIDs * slicesPerSegment * segmentsPerBlock
+)
+
+// productionPart is the slices of the nth segment, which interleave with all the
+// other segments of its block.
+func productionPart(n uint64) api.Part {
+	p := api.Part{Run: 1, Block: n / segmentsPerBlock}
+	for i := range uint64(slicesPerSegment) {
+		first := p.Block*productionIDs + (i*segmentsPerBlock+n*7%segmentsPerBlock)*sliceIDs
+		p.IDs = append(p.IDs, ids.Range{First: first, End: first + sliceIDs})
+	}
+	return p
+}
+
+// offerProduction has two stores offer the nth segment, and confirm their deletions.
+func (r *rig) offerProduction(n uint64) {
+	p := productionPart(n)
+	offers := []api.Offer{{Segment: segment.ID{Name: n, Bytes: 1}, Parts: []api.Part{p}}}
+	for _, d := range []*disk{r.disks[n%6], r.disks[(n+1)%6]} {
+		d.next.Seq++
+		orders, err := r.StoreSync(api.StoreSync{Node: d.node, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted}, r.clock)
+		r.must(err)
+		d.next.Deleted = orders.Delete
+	}
+	if n%segmentsPerBlock == 0 {
+		cut := api.BlockCut{Block: p.Block, First: p.Block * productionIDs, End: (p.Block + 1) * productionIDs}
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{cut}}, r.clock)
+		r.must(err)
+	}
+	if n%10 == 0 { // a commit every 10 ms of beam
+		r.Tick(r.clock)
+		r.flush()
+	}
+}
+
+// commitProduction does the next task, and reports its kind.
+func (r *rig) commitProduction() api.TaskKind {
+	task := r.Lease("farm-0", r.clock)
+	commit := api.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease}, Stores: []string{"store-0", "store-1"}}
+	if task.Kind == api.Judge {
+		commit.Parts = []api.Part{productionPart(task.Inputs[0].Segment.Name)}
+	} else {
+		commit.Segment.Kind, commit.Counts = segment.Archive, parcel.Counts{Rejected: productionIDs}
+		commit.Parts = []api.Part{{Run: 1, Block: task.Block, IDs: ids.Of(task.Cut.Range())}}
+	}
+	r.must(r.Commit(commit, r.clock))
+	return task.Kind
+}
+
+func withBacklog(b *testing.B) *rig {
+	r := newRig(b, 1)
+	r.config.VolumeBlocks, r.config.PageArchives = 0, 0
+	r.elect()
+	for n := range uint64(*backlog) {
+		r.offerProduction(n)
+	}
+	r.flush()
+	return r
+}
+
+// BenchmarkSegment takes segments from offer to archive behind a standing backlog.
+func BenchmarkSegment(b *testing.B) {
+	r := withBacklog(b)
+	for n := uint64(*backlog); b.Loop(); n++ {
+		r.offerProduction(n)
+		if r.commitProduction() == api.Archive {
+			r.commitProduction()
+		}
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "segments/s")
+}
+
+// BenchmarkOpen is what a new leader does with the records that it has loaded.
+func BenchmarkOpen(b *testing.B) {
+	r := withBacklog(b)
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	r.Ledger = nil
+	before, stored := heap(), 0
+	for key, value := range r.stored {
+		stored += len(key) + len(value)
+	}
+	for b.Loop() {
+		r.elect()
+	}
+	b.ReportMetric((heap()-before)/float64(*backlog), "heap-B/segment")
+	b.ReportMetric(float64(stored)/float64(*backlog), "stored-B/segment")
+	runtime.KeepAlive(r)
+}

@@ -1,0 +1,85 @@
+package ledger
+
+// Millions of segments can be waiting, and a new leader reads them all, so their
+// records are binary. Every number is a uvarint, and a list starts with its length.
+//
+//	+-------+--------+--------+--------+------------+-----------------------+
+//	| order | wonSum | stores | blocks | sets of IDs | rare fields, as JSON |
+//	+-------+--------+--------+--------+------------+-----------------------+
+//
+// A store is twice its index, plus 1 if its copy is damaged. A block is its run,
+// and how far its number is past the one before, modulo 2^64. The JSON is left
+// out when it would be empty.
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/uvarint"
+)
+
+var errBadSegRecord = errors.New("it is not a segment's record")
+
+// storedCopy is a store's index, doubled, with whether its copy is damaged in the last bit.
+type storedCopy uint64
+
+func (c storedCopy) index() int    { return int(c >> 1) }
+func (c storedCopy) damaged() bool { return c&1 == 1 }
+
+func (s *seg) appendRecord(dst []byte) []byte {
+	number := func(n uint64) { dst = binary.AppendUvarint(dst, n) }
+	number(s.Order)
+	number(s.WonSum)
+	number(uint64(len(s.copies)))
+	for _, c := range s.copies {
+		stored := uint64(c.store.Node.Index) << 1
+		if c.damaged {
+			stored++
+		}
+		number(stored)
+	}
+	number(uint64(len(s.Blocks)))
+	var last uint64
+	for _, k := range s.Blocks {
+		number(uint64(k.run()))
+		number(k.block() - last)
+		last = k.block()
+	}
+	number(uint64(len(s.IDs)))
+	for _, set := range s.IDs {
+		dst = set.Append(dst)
+	}
+	if len(s.Lost) > 0 || len(s.Strikes) > 0 || s.Gone {
+		dst = append(dst, mustJSON(s.segMishaps)...)
+	}
+	return dst
+}
+
+// decode reads what appendRecord wrote, and appends the copies to a list.
+func (r *segRecord) decode(src []byte, copies []storedCopy) (_ []storedCopy, err error) {
+	in := uvarint.Reader{Rest: src}
+	r.Order, r.WonSum = in.Number(), in.Number()
+	for range in.Length() {
+		copies = append(copies, storedCopy(in.Number()))
+	}
+	r.Blocks = make([]blockKey, in.Length())
+	var last uint64
+	for i := range r.Blocks {
+		r.Blocks[i] = keyOf(uint32(in.Number()), last+in.Number())
+		last = r.Blocks[i].block()
+	}
+	r.IDs = make([]ids.Set, in.Length())
+	if in.Bad {
+		return copies, errBadSegRecord
+	}
+	src = in.Rest
+	for i := 0; i < len(r.IDs) && err == nil; i++ {
+		r.IDs[i], src, err = ids.Decode(src)
+	}
+	if err == nil && len(src) > 0 {
+		err = json.Unmarshal(src, &r.segMishaps)
+	}
+	return copies, err
+}

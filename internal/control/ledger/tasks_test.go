@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// leased parks a block and gives its judging to farm-0.
+func leased(t *testing.T, farms int) (*rig, *api.Task) {
+	r := newRig(t, farms)
+	r.cut(1, false)
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	return r, r.Lease("farm-0", r.clock)
+}
+
+func TestAStaleCommitChangesNothing(t *testing.T) {
+	for name, endLease := range map[string]func(*rig){
+		"expired":    func(r *rig) { r.pass(api.LeaseLife + time.Second) },
+		"new leader": (*rig).elect,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, stale := leased(t, 2)
+			late, _ := r.perform(stale, 2, 3)
+			endLease(r)
+			if next := r.Lease("farm-1", r.clock); next.Lease <= stale.Lease {
+				t.Fatalf("lease %x follows %x", next.Lease, stale.Lease)
+			}
+			if err := r.Commit(late, r.clock); !errors.Is(err, api.ErrLeaseLost) {
+				t.Fatalf("the stale commit gave %v", err)
+			}
+			r.drain(0, 1)
+			r.wantStates(api.Complete)
+			r.wantOnlyArchives()
+		})
+	}
+}
+
+func TestAResultIsHiddenAndKeptUntilItsCommitFreesTheBuffer(t *testing.T) {
+	r, task := leased(t, 2)
+	buffer := task.Inputs[0].Segment
+	commit, _ := r.perform(task, 2, 3)
+	for range 20 {
+		r.pass(api.RenewPeriod)
+		r.must(r.Renew(task.Lease, r.clock))
+	}
+	r.wantWinners(0, buffer)
+	r.wantOn(buffer, 0, 1)
+	r.wantOn(commit.Segment, 2, 3)
+
+	r.must(r.Commit(commit, r.clock))
+	r.elect() // before the stores hear of it, and before the farm node does
+	r.must(r.Commit(commit, r.clock))
+	r.pass(time.Second)
+	r.wantWinners(0, commit.Segment)
+	r.wantOn(buffer)
+}
+
+func TestAWrongResultIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*api.Commit){
+		"as many IDs, but others": func(c *api.Commit) { c.Parts[0].IDs[0].First, c.Parts[0].IDs[0].End = 1, 101 },
+		"another block":           func(c *api.Commit) { c.Parts[0].Block = 1 },
+		"one rack":                func(c *api.Commit) { c.Stores = []string{"store-0", "store-3"} },
+		"another name":            func(c *api.Commit) { c.Segment.Name++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, task := leased(t, 2)
+			commit, _ := r.perform(task, 2, 3)
+			spoil(&commit)
+			if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrInvalid) {
+				t.Fatalf("got %v, want invalid", err)
+			}
+			r.drain(0, 1)
+			r.wantStates(api.Complete)
+			r.wantOnlyArchives()
+		})
+	}
+}
+
+func TestAnEventIsConvictedOnlyOnASecondNode(t *testing.T) {
+	killer := api.EventRef{Run: 1, ID: 7}
+	r, _ := leased(t, 2)
+	r.pass(api.LeaseLife + time.Second) // the node's own death convicts nothing
+	task := r.Lease("farm-1", r.clock)
+	if task.Convicts(killer, "farm-1") {
+		t.Fatal("an expired lease counted as a strike")
+	}
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Strikes: []api.EventRef{killer}}, r.clock)
+	r.elect()
+	if r.Lease("farm-1", r.clock) != nil {
+		t.Fatal("the segment went back to the node on which it struck")
+	}
+	task = r.Lease("farm-0", r.clock)
+	if !task.Convicts(killer, "farm-0") || task.Convicts(api.EventRef{Run: 1, ID: 8}, "farm-0") {
+		t.Fatalf("the second node should convict event 7 alone: %+v", task)
+	}
+}
+
+func TestALoneFarmNodeConvictsOnItsSecondTry(t *testing.T) {
+	killer := api.EventRef{Run: 1, ID: 7}
+	r, task := leased(t, 1)
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Strikes: []api.EventRef{killer}}, r.clock)
+	if task = r.Lease("farm-0", r.clock); task == nil || !task.Convicts(killer, "farm-0") {
+		t.Fatalf("got %+v", task)
+	}
+}
+
+// Only stage two and repair can make room, so neither may wait for room.
+func TestAFullBufferStopsNeitherStageTwoNorRepair(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	parked := r.park(span(0, 100), 0, 1)
+	for _, d := range r.disks {
+		d.next.Room.UsedBytes = d.next.Room.BufferBytes
+	}
+	r.pass(time.Second)
+	r.disks[0].wipe()
+	r.pass(time.Second)
+	r.wantTwoRacks(parked)
+	r.drain(0, 1)
+	r.wantStates(api.Complete)
+}
+
+func TestAHoldStopsJudgingButNotArchiving(t *testing.T) {
+	r, task := leased(t, 2)
+	r.park(span(100, 200), 0, 1)
+	r.HoldStageTwo("op", true, r.clock)
+	commit, _ := r.perform(task, 2, 3)
+	r.must(r.Commit(commit, r.clock))
+	r.elect()
+	if task = r.Lease("farm-0", r.clock); task == nil || task.Kind != api.Archive {
+		t.Fatalf("got %+v, want the block's archive task", task)
+	}
+	r.pass(time.Second)
+	if task = r.Lease("farm-0", r.clock); task != nil || r.Status(r.clock).Backlog.Segments != 1 {
+		t.Fatalf("got %+v, want the other segment to wait", task)
+	}
+}

@@ -1,0 +1,124 @@
+// Package beam stands in for the collider and the boards: it says when each
+// collision happens, and what fragments it leaves.
+package beam
+
+import (
+	"math"
+	"math/bits"
+	"sort"
+	"time"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+)
+
+const (
+	// Endless is the Length of a schedule that runs until it is stopped.
+	Endless = 4e9 * time.Second
+	// maxRate keeps the IDs of an endless schedule inside 63 bits.
+	maxRate = 1e9
+	// rampSteps is how many stretches of constant rate stand in for a ramp.
+	rampSteps = 256
+)
+
+// Schedule maps event IDs, from 0, to beam times and back. Both directions are
+// integer arithmetic and exact inverses, so readouts on different machines agree
+// on every event's time and every block's first ID without talking.
+type Schedule struct {
+	steps    []step
+	length   time.Duration
+	beamTime time.Duration
+	events   uint64
+	peakRate float64
+}
+
+// step is a stretch of time with evenly spaced events, at least one.
+type step struct {
+	startNs, lengthNs int64
+	first, count      uint64
+}
+
+// NewSchedule lays out the phases, whose rates are multiples of rate. With no
+// phases the rate is constant and the schedule is Endless.
+func NewSchedule(rate float64, phases []scenario.Phase) Schedule {
+	if len(phases) == 0 {
+		phases = []scenario.Phase{{For: Endless, Rate: 1}}
+	}
+	var s Schedule
+	var owed float64 // events so far, before rounding
+	for _, p := range phases {
+		from := min(max(rate*p.Rate, 0), maxRate)
+		to := from
+		if p.To != nil {
+			to = min(max(rate**p.To, 0), maxRate)
+		}
+		if length := min(p.For, Endless-s.length); length > 0 {
+			owed = s.addPhase(length, from, to, owed)
+		}
+	}
+	return s
+}
+
+// addPhase appends a linear ramp. Each product is converted explicitly, which
+// forbids a fused multiply-add and so gives the same counts on every processor.
+func (s *Schedule) addPhase(length time.Duration, from, to, owed float64) float64 {
+	steps := time.Duration(1)
+	if from != to {
+		steps = min(rampSteps, length)
+	}
+	var done time.Duration
+	for i := range steps {
+		until := length/steps*(i+1) + min(i+1, length%steps)
+		meanRate := from + float64((to-from)*(float64(until)/float64(2*length)))
+		total := uint64(math.Round(owed + float64(meanRate*until.Seconds())))
+		if total > s.events {
+			s.steps = append(s.steps, step{int64(s.length + done), int64(until - done), s.events, total - s.events})
+			s.events = total
+		}
+		done = until
+	}
+	s.length += length
+	s.peakRate = max(s.peakRate, from, to)
+	if from > 0 || to > 0 {
+		s.beamTime += length
+	}
+	return owed + float64(float64((from+to)/2)*length.Seconds())
+}
+
+// IDAt is the number of events before beamNs, and so the ID of the next one.
+func (s Schedule) IDAt(beamNs int64) uint64 {
+	i := sort.Search(len(s.steps), func(i int) bool { return s.steps[i].startNs+s.steps[i].lengthNs > beamNs })
+	if i == len(s.steps) {
+		return s.events
+	}
+	st := &s.steps[i]
+	hi, lo := bits.Mul64(uint64(max(beamNs-st.startNs, 0)), st.count)
+	n, rest := bits.Div64(hi, lo, uint64(st.lengthNs))
+	return st.first + n + min(rest, 1)
+}
+
+// TimeOf is the beam time of an event, or Length for an ID past the last.
+func (s Schedule) TimeOf(id uint64) int64 {
+	if id >= s.events {
+		return int64(s.length)
+	}
+	steps := s.steps
+	if last := len(steps) - 1; id >= steps[last].first { // a fill is mostly its flat top
+		steps = steps[last:]
+	}
+	st := &steps[sort.Search(len(steps)-1, func(i int) bool { return steps[i+1].first > id })]
+	hi, lo := bits.Mul64(id-st.first, uint64(st.lengthNs))
+	ns, _ := bits.Div64(hi, lo, st.count)
+	return st.startNs + int64(ns)
+}
+
+// Events is the number of collisions in the whole schedule.
+func (s Schedule) Events() uint64 { return s.events }
+
+// Length is the time from the start to the end of the last phase.
+func (s Schedule) Length() time.Duration { return s.length }
+
+// BeamTime is Length without the phases that have no beam.
+func (s Schedule) BeamTime() time.Duration { return s.beamTime }
+
+// PeakRate is the highest rate, in events a second.
+func (s Schedule) PeakRate() float64 { return s.peakRate }

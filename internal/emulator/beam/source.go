@@ -1,0 +1,107 @@
+package beam
+
+import (
+	"fmt"
+	"slices"
+
+	"valmont.example/kestrel/detector"
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/emulator/collision"
+	"valmont.example/kestrel/internal/harness/scenario"
+)
+
+// Source makes the fragments of a range of boards. They depend only on the
+// scenario, run, ID and time, however the boards are split among sources. It is
+// safe for concurrent use.
+type Source struct {
+	firstBoard, boards int
+	pick               func(id uint64) int
+	blanks             *blanks
+	spoiler            spoiler
+	meanBytes          float64
+}
+
+// NewSource simulates the scenario's collisions for these boards.
+func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
+	library, err := collision.NewLibrary(simulated(sc), firstBoard, boards)
+	if err != nil {
+		return nil, err
+	}
+	blanks, err := newBlanks(library.Len(), firstBoard, boards, library.Payload)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %q: %w", sc.Name, err)
+	}
+	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.Picker(), blanks: blanks, spoiler: newSpoiler(sc)}
+	const sample = 1 << 16
+	for id := range uint64(sample) {
+		s.meanBytes += float64(len(blanks.record(s.pick(id)))) / sample
+	}
+	return s, nil
+}
+
+// simulated is the scenario whose collisions are used. A detector with too few boards
+// for its layers can still be built, if not judged: it is the first boards of a wider one.
+func simulated(sc scenario.Scenario) scenario.Scenario {
+	if d := &sc.Detector; sc.Menu.None && d.Boards < detector.MinBoards {
+		times := scenario.Default().Detector.Boards / d.Boards
+		d.Boards, d.EventBytes = times*d.Boards, times*d.EventBytes
+	}
+	return sc
+}
+
+// MeanBytes is the mean length of a record.
+func (s *Source) MeanBytes() float64 { return s.meanBytes }
+
+// Bad says how an event is spoiled. The board may be another source's.
+func (s *Source) Bad(id uint64) Bad { return s.spoiler.bad(id) }
+
+// Append appends this source's record of an event: its fragments in board order.
+func (s *Source) Append(dst []byte, run uint32, id uint64, beamNs int64) []byte {
+	blank := s.blanks.record(s.pick(id))
+	start := len(dst)
+	dst = slices.Grow(dst, len(blank))[:start+len(blank)]
+	fillIn(dst[start:], blank, run, id, beamNs)
+
+	bad, mine := s.spoils(id)
+	if !mine {
+		return dst
+	}
+	at := start
+	for range bad.Board - s.firstBoard {
+		at += fragmentBytes(dst[at:])
+	}
+	return s.spoiler.spoil(dst, at, at+fragmentBytes(dst[at:]), bad, run, id, beamNs)
+}
+
+func (s *Source) spoils(id uint64) (bad Bad, mine bool) {
+	bad = s.spoiler.bad(id)
+	return bad, bad.Kind != None && bad.Board >= s.firstBoard && bad.Board < s.firstBoard+s.boards
+}
+
+// Sink takes records in ID order. hold.Writer is one.
+type Sink interface {
+	// Space is an empty slice with room for n bytes, to make the next record in.
+	Space(n int) []byte
+	Add(id uint64, beamNs int64, record []byte)
+}
+
+// Emit gives sink the records of the IDs from first up to end, the same as Append
+// makes. It is the faster where nothing will read them soon.
+func (s *Source) Emit(sink Sink, schedule Schedule, run uint32, first, end uint64) {
+	next := s.pick(first)
+	for id := first; id < end; id++ {
+		this, beamNs := next, schedule.TimeOf(id)
+		next = s.pick(id + 1)
+		size := len(s.blanks.record(this))
+		record := sink.Space(size)
+		if _, mine := s.spoils(id); mine {
+			record = s.Append(record, run, id, beamNs)
+		} else {
+			record = record[:size]
+			s.blanks.stream(record, this, next, run, id, beamNs)
+		}
+		sink.Add(id, beamNs, record)
+	}
+}
+
+func fragmentBytes(fragment []byte) int { return int(le.Uint32(fragment[event.HeadBytes-4:])) }

@@ -1,0 +1,102 @@
+package collision
+
+import (
+	"math"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/selection/exact"
+	"valmont.example/kestrel/internal/selection/reco"
+)
+
+// recipe gives each process its collisions in the library, and its part of
+// the protected backgrounds or the protected signals.
+var recipe = [processes]struct {
+	collisions         int
+	background, signal float64
+}{
+	Quiet:            {collisions: 1280},
+	CharmBackground:  {collisions: 256},
+	MuonBackground:   {collisions: 256, background: 0.5},
+	JetBackground:    {collisions: 128, background: 0.25},
+	PhotonBackground: {collisions: 128, background: 0.25},
+	Charm:            {collisions: 256},
+	JPsi:             {collisions: 448, signal: 0.35},
+	Upsilon:          {collisions: 256, signal: 0.15},
+	Z:                {collisions: 448, signal: 0.3},
+	Jet:              {collisions: 96, signal: 0.1},
+	Photon:           {collisions: 96, signal: 0.1},
+}
+
+// busyOneIn is how many ordinary collisions of a process the library has for
+// each busy one.
+const busyOneIn = 8
+
+// shares returns each process's share of the events. Busy events have the same.
+func shares(m scenario.Mix, fromFiles bool) (s [processes]float64) {
+	// The unbiased line saves its share whatever the mix.
+	saved := max(0, min(m.Saved, m.Stage1Pass)-reco.UnbiasedShare)
+	passed := max(0, m.Stage1Pass-reco.UnbiasedShare)
+	background, protected := passed-saved, 1-m.LowPriority
+	for process, r := range recipe {
+		s[process] = exact.Mul(background*protected, r.background)
+		if !fromFiles {
+			s[process] += exact.Mul(saved*protected, r.signal)
+		}
+	}
+	if fromFiles {
+		s[FromFile] = saved * protected
+	}
+	s[CharmBackground], s[Charm] = background*m.LowPriority, saved*m.LowPriority
+	s[Quiet] = 1 - passed
+	return s
+}
+
+// span is a run of collisions in the library.
+type span struct{ first, count int }
+
+// mix maps event IDs to collisions.
+type mix struct {
+	pickKey, trainKey uint64
+	burst, busyBelow  uint64
+	// A hash selects the first process whose bound lies above it.
+	bounds         [processes]uint64
+	ordinary, busy [processes]span
+}
+
+func newMix(sc scenario.Scenario, shares [processes]float64) mix {
+	m := mix{
+		pickKey:   newRandom(sc.Seed, forPick, 0, 0).state,
+		trainKey:  newRandom(sc.Seed, forTrain, 0, 0).state,
+		burst:     uint64(max(sc.Busy.Burst, 1)),
+		busyBelow: hashBound(sc.Busy.Fraction),
+	}
+	var sum float64
+	last := Quiet
+	for process, share := range shares {
+		sum += share
+		m.bounds[process] = hashBound(sum)
+		if share > 0 {
+			last = Process(process)
+		}
+	}
+	m.bounds[last] = math.MaxUint64 // whatever rounding left over
+	return m
+}
+
+// hashBound is the value below which a share of 53-bit hashes falls.
+func hashBound(share float64) uint64 { return uint64(share * 0x1p53) }
+
+// Pick returns the collision that an event shows. It depends only on the
+// scenario and the ID. Busy events come in aligned trains of the scenario's burst.
+func (m *mix) Pick(id uint64) int {
+	hash := scramble(m.pickKey + id*golden)
+	process := 0
+	for hash>>11 >= m.bounds[process] {
+		process++
+	}
+	s := m.ordinary[process]
+	if scramble(m.trainKey+id/m.burst*golden)>>11 < m.busyBelow {
+		s = m.busy[process]
+	}
+	return s.first + scaleTo(scramble(hash), s.count)
+}

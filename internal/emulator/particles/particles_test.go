@@ -1,0 +1,160 @@
+package particles
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+var (
+	formats = []string{"csv", "hepmc2", "hepmc3", "lhe"}
+	pair    = []Particle{{-13, 45.5, 0.25, 10}, {13, -45.5, -0.25, -10}}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func fixture(format string) string { return string(must(os.ReadFile("testdata/pair." + format))) }
+
+func readAll(text string) (all []Particle, err error) {
+	err = Read(strings.NewReader(text), func(collision []Particle) error {
+		all = append(all, collision...)
+		return nil
+	})
+	return all, err
+}
+
+func wantPair(t *testing.T, name, text string) {
+	t.Helper()
+	got, err := readAll(text)
+	same := slices.EqualFunc(got, pair, func(a, b Particle) bool {
+		return a.PDG == b.PDG && math.Abs(a.Px-b.Px)+math.Abs(a.Py-b.Py)+math.Abs(a.Pz-b.Pz) < 0.001
+	})
+	if err != nil || !same {
+		t.Errorf("%s: got %v, %v", name, got, err)
+	}
+}
+
+func TestEveryFormatReadsTheSameHoweverSaved(t *testing.T) {
+	for _, format := range formats {
+		text := fixture(format)
+		var zipped bytes.Buffer
+		w := gzip.NewWriter(&zipped)
+		must(w.Write([]byte(text)))
+		if err := w.Close(); err != nil {
+			t.Fatal(err)
+		}
+		wantPair(t, format, text)
+		wantPair(t, format+" with gzip", zipped.String())
+		wantPair(t, format+" from Windows", "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
+		wantPair(t, format+" in UTF-16", must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)))
+	}
+}
+
+func TestCSVFromSpreadsheets(t *testing.T) {
+	text := fixture("csv")
+	for name, variant := range map[string]string{
+		"decimal commas": strings.NewReplacer(",", ";", ".", ",").Replace(text),
+		"tabs":           strings.ReplaceAll(text, ",", "\t"),
+		"title and gaps": "Muon pairs, 2011\n\n" + text + ",,,,\n\n",
+		"upper case":     strings.ToUpper(text),
+		"quotes":         `"` + strings.NewReplacer(",", `","`, "\n", "\"\n\"").Replace(text) + `"`,
+		"angles":         "pt1,eta1,phi1,PID1,pt2,eta2,phi2,PID2\n45.50069,0.218045,0.00549445,-13,45.50069,-0.218045,-3.1360982,13",
+	} {
+		wantPair(t, name, variant)
+	}
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	for _, c := range []struct{ format, old, new, want string }{
+		{"csv", "0.25,10", "0.25,ten", `line 2: pz1 is "ten"`},
+		{"csv", "0.25,10", "0.25,", "line 2: there is no value for pz1"},
+		{"csv", "0.25,10", `0.25,"1,000"`, "one decimal mark"},
+		{"csv", "45.5", "45,5", "line 2: the row has 14 fields"},
+		{"csv", "10,1", "10,2", "Q1 is 2"},
+		{"csv", "py2", "y2", "line 1: the header needs px2, py2 and pz2"},
+		{"csv", "py2", "px2", "px2 twice"},
+		{"csv", "px1", "x1", "not HepMC or LHE"},
+		{"csv", "\n1,1", "\n#", "no collisions"},
+		{"hepmc3", "250 10000", "250", "line 6: a particle is"},
+		{"hepmc3", "45500", "NaN", "impossible momentum"},
+		{"hepmc3", "MEV", "TEV", "line 4: the unit"},
+		{"hepmc3", "HepMC::Asciiv3-END_EVENT_LISTING", "", "cut short"},
+		{"hepmc2", "HepMC::IO_GenEvent-END_EVENT_LISTING", "", "cut short"},
+		{"hepmc2", "111 0 1", "111 0 99999999999", "line 4: field 9"},
+		{"hepmc2", "111 0 1", "111 0 2", "collision 1"},
+		{"lhe", "3 1 1.0", "2000000000 1 1.0", "line 8"},
+		{"lhe", "0.25", "x", "collision 1"},
+		{"lhe", "</event>\n</LesHouchesEvents>", "", "no </LesHouchesEvents>"},
+	} {
+		_, err := readAll(strings.Replace(fixture(c.format), c.old, c.new, 1))
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s with %q: got %v, want %q", c.format, c.new, err, c.want)
+		}
+	}
+}
+
+func TestChargeSign(t *testing.T) {
+	for code, want := range map[int]int{13: -1, -13: 1, 11: -1, 22: 0, 211: 1, -321: -1, 130: 0, 2212: 1, 2112: 0, 21: 0} {
+		if got := (Particle{PDG: code}).ChargeSign(); got != want {
+			t.Errorf("particle %d has charge %d, want %d", code, got, want)
+		}
+	}
+}
+
+// The counts were taken from the files with awk.
+func TestPublishedFiles(t *testing.T) {
+	for name, want := range map[string][2]int{
+		"MuRun2010B_0.csv":                   {10000, 20000},
+		"4mu_2012.csv":                       {95, 380},
+		"test.hepmc":                         {6, 592},
+		"eposlhc_large.dat":                  {1, 1319},
+		"pylhe-testfile-powheg-box-v2-Z.lhe": {100, 300},
+	} {
+		var got [2]int
+		err := ReadFile(filepath.Join("../../../../shared/data", name), func(collision []Particle) error {
+			got[0], got[1] = got[0]+1, got[1]+len(collision)
+			return nil
+		})
+		if errors.Is(err, fs.ErrNotExist) {
+			t.Skipf("needs the published files in ../shared/data: %v", err)
+		}
+		if err != nil || got != want {
+			t.Errorf("%s: %d collisions and particles, want %d: %v", name, got, want, err)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, format := range formats {
+		f.Add(fixture(format))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		all, _ := readAll(text)
+		for _, p := range all {
+			if sum := p.Px + p.Py + p.Pz; math.IsNaN(sum) || math.IsInf(sum, 0) || p.ChargeSign() > 1 {
+				t.Errorf("read %v", p)
+			}
+		}
+	})
+}
+
+func TestHepMC2UnitsAndWeightNames(t *testing.T) {
+	text := fixture("hepmc2")
+	wantPair(t, "no units", strings.Replace(text, "U GEV MM\n", "", 1))
+	wantPair(t, "MeV", strings.NewReplacer("GEV", "MEV", "45.5", "45500", "0.25", "250", "10 46.6", "10000 46600").Replace(text))
+	wantPair(t, "a name with a space", strings.Replace(text, "U GEV", "N 1 \"muR=1 muF=2\"\nU GEV", 1))
+}

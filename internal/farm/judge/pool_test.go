@@ -1,0 +1,329 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/util/telemetry"
+	"valmont.example/kestrel/trigger"
+)
+
+type toy = menutest.Event
+
+const testRun = 3
+
+func TestMain(m *testing.M) {
+	trigger.Register(trigger.Spec{
+		Name: "dimuons", Version: 1, Stage: 2, Columns: []string{"pt", "mass"},
+		New: func(trigger.Setup) trigger.Algorithm {
+			return trigger.Func(func(_ *trigger.Input, out *trigger.Table) { out.Add(1, 91.25) })
+		},
+	})
+	ChildMain()
+	os.Exit(m.Run())
+}
+
+// rig is a pool of toy events.
+type rig struct {
+	*Pool
+	t    testing.TB
+	menu *menu.Menu
+}
+
+func newRig(t testing.TB, config PoolConfig) *rig {
+	t.Helper()
+	arena, err := NewArena(8 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Arena, config.Boards, config.Metrics = arena, menutest.Boards, telemetry.NewSet()
+	pool, err := NewPool(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(pool.Close(), arena.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	return &rig{pool, t, menutest.Parse(t, menutest.Text)}
+}
+
+// load fills the arena from its start, with IDs from 0.
+func (r *rig) load(events ...toy) Batch {
+	arena, b := r.config.Arena, Batch{Menu: r.menu, Run: testRun, Level: 1, Full: true}
+	at := 4 * menutest.Boards * len(events)
+	for id, e := range events {
+		end := at + copy(arena.Bytes[at:], e.Bytes(testRun, uint64(id)))
+		event.Index(arena.Bytes, at, end, testRun, uint64(id), 0, arena.Offsets(4*menutest.Boards*id, menutest.Boards))
+		b.IDs, at = append(b.IDs, uint64(id)), end
+	}
+	return b
+}
+
+func (r *rig) judge(ctx context.Context, b Batch) []parcel.Outcome {
+	out := make([]parcel.Outcome, len(b.IDs))
+	if _, err := r.Judge(ctx, b, out); err != nil {
+		r.t.Error(err)
+	}
+	return out
+}
+
+func (r *rig) deaths() int64 { return r.config.Metrics.Counter("judge_deaths").Value() }
+
+// expected judges events in this process, with Suspect for those that would end it.
+func expected(m *menu.Menu, events []toy) (out []parcel.Outcome) {
+	ev := menu.NewEvaluator(m, menutest.Boards)
+	for id, e := range events {
+		if e.Fault != 0 && e.Fault != menutest.Panic {
+			out = append(out, parcel.Outcome{Reason: parcel.Suspect})
+		} else {
+			out = append(out, ev.Full(e.View(testRun, uint64(id)), 1))
+		}
+	}
+	return out
+}
+
+func checkOutcomes(t testing.TB, got, want []parcel.Outcome) {
+	t.Helper()
+	if len(got) != len(want) {
+		t.Fatalf("%d outcomes, want %d", len(got), len(want))
+	}
+	for id := range want {
+		if got[id] != want[id] {
+			t.Fatalf("event %d is %+v, want %+v", id, got[id], want[id])
+		}
+	}
+}
+
+// nearThreshold draws events whose particles lie on the toy menu's cuts, or one bit away.
+func nearThreshold(n int) []toy {
+	random, events := rand.New(rand.NewPCG(7, 8)), make([]toy, n)
+	for i := range events {
+		for range random.IntN(4) {
+			cut := []float64{1, 2.5, 10, 20}[random.IntN(4)]
+			events[i].Pt = append(events[i].Pt, math.Nextafter(cut, cut+float64(random.IntN(3)-1)))
+		}
+	}
+	return events
+}
+
+// Field reports 7 and 8: decisions near a threshold, and prescales, must not
+// depend on how the work is split, nor on restarts.
+func TestSameDecisionsForAnyBatchSizeAndWorkers(t *testing.T) {
+	events := nearThreshold(docketEntries + 500)
+	for i := 700; i < len(events); i += 1500 {
+		events[i].Fault = menutest.Exit
+	}
+	want := expected(menutest.Parse(t, menutest.Text), events)
+	for _, reason := range []parcel.Reason{parcel.Stage1, parcel.Stage2, parcel.Prescaled, parcel.Saved} {
+		if !slices.ContainsFunc(want, func(o parcel.Outcome) bool { return o.Reason == reason }) {
+			t.Fatalf("no event of the sample ends as %v", reason)
+		}
+	}
+	for _, workers := range []int{1, 3, 100} {
+		r := newRig(t, PoolConfig{Workers: workers})
+		all := r.load(events...)
+		for _, size := range []int{1, 37, len(events)} {
+			got := make([]parcel.Outcome, len(events))
+			var batches sync.WaitGroup
+			for from := 0; from < len(events); from += size {
+				batches.Go(func() {
+					copy(got[from:], r.judge(t.Context(), all.part(from, min(from+size, len(events)), menutest.Boards)))
+				})
+			}
+			batches.Wait()
+			checkOutcomes(t, got, want)
+		}
+	}
+}
+
+// Field report 4: a storm of crashes costs one child for each event, and no more.
+func TestKillersAreNamedAndNeighboursJudged(t *testing.T) {
+	t.Parallel()
+	events := nearThreshold(120)
+	for i := range 30 {
+		events[i*i%120] = toy{Pt: []float64{30}, Fault: []menutest.Fault{menutest.Exit, menutest.Panic}[i%2], InStageTwo: i%3 == 0}
+	}
+	events[119].Fault = menutest.Scribble
+	r := newRig(t, PoolConfig{Workers: 2})
+	b := r.load(events...)
+	before, want := slices.Clone(r.config.Arena.Bytes), expected(r.menu, events)
+	checkOutcomes(t, r.judge(t.Context(), b), want)
+	suspects := slices.DeleteFunc(want, func(o parcel.Outcome) bool { return o.Reason != parcel.Suspect })
+	if r.deaths() != int64(len(suspects)) {
+		t.Errorf("%d children died of %d events", r.deaths(), len(suspects))
+	}
+	if !slices.Equal(before, r.config.Arena.Bytes) {
+		t.Error("a child changed the events")
+	}
+}
+
+// Field report 5: an event that never ends is stopped, and is not given a decision.
+func TestHangsAreStopped(t *testing.T) {
+	t.Parallel()
+	events := nearThreshold(50)
+	events[3].Fault, events[4].Fault = menutest.Spin, menutest.Sleep
+	r := newRig(t, PoolConfig{Workers: 2})
+	checkOutcomes(t, r.judge(t.Context(), r.load(events...)), expected(r.menu, events))
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// claimedBy waits until a child is on an entry of the oldest job, and returns it.
+func (r *rig) claimedBy(t *testing.T, index int) (w *worker) {
+	eventually(t, fmt.Sprint("a child is on event ", index), func() bool {
+		r.queue.mu.Lock()
+		defer r.queue.mu.Unlock()
+		for _, busy := range r.queue.busy {
+			if busy.job.docket.entries[index].state.Load() == claimant(busy.seat) {
+				w = busy
+			}
+		}
+		return w != nil
+	})
+	return w
+}
+
+func TestAbandonedBatchLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	for name, stuck := range map[string]toy{"hung": {Fault: menutest.Spin}, "slow": {Work: 1 << 30}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, PoolConfig{Workers: 1, Cost: scenario.Cost{Stage1: time.Millisecond}})
+			r.judge(t.Context(), r.load(toy{}))
+			events := []toy{{Pt: []float64{30}}, stuck, {Pt: []float64{30}}}
+			ctx, cancel := context.WithCancel(t.Context())
+			b, result := r.load(events...), make(chan []parcel.Outcome)
+			go func() { result <- r.judge(ctx, b) }()
+			r.claimedBy(t, 1)
+			cancel()
+			checkOutcomes(t, <-result, append(expected(r.menu, events[:1]), parcel.Outcome{}, parcel.Outcome{}))
+
+			for range 2 * r.desk.settings.dockets {
+				events = nearThreshold(4)
+				checkOutcomes(t, r.judge(t.Context(), r.load(events...)), expected(r.menu, events))
+			}
+			eventually(t, "every docket is free", func() bool { return len(r.free) == cap(r.free) })
+		})
+	}
+}
+
+func TestWorkersShareOneBatch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, PoolConfig{Workers: 3})
+	stuck := toy{Fault: menutest.Sleep}
+	b, result := r.load(stuck, stuck, stuck), make(chan error)
+	go func() {
+		_, err := r.Judge(t.Context(), b, make([]parcel.Outcome, 3))
+		result <- err
+	}()
+	if r.claimedBy(t, 2); r.deaths() > 0 {
+		t.Error("the third event waited for the first two")
+	}
+	if err := errors.Join(r.Close(), <-result); !errors.Is(err, ErrClosed) {
+		t.Errorf("closing gave %v", err)
+	}
+}
+
+func TestSkipMenusAndStages(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	b := r.load(toy{Fault: menutest.Exit}, toy{Pt: []float64{15}}, toy{Fault: menutest.Panic})
+	b.Skip, b.Full = []bool{true, false, false}, false
+	kept, parked := parcel.Outcome{Reason: parcel.Incomplete}, parcel.Outcome{Reason: parcel.Parked}
+	for gain := range 3 * keptEvaluators {
+		b.Menu = menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain*(gain%2)))
+		want := []parcel.Outcome{{Reason: parcel.Stage1}, {Reason: parcel.Parked, Passed: menutest.Hard}}[gain%2]
+		got := []parcel.Outcome{kept, kept, kept}
+		if _, err := r.Judge(t.Context(), b, got); err != nil {
+			t.Fatal(err)
+		}
+		checkOutcomes(t, got, []parcel.Outcome{kept, want, parked})
+	}
+	b.Menu = menutest.Parse(t, string(menu.None))
+	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{}, {Reason: parcel.NoMenu}, {Reason: parcel.NoMenu}})
+}
+
+func TestMenuThatChildrenLackIsAnErrorAndBlamesNothing(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	b, out := r.load(toy{}), make([]parcel.Outcome, 1)
+	b.Menu = &menu.Menu{Version: "other", Lines: r.menu.Lines, Text: []byte(menutest.Text + "algorithms: {toy_sum: 2}")}
+	if _, err := r.Judge(t.Context(), b, out); err == nil || out[0].Reason != parcel.Unjudged {
+		t.Errorf("got %v and %v", out[0], err)
+	}
+}
+
+func TestCostFollowsWork(t *testing.T) {
+	t.Parallel()
+	const cost = 500 * time.Microsecond
+	r := newRig(t, PoolConfig{Workers: 2, Cost: scenario.Cost{Stage1: cost, Stage2: 2 * cost}})
+	events := slices.Repeat([]toy{{Pt: []float64{15}}}, 20)
+	r.judge(t.Context(), r.load(events...))
+	events[7].Work = 49 * 100
+	b := r.load(events...)
+	cpu, err := r.Judge(t.Context(), b, make([]parcel.Outcome, len(events)))
+	if least := (19 + 50) * 3 * cost; err != nil || cpu < least {
+		t.Errorf("the batch took %v of CPU, want at least %v; error %v", cpu, least, err)
+	}
+	if times := r.stageNs[1].Distribution(); times.Count() != 40 || times.Max < int64(100*cost) {
+		t.Errorf("stage two recorded %d times, the longest %d ns", times.Count(), times.Max)
+	}
+	if got := addedCost(cost, 300, 200); got != cost*3/2 {
+		t.Errorf("one and a half medians cost %v", got)
+	}
+}
+
+func TestMassesOfSavedEventsAreRecorded(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	r.menu = menutest.Parse(t, menutest.Text+"      - {algorithm: dimuons}")
+	b := r.load(toy{Pt: []float64{4, 4}}, toy{Pt: []float64{2, 2}}, toy{Pt: []float64{30}})
+	b.Level = 0
+	r.judge(t.Context(), b)
+	if masses := r.config.Metrics.Histogram("dimuon_mass_mev").Distribution(); masses.Count() != 1 || masses.Max != 91250 {
+		t.Errorf("recorded %d masses, up to %d MeV", masses.Count(), masses.Max)
+	}
+}
+
+// BenchmarkBatch gives the pool's overhead, as the toy algorithms cost next to nothing.
+func BenchmarkBatch(b *testing.B) {
+	for _, size := range []int{1, 30, 300} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			r := newRig(b, PoolConfig{Workers: 2})
+			batch, out := r.load(make([]toy, size)...), make([]parcel.Outcome, size)
+			batch.Full = false
+			cpu := func() time.Duration {
+				total := ownCPU()
+				for _, w := range r.idleChildren() {
+					total += cpuOf(w.process.Pid)
+				}
+				return total
+			}
+			before := cpu()
+			for b.Loop() {
+				if _, err := r.Judge(context.Background(), batch, out); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(cpu()-before)/float64(b.N*size), "cpu-ns/event")
+		})
+	}
+}

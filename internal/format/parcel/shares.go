@@ -1,0 +1,63 @@
+package parcel
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// Shares joins sheets of one block into one for each menu and level, its shares.
+// There are several only if the readouts lost their plan, and went on under another.
+// The one with most judged events comes first. It fails if an ID has two verdicts.
+func Shares(sheets []Sheet) ([]Sheet, error) {
+	var groups [][]Sheet
+	for _, s := range sheets {
+		at := slices.IndexFunc(groups, func(g []Sheet) bool { return g[0].Menu == s.Menu && g[0].Level == s.Level })
+		switch {
+		case len(s.Verdicts) == 0:
+		case at < 0:
+			groups = append(groups, []Sheet{s})
+		default:
+			groups[at] = append(groups[at], s)
+		}
+	}
+	shares := make([]Sheet, len(groups))
+	for i, group := range groups {
+		var err error
+		if shares[i] = group[0]; len(group) > 1 {
+			if shares[i], err = Merge(group); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(shares) < 2 {
+		return shares, nil
+	}
+	slices.SortFunc(shares, func(a, b Sheet) int {
+		return cmp.Or(cmp.Compare(b.judged(), a.judged()), cmp.Compare(a.first(), b.first()))
+	})
+	return shares, checkApart(shares)
+}
+
+// judged is the number of events whose verdict is the menu's doing.
+func (s *Sheet) judged() uint64 {
+	c := s.Counts()
+	return c.Events() - c.Incomplete - c.DeadTime
+}
+
+func checkApart(shares []Sheet) error {
+	var seen ids.Set
+	for _, s := range shares {
+		own := s.IDs()
+		if s.Run != shares[0].Run || s.Block != shares[0].Block {
+			return fmt.Errorf("cannot join a sheet of %s with one of %s", s.label(), shares[0].label())
+		}
+		if twice := own.Intersect(seen); len(twice) > 0 {
+			return fmt.Errorf("event %d has a second verdict in %s", twice[0].First, s.label())
+		}
+		seen.AddSet(own)
+	}
+	return nil
+}

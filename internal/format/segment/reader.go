@@ -1,0 +1,218 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/uvarint"
+)
+
+const (
+	// tailGuessBytes is read with the trailer. It nearly always holds the sheets
+	// and index of a buffer segment, which saves two round trips.
+	tailGuessBytes = 32 << 10
+	// windowBytes is how far a Reader reads ahead among records that are wanted.
+	windowBytes = 2 << 20
+	// skipBytes is the longest stretch of unwanted bytes, in practice a sheet,
+	// that is cheaper to read than to skip.
+	skipBytes = 4 << 10
+)
+
+// record returns the verified record of the given type and payload length at
+// offset. On a miss it reads on to until.
+func (r *Reader) record(offset int64, typ recordType, length int, until int64) ([]byte, error) {
+	size := HeadBytes + length
+	return r.fetch(offset, size, offset, max(until, offset+int64(size)), func(b []byte) bool {
+		return recordType(b[0]) == typ && intact(b, stamp(r.ID.Name, offset))
+	})
+}
+
+// tail returns the payload of the sheets record or the index record.
+func (r *Reader) tail(typ recordType) ([]byte, error) {
+	at := r.ID.Bytes - HeadBytes
+	trailer, err := r.fetch(at, HeadBytes, r.ID.Bytes-tailGuessBytes, r.ID.Bytes, func(b []byte) bool {
+		return recordType(b[0]) == trailerRecord && intact(b, stamp(r.ID.Name, at))
+	})
+	if err != nil {
+		return nil, err
+	}
+	sheets, length := int(le.Uint32(trailer[8:])), int(le.Uint32(trailer[12:]))
+	if max(sheets, length) > MaxPayloadBytes {
+		return nil, r.malformed("trailer")
+	}
+	offset := at - int64(HeadBytes+length)
+	if typ == sheetsRecord {
+		offset, length = offset-int64(HeadBytes+sheets), sheets
+	}
+	record, err := r.record(offset, typ, length, 0)
+	if err != nil {
+		return nil, err
+	}
+	return record[HeadBytes:], nil
+}
+
+func (r *Reader) malformed(part string) error {
+	return fmt.Errorf("%w: the %s of %v is malformed", ErrDamaged, part, r.ID)
+}
+
+// Sheets returns every sheet in file order, each cut down to the verdicts that overlap want.
+func (r *Reader) Sheets(want ids.Range) ([]parcel.Sheet, error) {
+	rest, err := r.tail(sheetsRecord)
+	if err != nil {
+		return nil, err
+	}
+	var sheets []parcel.Sheet
+	for len(rest) > 0 {
+		length, n := binary.Uvarint(rest)
+		if n <= 0 || length > uint64(len(rest)-n) {
+			return nil, r.malformed("list of sheets")
+		}
+		sheet, err := parcel.DecodeRange(rest[n:][:length], want)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, r.ID, err)
+		}
+		sheets, rest = append(sheets, sheet), rest[n+int(length):]
+	}
+	return sheets, nil
+}
+
+// Everything is the range that keeps sheets whole.
+var Everything = ids.Range{End: math.MaxUint64}
+
+// place is where the index says that an event lies.
+type place struct {
+	run    uint32
+	id     uint64
+	offset int64
+	length int
+}
+
+func (p place) end() int64 { return p.offset + int64(HeadBytes+p.length) }
+
+// places reads the index, and keeps the events in want, or all if it is nil.
+// For each parcel the index has uvarints: run, sheet length, number of events,
+// and for each event its ID less the one before it in the parcel, and its length.
+func (r *Reader) places(want ids.Set) ([]place, error) {
+	rest, err := r.tail(indexRecord)
+	if err != nil {
+		return nil, err
+	}
+	in := uvarint.Reader{Rest: rest}
+	var places []place
+	for offset := int64(HeaderBytes); !in.Bad && len(in.Rest) > 0; {
+		run, sheet, id := uint32(in.UpTo(math.MaxUint32)), in.UpTo(MaxPayloadBytes), uint64(0)
+		for count := in.Length(); !in.Bad && count > 0; count-- {
+			id += in.Number()
+			p := place{run, id, offset, int(in.UpTo(MaxPayloadBytes))}
+			if want == nil || want.Has(id) {
+				places = append(places, p)
+			}
+			offset = p.end()
+		}
+		offset += HeadBytes + int64(sheet)
+	}
+	if in.Bad {
+		return nil, r.malformed("index")
+	}
+	return places, nil
+}
+
+// Scan calls fn, in file order, for each event whose ID is in want, or for all
+// if want is nil. It reads no other event. The event's Data is valid only during fn.
+func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) error {
+	places, err := r.places(want)
+	if err != nil {
+		return err
+	}
+	var until int64
+	for i, p := range places {
+		if p.end() > until {
+			until = runEnd(places[i:])
+		}
+		record, err := r.record(p.offset, eventRecord, p.length, until)
+		if err != nil {
+			return err
+		}
+		if le.Uint64(record[8:]) != p.id {
+			return r.malformed("index")
+		}
+		if err := fn(p.run, parcel.Stored{ID: p.id, Data: record[HeadBytes:len(record):len(record)]}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runEnd is where one read that starts with the first place should end.
+func runEnd(places []place) int64 {
+	end := places[0].end()
+	for _, p := range places[1:] {
+		if p.offset-end > skipBytes || p.end()-places[0].offset > windowBytes {
+			break
+		}
+		end = p.end()
+	}
+	return end
+}
+
+// Records yields each record in file order, unstamped, and valid until the
+// next. It needs no index, so it can mend a segment whose index is lost in every
+// copy: feed a Builder until its ID is the Reader's.
+func (r *Reader) Records() iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		r.windowEnd = 0
+		defer func() { r.windowEnd = 0 }() // the window has lost its stamps
+		for offset := int64(HeaderBytes); offset < r.ID.Bytes; {
+			record, err := r.recordAt(offset)
+			if !yield(record, err) || err != nil {
+				return
+			}
+			offset += int64(len(record))
+		}
+	}
+}
+
+func (r *Reader) recordAt(offset int64) ([]byte, error) {
+	var h head
+	mark := stamp(r.ID.Name, offset)
+	_, err := r.fetch(offset, HeadBytes, offset, offset+windowBytes, func(b []byte) (ok bool) {
+		h, ok = parseHead(b, mark)
+		return ok
+	})
+	if err != nil {
+		return nil, err
+	}
+	record, err := r.record(offset, h.typ, h.length, offset+windowBytes)
+	if err != nil {
+		return nil, err
+	}
+	toggle(record, mark)
+	return record, nil
+}
+
+// Verify checks every byte of the segment.
+func (r *Reader) Verify() error {
+	header := AppendHeader(nil, r.ID.Kind, r.ID.Name)
+	if found, err := r.fetch(0, HeaderBytes, 0, HeaderBytes, func(b []byte) bool { return bytes.Equal(b, header) }); err != nil {
+		if newer := CheckVersion(found); newer != nil {
+			return newer
+		}
+		return err
+	}
+	var last recordType
+	for record, err := range r.Records() {
+		if err != nil {
+			return err
+		}
+		last = recordType(record[0])
+	}
+	if last != trailerRecord {
+		return r.malformed("end")
+	}
+	return nil
+}

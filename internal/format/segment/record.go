@@ -1,0 +1,153 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// A sealed segment, little endian:
+//
+//	header | parcel ... | sheets record | index record | trailer record
+//
+//	header: "KSEG" | version u8 | kind u8 | 0 u16 | name u64 | 0 u32 | CRC-32C u32
+//	parcel: event record ... | sheet record, which commits them
+//	record: type u8 | 0 u24 | length u32 | value u64 | payload CRC-32C u32 | head check u32 | payload
+//
+// The head check is the CRC-32C of the 20 bytes before it. In a file it is
+// XORed with a stamp made from the segment's name and the record's offset, so
+// that a misplaced block, or event data that looks like a record, does not
+// pass. A writer sends records unstamped, and so can send one buffer to any
+// number of segments.
+const (
+	magic   = "KSEG"
+	version = 1
+
+	// HeaderBytes is the offset of the first record.
+	HeaderBytes = 24
+	// HeadBytes is the length of a record without its payload.
+	HeadBytes = 24
+	// MaxPayloadBytes bounds every record, and so all of a segment's sheets together.
+	MaxPayloadBytes = 256 << 20
+
+	checkAt = HeadBytes - crc32.Size
+)
+
+type recordType uint8
+
+const (
+	eventRecord   recordType = 1 + iota // value: the event's ID
+	sheetRecord                         // value: the bytes of this parcel's event records
+	sheetsRecord                        // every sheet again, so that one read gets them all
+	indexRecord                         // the ID and length of every event
+	trailerRecord                       // value: the lengths of the sheets and index payloads, u32 each
+)
+
+// ErrDamaged means that bytes failed a checksum, or are not what the format allows.
+var ErrDamaged = errors.New("damaged segment")
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	le         = binary.LittleEndian
+)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+type head struct {
+	typ    recordType
+	length int
+	value  uint64
+	sum    uint32
+}
+
+func (h head) recordBytes() int { return HeadBytes + h.length }
+
+// stamp ties a record to its place.
+func stamp(name uint64, offset int64) uint32 {
+	return uint32((name + uint64(offset)) * 0x9E3779B97F4A7C15 >> 32)
+}
+
+// toggle puts a stamp on the record that b begins with, or takes it off.
+func toggle(b []byte, stamp uint32) { le.PutUint32(b[checkAt:], le.Uint32(b[checkAt:])^stamp) }
+
+// parseHead reads the head that b begins with, if it is intact and bears the stamp.
+func parseHead(b []byte, stamp uint32) (h head, ok bool) {
+	if len(b) < HeadBytes {
+		return head{}, false
+	}
+	typ, length := le.Uint32(b), le.Uint32(b[4:])
+	if typ < uint32(eventRecord) || typ > uint32(trailerRecord) || length > MaxPayloadBytes ||
+		checksum(b[:checkAt])^stamp != le.Uint32(b[checkAt:]) {
+		return head{}, false
+	}
+	return head{recordType(typ), int(length), le.Uint64(b[8:]), le.Uint32(b[16:])}, true
+}
+
+// intact reports whether b is exactly one undamaged record.
+func intact(b []byte, stamp uint32) bool {
+	h, ok := parseHead(b, stamp)
+	return ok && h.recordBytes() == len(b) && h.sum == checksum(b[HeadBytes:])
+}
+
+// finishRecord fills in the head of a record whose payload is in place.
+func finishRecord(record []byte, typ recordType, value uint64) {
+	le.PutUint32(record, uint32(typ))
+	le.PutUint32(record[4:], uint32(len(record)-HeadBytes))
+	le.PutUint64(record[8:], value)
+	le.PutUint32(record[16:], checksum(record[HeadBytes:]))
+	le.PutUint32(record[checkAt:], checksum(record[:checkAt]))
+}
+
+var blankHead [HeadBytes]byte
+
+func appendRecord(dst []byte, typ recordType, value uint64, payload []byte) []byte {
+	start := len(dst)
+	dst = append(append(dst, blankHead[:]...), payload...)
+	finishRecord(dst[start:], typ, value)
+	return dst
+}
+
+// EventBytes is the length of p's event records, which is nearly all of what AppendParcel adds.
+func EventBytes(p *parcel.Parcel) int {
+	n := len(p.Events) * HeadBytes
+	for i := range p.Events {
+		n += len(p.Events[i].Data)
+	}
+	return n
+}
+
+// AppendParcel adds p's records to dst as a writer sends them.
+func AppendParcel(dst []byte, p *parcel.Parcel) []byte {
+	start := len(dst)
+	for _, e := range p.Events {
+		dst = appendRecord(dst, eventRecord, e.ID, e.Data)
+	}
+	sheetAt := len(dst)
+	dst = p.Sheet.Append(append(dst, blankHead[:]...))
+	finishRecord(dst[sheetAt:], sheetRecord, uint64(sheetAt-start))
+	return dst
+}
+
+// AppendEnd adds a writer's word that the segment is whole: a bare trailer.
+func AppendEnd(dst []byte) []byte { return appendRecord(dst, trailerRecord, 0, nil) }
+
+// AppendHeader adds the first bytes of a segment's file.
+func AppendHeader(dst []byte, kind Kind, name uint64) []byte {
+	start := len(dst)
+	dst = append(append(dst, magic...), version, byte(kind), 0, 0)
+	dst = le.AppendUint32(le.AppendUint64(dst, name), 0)
+	return le.AppendUint32(dst, checksum(dst[start:]))
+}
+
+// CheckVersion refuses a file that an incompatible program wrote. It passes a
+// header that is merely damaged, since the records after it may be good.
+func CheckVersion(file []byte) error {
+	const sumAt = HeaderBytes - crc32.Size
+	if len(file) >= HeaderBytes && checksum(file[:sumAt]) == le.Uint32(file[sumAt:]) && file[len(magic)] != version {
+		return fmt.Errorf("segment format version %d, and this program reads %d", file[len(magic)], version)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package fill
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+)
+
+const (
+	// shareTolerance is how far the menu's shares may be from the scenario's,
+	// beyond shareSigmas standard deviations of chance.
+	shareTolerance = 0.2
+	shareSigmas    = 4.5
+	// shedAbove is the fill of the buffer below which prescales must not rise. It
+	// is not taken from the ledger, which it is there to check.
+	shedAbove = 0.6
+)
+
+// findings is a list of violations.
+type findings []string
+
+func (f *findings) unless(ok bool, format string, args ...any) {
+	if !ok {
+		*f = append(*f, fmt.Sprintf(format, args...))
+	}
+}
+
+// violations lists what the report shows to be wrong, beyond the audit's findings.
+func (e evidence) violations(r *Report) []string {
+	var f findings
+	for _, applied := range r.Faults {
+		f.unless(applied.Error == "", "step %s at %.1f s failed: %s", applied.Action, applied.TimeS, applied.Error)
+	}
+	e.checkCounts(&f, r)
+	checkExpect(&f, e.site.Scenario.Expect, r)
+	if e.run.Drained {
+		e.checkShares(&f, r)
+		e.checkPrescales(&f, r)
+	}
+	return f
+}
+
+func (e evidence) checkCounts(f *findings, r *Report) {
+	f.unless(r.Undecided == 0, "%d events have no decision", r.Undecided)
+	open := r.Blocks - r.BlocksComplete - r.BlocksDamaged
+	f.unless(open == 0, "%d of %d blocks are not complete", open, r.Blocks)
+	f.unless(r.BlocksDamaged == 0 || r.DeadTimeEvents > 0, "%d blocks are damaged, with no dead time to explain it", r.BlocksDamaged)
+	if !e.run.Drained {
+		return
+	}
+	f.unless(e.run.IDs.First == 0 && e.run.IDs.End == r.Events,
+		"the beam made IDs 0 to %d, but the blocks cover %d to %d (ends excluded)", r.Events, e.run.IDs.First, e.run.IDs.End)
+	counted := r.Rejected + r.Saved + r.DeadTimeEvents
+	f.unless(counted <= r.Events, "the ledger counts %d outcomes for %d events", counted, r.Events)
+	f.unless(!e.audited || reflect.DeepEqual(e.audit.Totals, e.run.Totals),
+		"the ledger counts %+v, but the stores hold %+v", e.run.Totals, e.audit.Totals)
+	f.unless(r.Rejected+r.Saved == 0 || r.ResidenceMs.Max > 0, "no readout measured its residence")
+}
+
+func checkExpect(f *findings, want scenario.Expect, r *Report) {
+	f.unless(r.DeadTimeEvents <= want.DeadTime, "dead_time: %d events were lost, and at most %d may be", r.DeadTimeEvents, want.DeadTime)
+	f.unless(r.ResidenceMs.Max <= want.MaxResidence.Seconds()*1000,
+		"max_residence: the worst was %.0f ms, and the limit is %v", r.ResidenceMs.Max, want.MaxResidence)
+	f.unless(want.Spill != scenario.None || r.SpilledEvents == 0, "spill: %d events went to a disk unjudged, and none may", r.SpilledEvents)
+	f.unless(want.Shed != scenario.None || r.shed() == 0, "shed: prescales dropped %d events, and none may be", r.shed())
+	f.unless(want.Shed != scenario.Required || r.shed() > 0, "shed: prescales dropped nothing, and the scenario requires it")
+	f.unless(want.MaxDrain == 0 || r.DrainS <= want.MaxDrain.Seconds(), "max_drain: the drain took %.1f s, and the limit is %v", r.DrainS, want.MaxDrain)
+}
+
+// shed is the number of drops by prescales, over all streams.
+func (r *Report) shed() (drops uint64) {
+	for _, n := range r.Prescaled {
+		drops += n
+	}
+	return drops
+}
+
+// checkShares makes sure that a fill did the work that its scenario names.
+func (e evidence) checkShares(f *findings, r *Report) {
+	sc := e.site.Scenario
+	if sc.Menu.None || len(sc.Signal) > 0 { // real collisions pass as their physics has it
+		return
+	}
+	judged := float64(r.Rejected + r.Saved - r.Incomplete - r.Debug)
+	check := func(key string, share float64, got uint64, kept float64) {
+		low, high := bounds(share * judged)
+		low *= kept
+		f.unless(float64(got) >= low && float64(got) <= high,
+			"menu.%s: %d of %.0f events, where a share of %v means %.0f to %.0f", key, got, judged, share, low, high)
+	}
+	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed, 1)
+	kept := 1.0
+	if r.shed() > 0 { // any of the saved may have been among those dropped
+		kept = 0
+	}
+	check("saved", sc.Menu.Saved, r.Saved-r.Debug, kept)
+}
+
+// bounds returns the counts that agree with an expected one. The square root of
+// a Poisson count has a standard deviation of about a half, whatever its mean.
+func bounds(expected float64) (low, high float64) {
+	low = max(0, math.Sqrt(expected*(1-shareTolerance))-shareSigmas/2)
+	high = math.Sqrt(expected*(1+shareTolerance)) + shareSigmas/2
+	return low * low, high * high
+}
+
+// checkPrescales holds each move of the level against the buffer's fill at the
+// time, and each block's level against the moves. That the level is back at 0
+// after the drain has been waited for.
+func (e evidence) checkPrescales(f *findings, r *Report) {
+	levels := []int{e.run.Level}
+	for _, move := range e.moves {
+		if move.To > move.From {
+			f.unless(move.Fill > shedAbove && move.FillPerS > 0, "prescales rose to level %d with the buffer %.0f%% full and changing by %+.2f%% a second",
+				move.To, 100*move.Fill, 100*move.FillPerS)
+		}
+		levels = append(levels, move.To)
+	}
+	for _, b := range e.blocks {
+		at := slices.Index(levels, b.Level)
+		if f.unless(at >= 0, "block %d has prescale level %d, which control did not order at that point", b.Block, b.Level); at < 0 {
+			break
+		}
+		levels = levels[at:]
+	}
+	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
+}

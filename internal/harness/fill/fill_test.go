@@ -1,0 +1,161 @@
+package fill
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/fill/fault"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// goodFill is the evidence of a default fill that went well.
+func goodFill(t *testing.T) evidence {
+	metrics := telemetry.NewSet()
+	metrics.Histogram("residence_us").Record(40_000, 300_000)
+	start := time.Unix(1e9, 0)
+	return evidence{
+		site: site.Local(scenario.Default(), t.TempDir()),
+		run: api.RunInfo{
+			Run: api.Run{Number: 1, Start: start}, IDs: ids.Range{End: 300_000},
+			Blocks: 30, Complete: 30, Drained: true, LastClosed: start.Add(32 * time.Second),
+			Totals: api.Totals{Rejected: 299_970, Saved: 30, Stage1Passed: 10_000},
+		},
+		hosts: []string{localHost},
+		seen:  map[string]measurements{localHost: {Metrics: metrics.Snapshot()}},
+	}
+}
+
+func TestEachExpectationCanFail(t *testing.T) {
+	shed := func(e *evidence, move api.LevelChange) {
+		e.site.Scenario.Expect.Shed = scenario.Required
+		e.run.Totals.Prescaled = map[string]uint64{"charm": 5}
+		e.moves, e.blocks = []api.LevelChange{move}, []api.BlockCut{{}, {Block: 1, Level: 1}}
+	}
+	rise := api.LevelChange{To: 1, Fill: 0.7, FillPerS: 0.01}
+	for _, c := range []struct {
+		want   string // the only violation, or "" for none
+		change func(*evidence)
+	}{
+		{"", func(*evidence) {}},
+		{"", func(e *evidence) { shed(e, rise) }},
+		{"", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 15, 299_985 }},
+		{"1 events have no decision", func(e *evidence) { e.run.Totals.Rejected-- }},
+		{"300001 outcomes", func(e *evidence) { e.run.Totals.Rejected++ }},
+		{"blocks cover 0 to 299999", func(e *evidence) { e.run.IDs.End-- }},
+		{"not complete", func(e *evidence) { e.run.Complete-- }},
+		{"are damaged", func(e *evidence) { e.run.Complete, e.run.Damaged = 29, 1 }},
+		{"the stores hold", func(e *evidence) { e.audited = true }},
+		{"dead_time:", func(e *evidence) { e.run.Totals.Rejected, e.run.Totals.DeadTime = 299_969, 1 }},
+		{"max_residence:", func(e *evidence) { e.site.Scenario.Expect.MaxResidence = 39 * time.Millisecond }},
+		{"no readout measured", func(e *evidence) { e.seen = nil }},
+		{"max_drain:", func(e *evidence) { e.site.Scenario.Expect.MaxDrain = time.Second }},
+		{"spill: 1 events", func(e *evidence) { e.run.Totals.Late = 1 }},
+		{"shed: prescales dropped nothing", func(e *evidence) { e.site.Scenario.Expect.Shed = scenario.Required }},
+		{"shed: prescales dropped 5", func(e *evidence) { shed(e, rise); e.site.Scenario.Expect.Shed = scenario.None }},
+		{"50% full", func(e *evidence) { shed(e, api.LevelChange{To: 1, Fill: 0.5, FillPerS: 0.01}) }},
+		{"by -1.00%", func(e *evidence) { shed(e, api.LevelChange{To: 1, Fill: 0.7, FillPerS: -0.01}) }},
+		{"did not order", func(e *evidence) { shed(e, rise); e.moves = nil }},
+		{"menu.stage1_pass:", func(e *evidence) { e.run.Totals.Stage1Passed = 7000 }},
+		{"menu.saved:", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 100, 299_900 }},
+		{"never took effect", func(e *evidence) { e.plan = fault.Plan{{Step: scenario.Step{Do: scenario.SwitchMenu}}} }},
+	} {
+		e := goodFill(t)
+		c.change(&e)
+		got := e.violations(e.report())
+		if len(got) != min(1, len(c.want)) || !strings.Contains(strings.Join(got, ""), c.want) {
+			t.Errorf("want %q, got %q", c.want, got)
+		}
+	}
+}
+
+func TestReportJoinsHosts(t *testing.T) {
+	e := goodFill(t)
+	e.hosts, e.run.Totals.Late = []string{"a", "b", "gone"}, 2
+	e.plan = fault.Plan{{Step: scenario.Step{Do: scenario.Kill}}}
+	part := func(node string, spilled int64) measurements {
+		return measurements{
+			CPU: cpuSeconds{site.Farm: 1.5}, TCP: tcpCounts{Namespace: "shared", Retransmits: 7},
+			Readouts: map[string]readoutMark{node: {Spilled: spilled}}, Faults: []fault.Applied{{Nodes: []string{node}}},
+		}
+	}
+	e.seen = map[string]measurements{"a": part("readout-0", 10), "b": part("readout-1", 30)}
+	r := e.report()
+	if r.CPUS[site.Farm] != 3 || r.SpilledEvents != 32 || r.Retransmits != 7 || len(r.Faults[0].Nodes) != 2 || len(r.HostsLost) != 1 || r.DrainS != 2 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestGoingInCirclesIsNoProgress(t *testing.T) {
+	h, steps := newHeadway(), 0
+	for i := range 100 {
+		if h.note(api.Status{Storage: api.Storage{Chores: 3 + i%2}, Backlog: api.Backlog{Leases: i % 3}}) {
+			steps++
+		}
+	}
+	if steps != 1 || !h.note(api.Status{Storage: api.Storage{Chores: 2}}) {
+		t.Errorf("%d steps of progress", steps)
+	}
+}
+
+func TestSearchReportsOnlyARateThatAlwaysPassed(t *testing.T) {
+	for _, start := range []float64{10_000, 400_000} {
+		tries := map[float64]int{}
+		best, failed, err := Search{Start: start, Repeats: 3, Precision: 0.05, Try: func(rate float64) (bool, error) {
+			tries[rate]++
+			return rate <= 60_000 || rate <= 70_000 && tries[rate] == 1, nil // a lucky first try
+		}}.Run()
+		if err != nil || best > 60_000 || failed > 1.05*best || tries[best] != 3 {
+			t.Errorf("from %v: best %v, failed %v, %v, tries %v", start, best, failed, err, tries)
+		}
+	}
+	never := func(float64) (bool, error) { return false, nil }
+	if _, _, err := (Search{Start: 1000, Repeats: 3, Precision: 0.05, Try: never}).Run(); !errors.Is(err, ErrNoRate) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestMemoryIsCheckedAgainstThePeakRate(t *testing.T) {
+	s := site.Local(scenario.Default(), t.TempDir()) // 2.4 GB of buffers
+	if err := checkMemory(s, s.Nodes, 8<<30); err != nil {
+		t.Error(err)
+	}
+	s.Scenario.Beam[0].To = new(4.0)
+	if err := checkMemory(s, s.Nodes, 8<<30); !errors.Is(err, ErrMemory) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBuiltInScenariosFitSmallAndLargeMachines(t *testing.T) {
+	for _, cores := range []int{1, 2, 32, 256} {
+		sc := modest("test", cores, 2<<30)
+		s := site.Local(sc, t.TempDir())
+		if err := errors.Join(sc.Check(), checkMemory(s, s.Nodes, 2<<30)); err != nil {
+			t.Errorf("%d cores: %v", cores, err)
+		}
+	}
+}
+
+func TestUpWaitsForReadinessOnlyOfNodesThatArePresent(t *testing.T) {
+	node := site.Node{Role: site.Readout}
+	for _, c := range []struct {
+		status api.NodeStatus
+		want   error
+	}{
+		{api.NodeStatus{Standing: api.Present, Alive: true, Ready: true}, nil},
+		{api.NodeStatus{Standing: api.Present, Alive: true}, api.ErrNotReady},
+		{api.NodeStatus{Standing: api.Absent, Alive: true}, nil},
+		{api.NodeStatus{Standing: api.Retired, Alive: true}, nil},
+		{api.NodeStatus{Standing: api.Absent}, api.ErrNotReady},
+	} {
+		c.status.Name = node.Name()
+		if err := checkNodesUp([]site.Node{node}, api.Status{Nodes: []api.NodeStatus{c.status}}); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c.status, err)
+		}
+	}
+}

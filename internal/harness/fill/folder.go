@@ -1,0 +1,133 @@
+package fill
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Place says where a fill's nodes run: all on this machine, or on a site.
+type Place struct {
+	// Dir holds a local cluster, new or as it was left.
+	Dir string
+	// Site and Host, instead, name this machine's part of a site.
+	Site *site.Site
+	Host string
+}
+
+// localHost is this machine's name when it runs the whole cluster.
+const localHost = "local"
+
+// layOut returns the site that takes the scenario.
+func (p Place) layOut(sc scenario.Scenario) (*site.Site, error) {
+	if p.Site != nil {
+		if len(p.Site.OnHost(p.Host)) == 0 {
+			return nil, fmt.Errorf("the site has no node on host %q; spell it as the site file does", p.Host)
+		}
+		return withScenario(*p.Site, sc)
+	}
+	old, err := site.Load(filepath.Join(p.Dir, site.FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return site.Local(sc, p.Dir), nil
+	} else if err != nil {
+		return nil, err
+	}
+	// Control's members know each other by address, and stored events by board.
+	was, now := old.Scenario.Cluster, sc.Cluster
+	was.Racks, now.Racks = 0, 0
+	if was != now || old.Scenario.Detector.Boards != sc.Detector.Boards || !sameRacks(old, site.Local(sc, p.Dir)) {
+		return nil, fmt.Errorf("%s holds a cluster of %s, and this scenario needs %s; use another --dir",
+			p.Dir, describeCluster(old.Scenario), describeCluster(sc))
+	}
+	return withScenario(*old, sc)
+}
+
+// withScenario returns the site's nodes under another scenario. It goes through
+// a file, so that the result is checked and laid out just as the nodes will find it.
+func withScenario(s site.Site, sc scenario.Scenario) (_ *site.Site, err error) {
+	dir, err := os.MkdirTemp("", "kestrel-site-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	s.Scenario = sc
+	path := filepath.Join(dir, site.FileName)
+	if err := s.Save(path); err != nil {
+		return nil, err
+	}
+	return site.Load(path)
+}
+
+func sameRacks(a, b *site.Site) bool {
+	for i, n := range a.Nodes {
+		if n.Rack != b.Nodes[i].Rack {
+			return false
+		}
+	}
+	return true
+}
+
+func describeCluster(sc scenario.Scenario) string {
+	c := sc.Cluster
+	return fmt.Sprintf("%d boards with %d readout, %d farm, %d store and %d control nodes in %d racks",
+		sc.Detector.Boards, c.Readout, c.Farm, c.Store, c.Control, c.Racks)
+}
+
+// name returns this machine's name among the fill's hosts.
+func (p Place) name() string {
+	if p.Site == nil {
+		return localHost
+	}
+	return p.Host
+}
+
+// hostOf returns the name of the machine that runs n.
+func (p Place) hostOf(n site.Node) string {
+	if p.Site == nil {
+		return localHost
+	}
+	return n.Host
+}
+
+// nodes returns those that this machine runs.
+func (p Place) nodes(s *site.Site) []site.Node {
+	if p.Site == nil {
+		return s.Nodes
+	}
+	return s.OnHost(p.Host)
+}
+
+// file returns the path of a file of this machine's own in the site's folder,
+// which several hosts may share.
+func (p Place) file(s *site.Site, name string) string {
+	if p.Site == nil {
+		return filepath.Join(s.Dir, name)
+	}
+	return filepath.Join(s.Dir, p.Host+"."+name)
+}
+
+// lock keeps a second fill or `up` away from this machine's nodes until the file
+// is closed, or the process ends.
+func (p Place) lock(s *site.Site) (*os.File, error) {
+	if err := os.MkdirAll(s.Dir, 0o750); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(p.file(s, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = fmt.Errorf("another `kestrel fill` or `kestrel up` is running in %s", s.Dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

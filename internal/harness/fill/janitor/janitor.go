@@ -1,0 +1,107 @@
+// Package janitor cleans up after a fill, however the fill ends.
+//
+// A process cannot clean up after its own SIGKILL, so a second one does. The
+// fill tells it through a pipe of all that it leaves around, and the kernel
+// closes the pipe when the fill is gone.
+package janitor
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"valmont.example/kestrel/internal/harness/fill/firewall"
+)
+
+// Command is the hidden subcommand that calls Run.
+const Command = "janitor"
+
+// Item is one thing to clean up. Set one field.
+type Item struct {
+	Group  int    `json:"group,omitempty"`  // a process group to kill
+	Table  string `json:"table,omitempty"`  // a firewall table to delete
+	Folder string `json:"folder,omitempty"` // a folder to remove
+}
+
+type message struct {
+	Item
+	Owed bool `json:"owed"`
+}
+
+// Janitor is the fill's end of the pipe. It is safe for concurrent use.
+type Janitor struct {
+	cmd  *exec.Cmd
+	mu   sync.Mutex
+	pipe io.WriteCloser
+}
+
+// Start runs the program at path as a janitor, in a session of its own, out of
+// reach of signals to the fill's process group.
+func Start(path string) (*Janitor, error) {
+	cmd := exec.Command(path, Command)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	pipe, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	return &Janitor{cmd: cmd, pipe: pipe}, cmd.Start()
+}
+
+// Set says whether the item is to be cleaned up at the end.
+func (j *Janitor) Set(item Item, owed bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	_ = json.NewEncoder(j.pipe).Encode(message{item, owed}) // Close reports a dead janitor
+}
+
+// Close has the janitor clean up now, and waits for it.
+func (j *Janitor) Close() error {
+	return errors.Join(j.pipe.Close(), j.cmd.Wait())
+}
+
+// Run is the janitor: it reads until the pipe closes, then cleans up.
+func Run(pipe io.Reader) error {
+	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	owed := map[Item]struct{}{}
+	for decoder := json.NewDecoder(pipe); ; {
+		var m message
+		if decoder.Decode(&m) != nil {
+			break
+		}
+		if delete(owed, m.Item); m.Owed {
+			owed[m.Item] = struct{}{}
+		}
+	}
+	var err error
+	for item := range owed {
+		if item.Group > 1 {
+			_ = syscall.Kill(-item.Group, syscall.SIGKILL) // it may be gone already
+		}
+		if item.Table != "" {
+			err = errors.Join(err, firewall.New(item.Table).Remove())
+		}
+	}
+	for item := range owed {
+		if item.Folder != "" {
+			err = errors.Join(err, remove(item.Folder))
+		}
+	}
+	return err
+}
+
+// remove tries again, since a dying process may still create a file.
+func remove(folder string) (err error) {
+	for range 10 {
+		if err = os.RemoveAll(folder); err == nil {
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return err
+}

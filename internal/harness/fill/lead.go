@@ -1,0 +1,142 @@
+package fill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// scrubPerSegment is added to the patience with a scrub, which shows no progress
+// until it is finished.
+const scrubPerSegment = 50 * time.Millisecond
+
+// lead is the one machine that acts as the operator and writes the report.
+type lead struct {
+	*fill
+	last       api.Status // the newest that control gave
+	absent     []site.Node
+	violations []string
+
+	bulletinMu sync.Mutex
+	bulletin   bulletin
+	changed    chan struct{}
+	posting    sync.Mutex
+}
+
+func newLead(f *fill) *lead {
+	return &lead{fill: f, bulletin: bulletin{Fill: f.fill, Lead: f.name(), Run: f.run}, changed: make(chan struct{}, 1)}
+}
+
+func (l *lead) violate(format string, args ...any) {
+	l.violations = append(l.violations, fmt.Sprintf(format, args...))
+}
+
+// finish sees the run through. It fails only if ctx ends or a file cannot be
+// written: any trouble with the cluster is a violation in the report.
+func (l *lead) finish(ctx context.Context) (*Report, error) {
+	alone := len(l.hosts()) == 1
+	if !alone {
+		l.work.Go(func() { l.publish(ctx) })
+	}
+	l.work.Go(func() { l.holdStageTwo(ctx) })
+	l.work.Go(func() { l.switchMenus(ctx) })
+	l.screen.say("Run %d starts at %s.", l.run.Number, l.run.Start.Local().Format(time.TimeOnly))
+
+	drained := l.await(ctx, "drain", l.config.Patience, l.undrained)
+	l.sample(true)
+	l.announce(func(b *bulletin) { b.Drained = true })
+	if drained && l.await(ctx, "recovery", l.config.Patience, l.unsettled) {
+		l.scrub(ctx)
+	}
+	report := l.examine(ctx, drained)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if l.announce(func(b *bulletin) { b.Verdict = &verdict{l.name(), len(report.Violations)} }); !alone {
+		_ = l.postBulletin(ctx) // if control is down, the others give up by themselves
+		l.linger(ctx)
+	}
+	return report, l.keep(report)
+}
+
+// scrub has every store verify all it holds, and waits for any repair.
+func (l *lead) scrub(ctx context.Context) {
+	number, err := l.control.Scrub(ctx)
+	if err != nil {
+		l.violate("no scrub could be started: %v", err)
+		return
+	}
+	patience := l.config.Patience + time.Duration(l.last.Storage.Segments)*scrubPerSegment
+	l.await(ctx, "repair", patience, func(s api.Status) string { return unsound(s.Storage, number) })
+}
+
+// examine gathers the evidence, and holds it against promises and expectations.
+func (l *lead) examine(ctx context.Context, drained bool) *Report {
+	l.screen.progress("audit", "collecting measurements")
+	e := evidence{site: l.site, plan: l.plan, run: api.RunInfo{Run: l.run}, hosts: l.hosts(), seen: l.collectAll(ctx)}
+	if run := l.last.Run; run != nil && run.Number == l.run.Number {
+		e.run = *run
+	}
+	if drained {
+		l.screen.progress("audit", "reading both copies of every event, and judging again")
+		started := time.Now()
+		e.audit, e.audited = l.auditAll(ctx, l.auditors(e.seen), e.run.Blocks, l.readoutLost(e))
+		e.auditTime = time.Since(started)
+		if err := l.readLedger(ctx, &e); err != nil {
+			l.violate("the ledger could not be read: %v", err)
+		}
+	}
+	report := e.report()
+	report.Violations = slices.Concat(l.violations, e.audit.Violations, e.violations(report))
+	if report.Violations == nil {
+		report.Violations = []string{}
+	}
+	return report
+}
+
+// readoutLost reports whether a readout may have lost fragments that it held.
+func (l *lead) readoutLost(e evidence) bool {
+	lost := len(e.run.Absent) > 0
+	for _, f := range l.plan.Of(scenario.CorruptDisk) { // spill has one copy
+		lost = lost || f.Role == string(site.Readout)
+	}
+	for _, n := range l.site.Of(site.Readout) {
+		mark, measured := e.seen[l.hostOf(n)].Readouts[n.Name()]
+		lost = lost || mark.Restarted || !measured
+	}
+	return lost
+}
+
+// readLedger fetches the levels and menus of the blocks, and why levels moved.
+func (l *lead) readLedger(ctx context.Context, e *evidence) error {
+	history, err := l.control.History(ctx)
+	for _, change := range history {
+		if change.Level != nil && change.Run == l.run.Number {
+			e.moves = append(e.moves, *change.Level)
+		}
+	}
+	return errors.Join(err, l.control.EachBlock(ctx, api.BlockQuery{Run: l.run.Number}, func(b api.Block) error {
+		e.blocks = append(e.blocks, b.BlockCut)
+		return nil
+	}))
+}
+
+// keep leaves the run's scenario and report beside the nodes' folders, since the
+// next fill there replaces the scenario in the site file.
+func (l *lead) keep(report *Report) error {
+	path := filepath.Join(l.site.Dir, fmt.Sprintf("run-%d", l.run.Number))
+	text, err := l.site.Scenario.Marshal()
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(path+".yaml", text, 0o644), report.WriteFile(path+".json"))
+}

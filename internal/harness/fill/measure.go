@@ -1,0 +1,132 @@
+package fill
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/harness/fill/fault"
+	"valmont.example/kestrel/internal/harness/fill/supervise"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// metricsAge is a little more than the period at which nodes write their metrics.
+const metricsAge = 600 * time.Millisecond
+
+// cpuSeconds is CPU time by role.
+type cpuSeconds map[site.Role]float64
+
+// plus returns c + sign × other.
+func (c cpuSeconds) plus(sign float64, other cpuSeconds) cpuSeconds {
+	sum := cpuSeconds{}
+	maps.Copy(sum, c)
+	for role, seconds := range other {
+		sum[role] += sign * seconds
+	}
+	return sum
+}
+
+// cpu returns what the nodes have used since they were first started.
+func (h *host) cpu() cpuSeconds {
+	processes := make([]*supervise.Process, len(h.own))
+	for i, n := range h.own {
+		processes[i] = h.processes[n]
+	}
+	times, _ := supervise.CPU(processes) // none without /proc
+	seconds := cpuSeconds{}
+	for i, spent := range times {
+		seconds[h.own[i].Role] += spent.Seconds()
+	}
+	return seconds
+}
+
+// measurements is what one machine saw of a run.
+type measurements struct {
+	Faults  []fault.Applied `json:"faults,omitempty"`
+	CPU     cpuSeconds      `json:"cpu"`      // from the start to the end of the drain
+	BeamCPU cpuSeconds      `json:"beam_cpu"` // to the end of the beam; nil until then
+	TCP     tcpCounts       `json:"tcp"`
+
+	Metrics  telemetry.Snapshot     `json:"metrics"` // of all its nodes
+	Readouts map[string]readoutMark `json:"readouts,omitempty"`
+	Deaths   map[string][]string    `json:"deaths,omitempty"` // that no fault caused, by node
+}
+
+// readoutMark is what is kept apart for each readout.
+type readoutMark struct {
+	ResidenceUs int64 `json:"residence_us"` // the worst
+	Spilled     int64 `json:"spilled"`
+	Restarted   bool  `json:"restarted"` // during the run
+}
+
+func metricsFiles(dir string) []string {
+	entries, _ := os.ReadDir(dir) // a folder that cannot be read fails the node itself
+	var files []string
+	for _, entry := range entries {
+		if match, _ := filepath.Match("metrics-*.json", entry.Name()); match {
+			files = append(files, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return files
+}
+
+// startedAfter reports whether a process was started in a node's folder after t.
+func startedAfter(dir string, t time.Time) bool {
+	return slices.ContainsFunc(metricsFiles(dir), func(path string) bool {
+		var bootUs int64
+		_, err := fmt.Sscanf(filepath.Base(path), "metrics-%d.json", &bootUs)
+		return err == nil && bootUs > t.UnixMicro()
+	})
+}
+
+// readMetrics returns each node's metrics, over all its lives.
+func (h *host) readMetrics() (map[site.Node]telemetry.Snapshot, error) {
+	all := map[site.Node]telemetry.Snapshot{}
+	var err error
+	for _, n := range h.own {
+		metrics, nodeErr := node.ReadMetrics(h.site.NodeDir(n))
+		all[n], err = metrics, errors.Join(err, nodeErr)
+	}
+	return all, err
+}
+
+// since takes from now what had been counted before the run, as when the nodes
+// first had to finish an interrupted one.
+func since(now, before telemetry.Snapshot) telemetry.Snapshot {
+	for name, n := range now.Counters {
+		now.Counters[name] = n - before.Counters[name]
+	}
+	for name, d := range now.Histograms {
+		if earlier := before.Histograms[name]; earlier.Count() > 0 {
+			now.Histograms[name] = d.Since(earlier)
+		}
+	}
+	return now
+}
+
+// addNodes fills in what the nodes themselves counted.
+func (m *measurements) addNodes(h *host, start time.Time, before map[site.Node]telemetry.Snapshot) error {
+	all, err := h.readMetrics()
+	m.Readouts, m.Deaths = map[string]readoutMark{}, map[string][]string{}
+	for n, metrics := range all {
+		metrics = since(metrics, before[n])
+		m.Metrics.Merge(metrics)
+		if deaths := h.processes[n].Deaths(); len(deaths) > 0 {
+			m.Deaths[n.Name()] = deaths
+		}
+		if n.Role == site.Readout {
+			m.Readouts[n.Name()] = readoutMark{
+				ResidenceUs: metrics.Histograms["residence_us"].Max,
+				Spilled:     metrics.Counters["spilled_events"],
+				Restarted:   startedAfter(h.site.NodeDir(n), start),
+			}
+		}
+	}
+	return err
+}

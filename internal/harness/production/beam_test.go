@@ -1,0 +1,97 @@
+package production
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	eventsPerBuilderS = dispatchtest.Rate / dispatchtest.Builders
+	parkedPerEvent    = dispatchtest.EventBytes / 30
+	// beamStep is the longest step that a dispatcher does not take for a pause of its own.
+	beamStep = 50 * time.Millisecond
+)
+
+var production = scenario.Cluster{Readout: dispatchtest.Readouts, Farm: dispatchtest.Builders, Store: 200, Control: 3, Racks: 10}
+
+func localSite(cluster scenario.Cluster, dir string) *site.Site {
+	sc := scenario.Default()
+	sc.Cluster = cluster
+	return site.Local(sc, dir)
+}
+
+// taking is a run whose builders park their slices on the disks.
+type taking struct {
+	*dispatchtest.Run
+	number    uint32
+	disks     *disks
+	sealAfter time.Duration
+	level     int // halves the low-priority half of the parked bytes, this many times
+	drafts    []draft
+	sealed    uint64
+}
+
+// draft is a builder's open segment.
+type draft struct {
+	file   *file
+	stores []*store
+	bytes  int64
+	due    time.Duration
+}
+
+func newTaking(number uint32, farm dispatchtest.Config, length, sealAfter time.Duration, d *disks) *taking {
+	t := &taking{number: number, disks: d, sealAfter: sealAfter, drafts: make([]draft, farm.Builders)}
+	for i := range t.drafts {
+		t.drafts[i].due = sealAfter * time.Duration(i) / time.Duration(farm.Builders)
+	}
+	farm.Durable = t.park
+	t.Run = dispatchtest.NewRun(farm, dispatchtest.Beam{Rate: d.blockIDs, Length: length})
+	return t
+}
+
+func (t *taking) park(builder int, a wire.Assign) {
+	open := &t.drafts[builder]
+	if open.file == nil {
+		open.file, open.stores = &file{run: t.number}, t.disks.pair()
+	}
+	open.file.ids.Add(a.Range)
+	half := int64(a.Range.Len()) * parkedPerEvent / 2
+	open.bytes += half + half>>t.level
+}
+
+// advanceTo runs the beam, and seals the segments that are due.
+func (t *taking) advanceTo(now time.Duration) {
+	for t.Now < now {
+		t.Advance()
+	}
+	for i := range t.drafts {
+		open := &t.drafts[i]
+		if open.due > now {
+			continue
+		}
+		if open.file != nil {
+			t.sealed++
+			name := (uint64(t.number)<<40 + t.sealed) * 0x9e3779b97f4a7c15 // scattered, as real names are
+			t.disks.write(segment.ID{Kind: segment.Buffer, Name: name, Bytes: open.bytes}, open.file, open.stores...)
+		}
+		*open = draft{due: open.due + t.sealAfter}
+	}
+}
+
+// over reports whether every parcel, the latest included, has been sealed.
+func (t *taking) over() bool { return t.Now > t.Beam.Length+time.Minute }
+
+// blocks reports those whose beam time is over, from the given one.
+func (t *taking) blocks(from uint64, menu string) api.BlockReport {
+	report := api.BlockReport{Run: t.number, Ended: t.Now >= t.Beam.Length, Total: uint64(t.Beam.Length / time.Second)}
+	for b := from; b < min(uint64(t.Now/time.Second), report.Total); b++ {
+		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * t.Beam.Rate, End: (b + 1) * t.Beam.Rate, Menu: menu, Level: t.level})
+	}
+	return report
+}

@@ -1,0 +1,214 @@
+package production
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/account"
+)
+
+// disks is what all the stores hold. It is safe for concurrent use.
+type disks struct {
+	blockIDs    uint64
+	bufferBytes int64 // of each store
+	stores      []*store
+
+	mu     sync.Mutex
+	random *rand.Rand
+	files  map[segment.ID]*file
+}
+
+// file is a sealed segment, with IDs in place of verdicts and events.
+type file struct {
+	run uint32
+	ids ids.Set
+	on  []*store
+}
+
+// store is a real account of a model disk.
+type store struct {
+	node    site.Node
+	account *account.Account
+	boot    uint64
+	used    int64
+	down    bool
+}
+
+func newDisks(nodes []site.Node, blockIDs uint64, bufferBytes int64) *disks {
+	d := &disks{blockIDs: blockIDs, bufferBytes: bufferBytes, random: rand.New(rand.NewPCG(3, 4)), files: map[segment.ID]*file{}}
+	for _, n := range nodes {
+		d.stores = append(d.stores, &store{node: n, account: account.New()})
+	}
+	return d
+}
+
+func (d *disks) parts(f *file) (parts []api.Part) {
+	for rest := f.ids.Span(); !rest.Empty(); {
+		block := rest.First / d.blockIDs
+		rest.First = (block + 1) * d.blockIDs
+		if in := f.ids.Within(ids.Range{First: block * d.blockIDs, End: rest.First}); len(in) > 0 {
+			parts = append(parts, api.Part{Run: f.run, Block: block, IDs: in})
+		}
+	}
+	return parts
+}
+
+func bufferBytes(id segment.ID) int64 {
+	if id.Kind != segment.Buffer {
+		return 0
+	}
+	return id.Bytes
+}
+
+// pair draws two running stores in different racks.
+func (d *disks) pair() []*store {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for {
+		a, b := d.stores[d.random.IntN(len(d.stores))], d.stores[d.random.IntN(len(d.stores))]
+		if !a.down && !b.down && a.node.Rack != b.node.Rack {
+			return []*store{a, b}
+		}
+	}
+}
+
+// write seals a segment on those of the stores that still run, and names them.
+func (d *disks) write(id segment.ID, f *file, stores ...*store) (names []string) {
+	var parts []api.Part
+	if id.Kind == segment.Buffer {
+		parts = d.parts(f)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files[id] = f
+	for _, s := range stores {
+		if s.down {
+			continue
+		}
+		if !slices.Contains(f.on, s) {
+			f.on, s.used = append(f.on, s), s.used+bufferBytes(id)
+		}
+		s.account.Sealed(id, parts)
+		names = append(names, s.node.Name())
+	}
+	return names
+}
+
+// read returns a segment that some running store has, or nil.
+func (d *disks) read(id segment.ID) *file {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.files[id]; f != nil && slices.ContainsFunc(f.on, func(s *store) bool { return !s.down }) {
+		return f
+	}
+	return nil
+}
+
+func (d *disks) remove(id segment.ID, s *store) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.files[id]; f != nil && slices.Contains(f.on, s) {
+		f.on, s.used = slices.DeleteFunc(f.on, func(o *store) bool { return o == s }), s.used-bufferBytes(id)
+		if len(f.on) == 0 {
+			delete(d.files, id)
+		}
+	}
+}
+
+// restart brings a store back, with its disk or an empty one.
+func (d *disks) restart(s *store, wiped bool) {
+	s.account, s.down = account.New(), false
+	s.boot++
+	for id, f := range d.files {
+		switch {
+		case !slices.Contains(f.on, s):
+		case wiped:
+			d.remove(id, s)
+		default:
+			s.account.Found(id)
+		}
+	}
+}
+
+// sync makes one call to the ledger, and carries out its orders, with at most one copy.
+func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)) error {
+	request := s.account.Request()
+	d.mu.Lock()
+	request.Node, request.Boot, request.Room = s.node, s.boot, api.Room{BufferBytes: d.bufferBytes, UsedBytes: s.used}
+	d.mu.Unlock()
+	orders, err := call(request)
+	if err != nil {
+		return err
+	}
+	s.account.Apply(request, orders)
+	for _, id := range s.account.ToDelete() {
+		d.remove(id, s)
+		s.account.Deleted(id)
+	}
+	for _, id := range s.account.ToDescribe() {
+		s.account.Described(id, d.parts(d.read(id)))
+	}
+	if order, ok := s.account.NextCopy(); ok {
+		failure := &api.CopyFailure{Segment: order.Segment}
+		if f := d.read(order.Segment); f != nil {
+			d.write(order.Segment, f, s)
+			failure = nil
+		}
+		s.account.CopyEnded(order.Segment, failure)
+	}
+	return nil
+}
+
+// perform does a task as a farm node would, up to its commit. An archive counts
+// every ID of every input, so an event that was decided twice spoils it.
+func (d *disks) perform(task *api.Task) (api.Commit, error) {
+	commit := api.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}}
+	out := &file{}
+	for _, input := range task.Inputs {
+		in := d.read(input.Segment)
+		if in == nil {
+			return commit, fmt.Errorf("no store serves %v", input.Segment)
+		}
+		if out.run = in.run; task.Kind == api.Judge {
+			out.ids = in.ids.Minus(input.Lost[in.run])
+		} else {
+			out.ids = append(out.ids, in.ids.Within(task.Cut.Range())...)
+		}
+	}
+	if task.Kind == api.Archive {
+		commit.Segment.Kind, commit.Counts = segment.Archive, parcel.Counts{Rejected: out.ids.Len()}
+		slices.SortFunc(out.ids, func(a, b ids.Range) int { return cmp.Compare(a.First, b.First) })
+		out.ids = ids.Of(out.ids...)
+		addUsualCounts(&commit)
+	}
+	commit.Parts, commit.Stores = d.parts(out), d.write(commit.Segment, out, d.pair()...)
+	return commit, nil
+}
+
+// addUsualCounts gives a block's record its size under a menu of 8 streams and 32 lines.
+// They scatter as real counts do, since a filed block keeps only differences.
+func addUsualCounts(commit *api.Commit) {
+	random, c := rand.New(rand.NewPCG(commit.Lease, 0)), &commit.Counts
+	about := func(mean uint64) uint64 {
+		return uint64(max(0, float64(mean)+random.NormFloat64()*math.Sqrt(float64(mean))))
+	}
+	c.Stage1Passed, c.Saved = about(c.Rejected/30), about(c.Rejected/10_000)
+	c.Rejected -= c.Saved
+	commit.Segment.Bytes += int64(c.Saved) * dispatchtest.EventBytes
+	for range 8 {
+		c.Streams = append(c.Streams, about(c.Saved/8))
+	}
+	for range 32 {
+		c.Lines = append(c.Lines, about(c.Saved/32))
+	}
+}

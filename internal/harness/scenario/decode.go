@@ -1,0 +1,183 @@
+package scenario
+
+import (
+	"fmt"
+	"math/big"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/site/yamlfile"
+)
+
+// lines maps each key that a file gives, such as "steps[2].count", to its
+// line. The YAML library's own decoding keeps no positions for later checks.
+type lines map[string]int
+
+// errorf blames a key, on its own line or else on that of the nearest map
+// around it that the file gives.
+func (l lines) errorf(key, format string, args ...any) error {
+	message := fmt.Sprintf(format, args...)
+	if key != "" {
+		message = key + ": " + message
+	}
+	for at := key; ; at = at[:max(0, strings.LastIndexAny(at, ".["))] {
+		if line, ok := l[at]; ok && (at != "" || key == "") {
+			return fmt.Errorf("line %d: %s", line, message)
+		}
+		if at == "" {
+			return fmt.Errorf("%s", message)
+		}
+	}
+}
+
+func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }
+
+// decode stores node in what target points to, leaving alone what node omits.
+func (l lines) decode(node *yaml.Node, key string, target any) error {
+	if _, known := l[key]; !known {
+		l[key] = node.Line
+	}
+	if node.Kind == yaml.AliasNode {
+		node = node.Alias
+	}
+	value := reflect.ValueOf(target).Elem()
+	if mix, ok := target.(*Mix); ok && node.Kind == yaml.ScalarNode && !isNull(node) {
+		if mix.None = strings.EqualFold(node.Value, "none"); !mix.None {
+			return l.errorf(key, "%q is neither none nor shares such as {saved: 0.001}", node.Value)
+		}
+		return nil
+	}
+	switch kind := value.Kind(); {
+	case isNull(node) && (kind == reflect.Struct || kind == reflect.Slice):
+		return nil
+	case kind == reflect.Struct:
+		return l.decodeMap(node, key, value)
+	case kind == reflect.Slice:
+		return l.decodeList(node, key, value)
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		return l.decode(node, key, value.Interface())
+	case isNull(node):
+		return l.errorf(key, "has no value; leave the key out to get its default")
+	case node.Kind != yaml.ScalarNode:
+		return l.errorf(key, "takes one value, not a list or a map")
+	}
+	if err := decodeScalar(node, target); err != nil {
+		return l.errorf(key, "%v", err)
+	}
+	return nil
+}
+
+func (l lines) decodeMap(node *yaml.Node, key string, value reflect.Value) error {
+	var names []string
+	for field := range value.Type().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		names = append(names, name)
+	}
+	known := strings.TrimPrefix(strings.Join(names, ", "), "-, ")
+	if node.Kind != yaml.MappingNode {
+		return l.errorf(key, "expected `key: value` pairs, with keys from: %s", known)
+	}
+	var merged map[string]yaml.Node // resolves aliases and << merges, and refuses repeated keys
+	if err := node.Decode(&merged); err != nil {
+		return yamlfile.SyntaxError(err)
+	}
+	for _, name := range keysByLine(merged) {
+		child, path := merged[name], strings.TrimPrefix(key+"."+name, ".")
+		l[path] = keyLine(node, name, child.Line)
+		field := slices.Index(names, name)
+		if field < 0 || name == "-" {
+			return l.errorf(path, "unknown key; the keys here are: %s", known)
+		}
+		if err := l.decode(&child, path, value.Field(field).Addr().Interface()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keysByLine(nodes map[string]yaml.Node) []string {
+	var keys []string
+	for key := range nodes {
+		keys = append(keys, key)
+	}
+	place := func(key string) []int { return []int{nodes[key].Line, nodes[key].Column} }
+	slices.SortFunc(keys, func(a, b string) int { return slices.Compare(place(a), place(b)) })
+	return keys
+}
+
+func keyLine(mapping *yaml.Node, name string, otherwise int) int {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == name {
+			return pair[0].Line
+		}
+	}
+	return otherwise
+}
+
+func (l lines) decodeList(node *yaml.Node, key string, value reflect.Value) error {
+	if node.Kind != yaml.SequenceNode {
+		return l.errorf(key, "expected a list, with each item on a line that begins with `- `")
+	}
+	value.SetZero()
+	for i, item := range node.Content {
+		element := reflect.New(value.Type().Elem())
+		if phase, ok := element.Interface().(*Phase); ok {
+			phase.Rate = 1
+		}
+		if err := l.decode(item, fmt.Sprintf("%s[%d]", key, i), element.Interface()); err != nil {
+			return err
+		}
+		value.Set(reflect.Append(value, element.Elem()))
+	}
+	return nil
+}
+
+// decodeScalar goes by the text, so quotes make no difference and a leading
+// zero does not mean octal.
+func decodeScalar(node *yaml.Node, target any) (err error) {
+	text := strings.TrimSpace(node.Value)
+	switch target := target.(type) {
+	case *Bytes:
+		return target.UnmarshalText([]byte(text))
+	case *time.Duration:
+		if *target, err = time.ParseDuration(strings.ReplaceAll(text, " ", "")); err != nil {
+			return fmt.Errorf("%q is not a time such as 500ms, 30s or 2m", text)
+		}
+	case *float64:
+		if *target, err = strconv.ParseFloat(strings.ReplaceAll(text, "_", ""), 64); err != nil {
+			return fmt.Errorf("%q is not a number such as 20000 or 0.05", text)
+		}
+	case *int:
+		n, err := wholeNumber(text, 31)
+		*target = int(n)
+		return err
+	case *uint64:
+		*target, err = wholeNumber(text, 64)
+		return err
+	case *bool:
+		if (&yaml.Node{Kind: yaml.ScalarNode, Value: text}).Decode(target) != nil {
+			return fmt.Errorf("%q is neither true nor false", text)
+		}
+	default:
+		reflect.ValueOf(target).Elem().SetString(text)
+	}
+	return nil
+}
+
+// wholeNumber also accepts forms such as 1.2e5 and 120_000.
+func wholeNumber(text string, bits int) (uint64, error) {
+	if f, _, err := big.ParseFloat(strings.ReplaceAll(text, "_", ""), 10, 128, big.ToZero); err == nil && f.IsInt() && f.Sign() >= 0 {
+		if f.MantExp(nil) > bits {
+			return 0, fmt.Errorf("%s is too large", text)
+		}
+		n, _ := f.Uint64()
+		return n, nil
+	}
+	return 0, fmt.Errorf("%q is not a whole number of 0 or more", text)
+}

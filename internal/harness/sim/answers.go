@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// shown takes segments that the ledger has told someone to count on.
+func (c *checker) shown(sources []api.Source) {
+	for _, source := range sources {
+		s := c.segments[source.Segment]
+		if s == nil || !s.racks.two() {
+			c.w.failf("one rack: %v counts, but has never been on two racks", source.Segment)
+		} else if !s.shown {
+			s.shown = true
+			for i, sheet := range parcel.Winners(s.content.sheets(), source.Lost) {
+				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
+					c.verdict(&sheet, id, v, e)
+					c.kept(s.content[i], id, v)
+				})
+			}
+		}
+	}
+}
+
+// verdict checks a verdict that counts.
+func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
+	switch {
+	case lossOf(v.Reason) > e.worst:
+		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
+	case e.decided && e.outcome != v.Outcome:
+		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
+	case e.decided && e.setting != setting{s.Menu, s.Level}:
+		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %s, %d", id, s.Run, e.setting, s.Menu, s.Level)
+	case v.Reason.Final() && lossOf(v.Reason) == nothingLost && v.Outcome != decision(s.Run, id, s.Menu, s.Level):
+		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Run, v.Reason)
+	case v.Reason.Final():
+		e.decided, e.outcome, e.setting = true, v.Outcome, setting{s.Menu, s.Level}
+	}
+}
+
+// kept checks that a saved event is in its parcel once, and whole.
+func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
+	if v.Reason != parcel.Saved {
+		return
+	}
+	copies := slices.DeleteFunc(slices.Clone(p.Events), func(e parcel.Stored) bool { return e.ID != id })
+	if len(copies) != 1 {
+		c.w.failf("not whole: saved event %d of run %d is in its segment %d times", id, p.Sheet.Run, len(copies))
+	} else if _, whole := event.Parse(copies[0].Data, p.Sheet.Run, id, len(c.w.readouts)); !whole {
+		c.w.failf("not whole: saved event %d of run %d lacks a fragment", id, p.Sheet.Run)
+	}
+}
+
+// surveyed takes control's answer to a reader.
+func (c *checker) surveyed(s survey) {
+	if len(s.blocks) < len(c.blocks) {
+		c.w.failf("not final: there were %d blocks, and now are %d", len(c.blocks), len(s.blocks))
+	}
+	for _, b := range s.blocks {
+		ref := blockRef{b.Run, b.Block}
+		before, known := c.blocks[ref]
+		c.blocks[ref] = b
+		switch {
+		case known && before.State != api.Open:
+			if !reflect.DeepEqual(wherever(b), wherever(before)) {
+				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s", b.Block, b.Run, before.State, b.State)
+			}
+		case b.Range() != c.rangeOf(b.Block):
+			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
+		case !b.Range().Empty():
+			c.sameSetting(ref, setting{b.Menu, b.Level})
+			if c.shown(b.Sources); b.State != api.Open {
+				c.closed(b)
+			}
+		}
+	}
+}
+
+// wherever is a closed block's record without its stores, which alone may change.
+func wherever(b api.Block) api.Block {
+	if b.Archive != nil {
+		b.Archive = &api.Source{Segment: b.Archive.Segment}
+	}
+	return b
+}
+
+// closed checks a block that has just stopped being open.
+func (c *checker) closed(b api.Block) {
+	if b.Archive == nil || len(b.Gone) > 0 {
+		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
+		return
+	}
+	if c.shown([]api.Source{*b.Archive}); c.w.failure != nil {
+		return
+	}
+	var (
+		decided ids.Set
+		shares  []api.Share
+		dead    bool
+	)
+	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
+		shares = append(shares, api.Share{Menu: sheet.Menu, Level: sheet.Level, Counts: sheet.Counts()})
+		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
+			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
+				decided.Add(ids.One(id))
+			}
+		})
+	}
+	if len(shares) > 1 {
+		c.w.seen["block with shares"]++
+	}
+	switch {
+	case !slices.Equal(decided, ids.Of(b.Range())):
+		c.w.failf("not complete: block %d of run %d is %v, but has decisions on %v", b.Block, b.Run, b.Range(), decided)
+	case dead != (b.State == api.Damaged):
+		c.w.failf("not complete: block %d of run %d is %s; has dead time: %v", b.Block, b.Run, b.State, dead)
+	case !reflect.DeepEqual(b.EveryShare(), shares) || b.Menu != shares[0].Menu || b.Level != shares[0].Level || b.Counts.Events() != b.Range().Len():
+		c.w.failf("miscounted: block %d of run %d is recorded as %+v, and its sheets have %+v", b.Block, b.Run, b, shares)
+	}
+	c.w.seen[string(b.State)+" block"]++
+}
+
+// untidy says how the disks differ from the end that they must come to: every
+// archive on two racks, just where the ledger says, and nothing else left.
+func (c *checker) untidy(s survey) string {
+	archives := map[segment.ID]bool{}
+	for _, b := range s.blocks {
+		if b.Archive == nil {
+			continue
+		}
+		archives[b.Archive.Segment] = true
+		var racks rackSet
+		var holders []string
+		for _, m := range c.w.stores {
+			if m.storeDisk.sealed[b.Archive.Segment] != nil && !m.destroyed {
+				racks, holders = racks|1<<m.node.Rack, append(holders, m.node.Name())
+			}
+		}
+		if !racks.two() {
+			return fmt.Sprintf("%v is not on two racks", b.Archive.Segment)
+		}
+		if !slices.Equal(holders, slices.Sorted(slices.Values(b.Archive.Stores))) {
+			return fmt.Sprintf("%v is on %v, and the ledger says %v", b.Archive.Segment, holders, b.Archive.Stores)
+		}
+	}
+	for _, m := range c.w.stores {
+		for id := range m.storeDisk.sealed {
+			if !archives[id] && !m.destroyed {
+				return m.node.Name() + " keeps garbage"
+			}
+		}
+	}
+	if s.storage.UnderReplicated+s.storage.Unchecked > 0 {
+		return fmt.Sprintf("the ledger's storage is %+v", s.storage)
+	}
+	return ""
+}
+
+// finish checks that every event that was released has been given its decision.
+func (c *checker) finish(s survey) {
+	for _, run := range s.runs {
+		for id := uint64(0); id < run.IDs.End || c.event(run.Number, id).released; id++ {
+			if !c.event(run.Number, id).decided {
+				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
+			}
+		}
+	}
+}

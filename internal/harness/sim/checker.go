@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"math/bits"
+
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/plan"
+)
+
+// checker remembers every sync, release and answer, across all crashes, and holds
+// them against the promises. It shares no state with the nodes. This file has
+// what it checks on the way to the stores, and answers.go what readers are told.
+type checker struct {
+	w        *world
+	schedule beam.Schedule
+	events   map[api.EventRef]*history
+	settings map[blockRef]setting
+	parcels  map[*parcel.Parcel]rackSet
+	segments map[segment.ID]*segmentHistory
+	blocks   map[blockRef]api.Block // as last seen
+	stops    map[uint32]uint64      // by run: where a readout first ended it
+
+	readoutsWiped int
+	copied        plan.Plan // the newest that control is known to keep
+	controlMissed bool      // it lacked what a wiped readout knew, or kept one waiting for long
+	stopMissed    bool      // it lacked a wiped readout's stop, which excuses no second setting
+}
+
+type blockRef struct {
+	run   uint32
+	block uint64
+}
+
+type setting struct {
+	menu  string
+	level int
+}
+
+// rackSet is the racks that have ever synced something.
+type rackSet uint
+
+func (r rackSet) two() bool { return bits.OnesCount(uint(r)) >= 2 }
+
+type segmentHistory struct {
+	content content
+	racks   rackSet
+	shown   bool
+}
+
+// loss is how much of an event a verdict has to do without.
+type loss uint8
+
+const (
+	nothingLost loss = iota
+	fragmentsLost
+	allLost
+)
+
+func lossOf(reason parcel.Reason) loss {
+	switch reason {
+	case parcel.DeadTime:
+		return allLost
+	case parcel.Incomplete:
+		return fragmentsLost
+	default:
+		return nothingLost
+	}
+}
+
+// history is what is known of one event.
+type history struct {
+	durable  bool // some verdict has been synced on two racks
+	released bool
+	// worst is over the attempts that were built before the release. No later one may make it worse.
+	worst   loss
+	decided bool
+	outcome parcel.Outcome // that a reader was given
+	setting setting        // likewise
+}
+
+func newChecker(w *world) *checker {
+	return &checker{
+		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, settings: map[blockRef]setting{},
+		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{},
+		stops: map[uint32]uint64{},
+	}
+}
+
+func (c *checker) event(run uint32, id uint64) *history {
+	ref := api.EventRef{Run: run, ID: id}
+	if c.events[ref] == nil {
+		c.events[ref] = &history{}
+	}
+	return c.events[ref]
+}
+
+func (c *checker) eachEvent(s *parcel.Sheet, do func(id uint64, v parcel.Verdict, e *history)) {
+	for _, v := range s.Verdicts {
+		for id := v.First; id < v.End; id++ {
+			do(id, v, c.event(s.Run, id))
+		}
+	}
+}
+
+// rangeOf is a block's IDs, by the beam itself.
+func (c *checker) rangeOf(block uint64) ids.Range {
+	length := int64(c.w.block)
+	return ids.Range{First: c.schedule.IDAt(int64(block) * length), End: c.schedule.IDAt(int64(block+1) * length)}
+}
+
+// planKept takes control's word that it keeps a plan.
+func (c *checker) planKept(p plan.Plan) {
+	if c.copied.Stamp.Before(p.Stamp) {
+		c.copied = p
+	}
+}
+
+// wiped takes the record that a readout has lost with its disk.
+func (c *checker) wiped(r plan.Record) {
+	c.readoutsWiped++
+	c.controlMissed = c.controlMissed || r.Promised > c.copied.Stamp.Term || r.Plan.Run.Number > c.copied.Run.Number || len(r.Plan.Settings) > len(c.copied.Settings)
+	c.stopMissed = c.stopMissed || r.Plan.Run.Number == c.copied.Run.Number && r.Plan.StopBlock != 0 && r.Plan.StopBlock != c.copied.StopBlock
+}
+
+// planAtRisk reports whether more disks were lost than the readouts' plan must outlive.
+func (c *checker) planAtRisk() bool { return c.readoutsWiped >= min(2, len(c.w.readouts)) }
+
+// ended takes a readout's end of a run. One that ends early drops fragments that the others keep.
+func (c *checker) ended(run uint32, stop uint64) {
+	if first, known := c.stops[run]; !known {
+		c.stops[run] = stop
+	} else if first != stop && (!c.planAtRisk() || !c.controlMissed && !c.stopMissed) {
+		c.w.failf("two stops: run %d ends at block %d, and at block %d", run, first, stop)
+	}
+}
+
+// sameSetting demands one setting for a block, as long as the plan must have outlived
+// the loss of disks. Beyond that, each decision must still have one, and be right under it.
+func (c *checker) sameSetting(b blockRef, s setting) {
+	first, known := c.settings[b]
+	switch {
+	case !known:
+		c.settings[b] = s
+	case first == s:
+	case c.controlMissed && c.planAtRisk():
+		c.w.seen["second setting in a block"]++
+	default:
+		c.w.failf("two settings: block %d of run %d has both %v and %v", b.block, b.run, first, s)
+	}
+}
+
+// built takes a parcel as it leaves a builder.
+func (c *checker) built(p *parcel.Parcel) {
+	s := &p.Sheet
+	c.sameSetting(blockRef{s.Run, s.Block}, setting{s.Menu, s.Level})
+	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
+		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Run)
+	}
+	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
+		if !e.released {
+			e.worst = max(e.worst, lossOf(v.Reason))
+		} else if lossOf(v.Reason) > e.worst {
+			c.w.seen["released event reported lost"]++
+		}
+	})
+	if s.Level > 0 {
+		c.w.seen["raised level"]++
+	}
+}
+
+// synced takes a store's fsync of parcels.
+func (c *checker) synced(parcels content, rack int) {
+	for _, p := range parcels {
+		before := c.parcels[p]
+		if c.parcels[p] |= 1 << rack; c.parcels[p].two() && !before.two() {
+			c.eachEvent(&p.Sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable = true })
+		}
+	}
+}
+
+// sealed takes a store's sealing of a segment.
+func (c *checker) sealed(id segment.ID, parcels content, rack int) {
+	if id.Kind == segment.Buffer {
+		c.synced(parcels, rack)
+	}
+	if c.segments[id] == nil {
+		c.segments[id] = &segmentHistory{content: parcels}
+	}
+	c.segments[id].racks |= 1 << rack
+}
+
+// released takes a readout's freeing of events.
+func (c *checker) released(run uint32, freed ids.Set) {
+	for _, r := range freed {
+		for id := r.First; id < r.End; id++ {
+			e := c.event(run, id)
+			if e.released = true; !e.durable {
+				c.w.failf("early release: event %d of run %d was freed before its verdict was synced on two racks", id, run)
+			}
+		}
+	}
+}

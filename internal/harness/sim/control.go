@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+)
+
+// This file mirrors control/leader.go and the client in api. Of etcd it keeps
+// what the ledger is promised: atomic commits, fenced by the leader's term.
+
+type quorum struct {
+	records map[string][]byte
+	leader  *leader // the newest, and the only one whose commits succeed
+}
+
+// leader is one term of leadership. It does not know when it has been replaced.
+type leader struct {
+	*process
+	ledger     *ledger.Ledger
+	serving    bool
+	committing bool
+	waiting    []func(committed bool) // for the next commit
+}
+
+func (w *world) holdElections() {
+	if l := w.quorum.leader; l == nil || l.dead || l.pausedUntil > w.now || l.leader != l {
+		w.elect()
+	}
+	w.after(w.between(200*time.Millisecond, 800*time.Millisecond), w.holdElections)
+}
+
+// voters is the control processes that run now.
+func (w *world) voters() (able []*process) {
+	for _, m := range w.controls {
+		if p := m.running; p != nil && p.pausedUntil <= w.now {
+			able = append(able, p)
+		}
+	}
+	return able
+}
+
+func (w *world) elect() {
+	able := w.voters()
+	if 2*len(able) <= len(w.controls) {
+		return
+	}
+	p := pick(w, able...)
+	l := &leader{process: p}
+	config := ledger.Config{
+		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: "sim",
+		Read: l.readCold, VolumeBlocks: w.volumeBlocks, PageArchives: w.pageArchives,
+	}
+	var err error
+	if l.ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {
+		w.failf("the ledger does not open: %v", err)
+		return
+	}
+	p.logf("leads")
+	p.leader, w.quorum.leader = l, l
+	l.await(func(committed bool) { l.serving = committed })
+	p.every(ledger.TickPeriod, func() bool {
+		if l.serving {
+			if l.ledger.Tick(l.wallClock()); l.ledger.Pending() > 0 {
+				l.await(func(bool) {})
+			}
+		}
+		return p.leader == l
+	})
+}
+
+func (l *leader) readCold(key string) ([]byte, error) {
+	if l.quorum.leader != l {
+		return nil, errors.New("deposed")
+	}
+	kind, _, _ := strings.Cut(strings.TrimPrefix(key, ledger.ColdPrefix), "/")
+	l.seen["read of filed "+kind]++
+	return l.quorum.records[key], nil
+}
+
+// await calls done once all that the ledger has done is durable, or may never be.
+func (l *leader) await(done func(committed bool)) {
+	if l.waiting = append(l.waiting, done); !l.committing {
+		l.commit()
+	}
+}
+
+// commit makes one group commit. It can land after its leader has died, and be
+// reported as failed after it has landed.
+func (l *leader) commit() {
+	puts, deletes := l.ledger.Changes()
+	waiting, took := l.waiting, l.between(time.Millisecond, 5*time.Millisecond)
+	if l.waiting, l.committing = nil, true; len(puts)+len(deletes) > 0 {
+		took += l.syncTime()
+	}
+	l.world.after(took, func() {
+		landed := l.quorum.leader == l && (len(puts) == 0 || 2*len(l.voters()) > len(l.controls))
+		if landed {
+			maps.Copy(l.quorum.records, puts)
+			for _, key := range deletes {
+				delete(l.quorum.records, key)
+			}
+		}
+		if landed && len(puts) > 0 && l.now < l.calmAt && l.oneIn(100) {
+			landed = false
+			l.seen["commit of unknown outcome"]++
+		}
+		l.soon(func() { l.finishCommit(waiting, landed) })
+	})
+}
+
+func (l *leader) finishCommit(waiting []func(bool), committed bool) {
+	if !committed {
+		if l.serving, waiting = false, append(waiting, l.waiting...); l.leader == l {
+			l.leader = nil
+		}
+	}
+	for _, done := range waiting {
+		done(committed)
+	}
+	if l.committing = !committed; committed && len(l.waiting) > 0 {
+		l.commit()
+	}
+}
+
+// ask has the leader run a request, and gives the reply once that is durable. Like
+// the client, it repeats the same request until some leader answers.
+func ask[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
+	askWhile(from, func() bool { return true }, request, done)
+}
+
+// askWhile is ask for a caller that may lose interest, and then hears nothing.
+func askWhile[Reply any](from *process, wanted func() bool, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
+	type answer struct {
+		reply   Reply
+		err     error
+		durable bool
+	}
+	serve := func(p *process, send func(answer)) {
+		if l := p.leader; l == nil || !l.serving {
+			send(answer{})
+		} else {
+			reply, err := request(l.ledger, l.wallClock())
+			l.await(func(committed bool) { send(answer{reply, err, committed}) })
+		}
+	}
+	at := from.leaderGuess
+	call(from, from.controls[at], 1500*time.Millisecond, serve, func(a answer, _ bool) {
+		if a.durable {
+			if wanted() {
+				done(a.reply, a.err)
+			}
+			return
+		}
+		from.leaderGuess = (at + 1) % len(from.controls)
+		from.after(from.between(0, 150*time.Millisecond), func() {
+			if wanted() {
+				askWhile(from, wanted, request, done)
+			}
+		})
+	})
+}

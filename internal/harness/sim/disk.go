@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+// content is a segment's parcels, which are never changed.
+type content []*parcel.Parcel
+
+func bytesOf(parcels ...*parcel.Parcel) (bytes int64) {
+	for _, p := range parcels {
+		bytes += 10 + 100*int64(len(p.Events))
+	}
+	return bytes
+}
+
+func (c content) id(kind segment.Kind, name uint64) segment.ID {
+	return segment.ID{Kind: kind, Name: name, Bytes: bytesOf(c...)}
+}
+
+func (c content) sheets() []parcel.Sheet {
+	sheets := make([]parcel.Sheet, len(c))
+	for i, p := range c {
+		sheets[i] = p.Sheet
+	}
+	return sheets
+}
+
+// draft is a buffer segment that is not sealed.
+type draft struct {
+	file    string
+	name    uint64
+	parcels content
+	synced  int
+}
+
+type sealedFile struct {
+	id segment.ID
+	content
+}
+
+// storeDisk is a store's files, as its kernel sees them.
+type storeDisk struct {
+	ledger   string
+	sealed   map[segment.ID]content
+	drafts   []*draft
+	unlinked []sealedFile // since the last sync of a folder
+	foreign  int64        // bytes of the buffer that something else has taken
+}
+
+func (d *storeDisk) loseUnsynced(w *world) {
+	for _, f := range d.drafts {
+		f.parcels = slices.Clip(f.parcels[:f.synced+w.random.IntN(len(f.parcels)-f.synced+1)])
+	}
+	for _, f := range d.unlinked {
+		if w.oneIn(2) {
+			d.sealed[f.id] = f.content
+		}
+	}
+	d.unlinked = nil
+}
+
+func (d *storeDisk) snapshot() storeDisk {
+	copied := storeDisk{ledger: d.ledger, sealed: maps.Clone(d.sealed)}
+	for _, f := range d.drafts {
+		copied.drafts = append(copied.drafts, &draft{f.file, f.name, slices.Clone(f.parcels), f.synced})
+	}
+	return copied
+}
+
+func (d *storeDisk) bufferUsed() int64 {
+	used := d.foreign
+	for id := range d.sealed {
+		if id.Kind == segment.Buffer {
+			used += id.Bytes
+		}
+	}
+	for _, f := range d.drafts {
+		used += bytesOf(f.parcels...)
+	}
+	return used
+}

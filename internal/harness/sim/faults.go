@@ -1,0 +1,298 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const (
+	longestFault = 8 * time.Second
+	// longSilence is how many times longer than other faults a rack may be silent.
+	longSilence = 3
+	// lostRack is the one rack whose stores may lose what they have synced.
+	lostRack = 0
+)
+
+// fault begins now, and is over after the given time.
+type fault struct {
+	name  string
+	begin func(w *world, lasts time.Duration)
+}
+
+// readoutFaults are drawn more often, since the plan is tested only by several at once.
+var readoutFaults = []fault{
+	{"readout restart", func(w *world, lasts time.Duration) { pick(w, w.readouts...).crash(lasts/4, w.oneIn(2)) }},
+	{"readout absent", absentReadout},
+	{"readout cut off", cutOffReadout},
+}
+
+var faults = append([]fault{
+	{"crash", func(w *world, lasts time.Duration) { w.anyNode().crash(lasts, w.oneIn(2)) }},
+	{"power loss to everything", powerLoss},
+	{"pause", func(w *world, lasts time.Duration) { w.anyNode().pause(lasts) }},
+	{"slow disk", func(w *world, lasts time.Duration) { w.anyNode().slowDiskUntil = w.now + lasts }},
+	{"slow link", func(w *world, lasts time.Duration) { w.anyNode().slowLinkUntil = w.now + lasts }},
+	{"partition", partition},
+	{"rack down", rackDown},
+	{"rack wiped", wipeRack},
+	{"rack rolled back", rollBack},
+	{"rack destroyed", destroyRack},
+	{"one rack lost, another silent", loseAndSilence},
+	{"store retired", retireStore},
+	{"readout replaced", replaceReadout},
+	{"absent readout replaced", replaceAbsentReadout},
+	{"plan lost", losePlan},
+	{"menu switch", switchMenu},
+	{"change of leader", changeLeader},
+	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
+	{"stage two held", holdStageTwo},
+	{"buffer filled", fillBuffer},
+}, readoutFaults...)
+
+// archiveFaults are those that matter once only archives are left.
+var archiveFaults = []fault{
+	{"store down", func(w *world, lasts time.Duration) { pick(w, w.stores...).crash(lasts, true) }},
+	{"rack down", rackDown},
+	{"rack wiped", wipeRack},
+	{"rack rolled back", rollBack},
+	{"rack destroyed", destroyRack},
+	{"store retired", retireStore},
+	{"change of leader", changeLeader},
+	{"power loss to everything", powerLoss},
+}
+
+// drawFaults plans the schedule. Each one draws from a few kinds only, and often
+// bunches its faults, since that finds more than an even mix does.
+func (w *world) drawFaults() {
+	kinds := make([]fault, 1+w.random.IntN(6))
+	for i := range kinds {
+		kinds[i] = pick(w, faults...)
+	}
+	if w.oneIn(4) {
+		kinds = append(kinds, readoutFaults...)
+	}
+	var at time.Duration
+	for range w.random.IntN(pick(w, 12, 12, 30)) {
+		if at += w.between(0, time.Second); w.oneIn(2) || at > w.beam+4*time.Second {
+			at = w.between(time.Second, w.beam+4*time.Second)
+		}
+		w.plan(pick(w, kinds...), at, w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault)))
+	}
+	w.calmAt += time.Second
+}
+
+// drawAftermath plans faults for a site that has drained, and so filed most of its archives.
+func (w *world) drawAftermath() {
+	w.seen["faults after the drain"]++
+	for range 1 + w.random.IntN(5) {
+		w.plan(pick(w, archiveFaults...), w.between(0, longestFault), w.between(10*time.Millisecond, pick(w, longestFault/4, 2*longestFault)))
+	}
+	w.calmAt += time.Second
+}
+
+// plan has a fault begin some time from now.
+func (w *world) plan(f fault, in, lasts time.Duration) {
+	w.calmAt = max(w.calmAt, w.now+in+lasts)
+	w.after(max(in, time.Second/4), func() {
+		w.logf("FAULT %s for %v", f.name, lasts)
+		w.seen[f.name]++
+		f.begin(w, lasts)
+	})
+}
+
+func changeLeader(w *world, _ time.Duration) { w.elect() }
+
+// anyNode favours the first readout, since it is usually the dispatcher.
+func (w *world) anyNode() *machine {
+	return pick(w, pick(w, w.readouts[:1], w.readouts, w.farm, w.stores, w.controls)...)
+}
+
+func (w *world) rack(rack int) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.stores), func(m *machine) bool { return m.node.Rack != rack })
+}
+
+func (m *machine) pause(lasts time.Duration) {
+	if p := m.running; p != nil {
+		m.logf("is paused")
+		p.pausedUntil = max(p.pausedUntil, m.now+lasts)
+	}
+}
+
+func crashAll(machines []*machine, lasts time.Duration) {
+	for _, m := range machines {
+		m.crash(m.between(lasts/4, lasts), true)
+	}
+}
+
+func powerLoss(w *world, lasts time.Duration) {
+	crashAll(slices.Concat(w.readouts, w.farm, w.stores, w.controls), lasts)
+}
+
+// partition cuts a node off from a random part of the site, often in one direction only.
+func partition(w *world, lasts time.Duration) {
+	m, ways, spareOneIn := w.anyNode(), pick(w, "in", "out", "both", "both"), pick(w, 2, 4, 1000)
+	spared := pick(w, w.controls, nil)
+	for _, other := range w.machines {
+		if other == m || slices.Contains(spared, other) || w.oneIn(spareOneIn) {
+			continue
+		}
+		m.logf("is cut from %s (%s)", other.node.Name(), ways)
+		if ways != "in" {
+			m.cutUntil[other.number] = max(m.cutUntil[other.number], w.now+lasts)
+		}
+		if ways != "out" {
+			other.cutUntil[m.number] = max(other.cutUntil[m.number], w.now+lasts)
+		}
+	}
+}
+
+// replaceDisks restarts the lost rack's stores on other disks, given by store.
+func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
+	crashAll(w.rack(lostRack), down)
+	for _, m := range w.rack(lostRack) {
+		m.storeDisk = disks[m.node.Index]
+	}
+}
+
+func rackDown(w *world, lasts time.Duration) { crashAll(w.rack(w.random.IntN(w.racks)), lasts) }
+
+func wipeRack(w *world, lasts time.Duration) {
+	replaceDisks(w, lasts, make([]storeDisk, len(w.stores)))
+}
+
+func rollBack(w *world, lasts time.Duration) {
+	var disks []storeDisk
+	for _, m := range w.stores {
+		disks = append(disks, m.storeDisk.snapshot())
+	}
+	w.after(lasts*3/4, func() { replaceDisks(w, lasts/4, disks) })
+}
+
+func destroyRack(w *world, lasts time.Duration) {
+	wipeRack(w, lasts)
+	for _, m := range w.rack(lostRack) {
+		m.destroyed = w.racks > 2
+	}
+}
+
+// loseAndSilence has the readouts forget their last releases just as one copy of
+// those results is lost, and the other is out of reach for long.
+func loseAndSilence(w *world, lasts time.Duration) {
+	pick(w, func(w *world, lasts time.Duration) { replaceDisks(w, lasts/4, make([]storeDisk, len(w.stores))) }, destroyRack)(w, lasts)
+	silence := lasts * longSilence
+	for _, m := range w.rack(1 + w.random.IntN(w.racks-1)) {
+		if m.running == nil || w.oneIn(2) {
+			m.crash(silence, true)
+		} else {
+			m.pause(silence)
+		}
+	}
+	crashAll(pick(w, w.readouts, w.readouts[:1]), lasts/4)
+	w.calmAt = max(w.calmAt, w.now+silence+time.Second)
+}
+
+func retireStore(w *world, lasts time.Duration) {
+	m := pick(w, w.stores...)
+	w.operator.setStanding(m, api.Retired)
+	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+// absentReadout has the operator give up on a readout, rightly or not, and take it back.
+func absentReadout(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts[0], pick(w, w.readouts...))
+	switch w.random.IntN(3) {
+	case 0:
+		m.crash(w.between(lasts/2, lasts), true)
+	case 1:
+		m.pause(w.between(lasts/2, lasts))
+	}
+	w.operator.setStanding(m, api.Absent)
+	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+// replaceReadout restarts a readout on an empty disk. That happens once at most,
+// and never to the only one, so that the plan must outlive it.
+func replaceReadout(w *world, lasts time.Duration) {
+	if m := pick(w, w.readouts...); len(w.readouts) > 1 && w.seen["readout replaced"] == 1 {
+		m.wipeReadout(lasts)
+	}
+}
+
+// replaceAbsentReadout brings a readout back on an empty disk before the operator makes it present.
+func replaceAbsentReadout(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts...)
+	w.operator.setStanding(m, api.Absent)
+	w.after(w.between(0, lasts/2), func() { m.wipeReadout(w.between(0, lasts/4)) })
+	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+func (m *machine) wipeReadout(down time.Duration) {
+	m.crash(down, true)
+	m.checker.wiped(m.readoutDisk.record)
+	m.readoutDisk = readoutDisk{}
+}
+
+// losePlan changes the menu, cuts the readouts off from control as soon as
+// they can have heard of it, and then wipes most of them or all.
+func losePlan(w *world, lasts time.Duration) {
+	switchMenu(w, 0)
+	var cutOff func()
+	until, before := w.now+time.Second, len(w.readouts[0].readoutDisk.record.Plan.Settings)
+	cutOff = func() {
+		if p := w.readouts[0].running; w.now < until && (p == nil || len(p.readout.edited.Settings) <= before) {
+			w.after(time.Millisecond, cutOff)
+			return
+		}
+		for _, m := range w.readouts {
+			for _, control := range w.controls {
+				m.cutUntil[control.number] = max(m.cutUntil[control.number], w.now+lasts)
+			}
+			if !w.oneIn(4) {
+				w.after(lasts*3/4, func() { m.wipeReadout(w.between(0, lasts/4)) })
+			}
+		}
+		// A cut only delays a call, so control must also be out of reach when that arrives.
+		w.after(lasts*3/4, func() { crashAll(w.controls, lasts/4) })
+		w.calmAt = max(w.calmAt, w.now+lasts+time.Second)
+	}
+	cutOff()
+}
+
+// cutOffReadout parts a readout from the others while the menu changes. Both sides still reach the farm and control.
+func cutOffReadout(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts[0], pick(w, w.readouts...))
+	for _, other := range w.readouts {
+		m.cutUntil[other.number], other.cutUntil[m.number] = w.now+lasts, w.now+lasts
+	}
+	w.after(w.between(0, lasts), func() { switchMenu(w, 0) })
+}
+
+func switchMenu(w *world, _ time.Duration) {
+	version := pick(w, menus...).Version
+	w.operator.command("menu "+version, func(l *ledger.Ledger, now time.Time) error {
+		_, err := l.SwitchMenu("sim", version, now)
+		return err
+	})
+}
+
+func holdStageTwo(w *world, lasts time.Duration) {
+	hold := func(held bool) {
+		w.operator.command("stage two", func(l *ledger.Ledger, now time.Time) error { l.HoldStageTwo("sim", held, now); return nil })
+	}
+	hold(true)
+	w.after(lasts, func() { hold(false) })
+}
+
+// fillBuffer takes most of every store's room, which makes the ledger raise the prescale level.
+func fillBuffer(w *world, lasts time.Duration) {
+	take := func(percent int64) {
+		for _, m := range w.stores {
+			m.storeDisk.foreign = w.bufferBytes / 100 * percent
+		}
+	}
+	take(pick[int64](w, 65, 80, 93, 100))
+	w.after(lasts, func() { take(0) })
+}

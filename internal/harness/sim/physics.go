@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Each readout has one board, and a hash stands in for the algorithms.
+
+var menus = []api.Menu{
+	{Version: "a", Streams: []string{"protected", "low"}, Levels: 4},
+	{Version: "b", Streams: []string{"protected", "low"}, Levels: 4},
+	{Version: "c", Streams: []string{"protected", "low"}, Levels: 2},
+}
+
+const fragmentBytes = event.HeadBytes + 8 + event.TailBytes
+
+func appendFragment(dst []byte, board int, run uint32, id uint64) []byte {
+	var payload [8]byte
+	binary.LittleEndian.PutUint64(payload[:], id)
+	return event.AppendFragment(dst, uint16(board), run, id, 0, payload[:])
+}
+
+// decision is an event's one right outcome under a menu and level.
+func decision(run uint32, id uint64, menu string, level int) parcel.Outcome {
+	hash := rand.NewPCG(id, uint64(run)<<8|uint64(menu[0])).Uint64()
+	switch kind := hash % 8; {
+	case kind == 0:
+		return parcel.Outcome{Reason: parcel.Saved, Passed: 1, Fired: 1, Streams: 1}
+	case kind == 1 && hash>>8%(1<<level) == 0:
+		return parcel.Outcome{Reason: parcel.Saved, Passed: 2, Fired: 2, Streams: 2}
+	case kind == 1:
+		return parcel.Outcome{Reason: parcel.Prescaled, Passed: 2, Streams: 2}
+	case kind == 2:
+		return parcel.Outcome{Reason: parcel.Stage2, Passed: 1}
+	}
+	return parcel.Outcome{Reason: parcel.Stage1}
+}
+
+func stageOne(run uint32, id uint64, menu string, level int) parcel.Outcome {
+	full := decision(run, id, menu, level)
+	if full.Reason == parcel.Saved || full.Reason == parcel.Stage2 {
+		return parcel.Outcome{Reason: parcel.Parked, Passed: full.Passed}
+	}
+	return full
+}

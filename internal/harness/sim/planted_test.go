@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build the product with each planted bug, and demand that a schedule fails")
+
+// plantedBugs are edits to the product's source. Each text must occur once in its file.
+var plantedBugs = []struct{ name, file, right, wrong string }{
+	{"release before the second sync", "store/storeclient/placement/machine.go", "min(l.legs[0].acked, l.legs[1].acked)", "max(l.legs[0].acked, l.legs[1].acked)"},
+	{"both copies in one rack", "store/storeclient/placement/opening.go", "case g.store.Rack != a.store.Rack:", "default:"},
+	{"a dropped slice is released", "readout/dispatch/dispatcher.go", "if result.Ending == wire.Durable {", "if result.Ending != wire.TooLarge {"},
+	{"a lost builder keeps its slices", "readout/dispatch/builders.go", "d.end(a)", "a.ended = true"},
+	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
+	{"dispatch past an unsettled setting", "readout/plan/keeper.go", "return settings[k.settled].FromBlock", "return math.MaxUint64"},
+	{"a setting changes in an open block", "readout/plan/edit.go", "uint64((reached+notice)/run.Block) + 1", "max(1, uint64(reached/run.Block))"},
+	{"a stale commit", "control/ledger/tasks.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
+	{"a block closes by count", "control/ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
+	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
+	{"weak claims do not wait", "control/ledger/claims.go", "return s.Order < offered[run]", "return true"},
+	{"a wiped store is believed to have its copies", "control/ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
+	{"a store is believed to have its filed copies", "control/ledger/catalogcheck.go", "(int(held.count) != count || held.sum != sum)", "int(held.count) < count"},
+	{"a silent store's filed copies are not made again", "control/ledger/catalogcheck.go", "return !a.takesWrites() || !b.takesWrites()", "return false"},
+	{"a filed archive is taken for garbage", "control/ledger/sync.go", "l.looksFiled(st, id) && !l.unfile(id)", "false"},
+	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
+	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
+	{"a takeover is put off for ever", "readout/plan/keeper.go", "(k.orderedAbsent(readout) || now", "(true || now"},
+
+	// These undo the fixes of bugs that the simulation found.
+	{"a replaced dispatcher reports blocks", "readout/plan/keeper.go", "case p.IsAbsent(i):", "case i != k.self:"},
+	{"a run ends at a stop that is not agreed", "readout/plan/plan.go", " || !p.StopAgreed {", " {"},
+	{"marks past the stop are dispatched", "readout/plan/plan.go", "return p.Run.Number == run && p.StopBlock != 0", "return false && p.StopBlock != 0"},
+	{"all weak verdicts rank alike", "format/parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
+	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
+	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
+	{"a wiped dispatcher stays silent", "readout/plan/keeper.go", "k.inquiry = k.whomToInquireOf(now)", "k.inquiry = Nobody"},
+	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Menu == s.Menu && g[0].Level == s.Level", "return true"},
+	{"a block keeps the setting that was guessed", "control/ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
+	{"a wiped dispatcher guesses the plan", "readout/plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("give -plant; each bug needs a build")
+	}
+	failedSeed := regexp.MustCompile(`seed (\d+): at .*`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := writeOverlay(t, bug.file, bug.right, bug.wrong)
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
+			caught := failedSeed.FindSubmatch(out)
+			if err == nil || caught == nil {
+				t.Fatalf("no schedule failed:\n%s", out)
+			}
+			t.Logf("%s", caught[0])
+			seed, err := strconv.ParseUint(string(caught[1]), 10, 64)
+			if err == nil {
+				_, err = Run(seed, nil)
+			}
+			if err != nil {
+				t.Errorf("the schedule fails without the bug too: %v", err)
+			}
+		})
+	}
+}
+
+// writeOverlay returns a file for the go command's -overlay flag, which leaves the source tree as it is.
+func writeOverlay(t *testing.T, file, right, wrong string) string {
+	t.Helper()
+	original, err := filepath.Abs(filepath.Join("../..", file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(source), right); n != 1 {
+		t.Fatalf("%s has %q %d times; bring the planted bug up to date", file, right, n)
+	}
+	planted, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, text := range map[string]string{planted: strings.Replace(string(source), right, wrong, 1), overlay: string(replace)} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}

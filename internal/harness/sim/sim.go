@@ -1,0 +1,161 @@
+// Package sim runs a whole small site in one goroutine, on a simulated clock,
+// through faults that are drawn from a seed.
+//
+// Every decision is made by the product's own state machines: plan, dispatch,
+// book, placement, account and ledger, with the builder's and stage two's
+// functions on sheets. This package has only networks, disks and clocks, and a
+// model of each node's shell, which names the files that it mirrors and must
+// change with them. A checker that takes no part in the work watches the promises.
+//
+// One seed always gives the same schedule, so nothing here may read a real clock
+// or depend on the order of a map.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	readoutBuffer = 2 * time.Second
+	// healWithin is how long the site has to finish once its last fault is over.
+	healWithin = 2 * time.Minute
+)
+
+// Outcome is what a schedule came to.
+type Outcome struct {
+	// Digest covers the time and place of every step.
+	Digest uint64
+	// Seen counts the faults, and the rare paths that were taken, by name.
+	Seen map[string]int
+}
+
+// Run plays the schedule of a seed. Its error names the seed and the first
+// promise that was broken. If trace is not nil, the story is written to it.
+func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
+	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.failf("panic: %v\n%s", cause, debug.Stack())
+		}
+		outcome = Outcome{Digest: w.digest, Seen: w.seen}
+		if w.failure != nil {
+			err = fmt.Errorf("seed %d: %w", seed, w.failure)
+		}
+	}()
+	w.build()
+	w.drawFaults()
+	for !w.finished && w.failure == nil {
+		w.step()
+	}
+	return outcome, nil
+}
+
+// shape is the site and beam of one schedule.
+type shape struct {
+	rate                       float64
+	block, beam                time.Duration
+	runs, racks                int
+	markEvery, sealAfter       time.Duration
+	memoryEvents, spillEvents  uint64
+	bufferBytes                int64
+	timing                     dispatch.Timing
+	volumeBlocks, pageArchives int // so few that the ledger files during the faults; or 0, its default
+}
+
+// world is everything in one schedule.
+type world struct {
+	shape
+	clock
+	seed   uint64
+	random *rand.Rand
+
+	machines                         []*machine
+	readouts, farm, stores, controls []*machine
+	quorum                           quorum
+	operator                         *operator
+	checker                          *checker
+
+	calmAt   time.Duration // when the last fault so far is over
+	finished bool
+	failure  error
+	seen     map[string]int
+	trace    io.Writer
+}
+
+func (w *world) build() {
+	w.shape = shape{
+		rate: pick(w, 3.0, 20, 20, 40), block: pick(w, 400*time.Millisecond, time.Second),
+		beam: w.between(3*time.Second, 9*time.Second), runs: pick(w, 1, 1, 2), racks: pick(w, 2, 3, 3),
+		markEvery: pick(w, 50*time.Millisecond, 100*time.Millisecond), sealAfter: pick(w, 400*time.Millisecond, time.Second),
+		bufferBytes: pick[int64](w, 30_000, 1_000_000),
+	}
+	// These have a source of their own, so that a seed's site and faults do not depend on them.
+	filing := rand.New(rand.NewPCG(w.seed, 1))
+	w.volumeBlocks, w.pageArchives = filing.IntN(4), filing.IntN(5)
+	w.memoryEvents = uint64(w.rate*readoutBuffer.Seconds()) + 2
+	w.spillEvents = pick[uint64](w, 1, 1, 100) * w.memoryEvents
+	w.readouts = w.addMachines(site.Readout, pick(w, 1, 2, 3, 3, 3, 4), startReadout)
+	w.farm = w.addMachines(site.Farm, pick(w, 1, 2, 3), startFarm)
+	w.stores = w.addMachines(site.Store, w.racks+w.random.IntN(3), startStore)
+	w.controls = w.addMachines(site.Control, 3, func(*process) {})
+	w.timing = dispatch.TimingFor(len(w.readouts), readoutBuffer)
+	w.logf("%+v; %d readouts, %d farm nodes, %d stores", w.shape, len(w.readouts), len(w.farm), len(w.stores))
+	w.checker = newChecker(w)
+	w.addMachines("operator", 1, startOperator)
+	for _, m := range w.machines {
+		m.cutUntil = make([]time.Duration, len(w.machines))
+		w.after(w.between(0, 100*time.Millisecond), m.boot)
+	}
+	w.quorum.records = map[string][]byte{}
+	w.after(100*time.Millisecond, w.holdElections)
+}
+
+func (w *world) addMachines(role site.Role, count int, program func(*process)) []*machine {
+	var added []*machine
+	for i := range count {
+		m := &machine{
+			world: w, number: len(w.machines), program: program, skew: w.between(0, 60*time.Millisecond),
+			node: site.Node{Role: role, Index: i, Host: "sim", Rack: i % w.racks},
+		}
+		if role == site.Readout {
+			m.node.FirstBoard, m.node.Boards = i, 1
+		}
+		added, w.machines = append(added, m), append(w.machines, m)
+	}
+	return added
+}
+
+func nodesOf(machines []*machine) []site.Node {
+	nodes := make([]site.Node, len(machines))
+	for i, m := range machines {
+		nodes[i] = m.node
+	}
+	return nodes
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+func (w *world) failf(format string, args ...any) {
+	if w.failure == nil {
+		w.failure = fmt.Errorf("at %.3f s: %s", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%8.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}

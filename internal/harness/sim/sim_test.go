@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
+	schedules = flag.Uint64("schedules", 1600, "how many schedules the batch has")
+	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
+	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
+)
+
+// leastEvery is how seldom a rare path may be taken. A batch is several times as long, so that chance counts for little.
+const leastEvery = 400
+
+// rarePaths must all be taken in a batch, or it has proved little.
+var rarePaths = []string{
+	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
+	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
+	"read of filed blocks", "read of filed catalog", "released event reported lost", "repair", "retry", "salvage", "spill",
+	"stale commit", "store awaited", "store written off", "takeover put off",
+}
+
+func TestSchedules(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny, and all garbage
+	count := *schedules
+	if testing.Short() {
+		count /= 10
+	}
+	var (
+		next    atomic.Uint64
+		failed  atomic.Int64
+		workers sync.WaitGroup
+		mu      sync.Mutex
+		seen    = map[string]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= count && failed.Load() < *failures; n = next.Add(1) {
+				seed := *firstSeed + n - 1
+				outcome, err := Run(seed, nil)
+				if err != nil {
+					failed.Add(1)
+					t.Errorf("%v\nreplay: go test ./internal/harness/sim -run TestSeed -v -seed %d", err, seed)
+				}
+				mu.Lock()
+				for what := range outcome.Seen {
+					seen[what]++
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if t.Failed() || count < leastEvery {
+		return
+	}
+	for _, what := range slices.Sorted(maps.Keys(seen)) {
+		t.Logf("%7d of %d schedules: %s", seen[what], count, what)
+	}
+	for _, what := range rarePaths {
+		if uint64(seen[what]) < count/leastEvery {
+			t.Errorf("only %d of %d schedules had: %s", seen[what], count, what)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := *firstSeed; seed < *firstSeed+*schedules/20; seed++ {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, nil)
+		if first.Digest != second.Digest || !maps.Equal(first.Seen, second.Seen) {
+			t.Errorf("seed %d took two different courses", seed)
+		}
+		if digests[first.Digest] {
+			t.Errorf("seed %d took the course of another", seed)
+		}
+		digests[first.Digest] = true
+	}
+}
+
+func TestSeed(t *testing.T) {
+	if *oneSeed == 0 {
+		t.Skip("give -seed to print one schedule's story")
+	}
+	if _, err := Run(*oneSeed, os.Stdout); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/storeclient/placement"
+)
+
+// This file mirrors store/ledger.go, write.go and repair.go, and the shelf under them.
+
+type store struct {
+	*process
+	disk    *storeDisk
+	account *account.Account
+}
+
+func startStore(p *process) {
+	s := &store{process: p, disk: &p.storeDisk, account: account.New()}
+	p.store = s
+	if s.disk.sealed == nil {
+		s.disk.sealed = map[segment.ID]content{}
+	}
+	for id := range s.disk.sealed {
+		s.account.Found(id)
+	}
+	for _, d := range s.disk.drafts {
+		s.account.Opened(d.file)
+		s.after(s.between(0, 500*time.Millisecond), func() { s.seal(d) })
+		s.seen["salvage"]++
+	}
+	s.report()
+}
+
+// left is the room below a percentage of the buffer.
+func (s *store) left(percent int64) int64 {
+	return max(0, s.bufferBytes/100*percent-s.disk.bufferUsed())
+}
+
+func (s *store) report() {
+	request := s.account.Request()
+	request.Node, request.Boot, request.Ledger = s.node, s.id, s.disk.ledger
+	request.Room = api.Room{BufferBytes: s.bufferBytes, UsedBytes: s.disk.bufferUsed(), Full: s.left(97) == 0}
+	sync := func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) { return l.StoreSync(request, now) }
+	ask(s.process, sync, func(orders api.StoreOrders, err error) {
+		if err != nil {
+			s.failf("the ledger refuses %s: %v", s.node.Name(), err)
+			return
+		}
+		if len(request.Offers)+len(orders.Delete)+len(orders.Copy) > 0 || orders.Round+orders.Inventory != 0 {
+			s.logf("offers %v, round %x; is told %+v", request.Offers, request.Offered, orders)
+		}
+		s.disk.ledger = orders.Ledger
+		s.account.Apply(request, orders)
+		s.after(s.between(0, 100*time.Millisecond), s.work)
+		s.after(s.between(api.SyncPeriod/4, api.SyncPeriod), s.report)
+	})
+}
+
+// work does what the account hands out.
+func (s *store) work() {
+	for _, id := range s.account.ToDelete() {
+		if c, ok := s.disk.sealed[id]; ok {
+			delete(s.disk.sealed, id)
+			s.disk.unlinked = append(s.disk.unlinked, sealedFile{id, c})
+		}
+		s.account.Deleted(id)
+	}
+	for _, id := range s.account.ToDescribe() {
+		s.account.Described(id, shelf.PartsOf(s.disk.sealed[id].sheets()))
+	}
+	for order, ok := s.account.NextCopy(); ok; order, ok = s.account.NextCopy() {
+		s.obtain(order)
+	}
+}
+
+func (s *store) obtain(order api.CopyOrder) {
+	id := order.Segment
+	keep := func(c content, ok bool) {
+		if !ok || id.Kind == segment.Buffer && !order.Unblocks && s.disk.sealed[id] == nil && s.left(98) < id.Bytes {
+			s.account.CopyEnded(id, &api.CopyFailure{Segment: id})
+			return
+		}
+		s.after(s.syncTime(), func() {
+			s.publish(id, c)
+			s.account.CopyEnded(id, nil)
+			s.seen["repair"]++
+		})
+	}
+	if c, ok := s.disk.sealed[id]; ok {
+		s.publish(id, c)
+		s.account.CopyEnded(id, nil)
+		return
+	}
+	var from []string
+	for _, n := range order.From {
+		from = append(from, n.Name())
+	}
+	s.read(id, from, keep)
+}
+
+// read fetches a segment from the first of the stores that gives it.
+func (p *process) read(id segment.ID, stores []string, done func(c content, ok bool)) {
+	if len(stores) == 0 {
+		done(nil, false)
+		return
+	}
+	from := p.stores[slices.IndexFunc(p.stores, func(m *machine) bool { return m.node.Name() == stores[0] })]
+	call(p, from, time.Second, func(s *process, reply func(content)) { reply(s.storeDisk.sealed[id]) }, func(c content, _ bool) {
+		if c == nil {
+			p.read(id, stores[1:], done)
+		} else {
+			done(c, true)
+		}
+	})
+}
+
+// publish makes a synced file a sealed segment.
+func (s *store) publish(id segment.ID, c content) {
+	var parts []api.Part
+	if id.Kind == segment.Buffer {
+		parts = shelf.PartsOf(c.sheets())
+	}
+	s.disk.sealed[id] = c
+	s.disk.unlinked = slices.DeleteFunc(s.disk.unlinked, func(f sealedFile) bool { return f.id.Kind == id.Kind })
+	s.logf("seals %v %v", id, parts)
+	s.checker.sealed(id, c, s.node.Rack)
+	s.account.Sealed(id, parts)
+}
+
+func (s *store) seal(d *draft) {
+	s.after(s.syncTime(), func() {
+		if len(d.parcels) > 0 {
+			s.publish(d.parcels.id(segment.Buffer, d.name), d.parcels)
+		}
+		s.disk.drafts = slices.DeleteFunc(s.disk.drafts, func(other *draft) bool { return other == d })
+		s.account.Closed(d.file)
+	})
+}
+
+// appender is the group commit of one segment.
+type appender struct {
+	*store
+	socket  *socket
+	draft   *draft
+	acked   func(synced int64, room placement.Room) // runs in the writer
+	syncing bool
+}
+
+// append takes a builder's segment, and seals it however the connection ends.
+func (s *store) append(far *socket, name uint64, need int64, acked func(int64, placement.Room)) *appender {
+	if s.left(94) < need {
+		s.seen["buffer full"]++
+		far.close()
+		return nil
+	}
+	d := &draft{file: strconv.FormatUint(s.random.Uint64(), 16), name: name}
+	s.disk.drafts = append(s.disk.drafts, d)
+	far.onClosed = func() { s.seal(d) }
+	a := &appender{store: s, socket: far, draft: d, acked: acked}
+	a.reply()
+	return a
+}
+
+func (a *appender) reply() {
+	synced := bytesOf(a.draft.parcels[:a.draft.synced]...)
+	room := placement.Room{Fill: min(1, float64(a.disk.bufferUsed())/float64(a.bufferBytes)), Bytes: a.left(94)}
+	a.socket.send(func() { a.acked(synced, room) })
+}
+
+func (a *appender) take(p *parcel.Parcel) {
+	if bytesOf(p) > a.left(100) || len(p.Events) > 0 && bytesOf(p) > a.left(96) {
+		a.socket.close()
+		return
+	}
+	if a.draft.parcels = append(a.draft.parcels, p); len(a.draft.parcels) == 1 {
+		a.account.Opened(a.draft.file)
+		a.after(a.sealAfter*3/2+placement.MaxPatience+250*time.Millisecond, a.socket.close)
+	}
+	a.sync()
+}
+
+func (a *appender) sync() {
+	d, upTo := a.draft, len(a.draft.parcels)
+	if a.syncing || upTo == d.synced {
+		return
+	}
+	a.syncing = true
+	a.after(a.syncTime(), func() {
+		a.checker.synced(d.parcels[d.synced:upTo], a.node.Rack)
+		a.syncing, d.synced = false, upTo
+		a.reply()
+		a.sync()
+	})
+}

@@ -1,0 +1,190 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// AllBlocks is the range of every block number.
+var AllBlocks = ids.Range{End: math.MaxUint64}
+
+// ParseBlocks reads a choice of block numbers: "7", "7-12", "7-", or "" for all.
+func ParseBlocks(text string) (ids.Range, error) {
+	if text == "" {
+		return AllBlocks, nil
+	}
+	from, to, isRange := strings.Cut(text, "-")
+	first, err := strconv.ParseUint(from, 10, 63)
+	last := first
+	if err == nil && isRange && to == "" {
+		return ids.Range{First: first, End: AllBlocks.End}, nil
+	}
+	if err == nil && isRange {
+		last, err = strconv.ParseUint(to, 10, 63)
+	}
+	if err != nil || last < first {
+		return ids.Range{}, fmt.Errorf("%q is not a block or a range of blocks, such as 7, 7-12 or 7-", text)
+	}
+	return ids.Range{First: first, End: last + 1}, nil
+}
+
+// Query chooses blocks of a run.
+type Query struct {
+	Run    uint32
+	Blocks ids.Range // block numbers
+	// Sources asks for the segments of open blocks too, which reading them needs.
+	Sources bool
+}
+
+// sourcePage keeps pages with sources short: they are large, and soon out of date.
+const sourcePage = 256
+
+// EachBlock calls fn, in order, for the chosen blocks whose beam time is over.
+func (r *Reader) EachBlock(ctx context.Context, q Query, fn func(api.Block) error) error {
+	limit := uint64(api.MaxBlockPage)
+	if q.Sources {
+		limit = sourcePage
+	}
+	for rest := q.Blocks; !rest.Empty(); {
+		page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: q.Run, From: rest.First, Limit: int(min(rest.Len(), limit)), Sources: q.Sources})
+		if err != nil || len(page.Blocks) == 0 {
+			return err
+		}
+		for _, b := range page.Blocks {
+			if err := fn(b); err != nil {
+				return err
+			}
+		}
+		rest = ids.Range{First: rest.First + uint64(len(page.Blocks)), End: min(rest.End, page.Total)}
+	}
+	return nil
+}
+
+// BlocksAtOnce is a width for Map that hides the round trips, while the decoded
+// sheets of that many production blocks still fit in about a gigabyte.
+const BlocksAtOnce = 8
+
+// Map runs read on up to width of the chosen blocks at once, and passes the
+// results to emit in block order. It starts a read again if the block's
+// segments were replaced under it, so read must have no lasting half-effects.
+func Map[T any](ctx context.Context, r *Reader, q Query, width int, read func(context.Context, api.Block) (T, error), emit func(T) error) error {
+	each := func(ctx context.Context, fn func(api.Block) error) error { return r.EachBlock(ctx, q, fn) }
+	return mapEach(ctx, r, each, width, read, emit)
+}
+
+// MapBlocks is Map over a list of blocks.
+func MapBlocks[T any](ctx context.Context, r *Reader, blocks []api.Block, width int, read func(context.Context, api.Block) (T, error), emit func(T) error) error {
+	each := func(_ context.Context, fn func(api.Block) error) error {
+		for _, b := range blocks {
+			if err := fn(b); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return mapEach(ctx, r, each, width, read, emit)
+}
+
+func mapEach[T any](ctx context.Context, r *Reader, each func(context.Context, func(api.Block) error) error, width int,
+	read func(context.Context, api.Block) (T, error), emit func(T) error) error {
+	type result struct {
+		value T
+		err   error
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan chan result, max(width, 1)-1)
+	group.Go(func() error {
+		defer close(queue)
+		return each(ctx, func(b api.Block) error {
+			done := make(chan result, 1)
+			select {
+			case queue <- done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			group.Go(func() error {
+				value, err := readCurrent(ctx, r, b, read)
+				done <- result{value, err}
+				return nil
+			})
+			return nil
+		})
+	})
+	group.Go(func() error {
+		for done := range queue {
+			got := <-done
+			if got.err == nil {
+				got.err = emit(got.value)
+			}
+			if got.err != nil {
+				return got.err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// readCurrent repeats a failed read for as long as the ledger's record of the
+// block has changed meanwhile: stage two, archiving and repair all move data.
+func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(context.Context, api.Block) (T, error)) (T, error) {
+	for {
+		value, err := read(ctx, b)
+		if err == nil {
+			return value, nil
+		}
+		now, moved := r.moved(ctx, b)
+		if !moved {
+			return value, fmt.Errorf("run %d, block %d: %w", b.Run, b.Block, err)
+		}
+		b = now
+	}
+}
+
+// moved reports whether the ledger now names other segments or stores for the block.
+func (r *Reader) moved(ctx context.Context, b api.Block) (api.Block, bool) {
+	page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: b.Run, From: b.Block, Limit: 1, Sources: true})
+	if err != nil || len(page.Blocks) == 0 || reflect.DeepEqual(places(page.Blocks[0]), places(b)) {
+		return b, false
+	}
+	return page.Blocks[0], r.findStores(ctx) == nil
+}
+
+// sources lists the segments that hold the block's verdicts.
+func sources(b api.Block) []api.Source {
+	if b.Archive != nil {
+		return []api.Source{*b.Archive}
+	}
+	return b.Sources
+}
+
+// places is the set of copies that the ledger knows of.
+func places(b api.Block) map[string]bool {
+	set := make(map[string]bool)
+	for _, source := range sources(b) {
+		for _, store := range source.Stores {
+			set[source.Segment.String()+" on "+store] = true
+		}
+	}
+	return set
+}
+
+// CheckBlocks fails if a choice of blocks starts beyond those that the run has.
+func CheckBlocks(run api.RunInfo, blocks ids.Range) error {
+	switch {
+	case blocks == AllBlocks || blocks.First < run.Blocks:
+		return nil
+	case run.Ended:
+		return api.ErrNotFound.With("run %d has no block %d: it has %d blocks, numbered from 0", run.Number, blocks.First, run.Blocks)
+	}
+	return api.ErrNotFound.With("run %d has not reached the end of block %d: it has %d blocks so far", run.Number, blocks.First, run.Blocks)
+}

@@ -1,0 +1,198 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// QuarantineStream stands for what arrived of incomplete events, which are
+// rejected and not saved. No menu declares it.
+const QuarantineStream = "quarantine"
+
+// InStream is the events whose bytes a stream keeps. The empty name stands for
+// every saved event.
+func (s *Share) InStream(name string) ids.Set {
+	return s.Sheet.Select(func(v *parcel.Verdict) bool {
+		switch name {
+		case "":
+			return v.Reason.Decision() == parcel.DecisionSaved
+		case QuarantineStream:
+			return v.Reason == parcel.Incomplete && v.Held
+		}
+		return slices.Contains(Streams(s.Menu, v.Outcome), name)
+	})
+}
+
+// CheckStream fails unless InStream knows the name under some menu of the run.
+func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) error {
+	known, versions := []string{DebugStream, QuarantineStream}, map[string]bool{run.Menu: true}
+	if name == "" || slices.Contains(known, name) {
+		return nil
+	}
+	err := r.EachBlock(ctx, Query{Run: run.Number, Blocks: AllBlocks}, func(b api.Block) error {
+		for _, share := range b.EveryShare() {
+			versions[share.Menu] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for version := range versions {
+		stored, err := r.Ledger.Menu(ctx, version)
+		if err != nil || slices.Contains(stored.Streams, name) {
+			return err
+		}
+		known = append(known, stored.Streams...)
+	}
+	slices.Sort(known)
+	return fmt.Errorf("run %d has no stream %q: its streams are %v", run.Number, name, slices.Compact(known))
+}
+
+// Event is a stored event that has just been read and verified.
+type Event struct {
+	Run       uint32   `json:"run"`
+	Block     uint64   `json:"block"`
+	ID        uint64   `json:"id"`
+	Streams   []string `json:"streams"`
+	Lines     []string `json:"lines,omitempty"`
+	Menu      string   `json:"menu"`
+	Fragments int      `json:"fragments"` // that are intact
+	Boards    []uint16 `json:"missing_boards,omitempty"`
+	Bytes     int      `json:"bytes"`
+	SHA256    string   `json:"sha256"`
+	Stores    []string `json:"stores"` // that each gave these very bytes
+}
+
+// Listing is the events of one block.
+type Listing struct {
+	Events []Event // in ID order
+	// Faults are the copies that could not be read. Their stores are left out of Events.
+	Faults []error
+}
+
+// Events reads every copy of the events in a stream; see InStream. It fails if
+// an event has no good copy, or if two copies differ.
+func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listing, error) {
+	c, err := r.Read(ctx, b, b.Range())
+	if err != nil {
+		return Listing{}, err
+	}
+	l := lister{reader: r, contents: c, found: make(map[uint64]Event)}
+	var want ids.Set
+	for _, share := range c.Shares {
+		want.AddSet(share.InStream(stream))
+	}
+	for _, p := range c.parts {
+		l.readCopies(ctx, p.Source, p.held.Intersect(want))
+	}
+	if len(b.Gone) > 0 {
+		l.faults = append(l.faults, fmt.Errorf("block %d: the records of %d events were destroyed", b.Block, b.Gone.Len()))
+	}
+	if unread := want.Len() - uint64(len(l.found)); unread > 0 {
+		return Listing{}, errors.Join(append([]error{fmt.Errorf("%d events have no readable copy", unread)}, l.faults...)...)
+	}
+	if len(l.faults) > 0 { // a copy that was deleted or moved meanwhile is no fault
+		if _, moved := r.moved(ctx, b); moved {
+			return Listing{}, errors.Join(l.faults...)
+		}
+	}
+	events := slices.SortedFunc(maps.Values(l.found), func(a, b Event) int { return cmp.Compare(a.ID, b.ID) })
+	return Listing{events, l.faults}, l.conflict
+}
+
+// lister gathers the copies of one block's events.
+type lister struct {
+	reader   *Reader
+	contents *Contents
+	found    map[uint64]Event
+	faults   []error
+	conflict error
+}
+
+// silentPause is how long a store that timed out is passed over, as long as
+// another copy serves. Otherwise every block would wait for it in turn.
+const silentPause = time.Minute
+
+func (l *lister) readCopies(ctx context.Context, source api.Source, want ids.Set) {
+	if len(want) == 0 {
+		return
+	}
+	silent := func(store string) bool {
+		since, found := l.reader.silent.Load(store)
+		return found && time.Since(since.(time.Time)) < silentPause
+	}
+	stores := slices.Sorted(slices.Values(source.Stores))
+	answering := slices.DeleteFunc(slices.Clone(stores), silent)
+	before := len(l.found)
+	for _, store := range slices.Concat(answering, slices.DeleteFunc(stores, func(s string) bool { return slices.Contains(answering, s) })) {
+		err := errors.New("the store has not been answering")
+		if !silent(store) || uint64(len(l.found)-before) < want.Len() {
+			err = l.readCopy(ctx, source.Segment, store, want)
+		}
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+			l.reader.silent.Store(store, time.Now())
+		}
+		if err != nil {
+			l.faults = append(l.faults, fmt.Errorf("the copy of block %d on %s: %w", l.contents.Block.Block, store, err))
+		}
+	}
+}
+
+// readCopy reads want from one store. After damage it reads the rest one by
+// one, since the other copy may be damaged in another place.
+func (l *lister) readCopy(ctx context.Context, id segment.ID, store string, want ids.Set) error {
+	source := api.Source{Segment: id, Stores: []string{store}}
+	missed, err := l.reader.scan(ctx, l.contents.Block.Run, source, want, func(e parcel.Stored) error { return l.add(store, e) })
+	if errors.Is(err, segment.ErrDamaged) && want.Len() > 1 {
+		for _, r := range missed {
+			for one := r.First; one < r.End; one++ {
+				_ = l.readCopy(ctx, id, store, ids.Of(ids.One(one))) // err stands for all the damage
+			}
+		}
+	}
+	if err == nil && len(missed) > 0 {
+		return fmt.Errorf("it lacks event %d", missed[0].First)
+	}
+	return err
+}
+
+func (l *lister) add(store string, stored parcel.Stored) error {
+	sum := sha256.Sum256(stored.Data)
+	e, seen := l.found[stored.ID]
+	if digest := hex.EncodeToString(sum[:]); !seen {
+		v, share := l.contents.find(stored.ID)
+		b, m := &l.contents.Block, share.Menu
+		parsed, whole := event.Parse(stored.Data, b.Run, stored.ID, l.reader.Boards())
+		e = Event{
+			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
+			Menu: share.Sheet.Menu, Boards: parsed.Missing(), Bytes: len(stored.Data), SHA256: digest,
+		}
+		e.Fragments = l.reader.Boards() - len(e.Boards)
+		if v.Reason == parcel.Incomplete {
+			e.Streams = []string{QuarantineStream}
+		} else if !whole {
+			return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Boards)
+		}
+	} else if digest != e.SHA256 {
+		l.conflict = fmt.Errorf("the copies of event %d on %s and %s differ", e.ID, e.Stores[0], store)
+		return l.conflict
+	}
+	e.Stores = append(e.Stores, store)
+	l.found[e.ID] = e
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package archive reads a cluster's committed results: blocks from the ledger,
+// and verdicts and events from the segments that the ledger names. It reads no
+// other segment, so it never sees an attempt that lost or has yet to win.
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/storeclient"
+)
+
+// Ledger is what a Reader asks of control. An *api.Client is one.
+type Ledger interface {
+	Runs(context.Context) ([]api.RunInfo, error)
+	Blocks(context.Context, api.BlockQuery) (api.BlockPage, error)
+	Menu(ctx context.Context, version string) (api.Menu, error)
+	Stores(context.Context) ([]site.Node, error)
+	Close()
+}
+
+// Reader reads one cluster. It is safe for concurrent use.
+type Reader struct {
+	Site   *site.Site
+	Ledger Ledger
+	Stores *storeclient.Client
+
+	silent sync.Map // when each store last timed out
+
+	mu    sync.Mutex
+	racks map[string]int        // by store name
+	menus map[string]*menu.Menu // by version
+}
+
+// Open connects to a site over TLS with a reader's credentials, which can
+// change nothing. It uses an operator's only if the user holds no others.
+func Open(ctx context.Context, s *site.Site) (*Reader, error) {
+	creds, err := credentials.Load(s.Credentials, credentials.Reader)
+	if errors.Is(err, fs.ErrNotExist) {
+		if operator, missing := credentials.Load(s.Credentials, credentials.Operator); missing == nil {
+			creds, err = operator, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return NewReader(ctx, s, api.NewClient(s, creds, site.Node{}), storeclient.ForReader(s, creds))
+}
+
+// NewReader makes a Reader that owns ledger and stores, and closes them if it fails.
+func NewReader(ctx context.Context, s *site.Site, ledger Ledger, stores *storeclient.Client) (*Reader, error) {
+	r := &Reader{Site: s, Ledger: ledger, Stores: stores, menus: make(map[string]*menu.Menu)}
+	if err := r.findStores(ctx); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Close drops the connections.
+func (r *Reader) Close() {
+	r.Ledger.Close()
+	r.Stores.Close()
+}
+
+// Boards is the number of fragments in a whole event.
+func (r *Reader) Boards() int { return r.Site.Scenario.Detector.Boards }
+
+// findStores asks control for the stores, since some may have joined that the site file lacks.
+func (r *Reader) findStores(ctx context.Context) error {
+	nodes, err := r.Ledger.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	r.Stores.SetStores(nodes)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.racks = make(map[string]int)
+	for _, n := range nodes {
+		r.racks[n.Name()] = n.Rack
+	}
+	return nil
+}
+
+// Racks is the number of different racks that the named stores stand in.
+func (r *Reader) Racks(stores []string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	seen := make(map[int]bool)
+	for _, name := range stores {
+		if rack, known := r.racks[name]; known {
+			seen[rack] = true
+		}
+	}
+	return len(seen)
+}
+
+// Run describes a run; number 0 means the newest.
+func (r *Reader) Run(ctx context.Context, number uint32) (api.RunInfo, error) {
+	runs, err := r.Ledger.Runs(ctx)
+	if err != nil {
+		return api.RunInfo{}, err
+	}
+	if len(runs) == 0 {
+		return api.RunInfo{}, api.ErrNotFound.With("this cluster has taken no run yet")
+	}
+	newest := runs[len(runs)-1]
+	for _, run := range runs {
+		if run.Number == number {
+			return run, nil
+		}
+	}
+	if number != 0 {
+		return api.RunInfo{}, api.ErrNotFound.With("there is no run %d: the newest is run %d", number, newest.Number)
+	}
+	return newest, nil
+}
+
+// Menu is the outline of a stored menu, which this program can read even if it
+// lacks the menu's algorithms. To judge by it, give its Text to menu.ParseStored.
+func (r *Reader) Menu(ctx context.Context, version string) (*menu.Menu, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m, ok := r.menus[version]; ok {
+		return m, nil
+	}
+	stored, err := r.Ledger.Menu(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	m, err := menu.Outline(version, stored.Text)
+	if err == nil {
+		m.Text = stored.Text
+		r.menus[version] = m
+	}
+	return m, err
+}

@@ -1,0 +1,136 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"strconv"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// Summary is a block's record in the names that users see.
+type Summary struct {
+	Run   uint32 `json:"run"`
+	Block uint64 `json:"block"`
+	First uint64 `json:"first"`
+	// Last is inclusive. It is First-1 if the block is empty, and so may be -1.
+	Last  json.Number    `json:"last"`
+	State api.BlockState `json:"state"`
+	Menu  string         `json:"menu"`
+	Level int            `json:"prescale_level"`
+
+	Events       uint64 `json:"events"` // the sum of the next four
+	Rejected     uint64 `json:"rejected"`
+	Saved        uint64 `json:"saved"`
+	Undecided    uint64 `json:"undecided"`
+	DeadTime     uint64 `json:"dead_time_events"`
+	Stage1Passed uint64 `json:"stage1_passed"`
+	Incomplete   uint64 `json:"incomplete"`
+	Debug        uint64 `json:"debug"`
+
+	Streams   map[string]uint64 `json:"streams"`   // events saved to each stream
+	Lines     map[string]uint64 `json:"lines"`     // saved events on which each line fired
+	Prescaled map[string]uint64 `json:"prescaled"` // events dropped, by stream
+	// A stream keeps 1 in Prescales of what it selects. A line's effective
+	// prescale is its stream's times its own sample.
+	Prescales     map[string]uint64 `json:"prescales"`
+	LinePrescales map[string]uint64 `json:"line_prescales"`
+
+	// Shares is set only if the block's events were judged under more than one menu or
+	// level. The counts above are then their sums, and the prescales those of the first.
+	Shares []Summary `json:"shares,omitempty"`
+}
+
+// Summarize names the counts of one share of a block, whose menu is m.
+func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
+	c := &share.Counts
+	s := Summary{
+		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level,
+		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
+		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug,
+		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
+		Prescales: map[string]uint64{}, LinePrescales: map[string]uint64{},
+	}
+	if b.End > 0 {
+		s.Last = json.Number(strconv.FormatUint(b.End-1, 10))
+	}
+	for bit, stream := range m.Streams {
+		s.Streams[stream.Name], s.Prescaled[stream.Name] = at(c.Streams, bit), at(c.Prescaled, bit)
+		s.Prescales[stream.Name] = m.Prescale(bit, share.Level)
+	}
+	for bit, line := range m.Lines {
+		s.Lines[line.Name] = at(c.Lines, bit)
+		s.LinePrescales[line.Name] = m.Prescale(line.Stream, share.Level) * max(line.Sample, 1)
+	}
+	return s
+}
+
+func at(list []uint64, i int) uint64 {
+	if i < len(list) {
+		return list[i]
+	}
+	return 0
+}
+
+// Summary describes a block from the ledger alone or, if it is open and countOpen
+// is set, from the verdicts on the stores. IDs that the counts leave out are
+// undecided while the block is open, and dead time once it is not.
+func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summary, error) {
+	shares := b.EveryShare()
+	if b.State == api.Open && countOpen {
+		c, err := r.Read(ctx, b, b.Range())
+		if err != nil {
+			return Summary{}, err
+		}
+		shares = nil
+		for _, share := range c.Shares {
+			shares = append(shares, api.ShareOf(&share.Sheet))
+		}
+	}
+	summaries := make([]Summary, len(shares))
+	for i, share := range shares {
+		m, err := r.Menu(ctx, share.Menu)
+		if err != nil {
+			return Summary{}, err
+		}
+		summaries[i] = Summarize(b, m, share)
+	}
+	s := sum(summaries)
+	uncounted := b.Range().Len() - min(b.Range().Len(), s.Events)
+	if s.Events = b.Range().Len(); b.State == api.Open {
+		s.Undecided += uncounted
+	} else {
+		s.DeadTime += uncounted
+	}
+	return s, nil
+}
+
+func sum(shares []Summary) Summary {
+	s := shares[0]
+	if len(shares) == 1 {
+		return s
+	}
+	s.Shares, s.Streams, s.Lines, s.Prescaled = shares, maps.Clone(s.Streams), maps.Clone(s.Lines), maps.Clone(s.Prescaled)
+	for _, o := range shares[1:] {
+		s.Events += o.Events
+		s.Rejected += o.Rejected
+		s.Saved += o.Saved
+		s.Undecided += o.Undecided
+		s.DeadTime += o.DeadTime
+		s.Stage1Passed += o.Stage1Passed
+		s.Incomplete += o.Incomplete
+		s.Debug += o.Debug
+		addByName(s.Streams, o.Streams)
+		addByName(s.Lines, o.Lines)
+		addByName(s.Prescaled, o.Prescaled)
+	}
+	return s
+}
+
+func addByName(sums, more map[string]uint64) {
+	for name, n := range more {
+		sums[name] += n
+	}
+}

@@ -1,0 +1,166 @@
+// Package audit checks a run's promises against what is on the stores' disks.
+// It trusts nothing that the farm computed: it reads each copy by itself,
+// regenerates the events from the seed, and judges them again.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+const (
+	// MaxViolations bounds the violations that a Result lists.
+	MaxViolations = 100
+	// DefaultSample is the default of Config.Sample.
+	DefaultSample = 100
+	// A block lists only a few, so that one bad block cannot hide the others.
+	maxBlockViolations = 10
+)
+
+// Config says what to audit.
+type Config struct {
+	Reader *archive.Reader
+	// Scenario made the run's events. If it is nil, the audit checks what needs
+	// no seed: the copies against each other, and the saved events' decisions.
+	Scenario *scenario.Scenario
+	// Source, if set, is the scenario's for all boards. It saves simulating the collisions again.
+	Source *beam.Source
+	Run    uint32 // 0: the newest
+	// The audit takes the blocks whose number is Shard modulo Shards. Shards 0 means 1.
+	Shard, Shards int
+	// ReadoutLost allows events that lack all the boards of some readouts.
+	ReadoutLost bool
+	// Live allows a run that has not ended to have open blocks, which are left out.
+	Live bool
+	// Sample is N to judge 1 in N stage-one rejections again; 0: DefaultSample.
+	Sample  uint64
+	Workers int // 0: one for each core
+}
+
+// Result is what an audit found. Dead time is counted in Totals and is no
+// violation in itself, as long as its block is marked damaged.
+type Result struct {
+	Run        uint32   `json:"run"`
+	Violations []string `json:"violations"` // the first MaxViolations
+	Found      uint64   `json:"violations_found"`
+
+	Blocks   uint64     `json:"blocks"`      // audited
+	Open     uint64     `json:"blocks_open"` // and so not audited
+	Events   uint64     `json:"events"`      // IDs in the audited blocks
+	Kept     uint64     `json:"kept"`        // saved or quarantined
+	Copies   uint64     `json:"copies"`      // of those, read and found right
+	Rejudged uint64     `json:"rejudged"`
+	Totals   api.Totals `json:"totals"` // counted from the sheets on the stores
+}
+
+// Add joins the result of other blocks to r.
+func (r *Result) Add(o Result) {
+	r.Run = max(r.Run, o.Run)
+	r.Violations = append(r.Violations, o.Violations[:min(len(o.Violations), max(MaxViolations-len(r.Violations), 0))]...)
+	r.Found += o.Found
+	r.Blocks += o.Blocks
+	r.Open += o.Open
+	r.Events += o.Events
+	r.Kept += o.Kept
+	r.Copies += o.Copies
+	r.Rejudged += o.Rejudged
+	r.Totals.Merge(o.Totals)
+}
+
+func (r *Result) violate(format string, args ...any) {
+	r.Add(Result{Violations: []string{fmt.Sprintf(format, args...)}, Found: 1})
+}
+
+// auditor is what the audits of a run's blocks share.
+type auditor struct {
+	Config
+	run      api.RunInfo
+	judge    *replay.Judge
+	schedule beam.Schedule
+	menus    menu.Cache
+}
+
+// Run audits a run. An error means that the audit could not be done; whatever is
+// wrong with the data is in the Result. The program must call judge.ChildMain first.
+func Run(ctx context.Context, c Config) (Result, error) {
+	if c.Shards = max(c.Shards, 1); c.Shard < 0 || c.Shard >= c.Shards {
+		return Result{}, fmt.Errorf("there is no shard %d of %d: shards are numbered from 0", c.Shard, c.Shards)
+	}
+	if c.Sample == 0 {
+		c.Sample = DefaultSample
+	}
+	a := &auditor{Config: c}
+	var err error
+	if a.run, err = c.Reader.Run(ctx, c.Run); err != nil {
+		return Result{}, err
+	}
+	if sc := c.Scenario; sc != nil {
+		a.schedule = beam.NewSchedule(sc.Rate, sc.Beam)
+		if a.Source == nil {
+			if a.Source, err = beam.NewSource(*sc, 0, sc.Detector.Boards); err != nil {
+				return Result{}, err
+			}
+		}
+	}
+	if a.judge, err = replay.NewJudge(c.Reader.Boards(), replay.Options{Workers: c.Workers}); err != nil {
+		return Result{}, err
+	}
+	defer a.judge.Close()
+	return a.auditRun(ctx)
+}
+
+func (a *auditor) auditRun(ctx context.Context) (Result, error) {
+	result := Result{Run: a.run.Number, Violations: []string{}}
+	var blocks []api.Block
+	err := a.Reader.EachBlock(ctx, archive.Query{Run: a.run.Number, Blocks: archive.AllBlocks}, func(b api.Block) error {
+		blocks = append(blocks, b)
+		return nil
+	})
+	if err != nil {
+		return result, err
+	}
+	if a.Shard == 0 {
+		result.Add(a.checkTiling(blocks))
+	}
+	own := slices.DeleteFunc(blocks, func(b api.Block) bool { return b.Block%uint64(a.Shards) != uint64(a.Shard) })
+	err = archive.MapBlocks(ctx, a.Reader, own, a.judge.Workers, a.auditBlock, func(of Result) error {
+		result.Add(of)
+		return nil
+	})
+	return result, err
+}
+
+// checkTiling makes sure that the blocks share out exactly the IDs that the beam made.
+func (a *auditor) checkTiling(blocks []api.Block) (r Result) {
+	var end uint64
+	for i, b := range blocks {
+		switch {
+		case b.Block != uint64(i):
+			r.violate("block %d stands where block %d should", b.Block, i)
+		case b.End < b.First || i > 0 && b.First != end:
+			r.violate("block %d has IDs %v, but the block before it ends at %d", b.Block, b.Range(), end)
+		case a.Scenario != nil && (b.First != a.firstID(b.Block) || b.End != a.firstID(b.Block+1)):
+			r.violate("block %d has IDs %v, but the beam made [%d,%d) in its time", b.Block, b.Range(), a.firstID(b.Block), a.firstID(b.Block+1))
+		}
+		end = b.End
+	}
+	if a.Scenario != nil && len(a.Scenario.Beam) > 0 && !a.run.Stop && !a.live() && end != a.schedule.Events() {
+		r.violate("the run's blocks end at ID %d, but the beam made %d events", end, a.schedule.Events())
+	}
+	return r
+}
+
+func (a *auditor) firstID(block uint64) uint64 {
+	return a.schedule.IDAt(int64(block) * int64(a.run.Block))
+}
+
+// live reports whether the run may still be taking data, so that blocks are open by right.
+func (a *auditor) live() bool { return a.Live && !a.run.Ended }

@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// rejudge judges again from the seed or, without one, from the stores whose copy is sound.
+func (b *shareAudit) rejudge(ctx context.Context, sound []string) error {
+	events := b.regenerated
+	if b.Source == nil {
+		events = func(add func(parcel.Stored) error) error { return b.stored(ctx, sound, add) }
+	}
+	tally, err := b.judge.Compare(ctx, b.menu.Text, &b.sheet, events)
+	b.result.Rejudged += tally.Events
+	for _, d := range tally.Differences {
+		b.violate("%v", d)
+	}
+	b.result.Found += tally.Differing - uint64(len(tally.Differences))
+	return err
+}
+
+// regenerated gives every judged event that got past stage one or was parked
+// unjudged, and a sample of the others.
+func (b *shareAudit) regenerated(add func(parcel.Stored) error) error {
+	for i := range b.sheet.Verdicts {
+		v := &b.sheet.Verdicts[i]
+		if !v.Reason.Final() || v.Reason == parcel.Incomplete || v.Reason == parcel.DeadTime {
+			continue
+		}
+		r, step := v.Clip(b.block.Range()), uint64(1)
+		if plain := v.Outcome == (parcel.Outcome{Reason: parcel.Stage1}) || v.Reason == parcel.NoMenu; plain && !v.Late {
+			// The generator picks collisions by a hash of the ID, so a stride is unbiased.
+			step = b.Sample
+			r.First += (step - r.First%step) % step
+		}
+		for id := r.First; id < r.End; id += step {
+			if err := add(parcel.Stored{ID: id, Data: b.regenerate(id)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *shareAudit) stored(ctx context.Context, stores []string, add func(parcel.Stored) error) error {
+	held := b.sheet.Held()
+	if len(stores) == 0 || len(held) == 0 {
+		return nil
+	}
+	return b.Reader.Stores.Scan(ctx, b.block.Archive.Segment, stores, held, func(_ uint32, e parcel.Stored) error { return add(e) })
+}
+
+// regenerate is all that the boards sent for an event, valid until the next call.
+func (b *blockAudit) regenerate(id uint64) []byte {
+	b.buffer = b.Source.Append(b.buffer[:0], b.block.Run, id, b.schedule.TimeOf(id))
+	return b.buffer
+}

@@ -1,0 +1,113 @@
+// Package capacity works out what a site needs for a given beam, and what it then
+// absorbs. It is arithmetic on measured costs, with the rules that the dispatcher
+// and the ledger size themselves by. docs/capacity.md compares it with real fills.
+package capacity
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+)
+
+// Needs describes a beam and the machines on offer.
+type Needs struct {
+	// Scenario gives the rate, the detector, the menu's shares, the racks, and the
+	// readouts' memory and spill.
+	Scenario scenario.Scenario
+	// Given takes the numbers of nodes and the buffer's size from Scenario too.
+	// Otherwise they are chosen.
+	Given bool
+
+	// Stage1 and Stage2 are the median times to judge one event.
+	Stage1, Stage2 time.Duration
+	// Lag is how far stage two may be behind after a fill that lasts for Fill.
+	Lag, Fill time.Duration
+	// Load is the most that may be used of any core, link or disk, from 0 to 1.
+	Load float64
+
+	Readout, Farm, Store Machine
+}
+
+// Machine is what one node of a role has.
+type Machine struct {
+	Cores     int
+	LinkGbitS float64 // each way, as TCP gets it
+	DiskMBS   float64 // synced writes; a farm node needs none
+}
+
+// DefaultNeeds is for the reference algorithms on ordinary servers.
+func DefaultNeeds() Needs {
+	server := Machine{Cores: 32, LinkGbitS: 25, DiskMBS: 1500}
+	return Needs{
+		Scenario: scenario.Default(), Stage1: 19 * time.Microsecond, Stage2: 385 * time.Microsecond,
+		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, Readout: server, Farm: server, Store: server,
+	}
+}
+
+func (n Needs) check() error {
+	for i, m := range []Machine{n.Readout, n.Farm, n.Store} {
+		if role := []string{"readout", "farm node", "store"}[i]; m.Cores < 1 || !(m.LinkGbitS > 0) || !(m.DiskMBS > 0) {
+			return fmt.Errorf("a %s's cores, link speed and disk speed must all be above 0", role)
+		}
+	}
+	switch {
+	case !(n.Load > 0 && n.Load <= 1):
+		return fmt.Errorf("the load is %v, and must be above 0 and at most 1", n.Load)
+	case n.Stage1 < 0 || n.Stage2 < 0:
+		return errors.New("a stage cannot take less than no time")
+	case n.Fill <= 0 || n.Lag < 0 || n.Lag > n.Fill:
+		return fmt.Errorf("a lag of %v does not fit in a fill of %v", n.Lag, n.Fill)
+	case n.Scenario.PeakRate() <= 0:
+		return errors.New("the scenario has no beam")
+	}
+	return n.Scenario.Check()
+}
+
+// Plan is a site, and how it would fare at the beam's highest rate.
+type Plan struct {
+	Rate    float64 `json:"rate"`
+	Readout Role    `json:"readout"`
+	Farm    Role    `json:"farm"`
+	Store   Role    `json:"store"`
+	// CeilingRate is where the first core, link or disk is used up.
+	CeilingRate float64 `json:"ceiling_rate"`
+
+	SliceEvents uint64  `json:"slice_events"`
+	SliceBytes  float64 `json:"slice_bytes"`
+	SlicesPerS  float64 `json:"slices_per_s"`
+
+	// ReadoutMemoryBytes is the busiest readout's, and BufferBytes each store's.
+	ReadoutMemoryBytes float64 `json:"readout_memory_bytes"`
+	BufferBytes        float64 `json:"buffer_bytes"`
+	// BufferBytesPerS is how fast all buffers together fill while stage two is held.
+	BufferBytesPerS float64 `json:"buffer_bytes_per_s"`
+	SegmentsPerS    float64 `json:"segments_per_s"`
+	WaitingSegments float64 `json:"waiting_segments"` // at the full lag
+
+	// With the farm or the stores all down, readouts spill after SpillAfterS and
+	// lose events after OutageS.
+	SpillAfterS float64 `json:"spill_after_s"`
+	OutageS     float64 `json:"outage_s"`
+	// With stage two held, prescales rise after ShedAfterS. An empty buffer would be
+	// full after FullAfterS if they did not. Both are 0 if nothing is parked.
+	ShedAfterS float64 `json:"shed_after_s"`
+	FullAfterS float64 `json:"full_after_s"`
+	// DrainS is how long the full lag takes to work off with no beam.
+	DrainS float64 `json:"drain_s"`
+
+	// Warnings are the ways in which the site falls short.
+	Warnings []string `json:"warnings"`
+}
+
+// Role is the nodes of one role. Its shares, from 0 to 1, are the busiest node's.
+type Role struct {
+	Nodes     int     `json:"nodes"`
+	Cores     float64 `json:"cores"` // in use, on all the nodes together
+	CPUShare  float64 `json:"cpu_share"`
+	LinkShare float64 `json:"link_share"`
+	DiskShare float64 `json:"disk_share"`
+}
+
+func (r Role) busiest() float64 { return max(r.CPUShare, r.LinkShare, r.DiskShare) }

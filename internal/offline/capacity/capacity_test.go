@@ -1,0 +1,85 @@
+package capacity
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+)
+
+func plan(t *testing.T, change func(*Needs)) Plan {
+	t.Helper()
+	n := DefaultNeeds()
+	change(&n)
+	p, err := Make(n)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func near(t *testing.T, what string, got, want, share float64) {
+	t.Helper()
+	if math.Abs(got/want-1) > share {
+		t.Errorf("%s is %.4g, want %.4g", what, got, want)
+	}
+}
+
+// The wanted figures were measured: journal/production-scale.md and docs/capacity.md have the fills.
+func TestThePlanAgreesWithRealFills(t *testing.T) {
+	p := plan(t, func(n *Needs) {
+		small := Machine{Cores: 1, LinkGbitS: 1.55, DiskMBS: 250}
+		n.Given, n.Lag, n.Readout, n.Farm, n.Store = true, 0, small, small, small
+		n.Scenario.Rate, n.Scenario.Cluster = 75_000, scenario.Cluster{Readout: 60, Farm: 60, Store: 6, Control: 3, Racks: 3}
+	})
+	near(t, "the ceiling", p.CeilingRate, 90_000, 0.05)
+	near(t, "the farm's cores", p.Farm.Cores, 397/38.65, 0.05)
+
+	p = plan(t, func(n *Needs) {
+		n.Given, n.Scenario.Rate, n.Scenario.SpillBytes = true, 1500, 512<<20
+		n.Scenario.Cluster = scenario.Cluster{Readout: 2, Farm: 3, Store: 3, Control: 1, Racks: 3}
+	})
+	near(t, "the outage absorbed", p.OutageS, 7.5, 0.1)
+	near(t, "the buffer's growth", p.BufferBytesPerS, 12.0e6, 0.02)
+}
+
+func TestAChosenSiteIsTheSmallestThatAbsorbsTheLag(t *testing.T) {
+	beam := func(n *Needs) { n.Scenario.Rate, n.Readout.DiskMBS = 400_000, 5000 }
+	chosen := plan(t, beam)
+	if len(chosen.Warnings) > 0 || chosen.ShedAfterS < (4*time.Hour).Seconds() || chosen.CeilingRate < chosen.Rate/0.7 {
+		t.Fatal(chosen)
+	}
+	smaller := plan(t, func(n *Needs) {
+		beam(n)
+		n.Given, n.Scenario.BufferBytes = true, scenario.Bytes(chosen.BufferBytes*0.9)
+		n.Scenario.Cluster.Readout, n.Scenario.Cluster.Farm, n.Scenario.Cluster.Store = chosen.Readout.Nodes-1, chosen.Farm.Nodes-1, chosen.Store.Nodes
+	})
+	for _, want := range []string{"busiest readout needs", "busiest farm node needs", "prescales rise before"} {
+		if !strings.Contains(smaller.String(), want) {
+			t.Errorf("no warning of %q in %v", want, smaller)
+		}
+	}
+}
+
+func TestASlowDiskShortensTheOutage(t *testing.T) {
+	p := plan(t, func(n *Needs) { n.Readout.DiskMBS = 600 }) // half of what the one readout takes in
+	near(t, "the outage absorbed", p.OutageS, 1.1+2*0.9, 0.01)
+}
+
+func TestNeedsThatMakeNoSenseAreRefused(t *testing.T) {
+	for cause, change := range map[string]func(*Needs){
+		"load":      func(n *Needs) { n.Load = math.NaN() },
+		"farm node": func(n *Needs) { n.Farm.Cores = 0 },
+		"store":     func(n *Needs) { n.Store.LinkGbitS = -1 },
+		"lag":       func(n *Needs) { n.Lag = 13 * time.Hour },
+		"stage":     func(n *Needs) { n.Stage2 = -1 },
+	} {
+		n := DefaultNeeds()
+		change(&n)
+		if _, err := Make(n); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want an error about the %s", err, cause)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package capacity
+
+import (
+	"fmt"
+	"math"
+	"sort"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/storeclient/placement"
+)
+
+// cost is a role's CPU time, apart from judging.
+type cost struct{ perGB, perMessage, perNodeS float64 }
+
+// These are fitted to fills on 129 and 500 one-core machines. A readout's includes the generator.
+var (
+	readoutCost = cost{perGB: 0.53, perMessage: 190e-6, perNodeS: 0.016}
+	farmCost    = cost{perGB: 0.75, perMessage: 46e-6}
+	storeCost   = cost{perGB: 0.66, perNodeS: 0.09}
+)
+
+func (c cost) cores(bytesPerS, messagesPerS, nodes float64) float64 {
+	return c.perGB*bytesPerS/1e9 + c.perMessage*messagesPerS + c.perNodeS*nodes
+}
+
+const (
+	// testedSlicesPerS and testedSegments are as far as the benchmarks take the dispatcher and the ledger.
+	testedSlicesPerS = 62_000
+	testedSegments   = 1_700_000
+	// mostNodes ends the search for a number of farm nodes or stores.
+	mostNodes = 50_000
+	// bytesPerGbit converts a link's speed.
+	bytesPerGbit = 1e9 / 8
+)
+
+// model is the flows that follow from the needs, each for one second of beam.
+type model struct {
+	Needs
+	rate, bytes, parkedBytes float64
+	stage1S, stage2S         float64 // for the mean event
+	keepUp                   float64 // the share of the parked events that stage two judges under beam
+}
+
+func newModel(n Needs) model {
+	sc := n.Scenario
+	m := model{Needs: n, rate: sc.PeakRate(), keepUp: 1 - n.Lag.Seconds()/n.Fill.Seconds()}
+	m.bytes = m.rate * float64(sc.Detector.EventBytes)
+	if !sc.Menu.None {
+		m.parkedBytes = m.bytes * sc.Menu.Stage1Pass
+		m.stage1S = max(n.Stage1, sc.Cost.Stage1).Seconds() * (1 + sc.Busy.Fraction*(sc.Busy.Factor-1))
+		m.stage2S = max(n.Stage2, sc.Cost.Stage2).Seconds() * sc.Menu.Stage1Pass
+	}
+	return m
+}
+
+// Make plans a site. A plan that falls short is not an error, and has Warnings.
+func Make(n Needs) (Plan, error) {
+	if err := n.check(); err != nil {
+		return Plan{}, err
+	}
+	m, nodes := newModel(n), n.Scenario.Cluster
+	if !n.Given {
+		nodes = m.chooseNodes()
+	}
+	p := Plan{
+		Rate: m.rate, SliceEvents: m.sliceEvents(nodes.Readout), Warnings: []string{},
+		Readout: m.readouts(nodes.Readout), Farm: m.farm(nodes.Readout, nodes.Farm), Store: m.stores(nodes.Store),
+	}
+	p.CeilingRate = m.rate / max(p.Readout.busiest(), p.Farm.busiest(), p.Store.busiest())
+	p.SliceBytes, p.SlicesPerS = float64(p.SliceEvents)*m.bytes/m.rate, m.rate/float64(p.SliceEvents)
+	m.addOutage(&p)
+	m.addBacklog(&p)
+	m.warn(&p)
+	return p, nil
+}
+
+// chooseNodes finds the fewest nodes that stay within the load. The stores do so with a rack lost.
+func (m model) chooseNodes() scenario.Cluster {
+	fewest := func(most int, role func(int) Role) int {
+		return 1 + sort.Search(most-1, func(i int) bool { return role(i+1).busiest() <= m.Load })
+	}
+	c := m.Scenario.Cluster
+	c.Readout = fewest(m.Scenario.Detector.Boards, m.readouts)
+	c.Farm = max(2, fewest(mostNodes, func(nodes int) Role { return m.farm(c.Readout, nodes) }))
+	c.Store = c.Racks * fewest(mostNodes/c.Racks, func(each int) Role { return m.stores(each * max(c.Racks-1, 2)) })
+	return c
+}
+
+// sliceEvents is where the dispatcher cuts: by size, by stage one's time, or by age.
+func (m model) sliceEvents(readouts int) uint64 {
+	sliceBytes := min(dispatch.SliceBytes(readouts), dispatch.BuilderSliceBytes(m.Farm.Cores))
+	full := dispatch.SliceEvents(sliceBytes, m.bytes/m.rate, m.stage1S*1e9/float64(m.Farm.Cores))
+	gathered := m.rate * dispatch.TimingFor(readouts, m.Scenario.ReadoutBuffer).Gather.Seconds()
+	return min(full, uint64(math.Ceil(gathered)))
+}
+
+// busiestReadoutBytes shares the boards out as a site does.
+func (m model) busiestReadoutBytes(readouts int) (most float64) {
+	sc := m.Scenario
+	sc.Cluster = scenario.Cluster{Readout: readouts}
+	boardBytes := sc.BoardBytes()
+	for _, n := range site.Local(sc, "").Nodes {
+		var sum float64
+		for _, bytes := range boardBytes[n.FirstBoard:][:n.Boards] {
+			sum += bytes
+		}
+		most = max(most, sum*m.rate)
+	}
+	return most
+}
+
+func (m model) readouts(nodes int) Role {
+	slices, bytes := m.rate/float64(m.sliceEvents(nodes)), m.busiestReadoutBytes(nodes)
+	return Role{
+		Nodes: nodes, Cores: readoutCost.cores(m.bytes, slices*float64(nodes), float64(nodes)),
+		CPUShare:  readoutCost.cores(bytes, slices, 1) / float64(m.Readout.Cores),
+		LinkShare: bytes / (m.Readout.LinkGbitS * bytesPerGbit),
+	}
+}
+
+func (m model) farm(readouts, nodes int) Role {
+	messages := m.rate / float64(m.sliceEvents(readouts)) * float64(readouts)
+	cores := farmCost.cores(m.bytes, messages, float64(nodes)) + m.rate*(m.stage1S+m.keepUp*m.stage2S)
+	linkBytes := max(m.bytes+m.keepUp*m.parkedBytes, 2*m.parkedBytes)
+	return Role{
+		Nodes: nodes, Cores: cores, CPUShare: cores / float64(nodes*m.Farm.Cores),
+		LinkShare: linkBytes / float64(nodes) / (m.Farm.LinkGbitS * bytesPerGbit),
+	}
+}
+
+func (m model) stores(nodes int) Role {
+	bytes := 2 * m.parkedBytes / float64(nodes)
+	cores := storeCost.cores(bytes, 0, 1)
+	return Role{
+		Nodes: nodes, Cores: cores * float64(nodes), CPUShare: cores / float64(m.Store.Cores),
+		LinkShare: bytes / (m.Store.LinkGbitS * bytesPerGbit), DiskShare: bytes / (m.Store.DiskMBS * 1e6),
+	}
+}
+
+// addOutage follows the busiest readout. Its memory overflows once the spill is
+// full, or sooner if its disk is slower than its boards.
+func (m model) addOutage(p *Plan) {
+	sc, bytes, disk := m.Scenario, m.busiestReadoutBytes(p.Readout.Nodes), m.Readout.DiskMBS*1e6
+	memoryS := sc.ReadoutBuffer.Seconds()
+	p.ReadoutMemoryBytes = bytes * memoryS
+	p.SpillAfterS = dispatch.TimingFor(p.Readout.Nodes, sc.ReadoutBuffer).Live.Seconds()
+	p.OutageS = memoryS + float64(sc.SpillBytes)/bytes
+	if disk < bytes {
+		p.OutageS = min(p.OutageS, p.SpillAfterS+(memoryS-p.SpillAfterS)*bytes/(bytes-disk))
+	}
+}
+
+// addBacklog sizes the buffer so that the lag, and the segments on their way in and out, shed nothing.
+func (m model) addBacklog(p *Plan) {
+	sealAfter := dispatch.SealAfter(p.Farm.Nodes)
+	sealS, lagS := sealAfter.Seconds(), m.Lag.Seconds()
+	p.BufferBytesPerS = 2 * m.parkedBytes
+	p.SegmentsPerS = max(float64(p.Farm.Nodes)/sealS, m.parkedBytes/float64(placement.SegmentBytes(sealAfter)))
+	p.WaitingSegments = p.SegmentsPerS * lagS
+	p.BufferBytes = p.BufferBytesPerS * (lagS + 3*sealS) / ledger.ShedAbove / float64(p.Store.Nodes)
+	if m.Given {
+		p.BufferBytes = float64(m.Scenario.BufferBytes)
+	}
+	if m.parkedBytes == 0 {
+		return
+	}
+	p.FullAfterS = p.BufferBytes * float64(p.Store.Nodes) / p.BufferBytesPerS
+	p.ShedAfterS = ledger.ShedAbove * p.FullAfterS
+	judging := m.rate * m.stage2S / float64(p.Farm.Nodes*m.Farm.Cores)
+	reading := m.parkedBytes / float64(p.Farm.Nodes) / (m.Farm.LinkGbitS * bytesPerGbit)
+	p.DrainS = lagS * max(judging, reading, p.Store.busiest()/2)
+}
+
+func (m model) warn(p *Plan) {
+	warn := func(short bool, format string, args ...any) {
+		if short {
+			p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
+		}
+	}
+	for i, r := range []Role{p.Readout, p.Farm, p.Store} {
+		for j, share := range []float64{r.CPUShare, r.LinkShare, r.DiskShare} {
+			warn(share > m.Load, "the busiest %s needs %.0f%% of its %s", []string{"readout", "farm node", "store"}[i], 100*share, []string{"cores", "link", "disk"}[j])
+		}
+	}
+	warn(m.parkedBytes > 0 && p.ShedAfterS < m.Lag.Seconds(), "prescales rise before stage two is %v behind", m.Lag)
+	warn(p.ReadoutMemoryBytes/m.Scenario.ReadoutBuffer.Seconds() > m.Readout.DiskMBS*1e6, "the busiest readout's disk is slower than its boards, so spill adds little")
+	warn(p.SlicesPerS > testedSlicesPerS, "the dispatcher is tested to %d slices a second; farm nodes with four cores or more take larger slices", testedSlicesPerS)
+	warn(p.WaitingSegments > 1.1*testedSegments, "the ledger is tested to %d waiting segments", testedSegments)
+}

@@ -1,0 +1,187 @@
+// Package replay judges events again, under the menu and prescale level that
+// were recorded with them, and compares the whole outcome with the record.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// Options spread the work. They must not change any outcome.
+type Options struct {
+	Workers int // processes; 0: one for each core
+	Batch   int // events handed over at a time; 0: DefaultBatch
+}
+
+// DefaultBatch is few enough events to stay in a core's cache.
+const DefaultBatch = 8
+
+const (
+	maxBatchBytes = 16 << 20
+	// MaxDifferences bounds the differences that a Tally lists.
+	MaxDifferences = 100
+)
+
+// Difference is an event whose outcome on replay is not the recorded one.
+type Difference struct {
+	Run      uint32 `json:"run"`
+	Block    uint64 `json:"block"`
+	ID       uint64 `json:"id"`
+	Menu     string `json:"menu"`
+	Recorded string `json:"recorded"`
+	Replayed string `json:"replayed"`
+}
+
+func (d Difference) String() string {
+	return fmt.Sprintf("event %d is recorded as %s, but menu %s gives %s", d.ID, d.Recorded, d.Menu, d.Replayed)
+}
+
+// Tally is the result of a replay.
+type Tally struct {
+	Events      uint64       `json:"events"`
+	Differing   uint64       `json:"differing"`
+	Differences []Difference `json:"differences,omitempty"` // the first MaxDifferences
+}
+
+// Add adds o to t.
+func (t *Tally) Add(o Tally) {
+	t.Events += o.Events
+	t.Differing += o.Differing
+	if len(o.Differences) == 0 {
+		return
+	}
+	t.Differences = append(t.Differences, o.Differences...)
+	slices.SortFunc(t.Differences, func(a, b Difference) int { return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.ID, b.ID)) })
+	t.Differences = t.Differences[:min(len(t.Differences), MaxDifferences)]
+}
+
+// Judge replays events in supervised child processes, so that an event which
+// kills or hangs its process ends in Debug as it did online. The program must
+// call judge.ChildMain first. A Judge is safe for concurrent use.
+type Judge struct {
+	Options
+	menus    menu.Cache
+	boards   int
+	replayer *judge.Replayer
+	// idle holds the batches not in use. Their number bounds the memory.
+	idle chan *batch
+}
+
+// batch is copies of events that wait to be judged.
+type batch struct {
+	events []parcel.Stored
+	data   []byte
+}
+
+// NewJudge starts the workers for a detector with that many boards.
+func NewJudge(boards int, o Options) (*Judge, error) {
+	o.Workers, o.Batch = cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), cmp.Or(o.Batch, DefaultBatch)
+	replayer, err := judge.NewReplayer(boards, o.Workers)
+	if err != nil {
+		return nil, err
+	}
+	j := &Judge{Options: o, boards: boards, replayer: replayer, idle: make(chan *batch, 3*o.Workers)}
+	for range cap(j.idle) {
+		j.idle <- &batch{}
+	}
+	return j, nil
+}
+
+// Close stops the workers.
+func (j *Judge) Close() { _ = j.replayer.Close() } // it holds no data to lose
+
+// Compare judges events under the sheet's menu, whose text is given, and
+// compares each outcome with its verdict on the sheet.
+func (j *Judge) Compare(ctx context.Context, menuText []byte, sheet *parcel.Sheet, events parcel.Events) (Tally, error) {
+	m, err := j.menus.ParseStored(sheet.Menu, menuText)
+	if err != nil {
+		return Tally{}, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	var (
+		mu      sync.Mutex
+		total   Tally
+		filling *batch
+	)
+	send := func() {
+		b := filling
+		filling = nil
+		group.Go(func() error {
+			defer func() { j.idle <- b }()
+			tally, err := j.compareBatch(ctx, m, sheet, b.events)
+			mu.Lock()
+			defer mu.Unlock()
+			total.Add(tally)
+			return err
+		})
+	}
+	group.Go(func() error {
+		err := events(func(e parcel.Stored) (err error) {
+			if filling == nil {
+				if filling, err = j.emptyBatch(ctx); err != nil {
+					return err
+				}
+			}
+			if filling.add(e); len(filling.events) >= j.Batch || len(filling.data) >= maxBatchBytes {
+				send()
+			}
+			return nil
+		})
+		if filling != nil {
+			send()
+		}
+		return err
+	})
+	err = group.Wait()
+	return total, err
+}
+
+func (j *Judge) emptyBatch(ctx context.Context) (*batch, error) {
+	select {
+	case b := <-j.idle:
+		b.events, b.data = b.events[:0], b.data[:0]
+		return b, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// add copies e. If data grows, earlier events keep the old array, which stays valid.
+func (b *batch) add(e parcel.Stored) {
+	from := len(b.data)
+	b.data = append(b.data, e.Data...)
+	b.events = append(b.events, parcel.Stored{ID: e.ID, Data: b.data[from:]})
+}
+
+func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sheet, events []parcel.Stored) (Tally, error) {
+	outcomes, err := j.replayer.Replay(ctx, m, sheet.Level, sheet.Run, events)
+	if err != nil {
+		return Tally{}, err
+	}
+	t := Tally{Events: uint64(len(events))}
+	for i, e := range events {
+		if v, _ := sheet.Find(e.ID); v.Outcome != outcomes[i] {
+			t.Differing++
+			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v.Outcome), describe(m, outcomes[i])})
+		}
+	}
+	return t, nil
+}
+
+func describe(m *menu.Menu, o parcel.Outcome) string {
+	text := fmt.Sprintf("%s/%s", o.Reason.Decision(), o.Reason)
+	if o != (parcel.Outcome{Reason: o.Reason}) {
+		text += fmt.Sprintf(" (stage one %v, fired %v, streams %v)", m.LineNames(o.Passed), m.LineNames(o.Fired), m.StreamNames(o.Streams))
+	}
+	return text
+}

@@ -1,0 +1,111 @@
+package replay
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Cluster replays the committed events of a stream; see archive.Share.InStream.
+func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Range, stream string, o Options) (total Tally, err error) {
+	j, err := NewJudge(r.Boards(), o)
+	if err != nil {
+		return total, err
+	}
+	defer j.Close()
+	err = archive.Map(ctx, r, archive.Query{Run: run, Blocks: blocks, Sources: true}, min(j.Workers, archive.BlocksAtOnce),
+		func(ctx context.Context, b api.Block) (Tally, error) {
+			c, err := r.Read(ctx, b, b.Range())
+			if err != nil {
+				return Tally{}, err
+			}
+			var block Tally
+			for _, share := range c.Shares {
+				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.InStream(stream)))
+				if block.Add(tally); err != nil {
+					return block, err
+				}
+			}
+			return block, nil
+		},
+		func(t Tally) error {
+			total.Add(t)
+			return nil
+		})
+	return total, err
+}
+
+// Files replays raw files, which must all be of one detector.
+func Files(ctx context.Context, paths []string, o Options) (Tally, error) {
+	f := files{options: o}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(archive.BlocksAtOnce)
+	for _, path := range paths {
+		group.Go(func() error {
+			if err := f.replay(ctx, path); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	if f.judge != nil {
+		f.judge.Close()
+	}
+	return f.total, err
+}
+
+// files is what the replays of several files share.
+type files struct {
+	options Options
+
+	mu    sync.Mutex
+	judge *Judge // started by the first file, which gives the number of boards
+	total Tally
+}
+
+func (f *files) replay(ctx context.Context, path string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return errors.Unwrap(err) // the caller names the file
+	}
+	defer func() { _ = file.Close() }() // only read
+	r, err := raw.NewReader(bufio.NewReader(file))
+	if err != nil {
+		return err
+	}
+	j, err := f.judgeFor(r.Header.Boards)
+	if err != nil {
+		return err
+	}
+	tally, err := j.Compare(ctx, r.Menu, &r.Sheet, r.Events)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.total.Add(tally)
+	return err
+}
+
+func (f *files) judgeFor(boards int) (j *Judge, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.judge == nil {
+		f.judge, err = NewJudge(boards, f.options)
+	}
+	if err == nil && f.judge.boards != boards {
+		return nil, fmt.Errorf("it has %d boards and another file has %d: replay them separately", boards, f.judge.boards)
+	}
+	return f.judge, err
+}

@@ -1,0 +1,118 @@
+package trial
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/selection/reco"
+)
+
+const withBlindLine = menutest.Text + "  - {name: blind, stream: physics, sample: 10}"
+
+func TestSharesWorkedByHand(t *testing.T) {
+	trial := New(menutest.Parse(t, withBlindLine))
+	for _, e := range []struct {
+		menutest.Event
+		weight float64
+		class  string
+	}{
+		{menutest.Event{}, 85, "quiet"},
+		{menutest.Event{Pt: []float64{15}}, 6, "signal"},    // passes hard, and fires nothing
+		{menutest.Event{Pt: []float64{3, 3}}, 4, "quiet"},   // fires soft
+		{menutest.Event{Pt: []float64{30, 3}}, 4, "signal"}, // fires both
+		{menutest.Event{Fault: menutest.Panic}, 1, "quiet"},
+	} {
+		trial.Add(Event{e.View(1, 1), e.weight, []string{e.class}})
+	}
+	r := trial.Finish()
+	hard, soft := r.Lines[0], r.Lines[1]
+	for what, pair := range map[string][2]float64{
+		"hard in stage one": {hard.Passed, 0.10},
+		"hard saved":        {hard.Saved, 0.04},
+		"hard alone":        {hard.Alone, 0},
+		"soft alone":        {soft.Alone, 0.04 * 0.9},
+		"overlap":           {soft.Overlaps[0], 0.04},
+		"total":             {r.Total.Saved, 0.08 + 0.91*0.1},
+		"physics stream":    {r.Streams[1].Saved, 0.04 + 0.95*0.1},
+		"parked at level 0": {r.ParkedByLevel[0], 0.14 + 0.85*0.1},
+		"parked at level 2": {r.ParkedByLevel[2], 0.10 + 0.85*0.1 + 0.04*(1-0.9*7/8)},
+		"signal by hard":    {r.Classes[1].Lines[0], 0.4},
+		"panics":            {float64(r.Panics), 1},
+	} {
+		if math.Abs(pair[0]-pair[1]) > 1e-12 {
+			t.Errorf("%s: %g, want %g", what, pair[0], pair[1])
+		}
+	}
+	for _, want := range []string{"hard, soft  4%", "shares of the sample", "1 events would go to debug"} {
+		if text := strings.Join(strings.Fields(r.String()), " "); !strings.Contains(text, strings.Join(strings.Fields(want), " ")) {
+			t.Errorf("the report lacks %q:\n%s", want, r)
+		}
+	}
+}
+
+func TestGeneratedSampleGivesTheScenariosMix(t *testing.T) {
+	if testing.Short() {
+		t.Skip("judges a whole library under each line")
+	}
+	sc := scenario.Default()
+	sc.Detector.Boards, sc.Detector.EventBytes = 48, 12000
+	r, err := Generated(t.Context(), menutest.Parse(t, string(reco.ReferenceMenu(0, false))), sc)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if math.Abs(r.Total.Passed/sc.Menu.Stage1Pass-1) > 0.2 || math.Abs(r.Total.Saved/sc.Menu.Saved-1) > 0.2 || !r.Unbiased {
+		t.Errorf("the mix is %+v, but the trial gives\n%s", sc.Menu, r)
+	}
+}
+
+func TestRunSample(t *testing.T) {
+	run := archivetest.Example(t)
+	var saved uint64
+	for _, b := range run.Blocks {
+		counts := b.Sheet.Counts()
+		saved += counts.Saved - counts.Debug
+	}
+	reader, m := run.Serve(t).Reader, menutest.Parse(t, string(reco.ReferenceMenu(0, false)))
+	if r, err := Run(t.Context(), m, reader, 0, "", 1000); err != nil || uint64(r.Events) != saved || r.Unbiased || r.Total.Saved < 0.9 {
+		t.Errorf("%d events were saved; got %v and\n%s", saved, err, r)
+	}
+	if r, err := Run(t.Context(), m, reader, 0, "", 2); err != nil || r.Events != 2 {
+		t.Errorf("a limit of 2 gave %d events and %v", r.Events, err)
+	}
+	if _, err := Run(t.Context(), m, reader, 0, "nonesuch", 2); err == nil {
+		t.Error("a stream that does not exist gave a sample")
+	}
+}
+
+func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
+	m := menutest.Parse(t, withBlindLine)
+	front := raw.Front{Header: raw.Header{Boards: menutest.Boards}, Menu: m.Text, Sheet: parcel.Sheet{Run: 1, Menu: m.Version}}
+	front.Header.Run, front.Header.Menu = 1, m.Version
+	front.Sheet.Add(parcel.Verdict{Range: ids.Range{End: 4}, Outcome: parcel.Outcome{Reason: parcel.Saved, Passed: 4, Fired: 4, Streams: menutest.Physics}, Held: true})
+	var file strings.Builder
+	err := raw.Write(&file, front, func(add func(parcel.Stored) error) (err error) {
+		for id := uint64(0); id < 4 && err == nil; id++ {
+			err = add(parcel.Stored{ID: id, Data: menutest.Event{Pt: []float64{float64(10 * id)}}.Bytes(1, id)})
+		}
+		return err
+	})
+	path := filepath.Join(t.TempDir(), "0.raw")
+	if err == nil {
+		err = os.WriteFile(path, []byte(file.String()), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Files(t.Context(), m, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
+		t.Errorf("got %v and\n%s", err, r)
+	}
+}

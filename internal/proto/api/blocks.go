@@ -1,0 +1,158 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// BlockState says whether a block is finished.
+type BlockState string
+
+// The states of a block.
+const (
+	Open     BlockState = "open"
+	Complete BlockState = "complete" // every ID has a decision, archived on two racks
+	Damaged  BlockState = "damaged"  // finished, but with dead time or destroyed data
+)
+
+// Block is the ledger's record of one block whose beam time is over.
+type Block struct {
+	BlockCut
+	Run    uint32        `json:"run"`
+	State  BlockState    `json:"state"`
+	Counts parcel.Counts `json:"counts"`          // zero while it is open
+	Closed time.Time     `json:"closed,omitzero"` // when it stopped being open
+	// Shares is set only if a closed block's verdicts have more than one menu or level.
+	// Once it is closed, its own Menu and Level are those of its first or only share.
+	Shares []Share `json:"shares,omitempty"`
+	// Archive holds all the block's verdicts and events. It is nil while the block
+	// is open, and if it is empty. It has no Stores if every copy was destroyed.
+	Archive *Source `json:"archive,omitempty"`
+	// Sources are, for an open block, its committed result segments and the buffer
+	// segments that won IDs in it and await stage two. No ID counts in two of them.
+	// They may be deleted at any time, once replaced: then ask again.
+	Sources []Source `json:"sources,omitempty"`
+	// Gone is the IDs whose verdicts were destroyed with all their copies.
+	Gone ids.Set `json:"gone,omitempty"`
+}
+
+// MaxBlockPage is the most blocks in one reply.
+const MaxBlockPage = 2048
+
+// BlockQuery selects blocks of a run.
+type BlockQuery struct {
+	Run     uint32  `json:"run"`
+	From    uint64  `json:"from,omitempty"`
+	Limit   int     `json:"limit,omitempty"`   // 0: MaxBlockPage
+	ID      *uint64 `json:"id,omitempty"`      // instead of From and Limit: the block with this event
+	Sources bool    `json:"sources,omitempty"` // fill in Block.Sources
+}
+
+// BlockPage is consecutive blocks. It may be shorter than was asked for.
+type BlockPage struct {
+	Blocks []Block `json:"blocks"`
+	Total  uint64  `json:"total"` // blocks that the ledger has so far
+}
+
+// Blocks returns one page of blocks, or ErrNotFound if the run is unknown. The
+// page is empty if no block has the ID asked for.
+func (c *Client) Blocks(ctx context.Context, query BlockQuery) (BlockPage, error) {
+	return call(ctx, c, CallBlocks, query, 0)
+}
+
+// EachBlock calls fn for every block from query.From on, page by page.
+func (c *Client) EachBlock(ctx context.Context, query BlockQuery, fn func(Block) error) error {
+	for {
+		page, err := c.Blocks(ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, block := range page.Blocks {
+			if err := fn(block); err != nil {
+				return err
+			}
+		}
+		query.From += uint64(len(page.Blocks))
+		if query.ID != nil || query.From >= page.Total {
+			return nil
+		}
+	}
+}
+
+// RunInfo is a run and how far it has got.
+type RunInfo struct {
+	Run
+	StartedBy string    `json:"started_by"`
+	IDs       ids.Range `json:"ids"`      // of the blocks so far
+	Blocks    uint64    `json:"blocks"`   // whose beam time is over
+	Complete  uint64    `json:"complete"` // of those
+	Damaged   uint64    `json:"damaged"`
+	// Drained means that the run has ended and none of its blocks is open.
+	Drained    bool      `json:"drained"`
+	LastClosed time.Time `json:"last_closed,omitzero"`
+	Totals     Totals    `json:"totals"`           // over the blocks that are not open
+	Absent     []int     `json:"absent,omitempty"` // readouts recorded absent at any time in the run
+}
+
+// Totals are counts over blocks whose menus may differ, so streams go by name.
+type Totals struct {
+	Rejected     uint64            `json:"rejected"`
+	Saved        uint64            `json:"saved"`
+	DeadTime     uint64            `json:"dead_time"`
+	Stage1Passed uint64            `json:"stage1_passed"`
+	Incomplete   uint64            `json:"incomplete"`
+	Debug        uint64            `json:"debug"`
+	Late         uint64            `json:"late"`
+	Streams      map[string]uint64 `json:"streams,omitempty"`
+	Prescaled    map[string]uint64 `json:"prescaled,omitempty"`
+}
+
+// Add counts a block in. streams are the names of its menu's streams, by bit.
+func (t *Totals) Add(c parcel.Counts, streams []string) {
+	t.Merge(Totals{
+		Rejected: c.Rejected, Saved: c.Saved, DeadTime: c.DeadTime, Stage1Passed: c.Stage1Passed,
+		Incomplete: c.Incomplete, Debug: c.Debug, Late: c.Late,
+		Streams: byName(c.Streams, streams), Prescaled: byName(c.Prescaled, streams),
+	})
+}
+
+// Merge adds the totals of other blocks.
+func (t *Totals) Merge(o Totals) {
+	t.Rejected += o.Rejected
+	t.Saved += o.Saved
+	t.DeadTime += o.DeadTime
+	t.Stage1Passed += o.Stage1Passed
+	t.Incomplete += o.Incomplete
+	t.Debug += o.Debug
+	t.Late += o.Late
+	t.Streams, t.Prescaled = sumByName(t.Streams, o.Streams), sumByName(t.Prescaled, o.Prescaled)
+}
+
+// byName names the counts that are not zero.
+func byName(byBit []uint64, names []string) map[string]uint64 {
+	named := map[string]uint64{}
+	for bit, n := range byBit[:min(len(byBit), len(names))] {
+		if n != 0 {
+			named[names[bit]] += n
+		}
+	}
+	return named
+}
+
+func sumByName(sums, more map[string]uint64) map[string]uint64 {
+	for name, n := range more {
+		if sums == nil {
+			sums = map[string]uint64{}
+		}
+		sums[name] += n
+	}
+	return sums
+}
+
+// Runs lists every run, oldest first.
+func (c *Client) Runs(ctx context.Context) ([]RunInfo, error) {
+	return call(ctx, c, CallRuns, None{}, 0)
+}

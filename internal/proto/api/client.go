@@ -1,0 +1,162 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os/user"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+const (
+	// patience outlasts an election, and still lets a user learn that control is down.
+	patience = 15 * time.Second
+	// firstTimeout is short so that a hung member costs little. It doubles with
+	// each round of the members, so that a slow leader is heard in the end.
+	firstTimeout = 2 * time.Second
+	retryPause   = 100 * time.Millisecond
+)
+
+// Client makes calls to whichever control member leads. A call tries the members
+// until one answers as leader; after 15 s, or when its context ends, it returns
+// ErrUnavailable. A Client is safe for concurrent use.
+type Client struct {
+	members []site.Node
+	leader  atomic.Int64 // index in members of the best guess
+	http    *http.Client
+	user    string
+}
+
+// NewClient returns a client of the site's control nodes. It connects from the
+// address of the node from, which is zero for users.
+func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
+	c := &Client{members: s.Of(site.Control)}
+	c.http = &http.Client{Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			// The transport lets a dial outlive the request that began it.
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			return link.DialTLS(ctx, from, addr, creds.ClientTLS())
+		},
+		MaxIdleConnsPerHost: 16,
+		IdleConnTimeout:     time.Minute,
+	}}
+	if from.Role == "" {
+		if u, err := user.Current(); err == nil {
+			c.user = url.PathEscape(u.Username)
+		}
+	}
+	return c
+}
+
+// Close drops the connections that no call is using.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// tell makes a call that has no reply.
+func tell[Request any](ctx context.Context, c *Client, to Call[Request, None], request Request) error {
+	_, err := call(ctx, c, to, request, 0)
+	return err
+}
+
+// call makes a call, which the leader may hold for as long as wait.
+func call[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Reply], request Request, wait time.Duration) (Reply, error) {
+	var reply Reply
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	if body, err = c.send(ctx, to.Path, body, wait); err != nil {
+		return reply, err
+	}
+	if err := json.Unmarshal(body, &reply); err != nil {
+		return reply, fmt.Errorf("reply to %s: %w", to.Path, err)
+	}
+	return reply, nil
+}
+
+// send tries the members in turn until a leader accepts or refuses the request.
+func (c *Client) send(caller context.Context, path string, body []byte, wait time.Duration) ([]byte, error) {
+	if len(c.members) == 0 {
+		return nil, fmt.Errorf("%w: the site has no control node", ErrUnavailable)
+	}
+	ctx, cancel := context.WithTimeout(caller, patience)
+	defer cancel()
+	timeout := firstTimeout
+	hung := 0
+	for try := 1; ; try++ {
+		at := c.leader.Load()
+		reply, hint, err := c.post(ctx, c.members[at], path, body, wait+timeout)
+		var refusal *Error
+		if err == nil || errors.As(err, &refusal) && !errors.Is(err, ErrNotLeader) {
+			return reply, err
+		}
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			hung++
+			timeout = firstTimeout << (hung / 2)
+		}
+		// A caller with a short deadline must not find the same hung member next time.
+		if !errors.Is(caller.Err(), context.Canceled) {
+			c.leader.CompareAndSwap(at, c.after(at, hint, try))
+		}
+		if try%len(c.members) == 0 {
+			pace.Sleep(ctx, retryPause)
+		}
+		if caller.Err() != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, caller.Err())
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w after %v; is the cluster up? (%s: %v)", ErrUnavailable, patience, c.members[at].Name(), err)
+		}
+	}
+}
+
+// after is the member to try next. It follows a hint, but not always, so that
+// members with stale hints cannot keep a caller from the true leader.
+func (c *Client) after(at int64, hint string, try int) int64 {
+	hinted := int64(slices.IndexFunc(c.members, func(n site.Node) bool { return n.Name() == hint }))
+	if hinted >= 0 && try%(2*len(c.members)) < len(c.members) {
+		return hinted
+	}
+	return (at + 1) % int64(len(c.members))
+}
+
+// post makes one attempt, and returns the reply or the member's hint.
+func (c *Client) post(ctx context.Context, to site.Node, path string, body []byte, timeout time.Duration) (reply []byte, hint string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.TLSAddr()+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, "", err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.user != "" {
+		request.Header.Set(UserHeader, c.user)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer func() { _ = response.Body.Close() }()
+	reply, err = io.ReadAll(io.LimitReader(response.Body, MaxReplyBytes))
+	if err != nil || response.StatusCode == http.StatusOK {
+		return reply, "", err
+	}
+	refusal := &Error{status: response.StatusCode}
+	if json.Unmarshal(reply, refusal) != nil || refusal.Code == "" {
+		refusal = ErrInvalid.With("%s answers %s to %s", to.Name(), response.Status, path)
+	}
+	return nil, response.Header.Get(LeaderHeader), refusal
+}

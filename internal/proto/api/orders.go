@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// Run is one period of data taking, as the nodes need to know it.
+type Run struct {
+	Number   uint32           `json:"run"`   // from 1
+	Start    time.Time        `json:"start"` // the moment of beam time 0
+	Block    time.Duration    `json:"block_ns"`
+	External bool             `json:"external"` // boards feed the readouts; no generator runs
+	Rate     float64          `json:"rate"`
+	Beam     []scenario.Phase `json:"beam,omitempty"` // none: constant until stopped
+	Menu     string           `json:"menu"`           // in force when the run started
+	Level    int              `json:"prescale_level"` // likewise
+	Stop     bool             `json:"stop"`           // an operator asked for the end
+	Ended    bool             `json:"ended"`          // the ledger has the range of its last block
+}
+
+// StartOn is Start with a reading of now's monotonic clock, so that beam time
+// counted from it is not moved by later steps of the wall clock.
+func (r Run) StartOn(now time.Time) time.Time { return now.Add(r.Start.Sub(now.Round(0))) }
+
+// EnoughReadouts reports whether events can be built with so many of all readouts
+// absent, of which lowest has the lowest index. Those who remain must be more than
+// half, or half with readout 0 among them, so that two groups cannot both go on.
+func EnoughReadouts(all, absent, lowest int) bool {
+	return 2*absent < all || 2*absent == all && lowest != 0
+}
+
+// Orders is all that a node has to follow. Treat it as read-only.
+type Orders struct {
+	// Version is never 0. It rises when anything below changes, and only then.
+	Version  uint64 `json:"version"`
+	Run      *Run   `json:"run,omitempty"` // the newest
+	Menu     string `json:"menu"`          // empty until a menu is put in force
+	MenuText []byte `json:"menu_text,omitempty"`
+	Level    int    `json:"prescale_level"`
+	// Stores take writes. A silent store stays listed, since writers notice
+	// silence sooner than control does, and may reach what control cannot.
+	Stores []site.Node `json:"stores"`
+	// AllStores adds those being retired, which are still read from.
+	AllStores []site.Node `json:"all_stores"`
+	Absent    []int       `json:"absent,omitempty"`  // readouts that an operator recorded absent
+	Retired   []int       `json:"retired,omitempty"` // farm nodes that are to be given no work
+}
+
+// Heartbeat says that a node is alive. It also makes a farm node that is not in
+// the site file a member; a store joins by its first StoreSync.
+type Heartbeat struct {
+	Node    site.Node          `json:"node"`
+	Boot    uint64             `json:"boot"`  // differs for each start of the process
+	Ready   bool               `json:"ready"` // a run may start
+	Metrics telemetry.Snapshot `json:"metrics"`
+	Seen    uint64             `json:"seen"` // Version of the last Orders received
+}
+
+// Heartbeat returns the orders, or nil if their Version is still beat.Seen.
+func (c *Client) Heartbeat(ctx context.Context, beat Heartbeat) (*Orders, error) {
+	return call(ctx, c, CallHeartbeat, beat, 0)
+}
+
+// BlockCut is what the readout fixed when a block opened and closed.
+type BlockCut struct {
+	Block uint64 `json:"block"`
+	First uint64 `json:"first"`
+	End   uint64 `json:"end"` // the next block's First; equal to First if the block is empty
+	Menu  string `json:"menu"`
+	Level int    `json:"prescale_level"`
+}
+
+// Range is the block's IDs.
+func (c BlockCut) Range() ids.Range { return ids.Range{First: c.First, End: c.End} }
+
+// BlockReport gives consecutive blocks whose beam time is over. The ledger skips
+// those that it has, and ignores any after a gap, so an empty report asks where
+// to go on from.
+type BlockReport struct {
+	Run    uint32     `json:"run"`
+	Blocks []BlockCut `json:"blocks"`
+	Ended  bool       `json:"ended"` // the run ends once the ledger has Total blocks
+	Total  uint64     `json:"total"`
+}
+
+// MaxBlockCuts is how many new blocks the ledger takes from one report.
+const MaxBlockCuts = 2048
+
+// ReportBlocks returns the first block that the ledger lacks.
+func (c *Client) ReportBlocks(ctx context.Context, report BlockReport) (next uint64, err error) {
+	return call(ctx, c, CallReportBlocks, report, 0)
+}
+
+// PlanCopy is the readouts' plan as control keeps it. Term, and then Edit, order the copies.
+type PlanCopy struct {
+	Term uint64          `json:"term"`
+	Edit uint64          `json:"edit"`
+	Plan json.RawMessage `json:"plan,omitempty"` // without its menus; control does not read it
+	// Menus has the versions that the plan names. Only control fills in their texts.
+	Menus map[string][]byte `json:"menus,omitempty"`
+	// Ended comes with the copy in full: the newest run that has ended, which the copy may not know.
+	Ended uint32 `json:"ended,omitempty"`
+}
+
+// KeepPlan has control keep a copy unless it has a newer one, and returns the Term
+// and Edit of the one that it keeps. A copy with no Plan asks for that one in full.
+func (c *Client) KeepPlan(ctx context.Context, offered PlanCopy) (PlanCopy, error) {
+	return call(ctx, c, CallKeepPlan, offered, 0)
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// Status is all that a control room shows. Figures from the ledger are exact.
+// Those from heartbeats lag a little, and count from each process's start.
+type Status struct {
+	Time   time.Time `json:"time"` // when the leader made it
+	Leader string    `json:"leader"`
+	Alarms []Alarm   `json:"alarms"` // most severe first
+
+	Run      *RunInfo `json:"run,omitempty"` // the newest
+	Menu     string   `json:"menu"`
+	MenuName string   `json:"menu_name"`
+	Level    int      `json:"prescale_level"`
+	MaxLevel int      `json:"max_prescale_level"`
+
+	Rates          Rates     `json:"rates"`
+	DeadTimeEvents uint64    `json:"dead_time_events"` // in the newest run
+	Residence      Residence `json:"residence_ms"`
+	Buffer         Buffer    `json:"buffer"`
+	Backlog        Backlog   `json:"backlog"`
+	Storage        Storage   `json:"storage"`
+
+	Nodes []NodeStatus `json:"nodes"` // by role, then index
+	// Metrics is the merge of the last heartbeat of every node. Its histograms
+	// include residence_us, stage1_ns, stage2_ns and dimuon_mass_mev.
+	Metrics telemetry.Snapshot `json:"metrics"`
+}
+
+// Rates are a second's worth, over the last few seconds.
+type Rates struct {
+	Input      float64 `json:"input"` // events
+	InputBytes float64 `json:"input_bytes"`
+	Built      float64 `json:"built"`
+	Parked     float64 `json:"parked"`
+	StageTwo   float64 `json:"stage2"`
+	DeadTime   float64 `json:"dead_time"`
+	Spilled    float64 `json:"spilled"`
+	// The rest are per second of beam, in the blocks that closed last.
+	Saved     float64            `json:"saved"`
+	Streams   map[string]float64 `json:"streams,omitempty"`
+	Prescaled map[string]float64 `json:"prescaled,omitempty"`
+}
+
+// Residence is the time from a collision to the freeing of its readout memory.
+type Residence struct {
+	P50    float64 `json:"p50"` // over the last few seconds
+	P99    float64 `json:"p99"`
+	Max    float64 `json:"max"`    // since the readouts started
+	Oldest float64 `json:"oldest"` // the age of the oldest event held now
+	Limit  float64 `json:"limit"`  // what the readout's memory allows
+}
+
+// Buffer is the room for parked events on the stores that take writes.
+type Buffer struct {
+	Bytes     int64   `json:"bytes"`
+	UsedBytes int64   `json:"used_bytes"`
+	Fill      float64 `json:"fill"` // from 0 to 1
+	FillPerS  float64 `json:"fill_per_s"`
+	FullInS   float64 `json:"full_in_s,omitempty"`  // at this pace, if it is filling
+	EmptyInS  float64 `json:"empty_in_s,omitempty"` // if it is draining
+}
+
+// Backlog is the work that is not finished, over all runs.
+type Backlog struct {
+	Held        bool    `json:"stage2_held"`
+	Offers      int     `json:"offers"`   // buffer segments that have not won or lost yet
+	Segments    int     `json:"segments"` // buffer segments that await stage two
+	Leases      int     `json:"leases"`
+	OpenBlocks  uint64  `json:"open_blocks"`
+	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended
+	// Awaited names silent or stalled stores that may have the only result on events which a readout
+	// no longer has. Their blocks stay open until these return, or are recorded absent.
+	Awaited []string `json:"awaited_stores,omitempty"`
+}
+
+// Storage is the health of what the stores hold.
+type Storage struct {
+	Segments        int `json:"segments"`
+	UnderReplicated int `json:"under_replicated"` // not intact on two racks of live stores that take writes
+	Unreachable     int `json:"unreachable"`      // of those, with no intact copy on any live store
+	Gone            int `json:"gone"`             // with every copy destroyed
+	// Unchecked is the older archives that control has yet to look at after a store's
+	// silence or inventory. The counts above may lack some of them until it has.
+	Unchecked int `json:"unchecked"`
+	// Chores counts copies, deletions and inventories that live stores still owe.
+	Chores int `json:"chores"`
+	// ScrubAsked is the last scrub asked for, and Scrubbed the last that every
+	// live store has finished.
+	ScrubAsked uint64 `json:"scrub_asked"`
+	Scrubbed   uint64 `json:"scrubbed"`
+}
+
+// Sound reports whether the given scrub, and all repair, are finished.
+func (s Storage) Sound(scrub uint64) bool {
+	return s.Scrubbed >= scrub && s.UnderReplicated == 0 && s.Unchecked == 0 && s.Chores == 0
+}
+
+// NodeStatus is one node.
+type NodeStatus struct {
+	Name     string    `json:"name"`
+	Role     site.Role `json:"role"`
+	Host     string    `json:"host"`
+	Rack     int       `json:"rack"`
+	Standing Standing  `json:"standing"`
+	Alive    bool      `json:"alive"`
+	Ready    bool      `json:"ready"`
+	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began
+	Segments int       `json:"segments,omitempty"` // that a store holds for the ledger
+	// Metrics has a few gauges by name, and counters as NAME_per_s.
+	Metrics map[string]float64 `json:"metrics,omitempty"`
+}
+
+// Severity says how soon an alarm needs a person.
+type Severity string
+
+// The severities.
+const (
+	Critical Severity = "critical" // data is being lost, or soon will be
+	Warning  Severity = "warning"
+)
+
+// Alarm is something wrong, and what to do about it.
+type Alarm struct {
+	Name     string   `json:"name"` // stable, such as "dead_time"
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"`
+	Action   string   `json:"action"`
+}
+
+// Status returns the state of the whole cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call(ctx, c, CallStatus, None{}, 0)
+}

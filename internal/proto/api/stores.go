@@ -1,0 +1,151 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Timing and limits of StoreSync.
+const (
+	// SyncPeriod is the longest that a store waits between calls. It calls sooner
+	// when it has sealed, copied or deleted something, or has more pages to send.
+	SyncPeriod = 200 * time.Millisecond
+	// MaxOffers bounds each of Offers, Damaged, Deleted and Failed. A store with
+	// more goes round them in successive calls.
+	MaxOffers = 1024
+	// MaxInventoryPage bounds one page of an inventory.
+	MaxInventoryPage = 4096
+)
+
+// StoreSync is a store's report to the ledger, and StoreOrders the reply.
+//
+// A store has one call in flight. It applies a reply before it builds the next
+// request, and never applies an older one. Both sides repeat themselves until
+// they are answered, so any request or reply may be lost, and the store keeps
+// nothing on disk for this protocol but Ledger.
+//
+// In the store's memory each sealed segment, of any kind, is in one state:
+//
+//	listed     found on disk at start. Sent in the inventory; if the reply to
+//	           its page does not settle it, it becomes unsettled.
+//	unsettled  newly sealed, copied or mended. Sent in Offers in every call.
+//	accepted   named in StoreOrders.Accepted. Sent again only in an inventory.
+//	damaged    failed a checksum. Sent in Damaged in every call, never in Offers,
+//	           and kept until it is mended or named in Delete.
+//
+// A store deletes a sealed segment only when Delete names it.
+type StoreSync struct {
+	Node site.Node `json:"node"`
+	Boot uint64    `json:"boot"`
+	Seq  uint64    `json:"seq"` // rises with each request built; an older one is ignored
+	// Ledger is what the first reply ever gave, synced to the store's disk before
+	// that reply was applied; empty on an empty disk. Any other ledger refuses the
+	// store with ErrConflict, since it would take all its data for garbage.
+	Ledger string `json:"ledger"`
+	Room   Room   `json:"room"`
+
+	Offers    []Offer        `json:"offers,omitempty"`
+	Inventory *InventoryPage `json:"inventory,omitempty"`
+	Damaged   []segment.ID   `json:"damaged,omitempty"`
+	// Deleted answers Delete: these are gone, or were never here.
+	Deleted []segment.ID `json:"deleted,omitempty"`
+	// Failed answers Copy orders that were given up.
+	Failed []CopyFailure `json:"failed,omitempty"`
+
+	// Offered is the last StoreOrders.Round that the store has finished: every
+	// segment that was on its disk when that number first arrived, those then
+	// still open included, has since been settled, or sent in Offers or Damaged
+	// in this call or in one that was answered.
+	Offered uint64 `json:"offered,omitempty"`
+	// Scrubbed is the last StoreOrders.Scrub that the store has finished: it has
+	// read all its sealed segments since that number first arrived.
+	Scrubbed uint64 `json:"scrubbed,omitempty"`
+}
+
+// Room is a store's space.
+type Room struct {
+	BufferBytes int64 `json:"buffer_bytes"` // room for parked events
+	UsedBytes   int64 `json:"used_bytes"`   // of that, open segments included
+	Full        bool  `json:"full"`         // it cannot take a copy now, for whatever reason
+}
+
+// Offer says that a sealed segment is synced here, and intact as far as is known.
+type Offer struct {
+	Segment segment.ID `json:"segment"`
+	Parts   []Part     `json:"parts,omitempty"` // for a buffer segment: the IDs of all its sheets
+}
+
+// Part is the IDs that a segment has verdicts for in one block.
+type Part struct {
+	Run   uint32       `json:"run"`
+	Block uint64       `json:"block"`
+	Grade parcel.Grade `json:"grade,omitempty"` // verdicts of each grade form a part of their own
+	IDs   ids.Set      `json:"ids"`
+}
+
+// Weak reports whether a better verdict on the part's IDs may have been released.
+func (p Part) Weak() bool { return p.Grade != parcel.Firm }
+
+// InventoryPage is a piece of the list of all sealed segments, damaged and
+// unsettled ones too, that the store had when Number first arrived, less those
+// deleted since. The list is in the order of segment.ID.Compare. A page is sent
+// until a call that carries it is answered. An empty disk sends one empty page.
+// The ledger forgets every copy not listed.
+type InventoryPage struct {
+	Number   uint64       `json:"number"`
+	Page     int          `json:"page"` // from 0
+	Segments []segment.ID `json:"segments"`
+	Last     bool         `json:"last"`
+}
+
+// CopyFailure says that a CopyOrder was given up. The ledger will order another.
+type CopyFailure struct {
+	Segment segment.ID `json:"segment"`
+	// Unmendable means that every store in From answered, and some record is
+	// damaged on all of them. It ends blocks as damaged, so never set it for a
+	// timeout, a full disk or a missing file.
+	Unmendable bool `json:"unmendable,omitempty"`
+}
+
+// StoreOrders is the reply to StoreSync.
+type StoreOrders struct {
+	Ledger   string       `json:"ledger"`
+	Accepted []segment.ID `json:"accepted,omitempty"` // from this call's offers and inventory page
+	Delete   []segment.ID `json:"delete,omitempty"`   // repeated until named in Deleted
+	Copy     []CopyOrder  `json:"copy,omitempty"`     // repeated until offered or failed; most urgent first
+
+	// Each number below asks for something when it is not 0, and differs from the
+	// one that the store last began. A new number replaces work on an old one.
+	Inventory uint64 `json:"inventory,omitempty"` // asked after a start, a silence or a change of leader
+	Round     uint64 `json:"round,omitempty"`     // see StoreSync.Offered
+	Scrub     uint64 `json:"scrub,omitempty"`     // see StoreSync.Scrubbed
+}
+
+// CopyOrder tells a store to come to hold an intact copy, which is then
+// unsettled. If it has the segment already it verifies it, and mends it if need
+// be. An order for a copy that is being made is ignored.
+type CopyOrder struct {
+	Segment segment.ID  `json:"segment"`
+	From    []site.Node `json:"from"` // other stores; intact copies first, then damaged ones
+	// Unblocks means that the segment's claim, and any that wait for it, need this
+	// copy. No room can be freed without them, so it may pass the buffer's limit.
+	Unblocks bool `json:"unblocks,omitempty"`
+}
+
+// StoreSync reports a store's state and returns what it is to do.
+func (c *Client) StoreSync(ctx context.Context, sync StoreSync) (StoreOrders, error) {
+	return call(ctx, c, CallStoreSync, sync, 0)
+}
+
+// StoreList is every store that may hold data.
+type StoreList []site.Node
+
+// Stores gives the addresses behind the store names in a Source.
+func (c *Client) Stores(ctx context.Context) ([]site.Node, error) {
+	return call(ctx, c, CallStores, None{}, 0)
+}

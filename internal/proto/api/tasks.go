@@ -1,0 +1,146 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+// Timing of leases. They are short, so that a dead node delays its task little.
+const (
+	LeaseLife   = 3 * time.Second        // from the grant or the last renewal
+	RenewPeriod = 500 * time.Millisecond // how often a holder renews
+	LeaseWait   = 2 * time.Second        // how long Lease waits for work
+)
+
+// TaskKind says what a task is to do.
+type TaskKind string
+
+// The kinds of task.
+const (
+	// Judge has one input, a buffer segment. The node gives a final verdict to
+	// each of the segment's IDs that is not in Source.Lost, and writes those
+	// verdicts, with the events they hold, as a Result segment.
+	Judge TaskKind = "judge"
+	// Archive has as inputs the result segments with verdicts in one block. The
+	// node merges their verdicts and events that are of Run and lie in Cut's
+	// range, and writes them as an Archive segment, whose sheets are in ID order.
+	Archive TaskKind = "archive"
+)
+
+// Task is a piece of work under a lease. The node names its output segment by
+// Lease, writes it to two racks, and calls Commit, or Fail if it cannot. Until
+// then it calls Renew every RenewPeriod. After ErrLeaseLost it just stops: the
+// ledger has the stores delete whatever it wrote.
+//
+// A lease number is never used twice, by any leader. A change of leader ends
+// all leases.
+type Task struct {
+	Lease  uint64   `json:"lease"`
+	Kind   TaskKind `json:"kind"`
+	Inputs []Source `json:"inputs"`
+
+	// For Archive only.
+	Run   uint32   `json:"run,omitempty"`
+	Block uint64   `json:"block,omitempty"`
+	Cut   BlockCut `json:"cut,omitzero"`
+	// Gone is the block's IDs whose verdicts were destroyed with all their copies.
+	// The node adds them to the sheet as dead time. Inputs may then be empty.
+	Gone ids.Set `json:"gone,omitempty"`
+
+	// For Judge only: what earlier leases on this segment reported.
+	Strikes []Strike `json:"strikes,omitempty"`
+	OneNode bool     `json:"one_node,omitempty"` // the site has no second farm node to ask
+}
+
+// Source is a segment, where to read it, and which of its verdicts count.
+//
+// Its verdicts on the IDs in Lost do not count, since another segment won them.
+// If one segment has several verdicts on an ID, parcel.Winners says which counts.
+type Source struct {
+	Segment segment.ID         `json:"segment"`
+	Stores  []string           `json:"stores"`         // names, best first
+	Lost    map[uint32]ids.Set `json:"lost,omitempty"` // by run; only in buffer segments
+}
+
+// EventRef names one event.
+type EventRef struct {
+	Run uint32 `json:"run"`
+	ID  uint64 `json:"id"`
+}
+
+// Strike records the nodes on which an event, judged alone in a supervised
+// child, killed that child or passed the CPU limit.
+type Strike struct {
+	EventRef
+	Nodes []string `json:"nodes"`
+}
+
+// Convicts reports whether an event that has just struck on the named node has
+// now done so on two nodes, and so goes to the debug stream. If any event that
+// struck is not convicted, the node finishes the rest of the segment to find
+// them all, and calls Fail with every event that struck.
+func (t *Task) Convicts(event EventRef, node string) bool {
+	return slices.ContainsFunc(t.Strikes, func(s Strike) bool {
+		return s.EventRef == event && (t.OneNode || slices.ContainsFunc(s.Nodes, func(n string) bool { return n != node }))
+	})
+}
+
+// LeaseRequest asks for a task.
+type LeaseRequest struct {
+	Node string `json:"node"`
+}
+
+// Lease waits up to LeaseWait for a task, and returns nil if there is none.
+// A node may hold several leases.
+func (c *Client) Lease(ctx context.Context, node string) (*Task, error) {
+	return call(ctx, c, CallLease, LeaseRequest{node}, LeaseWait)
+}
+
+// Renewal asks for more time.
+type Renewal struct {
+	Lease uint64 `json:"lease"`
+}
+
+// Renew extends a lease by LeaseLife, or returns ErrLeaseLost.
+func (c *Client) Renew(ctx context.Context, lease uint64) error {
+	return tell(ctx, c, CallRenew, Renewal{lease})
+}
+
+// Commit hands in a task's output, which is sealed and synced on Stores.
+type Commit struct {
+	Lease   uint64     `json:"lease"`
+	Segment segment.ID `json:"segment"` // its Name is Lease
+	Stores  []string   `json:"stores"`  // on at least two racks
+	// Parts is the IDs of the sheets written, by run and block, taken from the
+	// sheets themselves. The ledger checks them against what the task was given,
+	// as a set, and refuses a mismatch with ErrInvalid.
+	Parts  []Part        `json:"parts"`
+	Counts parcel.Counts `json:"counts,omitzero"`  // for Archive: the sum of Shares
+	Shares []Share       `json:"shares,omitempty"` // for Archive: of its sheets
+}
+
+// Commit makes the output visible and frees the inputs, in one step that only a
+// live lease can take.
+func (c *Client) Commit(ctx context.Context, commit Commit) error {
+	return tell(ctx, c, CallCommit, commit)
+}
+
+// Failure gives a task back.
+type Failure struct {
+	Lease  uint64 `json:"lease"`
+	Reason string `json:"reason"`
+	// Strikes are kept with the segment, whose next lease goes to another node.
+	// A lease that merely runs out strikes nothing.
+	Strikes []EventRef `json:"strikes,omitempty"`
+}
+
+// Fail ends a lease. The task is given out again: at once if there are strikes,
+// otherwise after a pause that grows with each failure.
+func (c *Client) Fail(ctx context.Context, failure Failure) error {
+	return tell(ctx, c, CallFail, failure)
+}

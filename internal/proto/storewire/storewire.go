@@ -1,0 +1,196 @@
+// Package storewire is the messages between a store and its clients, on the data
+// port and the TLS port alike. Both have a fixed size, little endian:
+//
+//	request: "KST" | version u8 | op u8 | kind u8 | 0 u16 | name u64 | bytes u64 | offset u64 | length u32 | life ms u32 | CRC-32C u32
+//	reply:   status u32 | fill f32 | bytes u64 | room u64 | CRC-32C u32
+package storewire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+const (
+	magic   = "KST"
+	version = 1
+
+	// RequestBytes and ReplyBytes are the sizes on the wire.
+	RequestBytes, ReplyBytes = 44, 28
+	// MaxReadBytes bounds one Read.
+	MaxReadBytes = 1 << 20
+)
+
+// Op is what a request asks for.
+type Op uint8
+
+const (
+	// Append opens a buffer segment, if the store has room for Length bytes of
+	// events. The first reply says that the file exists durably. The rest of the
+	// connection is the writer's records, and a reply after each sync, whose Bytes
+	// is how many of them are durable. The store seals the whole parcels when the
+	// connection ends, or Life after the first byte.
+	Append Op = 1 + iota
+	// Put opens a segment that is kept only if the writer's end mark comes. There
+	// is a reply at once, and one after sealing whose Bytes completes the ID.
+	Put
+	// Read asks for Length bytes at Offset of a sealed segment, which follow the
+	// reply. They are as found on disk: the client verifies them.
+	Read
+	// Check says that a segment gave bad bytes. The store verifies it for itself.
+	// There is no reply.
+	Check
+)
+
+// Request begins an exchange.
+type Request struct {
+	Op      Op
+	Segment segment.ID // without Bytes for Append and Put
+	Offset  int64
+	Length  int
+	Life    time.Duration
+}
+
+// Status is a store's answer. Any but OK is also an error.
+type Status uint32
+
+// The answers.
+const (
+	OK Status = iota
+	Full
+	DiskFailed
+	NotHere
+	Refused
+	BadData
+	Ended
+)
+
+var statusTexts = []string{"ok", "the store is full", "the store's disk failed", "the store has no such segment",
+	"the store does not allow this request", "the store received damaged records", "the store has sealed the segment"}
+
+func (s Status) Error() string {
+	if int(s) >= len(statusTexts) {
+		return fmt.Sprintf("unknown store status %d", uint32(s))
+	}
+	return statusTexts[s]
+}
+
+// Reply answers a request, or acknowledges a sync.
+type Reply struct {
+	Status Status
+	Fill   float32 // of the store's buffer, from 0 to 1
+	Bytes  int64
+	Room   int64 // the bytes of events that the store would take now
+}
+
+// ErrMalformed means that the peer does not speak this protocol.
+var ErrMalformed = errors.New("malformed store message")
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	le         = binary.LittleEndian
+)
+
+// Append encodes the request onto dst.
+func (r Request) Append(dst []byte) []byte {
+	start := len(dst)
+	dst = append(append(dst, magic...), version, byte(r.Op), byte(r.Segment.Kind), 0, 0)
+	dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, r.Segment.Name), uint64(r.Segment.Bytes)), uint64(r.Offset))
+	dst = le.AppendUint32(le.AppendUint32(dst, uint32(r.Length)), uint32(r.Life.Milliseconds()))
+	return le.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+}
+
+// Append encodes the reply onto dst.
+func (r Reply) Append(dst []byte) []byte {
+	start := len(dst)
+	dst = le.AppendUint32(le.AppendUint32(dst, uint32(r.Status)), math.Float32bits(r.Fill))
+	dst = le.AppendUint64(le.AppendUint64(dst, uint64(r.Bytes)), uint64(r.Room))
+	return le.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+}
+
+// Conn reads and writes messages without allocating. One goroutine may receive
+// while another sends.
+type Conn struct {
+	Stream  io.ReadWriter
+	in, out [RequestBytes]byte
+}
+
+// SendRequest writes one request.
+func (c *Conn) SendRequest(r Request) error {
+	_, err := c.Stream.Write(r.Append(c.out[:0]))
+	return err
+}
+
+// SendReply writes one reply.
+func (c *Conn) SendReply(r Reply) error {
+	_, err := c.Stream.Write(r.Append(c.out[:0]))
+	return err
+}
+
+func (c *Conn) receive(size int) ([]byte, error) {
+	b := c.in[:size]
+	if _, err := io.ReadFull(c.Stream, b); err != nil {
+		return nil, err
+	}
+	if end := size - crc32.Size; crc32.Checksum(b[:end], castagnoli) != le.Uint32(b[end:]) {
+		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
+	}
+	return b, nil
+}
+
+// Request reads one request, whose numbers are all within bounds.
+func (c *Conn) Request() (Request, error) {
+	b, err := c.receive(RequestBytes)
+	if err != nil {
+		return Request{}, err
+	}
+	if string(b[:len(magic)]) != magic || b[len(magic)] != version {
+		return Request{}, fmt.Errorf("%w: it begins %q, and this store speaks %s version %d", ErrMalformed, b[:4], magic, version)
+	}
+	r := Request{
+		Op:      Op(b[4]),
+		Segment: segment.ID{Kind: segment.Kind(b[5]), Name: le.Uint64(b[8:]), Bytes: int64(le.Uint64(b[16:]))},
+		Offset:  int64(le.Uint64(b[24:])),
+		Length:  int(le.Uint32(b[32:])),
+		Life:    time.Duration(le.Uint32(b[36:])) * time.Millisecond,
+	}
+	if !r.valid() {
+		return Request{}, fmt.Errorf("%w: %+v is out of bounds", ErrMalformed, r)
+	}
+	return r, nil
+}
+
+func (r Request) valid() bool {
+	if !r.Segment.Kind.Valid() || r.Segment.Bytes < 0 || r.Offset < 0 {
+		return false
+	}
+	switch r.Op {
+	case Append:
+		return r.Segment.Kind == segment.Buffer && r.Life > 0
+	case Read:
+		return r.Length <= MaxReadBytes && r.Offset <= r.Segment.Bytes-int64(r.Length)
+	}
+	return r.Op == Put || r.Op == Check
+}
+
+// Reply reads one reply. If its Status is not OK, that is the error.
+func (c *Conn) Reply() (Reply, error) {
+	b, err := c.receive(ReplyBytes)
+	if err != nil {
+		return Reply{}, err
+	}
+	r := Reply{Status(le.Uint32(b)), math.Float32frombits(le.Uint32(b[4:])), int64(le.Uint64(b[8:])), int64(le.Uint64(b[16:]))}
+	switch {
+	case r.Bytes < 0 || r.Room < 0 || !(r.Fill >= 0 && r.Fill <= 1):
+		return Reply{}, fmt.Errorf("%w: %+v is out of bounds", ErrMalformed, r)
+	case r.Status != OK:
+		return r, r.Status
+	}
+	return r, nil
+}

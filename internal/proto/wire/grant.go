@@ -1,0 +1,127 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// MaxSliceEvents is the most events that one message may ask for or bring.
+const MaxSliceEvents = 1 << 14
+
+// Release tells of IDs of a run that are durable: the longest ranges of the whole
+// released set. Any number may be lost, since later ones and Syncs cover them.
+type Release struct {
+	// Serial rises within a dispatcher's term. Zero means that there is no news.
+	Serial uint64
+	// Set is an encoded ids.Set. Builders pass it on unread.
+	Set []byte
+}
+
+// ReleaseID names a release among those of all runs and terms, so that it is sent and taken once.
+type ReleaseID struct {
+	Run          uint32
+	Term, Serial uint64
+}
+
+func (r Release) append(dst []byte) []byte { return append(appendNumbers(dst, r.Serial), r.Set...) }
+
+// release reads a Release, which takes the rest of the body and shares its memory.
+func (f *fields) release() Release {
+	serial := f.Number()
+	return Release{Serial: serial, Set: f.Rest}
+}
+
+// MaxExerciseBytes is the most padding that a grant may ask for.
+const MaxExerciseBytes = 1 << 20
+
+// Grant lets a readout send its fragments of some events. Grants are answered in order.
+// One for no events exercises the link: its answer is NotYet, with MaxBytes of padding.
+type Grant struct {
+	// Term is that of the dispatcher that gave the slice out.
+	Term  uint64
+	Run   uint32
+	Range ids.Range
+	// Vouch asks for a hash of the bytes as the readout holds them, which tells
+	// damage at the source from damage in transit.
+	Vouch bool
+	// MaxBytes, if set, ends the piece before the record that would pass it. The first is always sent.
+	MaxBytes int
+	Release  Release
+}
+
+// Append frames the grant onto dst.
+func (g *Grant) Append(dst []byte) []byte {
+	var vouch uint64
+	if g.Vouch {
+		vouch = 1
+	}
+	return appendFrame(dst, KindGrant, func(b []byte) []byte {
+		b = appendNumbers(b, g.Term, uint64(g.Run), g.Range.First, g.Range.Len(), vouch, uint64(g.MaxBytes))
+		return g.Release.append(b)
+	})
+}
+
+// DecodeGrant reads a grant's body.
+func DecodeGrant(body []byte) (Grant, error) {
+	f := fieldsOf(body)
+	g := Grant{
+		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), Range: f.slice(), Vouch: f.UpTo(1) == 1,
+		MaxBytes: int(f.UpTo(1 << 40)), Release: f.release(),
+	}
+	return g, f.err()
+}
+
+// Answer is what a readout makes of a grant.
+type Answer uint8
+
+// The answers to a grant.
+const (
+	Sent     Answer = iota // the records follow
+	Released               // some of the range is durable already, and gone from the readout
+	NotYet                 // the readout has not got that far, or is blank: ask again
+	Deposed                // a newer dispatcher has taken over, or a newer run
+)
+
+// Piece answers a grant.
+type Piece struct {
+	Answer Answer
+	// Bytes is the length of the records that follow the frame.
+	Bytes int
+	// Hash is the XXH3 of those records, if the grant asked for it.
+	Hash uint64
+	// LostPackets is how many the readout knows to have been lost on this connection so far.
+	LostPackets uint32
+	// Released is all that the readout knows to be released, if that is the answer.
+	Released ids.Set
+	// Index has each event's record length, or Lost or Overflow.
+	// It begins at the grant's first event, and may end early.
+	Index []uint32
+}
+
+// Append frames the piece onto dst.
+func (p *Piece) Append(dst []byte) []byte {
+	return appendFrame(dst, KindPiece, func(b []byte) []byte {
+		b = p.Released.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash, uint64(p.LostPackets)))
+		for _, entry := range p.Index {
+			b = binary.LittleEndian.AppendUint32(b, entry)
+		}
+		return b
+	})
+}
+
+// Decode reads a piece's body into p, reusing its Index.
+func (p *Piece) Decode(body []byte) error {
+	f := fieldsOf(body)
+	*p = Piece{
+		Answer: Answer(f.UpTo(uint64(Deposed))), Bytes: int(f.UpTo(1 << 40)), Hash: f.Number(),
+		LostPackets: uint32(f.UpTo(1<<32 - 1)), Released: f.set(), Index: p.Index[:0],
+	}
+	if len(f.Rest)%4 != 0 || len(f.Rest)/4 > MaxSliceEvents {
+		return ErrMalformed
+	}
+	for at := 0; at < len(f.Rest); at += 4 {
+		p.Index = append(p.Index, binary.LittleEndian.Uint32(f.Rest[at:]))
+	}
+	return f.err()
+}

@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+var (
+	slice   = ids.Range{First: 1 << 40, End: 1<<40 + 200}
+	release = Release{Serial: 9, Set: ids.Of(slice).Append(nil)}
+	grant   = Grant{Term: 1 << 41, Run: 3, Range: slice, Vouch: true, Release: release}
+	piece   = Piece{Answer: Released, Bytes: 64, Hash: 1<<64 - 1, Released: ids.Of(slice), Index: []uint32{64, 0, 1<<32 - 1}}
+	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Age: time.Second, Release: release}
+	report  = Report{Credit: 3, Judging: []uint64{4}, Results: []Result{{Attempt: 7, Ending: TooLarge, Bytes: 5, Judging: 6, Released: ids.Of(slice)}}}
+)
+
+func decodePiece(body []byte) (p Piece, err error) { return p, p.Decode(body) }
+
+func roundTrip[T any](t *testing.T, want T, frame []byte, kind Kind, decode func([]byte) (T, error)) {
+	t.Helper()
+	body, err := NewReader(bytes.NewReader(frame)).Expect(kind)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := decode(body); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v; want %+v", got, err, want)
+	}
+	for bit := range 8 * len(frame) {
+		damaged := bytes.Clone(frame)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, _, err := NewReader(bytes.NewReader(damaged)).Next(); err == nil {
+			t.Fatalf("a frame of kind %d passed with bit %d flipped", kind, bit)
+		}
+	}
+}
+
+func TestMessagesArriveIntactOrNotAtAll(t *testing.T) {
+	roundTrip(t, grant, grant.Append(nil), KindGrant, DecodeGrant)
+	roundTrip(t, piece, piece.Append(nil), KindPiece, decodePiece)
+	roundTrip(t, assign, assign.Append(nil), KindAssign, DecodeAssign)
+	roundTrip(t, report, report.Append(nil), KindReport, DecodeReport)
+}
+
+func FuzzBodies(f *testing.F) {
+	for _, frame := range [][]byte{grant.Append(nil), piece.Append(nil), assign.Append(nil), report.Append(nil)} {
+		f.Add(frame)
+		f.Add(frame[headBytes : len(frame)-sumBytes])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, body, err := NewReader(bytes.NewReader(data)).Next(); err == nil && len(body) > len(data) {
+			t.Error("a body is longer than its frame")
+		}
+		if g, err := DecodeGrant(data); err == nil && g.Range.Len() > MaxSliceEvents {
+			t.Errorf("a grant passes its limits: %+v", g)
+		}
+		if a, err := DecodeAssign(data); err == nil && (a.Range.Empty() || a.Range.Len() > MaxSliceEvents) {
+			t.Errorf("an assignment passes its limits: %+v", a)
+		}
+		if p, err := decodePiece(data); err == nil && (len(p.Index) > MaxSliceEvents || p.Bytes < 0) {
+			t.Errorf("a piece passes its limits: %+v", p)
+		}
+		if r, err := DecodeReport(data); err == nil && (r.Credit < 0 || len(r.Judging) > len(data)) {
+			t.Errorf("a report passes its limits: %+v", r)
+		}
+	})
+}

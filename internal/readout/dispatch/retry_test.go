@@ -1,0 +1,83 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func TestARetryThatStallsTooIsReplacedSooner(t *testing.T) {
+	b := newBench(6)
+	b.run(500 * ms)
+	b.given = nil
+	var tries []time.Duration
+	var first Order
+	for end := b.now + time.Second; b.now < end; b.given = nil {
+		b.run(ms)
+		for _, o := range b.given {
+			if len(tries) == 0 {
+				first = o
+			}
+			if o.Range.Has(first.Range.First) && len(tries) < 3 {
+				tries, b.stalled[o.To] = append(tries, b.now), true
+			}
+		}
+	}
+	if len(tries) != 3 || tries[2]-tries[1] > (tries[1]-tries[0])*2/3 || b.lag() > 2*b.timing.Patience {
+		t.Errorf("given out at %v, and the lag is %v", tries, b.lag())
+	}
+}
+
+func TestARetryLeavesNoSliver(t *testing.T) {
+	b := newBench(0)
+	lost := b.Join("lost", 28<<20)
+	size := b.sizer.events(28 << 20)
+	b.Mark(0, 0, []uint64{0}, false)
+	b.Mark(0, size, nil, false)
+	b.Report(0, lost, wire.Report{Credit: Depth})
+	b.Assign(0, nil)
+	b.Leave(lost)
+	b.sizer.eventBytes *= 1.02
+	b.Report(0, b.Join("other", 28<<20), wire.Report{Credit: Depth})
+	if again := b.Assign(0, nil); len(again) != 2 || !ids.Of(again[0].Range, again[1].Range).Covers(ids.Range{End: size}) {
+		t.Errorf("%d events were given out again as %+v", size, again)
+	}
+}
+
+// lastSlicesStall stops the beam just after so many builders have begun to finish nothing.
+func lastSlicesStall(stalled int) *bench {
+	b := newBench(6)
+	b.run(500 * ms)
+	for b.given = nil; len(b.given) < stalled; {
+		for _, builder := range b.all {
+			b.stalled[builder] = true
+		}
+		b.run(ms)
+	}
+	clear(b.stalled)
+	for _, o := range b.given {
+		b.stalled[o.To] = true
+	}
+	b.beam = false
+	return b
+}
+
+func TestTheBeamsLastSlicesGetTwinsWithNoLaterOneToOvertakeThem(t *testing.T) {
+	for stalled := 1; stalled <= 3; stalled++ {
+		b := lastSlicesStall(stalled)
+		b.run(2 * b.timing.Patience)
+		if missing := b.released.Missing(ids.Range{End: b.Dispatcher.beam.head()}); len(missing) > 0 {
+			t.Errorf("with %d slices stalled, %v still wait", stalled, missing)
+		}
+	}
+}
+
+func TestOneTwinTellsThatAllWaitAfterTheBeam(t *testing.T) {
+	b := lastSlicesStall(6)
+	b.given = nil
+	if b.run(lastResort - 200*ms); len(b.given) != 1 {
+		t.Errorf("%d slices were given out again", len(b.given))
+	}
+}

@@ -1,0 +1,100 @@
+package dispatch
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// Depth is how many slices a builder builds and judges at once. Those that only
+// wait for their stores come on top.
+const Depth = 3
+
+// Timing is the clock settings that dispatcher and builders share. They follow
+// from the site, and change where and when events are judged, never how.
+type Timing struct {
+	// Gather is how long the first event of a slice may wait for more.
+	Gather time.Duration
+	// Patience is how long a builder with work may be silent.
+	Patience time.Duration
+	// Park is the age at which what stage one has not reached is parked unjudged.
+	Park time.Duration
+	// Live is the age past which fragments have been spilled, so that there is no more hurry.
+	Live time.Duration
+}
+
+// TimingFor gives the timing for so many readouts, whose memory lasts for buffer.
+// A slice costs a message to and from each readout, so with more of them
+// slices are rarer and slower.
+func TimingFor(readouts int, buffer time.Duration) Timing {
+	n := time.Duration(readouts)
+	return Timing{
+		Gather:   min(10*time.Millisecond+n*200*time.Microsecond, buffer/16),
+		Patience: 140*time.Millisecond + n*300*time.Microsecond,
+		Park:     buffer / 4,
+		Live:     buffer * 55 / 100,
+	}
+}
+
+// NoteEvery is how often a builder with work speaks, even with nothing to say.
+func (t Timing) NoteEvery() time.Duration { return t.Patience * 2 / 5 }
+
+const (
+	// messageBytes is what one readout should send for a slice: enough to make
+	// the cost of a message small, and little enough to be verified in cache.
+	messageBytes = 512 << 10
+	// leastSliceBytes keeps the cost of a slice small when readouts are few.
+	leastSliceBytes = 16 << 20
+	// judgingTarget is how long stage one should take for a slice.
+	judgingTarget = 100 * time.Millisecond
+	// splitBytes is the size from which a retry is quicker in two halves.
+	splitBytes = 8 << 20
+)
+
+// SliceBytes is the size of a full slice, for a builder that can take it.
+func SliceBytes(readouts int) int { return max(readouts*messageBytes, leastSliceBytes) }
+
+// BuilderSliceBytes is the largest slice for a builder with so many workers: what
+// up to four cores build in about a tenth of a second.
+func BuilderSliceBytes(workers int) int { return min(workers, 4) * 28 << 20 }
+
+// SliceEvents is the size of a full slice of up to sliceBytes, for events that
+// each take stage one so long on the builder as a whole.
+func SliceEvents(sliceBytes int, eventBytes, eventJudgingNs float64) uint64 {
+	bySize := float64(sliceBytes) / max(eventBytes, 1)
+	byCost := float64(judgingTarget) / max(eventJudgingNs, 1)
+	return uint64(max(1, min(bySize, byCost, wire.MaxSliceEvents)))
+}
+
+// SealAfter is how long a builder's segment stays open. It grows with the farm,
+// so that the ledger gets at most about 120 segments a second.
+func SealAfter(builders int) time.Duration {
+	return max(time.Second, time.Duration(builders)*time.Second/120)
+}
+
+// sizer learns what events weigh and cost, and sizes slices by it.
+type sizer struct {
+	sliceBytes     int
+	eventBytes     float64
+	eventJudgingNs float64
+}
+
+// smooth moves an average a sixteenth of the way to a sample.
+func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/16 }
+
+func (s *sizer) learn(events uint64, r wire.Result) {
+	bytes := float64(r.Bytes) / float64(events)
+	switch r.Ending {
+	case wire.Durable:
+		s.eventBytes = smooth(s.eventBytes, bytes)
+		s.eventJudgingNs = smooth(s.eventJudgingNs, float64(r.Judging)/float64(events))
+	case wire.TooLarge:
+		s.eventBytes = max(s.eventBytes, 2*bytes)
+	case wire.Dropped:
+	}
+}
+
+// events is the size of a full slice for a builder that takes up to builderBytes.
+func (s *sizer) events(builderBytes int) uint64 {
+	return SliceEvents(min(s.sliceBytes, builderBytes), s.eventBytes, s.eventJudgingNs)
+}

@@ -1,0 +1,121 @@
+// Package menu reads trigger menus and judges events by them.
+//
+// An outcome is a pure function of the event's bytes, its run and ID, the
+// menu's version and the prescale level. Nothing here reads a clock or counts
+// the events it has seen.
+package menu
+
+import (
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/trigger"
+)
+
+// The limits of a menu. Lines and streams are bits of a [parcel.Outcome].
+const (
+	MaxLines     = 64
+	MaxStreams   = 32
+	MaxLevels    = 32
+	MaxTextBytes = 256 << 10
+
+	maxRequirements = 16 // in one stage of a line
+	maxCuts         = 32 // in one requirement
+	maxFactor       = 1e9
+)
+
+// None is the text of the menu that rejects every event without looking at it.
+var None = []byte("name: none\n")
+
+// Menu is a checked menu. It never changes, so goroutines may share it.
+type Menu struct {
+	// Name is a label for people, and no part of the version.
+	Name string
+	// Version is a hash of everything that can affect an outcome.
+	Version string
+	// Text is the menu as it is to be stored: as written, plus the version of
+	// each algorithm and each calibration constant that was left to default.
+	// Any binary either parses it to the same Version or refuses it.
+	Text []byte
+	// Streams is sorted by name. An index is that stream's bit.
+	Streams []Stream
+	// Lines is in the order written. An index is that line's bit.
+	Lines []Line
+	// Algorithms holds those that the lines use, and those that they need in
+	// turn, sorted by name.
+	Algorithms []trigger.Spec
+	// Calibration has every constant of those algorithms.
+	Calibration map[string]float64
+}
+
+// Stream is a named share of the saved events.
+type Stream struct {
+	Name string
+	// Protected streams are never prescaled.
+	Protected bool
+	// Prescales has the factor for each level. It starts with 1, never falls,
+	// and its last entry holds for all higher levels.
+	Prescales []uint64
+}
+
+// Line selects an event for a stream if all its requirements hold.
+type Line struct {
+	Name string
+	// Stream is an index into the menu's Streams.
+	Stream int
+	// Sample is N if the line looks at only one event in N, at every level.
+	Sample uint64
+	// Blind means that the line has no requirements, so what it saves is unbiased.
+	Blind bool
+	// Stage1 and Stage2 are tried in order, as far as the first that fails.
+	Stage1, Stage2 []Requirement
+}
+
+// Requirement holds if at least Count of an algorithm's candidates pass all Cuts.
+type Requirement struct {
+	Algorithm string
+	Count     int
+	Cuts      []Cut
+}
+
+// Levels is the number of prescale levels that differ. It is at least 1.
+func (m *Menu) Levels() int {
+	levels := 1
+	for _, s := range m.Streams {
+		levels = max(levels, len(s.Prescales))
+	}
+	return levels
+}
+
+// Prescale is N if the stream keeps one event in N at the level.
+func (m *Menu) Prescale(stream, level int) uint64 {
+	factors := m.Streams[stream].Prescales
+	return factors[min(max(level, 0), len(factors)-1)]
+}
+
+// StreamNames names the streams whose bits are set.
+func (m *Menu) StreamNames(mask uint32) []string {
+	return names(m.Streams, uint64(mask), func(s Stream) string { return s.Name })
+}
+
+// LineNames names the lines whose bits are set.
+func (m *Menu) LineNames(mask uint64) []string {
+	return names(m.Lines, mask, func(l Line) string { return l.Name })
+}
+
+func names[T any](items []T, mask uint64, name func(T) string) []string {
+	out := []string{}
+	for i := range parcel.Bits(mask) {
+		if i < len(items) {
+			out = append(out, name(items[i]))
+		}
+	}
+	return out
+}
+
+// StreamsOf is the streams that the given lines feed.
+func (m *Menu) StreamsOf(lines uint64) uint32 {
+	var streams uint32
+	for i := range parcel.Bits(lines) {
+		streams |= 1 << m.Lines[i].Stream
+	}
+	return streams
+}

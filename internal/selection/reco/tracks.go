@@ -1,0 +1,72 @@
+package reco
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/detector"
+	"valmont.example/kestrel/internal/selection/exact"
+	"valmont.example/kestrel/trigger"
+)
+
+// hardPt, in GeV, is the threshold of stage one's tracks. Pile-up is softer.
+const hardPt = 2
+
+type allTracks struct{ finder }
+
+func newAllTracks(s trigger.Setup) trigger.Algorithm { return &allTracks{newFinder(s)} }
+
+func (a *allTracks) Run(in *trigger.Input, out *trigger.Table) {
+	const minPt = 0.48 // leaves room for the resolution at 0.5 GeV
+	a.begin(in)
+	defer a.end(in)
+	a.search(wholeLayer, minPt)
+	for _, t := range a.found {
+		a.write(out, t)
+	}
+}
+
+// regionalFinder writes each track once, though regions overlap.
+type regionalFinder struct {
+	finder
+	written []detector.Hit
+}
+
+func (f *regionalFinder) begin(in *trigger.Input) {
+	f.finder.begin(in)
+	f.written = f.written[:0]
+}
+
+func (f *regionalFinder) writeOnce(out *trigger.Table, t helix) {
+	f.work += uint64(len(f.written))
+	if len(f.written) < maxCandidates && !slices.Contains(f.written, t.middle) {
+		f.written = append(f.written, t.middle)
+		f.write(out, t)
+	}
+}
+
+type clusterTracks struct{ regionalFinder }
+
+func newClusterTracks(s trigger.Setup) trigger.Algorithm {
+	return &clusterTracks{regionalFinder{finder: newFinder(s)}}
+}
+
+func (c *clusterTracks) Run(in *trigger.Input, out *trigger.Table) {
+	// A cluster's own reach, and what bending and the vertex's z add to it.
+	const reach = clusterReach + 0.12
+	c.begin(in)
+	defer c.end(in)
+	clusters := in.Needs[0]
+	for i := 0; i < clusters.Len() && !c.exhausted(); i++ {
+		cluster := clusters.Row(i)
+		c.search(around(outermost, cluster[clusterPhi], exact.Sinh(cluster[clusterEta]), reach), hardPt)
+		for _, t := range c.found {
+			c.writeOnce(out, t)
+		}
+	}
+}
+
+// around is the window within about reach, in phi and in eta, of a direction.
+func around(layer detector.Layer, phi, cot, reach float64) window {
+	r := layer.RadiusMM()
+	return windowAt(phi, reach, r*cot, r*reach*exact.Hypot(1, cot))
+}

@@ -1,0 +1,81 @@
+package reco
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"valmont.example/kestrel/internal/selection/exact"
+	"valmont.example/kestrel/trigger"
+)
+
+// promptMM bounds the d0 of a track that comes from the beam line.
+const promptMM = 0.15
+
+// vertexFinder sorts the prompt tracks along the beam and cuts at the gaps.
+type vertexFinder struct{ prompt []promptTrack }
+
+type promptTrack struct{ z0, pt float64 }
+
+func (v *vertexFinder) Run(in *trigger.Input, out *trigger.Table) {
+	const gapMM, sortWork = 0.5, 100
+	tracks := in.Needs[0]
+	v.prompt = v.prompt[:0]
+	for i := range tracks.Len() {
+		if t := tracks.Row(i); math.Abs(t[trackD0]) < promptMM {
+			v.prompt = append(v.prompt, promptTrack{t[trackZ0], t[trackPt]})
+		}
+	}
+	slices.SortFunc(v.prompt, func(a, b promptTrack) int {
+		if a.z0 != b.z0 {
+			return cmp.Compare(a.z0, b.z0)
+		}
+		return cmp.Compare(a.pt, b.pt)
+	})
+	in.Work += sortWork * uint64(len(v.prompt))
+	var count, sumZ, sumPt float64
+	for i, t := range v.prompt {
+		count, sumZ, sumPt = count+1, sumZ+t.z0, sumPt+t.pt
+		if i+1 < len(v.prompt) && v.prompt[i+1].z0-t.z0 < gapMM {
+			continue
+		}
+		if count >= 2 {
+			out.Add(sumZ/count, count, sumPt)
+		}
+		count, sumZ, sumPt = 0, 0, 0
+	}
+}
+
+// decayFinder crosses the hard tracks that miss the beam line with each other.
+type decayFinder struct{ displaced []int }
+
+func (d *decayFinder) Run(in *trigger.Input, out *trigger.Table) {
+	tracks := in.Needs[0]
+	d.displaced = d.displaced[:0]
+	for i := 0; i < tracks.Len() && len(d.displaced) < maxCandidates; i++ {
+		t := tracks.Row(i)
+		if t[trackPt] <= hardPt || math.Abs(t[trackD0]) < promptMM {
+			continue
+		}
+		for _, j := range d.displaced {
+			addDecay(out, t, tracks.Row(j))
+			in.Work += 2 * massWork
+		}
+		d.displaced = append(d.displaced, i)
+	}
+	in.Work += uint64(tracks.Len())
+}
+
+// addDecay takes both tracks as straight over the few millimetres of flight.
+func addDecay(out *trigger.Table, a, b []float64) {
+	opening := exact.Wrap(b[trackPhi] - a[trackPhi])
+	if a[trackCharge] == b[trackCharge] || opening == 0 || math.Abs(opening) > 1 {
+		return
+	}
+	flight := (a[trackD0] - b[trackD0]) / opening
+	zAtVertex := func(t []float64) float64 { return t[trackZ0] + exact.Mul(flight, t[trackPz]/t[trackPt]) }
+	for _, masses := range [2][2]float64{{KaonMass, PionMass}, {PionMass, KaonMass}} {
+		parent := momentum(a, masses[0]).Add(momentum(b, masses[1]))
+		out.Add(parent.Mass(), parent.Pt(), flight, math.Abs(zAtVertex(a)-zAtVertex(b)))
+	}
+}

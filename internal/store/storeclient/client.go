@@ -1,0 +1,262 @@
+// Package storeclient writes segments to pairs of stores and reads them back.
+// It never asks control: on any trouble it goes to other stores by itself.
+package storeclient
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/storewire"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const (
+	// redial is how often a dial that has had no answer is joined by another. The
+	// kernel's own retries start at a second, too late after a cut has healed.
+	redial = 300 * time.Millisecond
+	// answerTimeout is how long a read or a Put waits for a store's next step.
+	answerTimeout = 3 * time.Second
+	// doubtFor is how long reads and Puts try a store last after it failed them.
+	doubtFor = 10 * time.Second
+	// A connection is kept for more reads only briefly, as a cut may have killed it.
+	maxIdle, idleFor = 8, 5 * time.Second
+)
+
+// Config is what a Client needs.
+type Config struct {
+	Dial   func(ctx context.Context, store site.Node) (net.Conn, error)
+	Stores []site.Node // that take writes
+	// Admit, if set, is called before each piece of a read is asked for, and done
+	// when it has arrived, so that reads stay inside a builder's window.
+	Admit func(ctx context.Context, bytes int) (done func(), err error)
+	// PieceBytes, if set, bounds a piece.
+	PieceBytes func() int
+	Metrics    *telemetry.Set
+}
+
+// ForNode is the Config of a node of the cluster, which uses data links.
+func ForNode(env node.Env) Config {
+	dial := func(ctx context.Context, store site.Node) (net.Conn, error) {
+		conn, err := link.Dial(ctx, env.Node, store.DataAddr(), env.Credentials.DataKey)
+		if err != nil {
+			return nil, err
+		}
+		return link.NewSocket(conn), nil
+	}
+	return Config{Dial: dial, Stores: env.Site.Of(site.Store), Metrics: env.Metrics}
+}
+
+// ForCopies is ForNode for a store's own reads, which have no builder's window to
+// keep them from overrunning its port. They come in pieces of a few packets instead.
+func ForCopies(env node.Env) Config {
+	const pieceSegments = 10
+	config := ForNode(env)
+	var segmentBytes atomic.Int64 // of the newest connection
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, store site.Node) (net.Conn, error) {
+		conn, err := dial(ctx, store)
+		if socket, ok := conn.(*link.Socket); ok {
+			segmentBytes.Store(int64(socket.Path().SegmentBytes))
+		}
+		return conn, err
+	}
+	config.PieceBytes = func() int { return pieceSegments * int(segmentBytes.Load()) }
+	return config
+}
+
+// ForReader is a user's Client, which uses TLS and can only read.
+func ForReader(s *site.Site, creds *credentials.Set) *Client {
+	dial := func(ctx context.Context, store site.Node) (net.Conn, error) {
+		return link.DialTLS(ctx, site.Node{}, store.TLSAddr(), creds.ClientTLS())
+	}
+	return New(Config{Dial: dial, Stores: s.Of(site.Store)})
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config Config
+
+	mu       sync.Mutex
+	closed   bool
+	writable []site.Node // replaced, never modified
+	version  int         // of writable
+	peers    map[string]*peer
+}
+
+// peer is a store that was ever named. It may be read from even if it takes no writes.
+type peer struct {
+	node     site.Node
+	failedAt time.Time
+	idle     []*conn // newest last
+}
+
+// New returns a client. It connects to nothing until it is used.
+func New(config Config) *Client {
+	c := &Client{config: config, peers: make(map[string]*peer)}
+	c.SetStores(config.Stores)
+	return c
+}
+
+// SetStores replaces the stores that take writes. Those left out can still be read.
+func (c *Client) SetStores(stores []site.Node) {
+	c.Know(stores)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Equal(stores, c.writable) {
+		c.writable = slices.Clone(stores)
+		c.version++
+	}
+}
+
+// Know adds stores that can be read from, such as those being retired.
+func (c *Client) Know(stores []site.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range stores {
+		if p := c.peers[n.Name()]; p == nil {
+			c.peers[n.Name()] = &peer{node: n}
+		} else if p.node != n {
+			p.node = n
+			p.dropIdle()
+		}
+	}
+}
+
+func (c *Client) stores() (writable []site.Node, version int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writable, c.version
+}
+
+// Close drops idle connections. Writers are closed separately.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for _, p := range c.peers {
+		p.dropIdle()
+	}
+}
+
+func (p *peer) dropIdle() {
+	for _, idle := range p.idle {
+		idle.close()
+	}
+	p.idle = nil
+}
+
+// doubt notes that a store failed a read or a Put.
+func (c *Client) doubt(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.peers[name]; p != nil {
+		p.failedAt = time.Now()
+		p.dropIdle()
+	}
+}
+
+// doubtedLast is names in the same order, but for those that failed lately.
+func (c *Client) doubtedLast(names []string) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var sound, doubted []string
+	for _, name := range names {
+		if p := c.peers[name]; p == nil || time.Since(p.failedAt) < doubtFor {
+			doubted = append(doubted, name)
+		} else {
+			sound = append(sound, name)
+		}
+	}
+	return append(sound, doubted...)
+}
+
+// conn is a connection to a store.
+type conn struct {
+	storewire.Conn
+	socket net.Conn
+	store  site.Node
+	usedAt time.Time // zero until it has been idle
+}
+
+func (c *conn) close() { _ = c.socket.Close() } // nothing is owed on it
+
+// allow bounds the next step. If that fails, so does the step.
+func (c *conn) allow(d time.Duration) { _ = c.socket.SetDeadline(time.Now().Add(d)) }
+
+// borrow returns an idle connection to a store, or a new one.
+func (c *Client) borrow(ctx context.Context, name string) (*conn, error) {
+	c.mu.Lock()
+	p := c.peers[name]
+	if p == nil {
+		c.mu.Unlock()
+		return nil, fmt.Errorf("the address of %q is not known", name)
+	}
+	if last := len(p.idle) - 1; last >= 0 && time.Since(p.idle[last].usedAt) < idleFor {
+		idle := p.idle[last]
+		p.idle = p.idle[:last]
+		c.mu.Unlock()
+		return idle, nil
+	}
+	p.dropIdle()
+	store := p.node
+	c.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	return c.dial(ctx, store)
+}
+
+func (c *Client) giveBack(idle *conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.peers[idle.store.Name()]; !c.closed && len(p.idle) < maxIdle && p.node == idle.store {
+		idle.usedAt = time.Now()
+		p.idle = append(p.idle, idle)
+	} else {
+		idle.close()
+	}
+}
+
+// dial starts another attempt after each redial, and returns the first outcome.
+func (c *Client) dial(ctx context.Context, store site.Node) (*conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		socket net.Conn
+		err    error
+	}
+	first := make(chan outcome)
+	attempt := func() {
+		socket, err := c.config.Dial(ctx, store)
+		select {
+		case first <- outcome{socket, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = socket.Close() // another attempt won
+			}
+		}
+	}
+	again := time.NewTicker(redial)
+	defer again.Stop()
+	for {
+		go attempt()
+		select {
+		case <-again.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case o := <-first:
+			if o.err != nil {
+				return nil, o.err
+			}
+			return &conn{Conn: storewire.Conn{Stream: o.socket}, socket: o.socket, store: store}, nil
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package storeclient
+
+import (
+	"context"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/storewire"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/storeclient/placement"
+)
+
+// leg is one copy of one segment. It has a connection of its own, so closing it
+// seals the copy, and a connection that a cut killed is never used again.
+type leg struct {
+	id     placement.Leg
+	cancel context.CancelFunc
+	wake   chan struct{}
+
+	mu    sync.Mutex
+	queue []*records
+}
+
+func (w *Writer) startLeg(open placement.Action) *leg {
+	ctx, cancel := context.WithCancel(w.ctx)
+	l := &leg{id: open.Leg, cancel: cancel, wake: make(chan struct{}, 1)}
+	store := w.stores[open.Store]
+	request := storewire.Request{
+		Op: storewire.Append, Segment: segment.ID{Kind: segment.Buffer, Name: open.Name},
+		Length: int(min(open.Need, math.MaxInt32)), Life: w.life,
+	}
+	w.running.Go(func() {
+		w.listen(ctx, l, store, request)
+		w.report(func(now time.Duration) { w.machine.Broke(now, l.id) })
+	})
+	return l
+}
+
+// listen opens the leg and passes on its replies until it ends. Why it ended
+// does not matter: the answer is always another store.
+func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request storewire.Request) {
+	store, err := w.client.dial(ctx, node)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, store.close)
+	w.client.restrain(store.socket)
+	if store.SendRequest(request) != nil {
+		return
+	}
+	w.running.Go(func() { l.send(ctx, store.socket) })
+	for {
+		reply, err := store.Reply()
+		if err != nil {
+			return
+		}
+		w.report(func(now time.Duration) {
+			w.machine.Acked(now, l.id, reply.Bytes, placement.Room{Fill: float64(reply.Fill), Bytes: reply.Room})
+		})
+	}
+}
+
+// restrain keeps a parcel from bursting into a store's port. A builder's pieces are
+// small only on a network of slow ports, and there about two may be unacknowledged.
+func (c *Client) restrain(socket net.Conn) {
+	const smallPieceBytes, leastSegments = 64 << 10, 8
+	if tcp, ok := socket.(*link.Socket); ok && c.config.PieceBytes != nil {
+		if bytes := max(c.config.PieceBytes(), leastSegments*tcp.Path().SegmentBytes); bytes < smallPieceBytes {
+			_ = tcp.SetWriteBuffer(bytes) // the kernel doubles it; if it refuses, TCP copes alone
+		}
+	}
+}
+
+func (l *leg) push(r *records) {
+	r.holders.Add(1)
+	l.mu.Lock()
+	l.queue = append(l.queue, r)
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// send writes all that is queued in one system call. Records that it never gets
+// to are left to the garbage collector.
+func (l *leg) send(ctx context.Context, socket net.Conn) {
+	var batch []*records
+	var vector, unsent net.Buffers
+	for {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		batch, l.queue = l.queue, batch[:0]
+		l.mu.Unlock()
+		vector = vector[:0]
+		for _, r := range batch {
+			vector = append(vector, r.bytes)
+		}
+		unsent = vector
+		if _, err := unsent.WriteTo(socket); err != nil {
+			return // listen sees the same end, after any last acknowledgement
+		}
+		for _, r := range batch {
+			r.release()
+		}
+	}
+}
