@@ -19,9 +19,8 @@ var shownMetrics = map[site.Role]struct{ gauges, rates []string }{
 
 func (l *leader) status(c caller, _ api.None) (api.Status, error) {
 	var members []ledger.Member
-	var trouble ledger.Trouble
 	status, err := durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Status, error) {
-		members, trouble = book.Members(), book.Trouble()
+		members = book.Members()
 		return book.Status(now), nil
 	})
 	if err != nil {
@@ -29,11 +28,14 @@ func (l *leader) status(c caller, _ api.None) (api.Status, error) {
 	}
 	status.Leader = l.name
 	status.Residence.Limit = float64(l.site.Scenario.ReadoutBuffer.Milliseconds())
-	addNodes(&status, members, l.roster.pulses(members), l.roster.began)
+	pulses := l.roster.pulses(members)
+	addNodes(&status, members, pulses, l.roster.began)
 	if status.Run != nil {
 		status.DeadTimeEvents = max(status.DeadTimeEvents, l.roster.deadTimeIn(status.Run.Number))
 	}
-	status.Alarms = alarms(&status, trouble)
+	l.apply(func(book *ledger.Ledger, _ time.Time) {
+		status.Alarms = alarms(&observation{Status: &status, ledger: book, pulses: pulses})
+	})
 	return status, nil
 }
 

@@ -118,23 +118,6 @@ type NodeStatus struct {
 	Metrics map[string]float64 `json:"metrics,omitempty"`
 }
 
-// Severity says how soon an alarm needs a person.
-type Severity string
-
-// The severities.
-const (
-	Critical Severity = "critical" // data is being lost, or soon will be
-	Warning  Severity = "warning"
-)
-
-// Alarm is something wrong, and what to do about it.
-type Alarm struct {
-	Name     string   `json:"name"` // stable, such as "dead_time"
-	Severity Severity `json:"severity"`
-	Message  string   `json:"message"`
-	Action   string   `json:"action"`
-}
-
 // Status returns the state of the whole cluster.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call(ctx, c, CallStatus, None{}, 0)

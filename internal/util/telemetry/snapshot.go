@@ -1,6 +1,10 @@
 package telemetry
 
-import "sync"
+import (
+	"iter"
+	"strings"
+	"sync"
+)
 
 // Snapshot is the state of a Set, or of several merged. A name that is absent
 // reads as zero.
@@ -47,5 +51,21 @@ func merge[V any](into *map[string]V, from map[string]V, combine func(V, V) V) {
 			value = combine(have, value)
 		}
 		(*into)[name] = value
+	}
+}
+
+// Labelled names one of a family of instruments, such as the count for one board.
+// A label may be any text.
+func Labelled(family, label string) string { return family + "/" + label }
+
+// Family yields the labels and values of a family's counters or gauges, in no order.
+func Family[V any](values map[string]V, family string) iter.Seq2[string, V] {
+	prefix := Labelled(family, "")
+	return func(yield func(string, V) bool) {
+		for name, value := range values {
+			if label, ok := strings.CutPrefix(name, prefix); ok && !yield(label, value) {
+				return
+			}
+		}
 	}
 }

@@ -1,0 +1,68 @@
+package api
+
+import "fmt"
+
+// Severity says how soon an alarm needs a person.
+type Severity string
+
+// The severities.
+const (
+	Critical Severity = "critical" // data is being lost, or soon will be
+	Warning  Severity = "warning"
+)
+
+// Alarm is something wrong, who is at fault, and what to do about it.
+type Alarm struct {
+	Name     string   `json:"name"` // stable, such as "dead_time"
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"` // names the parties, and gives the amount
+	Action   string   `json:"action"`
+	Parties  []Party  `json:"parties,omitempty"` // at fault; never those that only suffer from it
+	// Losing means that this fault costs physics now, so the banner names it.
+	Losing bool `json:"losing,omitempty"`
+}
+
+// PartyKind is a sort of thing that can be at fault.
+type PartyKind string
+
+// The kinds of party.
+const (
+	PartyNode      PartyKind = "node"   // such as "store-2"
+	PartyRole      PartyKind = "role"   // all the nodes of one, such as "farm"
+	PartyBoard     PartyKind = "board"  // by number
+	PartyFeeder    PartyKind = "feeder" // by the name of the readout that it feeds
+	PartyLine      PartyKind = "line"
+	PartyStream    PartyKind = "stream"
+	PartyAlgorithm PartyKind = "algorithm"
+	PartyMenu      PartyKind = "menu" // by version
+)
+
+// Party is one thing at fault.
+type Party struct {
+	Kind PartyKind `json:"kind"`
+	Name string    `json:"name"`
+}
+
+// Parties makes one party of each name or number.
+func Parties[Name any](kind PartyKind, names ...Name) []Party {
+	parties := make([]Party, len(names))
+	for i, name := range names {
+		parties[i] = Party{kind, fmt.Sprint(name)}
+	}
+	return parties
+}
+
+// String names the party as a shifter would.
+func (p Party) String() string {
+	switch p.Kind {
+	case PartyNode:
+		return p.Name
+	case PartyRole:
+		return "the " + p.Name + " nodes"
+	case PartyFeeder:
+		return "the feeder of " + p.Name
+	case PartyMenu:
+		return fmt.Sprintf("menu %.12s", p.Name)
+	}
+	return string(p.Kind) + " " + p.Name
+}
