@@ -78,7 +78,7 @@ func newMenuCheckCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			streams, lines := m.StreamNames(^uint32(0)), m.LineNames(^uint64(0))
+			streams, lines := m.StreamNames(m.AllStreams()), m.LineNames(m.AllLines())
 			return o.say(cmd, map[string]any{"version": m.Version, "name": m.Name, "streams": streams, "lines": lines, "levels": m.Levels()},
 				"menu %s is good: version %s; lines %d, streams %d, prescale levels %d", m.Name, m.Version, len(lines), len(streams), m.Levels())
 		},

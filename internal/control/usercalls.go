@@ -86,6 +86,7 @@ func checkRunnable(book *ledger.Ledger, version string) error {
 
 func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	sc := l.site.Scenario
+	request.Detector = api.DetectorOf(l.site)
 	request.Rate, request.Block = cmp.Or(request.Rate, sc.Rate), cmp.Or(request.Block, sc.Block)
 	sc.Rate, sc.Block, sc.Steps = request.Rate, request.Block, nil
 	if len(request.Beam) > 0 {

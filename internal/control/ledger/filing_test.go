@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
@@ -129,7 +130,7 @@ func TestAVolumeKeepsEveryField(t *testing.T) {
 		}
 		if random.IntN(2) == 0 {
 			b.Archive, b.Gone.Set = new(archiveID(number(), number())), ids.Set{{First: 1, End: 3}, {First: 7, End: math.MaxUint64}}
-			b.Shares = []api.Share{{Menu: "a", Counts: b.Counts}, {Menu: "b", Level: 2}}
+			b.Shares = []api.Share{{Setting: parcel.Setting{Menu: "a"}, Counts: b.Counts}, {Setting: parcel.Setting{Menu: "b", Level: 2}}}
 		}
 		blocks, end = append(blocks, b), volumeEnd{b.Block + 1, b.End}
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -86,7 +85,7 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 	}
 	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: api.Run{
 		Number: uint32(len(l.runs)) + 1, Start: now.Add(l.startLead()).UTC(), Block: request.Block,
-		External: request.External, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Level: l.head.Level,
+		External: request.External, Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Level: l.head.Level,
 	}})
 	l.noteAbsent(r)
 	l.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
@@ -179,7 +178,8 @@ func (l *Ledger) info(r *run) api.RunInfo {
 		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
 		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
 	}
-	info.Totals.Streams, info.Totals.Prescaled = maps.Clone(r.Totals.Streams), maps.Clone(r.Totals.Prescaled)
+	info.Totals = api.Totals{}
+	info.Totals.Merge(r.Totals) // a copy, maps included
 	for s := range l.gone {
 		if s.id.Kind == segment.Archive && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
 			info.Complete--

@@ -17,8 +17,8 @@ func TestAClosedBlockHasTheMenusOfItsSheets(t *testing.T) {
 	r.park(span(0, 200), 0, 1)
 	r.pass(time.Second)
 	byBlock := [][]api.Share{
-		{{Menu: "v2", Level: 3, Counts: parcel.Counts{Saved: 100, Streams: []uint64{100}}}},
-		{{Menu: "v2", Counts: parcel.Counts{Saved: 70, Streams: []uint64{30, 40}}}, {Menu: "v1", Counts: parcel.Counts{Saved: 30, Streams: []uint64{10, 20}}}},
+		{{Setting: parcel.Setting{Menu: "v2", Level: 3}, Counts: parcel.Counts{Saved: 100, Streams: []uint64{100}}}},
+		{{Setting: parcel.Setting{Menu: "v2"}, Counts: parcel.Counts{Saved: 70, Streams: []uint64{30, 40}}}, {Setting: parcel.Setting{Menu: "v1"}, Counts: parcel.Counts{Saved: 30, Streams: []uint64{10, 20}}}},
 	}
 	for task := r.Lease("farm-0", r.clock); task != nil; task = r.Lease("farm-0", r.clock) {
 		commit, _ := r.perform(task, 0, 1)

@@ -11,6 +11,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"reflect"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -41,6 +42,12 @@ func plainCounts(c *parcel.Counts) [8]*uint64 {
 	return [...]*uint64{&c.Rejected, &c.Saved, &c.Undecided, &c.DeadTime, &c.Stage1Passed, &c.Incomplete, &c.Debug, &c.Late}
 }
 
+// rareFields is what most blocks lack. Ledger version 2 has only the list of shares in its place.
+type rareFields struct {
+	Shares *[]api.Share   `json:"shares"`
+	Counts *parcel.Counts `json:"counts"`
+}
+
 func encodeVolume(blocks []*block) (dst []byte) {
 	var s volumeSeries
 	for i, b := range blocks {
@@ -55,8 +62,9 @@ func encodeVolume(blocks []*block) (dst []byte) {
 		if i == 0 || b.Menu != blocks[i-1].Menu {
 			menu = rowOf([]byte(b.Menu))
 		}
-		if len(b.Shares) > 0 {
-			shares = rowOf(mustJSON(b.Shares))
+		rare := parcel.Counts{PartlyBuilt: b.Counts.PartlyBuilt, Unexamined: b.Counts.Unexamined, Quarantined: b.Counts.Quarantined}
+		if len(b.Shares) > 0 || !reflect.ValueOf(rare).IsZero() {
+			shares = rowOf(mustJSON(rareFields{&b.Shares, &rare}))
 		}
 		for _, r := range b.Gone.Set {
 			gone = append(gone, r.First, r.End)
@@ -86,7 +94,9 @@ func decodeVolume(record []byte, at, end volumeEnd) (blocks []*block, err error)
 		for gone := s.gone.read(in); len(gone) >= 2; gone = gone[2:] {
 			b.Gone.Add(ids.Range{First: gone[0], End: gone[1]})
 		}
-		if row := s.shares.read(in); row != nil {
+		if row := s.shares.read(in); len(row) > 1 && row[1] == '{' {
+			err = json.Unmarshal(textOf(row), &rareFields{&b.Shares, &b.Counts})
+		} else if row != nil {
 			err = json.Unmarshal(textOf(row), &b.Shares)
 		}
 		if err != nil || in.Bad || len(numbers) < 3+len(counts) {

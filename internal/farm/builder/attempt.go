@@ -82,7 +82,7 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 		err = fetch.ErrTooLarge // no store could ever take its parcel, were all its events parked
 	}
 	setting := a.terms.SettingOf(a.Block)
-	built := newSlice(job, s.readouts, parcel.Sheet{Run: job.Run, Block: a.Block, Menu: setting.Menu, Level: setting.Level})
+	built := newSlice(job, s.readouts, parcel.Sheet{Run: job.Run, Block: a.Block, Setting: parcel.Setting{Menu: setting.Menu, Level: setting.Level}})
 	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {
 		s.Log.Error("an event is too large to build, and is dead time", "id", a.Range.First, "bytes", job.Bytes)
 		return s.write(a, built.dead()), nil

@@ -174,12 +174,13 @@ func (c *child) evaluator(d *docket) (*menu.Evaluator, error) {
 
 // judge fills in r for the current event.
 func (c *child) judge(ev *menu.Evaluator, d *docket, r *result) {
-	r.outcome = ev.StageOne(&c.event, d.level)
+	outcome := ev.StageOne(&c.event, d.level)
+	defer func() { r.outcome = flatten(outcome) }()
 	c.endStage(d, r, ev.Work())
-	if !d.full || r.outcome.Reason != parcel.Parked {
+	if !d.full || outcome.Reason != parcel.Parked {
 		return
 	}
-	switch r.outcome = ev.StageTwo(r.outcome); r.outcome.Reason {
+	switch outcome = ev.StageTwo(outcome); outcome.Reason {
 	case parcel.Saved:
 		r.noteMasses(ev)
 	case parcel.Debug:

@@ -71,11 +71,25 @@ type entry struct {
 }
 
 type result struct {
-	outcome   parcel.Outcome
+	outcome   flatOutcome
 	stages    int // how many ran
 	cpu       [2]time.Duration
 	work      [2]uint64
 	massesMeV [4]int32 // of a saved event's first dimuons; 0 for none
+}
+
+// flatOutcome is an outcome with no pointers.
+type flatOutcome struct {
+	reason                 parcel.Reason
+	passed, fired, streams uint64
+}
+
+func flatten(o parcel.Outcome) flatOutcome {
+	return flatOutcome{o.Reason, o.Passed.Word(), o.Fired.Word(), o.Streams.Word()}
+}
+
+func (f flatOutcome) expand() parcel.Outcome {
+	return parcel.Outcome{Reason: f.reason, Passed: parcel.SetOfWord(f.passed), Fired: parcel.SetOfWord(f.fired), Streams: parcel.SetOfWord(f.streams)}
 }
 
 func deskBytes(s settings) int {
@@ -130,7 +144,7 @@ func (d *docket) claim(seat int, from uint32) (index uint32, ok bool) {
 func (d *docket) blame(seat int) (id uint64, ok bool) {
 	for i := range d.count {
 		if e := &d.entries[i]; e.state.Load() == claimant(seat) {
-			e.result = result{outcome: parcel.Outcome{Reason: parcel.Suspect}}
+			e.result = result{outcome: flatOutcome{reason: parcel.Suspect}}
 			e.state.Store(finished)
 			return e.id, true
 		}

@@ -221,7 +221,7 @@ func (p *Pool) collect(d *docket, b *Batch, out []parcel.Outcome) (cpu time.Dura
 	judged := 0
 	for i := range b.IDs {
 		if e := &d.entries[i]; !b.skips(i) && e.state.Load() == finished {
-			out[i] = e.outcome
+			out[i] = e.outcome.expand()
 			cpu += e.cpu[0] + e.cpu[1]
 			judged++
 			p.record(&e.result, b.Full)

@@ -78,7 +78,7 @@ func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 // BlockSheets is the shares that an archive task makes of its inputs' sheets. It
 // fails unless they give each ID of the block exactly one final verdict.
 func BlockSheets(task *api.Task, sheets []parcel.Sheet) ([]parcel.Sheet, error) {
-	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Menu: task.Cut.Menu, Level: task.Cut.Level}
+	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Setting: parcel.Setting{Menu: task.Cut.Menu, Level: task.Cut.Level}}
 	for _, r := range task.Gone {
 		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 	}

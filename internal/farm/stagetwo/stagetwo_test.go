@@ -103,7 +103,7 @@ func (n *node) check(err error) {
 
 // built is a builder's parcel for a range: events parked for a reason, and the rest rejected.
 func (n *node) built(run uint32, block uint64, r ids.Range, reason parcel.Reason, events map[uint64]toy) *parcel.Parcel {
-	p := &parcel.Parcel{Sheet: parcel.Sheet{Run: run, Block: block, Menu: n.menu.Version}}
+	p := &parcel.Parcel{Sheet: parcel.Sheet{Run: run, Block: block, Setting: parcel.Setting{Menu: n.menu.Version}}}
 	for id := range each(ids.Of(r)) {
 		v := parcel.Verdict{Range: ids.One(id), Outcome: rejected}
 		if e, ok := events[id]; ok {

@@ -12,9 +12,12 @@ type Counts struct {
 	Incomplete   uint64   `json:"incomplete,omitempty"`
 	Debug        uint64   `json:"debug,omitempty"`
 	Late         uint64   `json:"late,omitempty"`
-	Prescaled    []uint64 `json:"prescaled,omitempty"` // events dropped from each stream
-	Streams      []uint64 `json:"streams,omitempty"`   // events saved to each stream
-	Lines        []uint64 `json:"lines,omitempty"`     // saved events that each line fired on
+	PartlyBuilt  uint64   `json:"partly_built,omitempty"`
+	Unexamined   []uint64 `json:"unexamined,omitempty"`  // events that each stream's lines were kept from seeing
+	Quarantined  []uint64 `json:"quarantined,omitempty"` // incomplete events that each stream selected
+	Prescaled    []uint64 `json:"prescaled,omitempty"`   // events dropped from each stream
+	Streams      []uint64 `json:"streams,omitempty"`     // events saved to each stream
+	Lines        []uint64 `json:"lines,omitempty"`       // saved events that each line fired on
 }
 
 // Events is the number of IDs counted.
@@ -30,6 +33,9 @@ func (c *Counts) Add(o Counts) {
 	c.Incomplete += o.Incomplete
 	c.Debug += o.Debug
 	c.Late += o.Late
+	c.PartlyBuilt += o.PartlyBuilt
+	addList(&c.Unexamined, o.Unexamined)
+	addList(&c.Quarantined, o.Quarantined)
 	addList(&c.Prescaled, o.Prescaled)
 	addList(&c.Streams, o.Streams)
 	addList(&c.Lines, o.Lines)
@@ -59,15 +65,21 @@ func (c *Counts) count(v *Verdict) {
 	switch v.Reason {
 	case Incomplete:
 		c.Incomplete += n
+		addBits(&c.Quarantined, v.Streams, n)
 	case Debug:
 		c.Debug += n
-	case Prescaled:
-		addBits(&c.Prescaled, uint64(v.Streams), n)
+		fallthrough
 	case Saved:
-		addBits(&c.Streams, uint64(v.Streams), n)
+		addBits(&c.Streams, v.Streams, n)
 		addBits(&c.Lines, v.Fired, n)
+	case Prescaled:
+		addBits(&c.Prescaled, v.Streams, n)
 	}
-	if v.Passed != 0 {
+	addBits(&c.Unexamined, v.Unexamined, n)
+	if v.Partly {
+		c.PartlyBuilt += n
+	}
+	if !v.Passed.Empty() {
 		c.Stage1Passed += n
 	}
 	if v.Late {
@@ -75,8 +87,8 @@ func (c *Counts) count(v *Verdict) {
 	}
 }
 
-func addBits(list *[]uint64, mask, n uint64) {
-	for bit := range Bits(mask) {
+func addBits(list *[]uint64, set Set, n uint64) {
+	for bit := range set.All() {
 		addAt(list, bit, n)
 	}
 }

@@ -25,17 +25,24 @@ func DecodeRange(src []byte, want ids.Range) (Sheet, error) {
 	if err != nil {
 		return Sheet{}, err
 	}
-	d := decoder{src: body}
-	s := Sheet{Weak: d.next(1) == 1, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64), Level: int(d.next(math.MaxInt32))}
-	s.Menu = string(d.bytes(d.next(math.MaxUint8)))
+	d := decoder{src: body, tagBits: tagBits}
+	if d.v1 = src[len(magic)] == 1; d.v1 {
+		d.tagBits = v1TagBits
+	}
+	flags := d.next(isWeak | isEarly)
+	s := Sheet{Weak: flags&isWeak != 0, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
+	s.Setting = Setting{Early: flags&isEarly != 0, Level: int(d.next(math.MaxInt32)), Menu: string(d.bytes(d.next(math.MaxUint8)))}
+	if !d.v1 {
+		s.Masked = SetOf(d.members()...)
+	}
 	count := d.next(uint64(d.left()))
 	if want == everything && count > 0 {
 		s.Verdicts = make([]Verdict, 0, count)
 	}
 	for ; count > 0 && !d.failed && d.end < want.End; count-- {
 		count -= d.skip(count-1, want.First)
-		if r, k, boards := d.verdict(); !d.failed && !r.Clip(want).Empty() {
-			s.Verdicts = append(s.Verdicts, d.kinds[k].verdict(r, boards))
+		if v := d.verdict(); !d.failed && !v.Clip(want).Empty() {
+			s.Verdicts = append(s.Verdicts, v)
 		}
 	}
 	if d.failed || count == 0 && d.left() > 0 || count > 0 && want == everything {
@@ -52,27 +59,21 @@ func unwrap(src []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: it does not begin with %q", ErrMalformed, magic)
 	case crc32.Checksum(src[:end], castagnoli) != binary.LittleEndian.Uint32(src[end:]):
 		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
-	case src[len(magic)] != version:
-		return nil, fmt.Errorf("%w: format version %d, and this program reads %d", ErrMalformed, src[len(magic)], version)
+	case src[len(magic)] < 1 || src[len(magic)] > version:
+		return nil, fmt.Errorf("%w: format version %d, and this program reads 1 to %d", ErrMalformed, src[len(magic)], version)
 	}
 	return src[len(magic)+1 : end], nil
 }
 
-func (k kind) verdict(r ids.Range, boards []uint16) Verdict {
-	return Verdict{
-		Range:   r,
-		Outcome: Outcome{Reason(k.flags >> flagBits), k.passed, k.fired, uint32(k.streams)},
-		Boards:  boards, Held: k.flags&isHeld != 0, Late: k.flags&isLate != 0,
-	}
-}
-
 // decoder reads bounded numbers. A bad one reads as zero and sets failed.
 type decoder struct {
-	src    []byte
-	at     int
-	failed bool
-	kinds  []kind
-	end    uint64 // of the last verdict
+	src     []byte
+	at      int
+	failed  bool
+	v1      bool
+	tagBits int
+	kinds   []Verdict // with no range
+	end     uint64    // of the last verdict
 }
 
 func (d *decoder) left() int { return len(d.src) - d.at }
@@ -100,13 +101,14 @@ func (d *decoder) bytes(n uint64) []byte {
 // It stops at any that is not of the commonest form: a known kind, no gap or
 // boards, and one byte for each number.
 func (d *decoder) skip(limit, id uint64) (skipped uint64) {
-	at, end, tags := d.at, d.end, min(len(d.kinds)<<tagBits, 0x80)
+	at, end, tags := d.at, d.end, min(len(d.kinds)<<d.tagBits, 0x80)
+	rare := (1<<d.tagBits - 1) &^ hasLength
 	for ; skipped < limit && at+1 < len(d.src) && end < id; skipped++ {
 		tag := int(d.src[at])
 		// Arithmetic in place of a branch, which would often be mispredicted.
 		long := tag & hasLength
 		length := uint64(int(d.src[at+1])*long + 1 - long)
-		if tag >= tags || tag&(hasGap|hasBoards) != 0 || length-1 >= 0x7f || length > id-end {
+		if tag >= tags || tag&rare != 0 || length-1 >= 0x7f || length > id-end {
 			break
 		}
 		at, end = at+1+long, end+length
@@ -115,25 +117,49 @@ func (d *decoder) skip(limit, id uint64) (skipped uint64) {
 	return skipped
 }
 
-// verdict reads one verdict and returns its range, the number of its kind and its boards.
-func (d *decoder) verdict() (r ids.Range, number int, boards []uint16) {
-	tag := d.next(uint64(len(d.kinds)+1)<<tagBits - 1)
-	if number = int(tag >> tagBits); number == len(d.kinds) {
-		d.kinds = append(d.kinds, kind{d.next(uint64(reasons)<<flagBits - 1), d.next(math.MaxUint64), d.next(math.MaxUint64), d.next(math.MaxUint32)})
+// members reads a set.
+func (d *decoder) members() (members []uint16) {
+	var member uint64
+	for range d.next(uint64(min(d.left(), MaxMember+1))) {
+		step := d.next(MaxMember - member)
+		d.failed = d.failed || step == 0 && len(members) > 0
+		member += step
+		members = append(members, uint16(member))
 	}
-	r.First = d.end
+	return members
+}
+
+func (d *decoder) kind() (v Verdict) {
+	if d.v1 {
+		return d.v1Kind()
+	}
+	flags := d.next(uint64(reasons)<<flagBits - 1)
+	v.Reason, v.Partly, v.Held, v.Late = Reason(flags>>flagBits), flags&isPartly != 0, flags&isHeld != 0, flags&isLate != 0
+	for _, set := range []*Set{&v.Passed, &v.Fired, &v.Streams, &v.Failed, &v.Unexamined} {
+		*set = SetOf(d.members()...)
+	}
+	v.Boards = d.members()
+	return v
+}
+
+func (d *decoder) verdict() Verdict {
+	tag := d.next(uint64(len(d.kinds)+1)<<d.tagBits - 1)
+	number := int(tag >> d.tagBits)
+	if number == len(d.kinds) {
+		d.kinds = append(d.kinds, d.kind())
+	}
+	v := d.kinds[number]
+	v.First = d.end
 	if tag&hasGap != 0 {
-		r.First += d.next(math.MaxUint64 - r.First)
+		v.First += d.next(math.MaxUint64 - v.First)
 	}
-	r.End = r.First + 1
+	v.End = v.First + 1
 	if tag&hasLength != 0 {
-		r.End = r.First + d.next(math.MaxUint64-r.First)
+		v.End = v.First + d.next(math.MaxUint64-v.First)
 	}
-	if tag&hasBoards != 0 {
-		for range d.next(uint64(min(d.left(), math.MaxUint16+1))) {
-			boards = append(boards, uint16(d.next(math.MaxUint16)))
-		}
+	if d.v1 && tag&v1HasBoards != 0 {
+		v.Boards = d.v1Boards()
 	}
-	d.end, d.failed = r.End, d.failed || r.Empty()
-	return r, number, boards
+	d.end, d.failed = v.End, d.failed || v.Empty()
+	return v
 }

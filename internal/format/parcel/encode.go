@@ -7,32 +7,58 @@ import (
 
 // An encoded sheet; every number without a size is a uvarint.
 //
-//	"KSHT" | version u8 | weak u8 | run | block | level | len, menu | count | verdicts | CRC-32C u32
+//	"KSHT" | version u8 | early<<1 | weak | run | block | level | len, menu | masked | count | verdicts | CRC-32C u32
 //
-//	verdict: kind<<3 | hasBoards<<2 | hasGap<<1 | hasLength
-//	         [reason<<2 | held<<1 | late, passed, fired, streams]  if the kind is new
-//	         [gap since the last verdict] [length, else 1] [count, boards...]
+//	verdict: kind<<2 | hasGap<<1 | hasLength
+//	         [reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards]  if the kind is new
+//	         [gap since the last verdict] [length, else 1]
+//	set:     count | each member's distance from the one before it, or from 0
 //
 // Kinds are numbered in order of first use. A sheet has few of them, so a parked
 // event and the run of rejections after it take about three bytes together.
 const (
 	magic   = "KSHT"
-	version = 1
+	version = 2
 
-	hasLength, hasGap, hasBoards = 1, 2, 4
-	tagBits                      = 3
-	isLate, isHeld               = 1, 2
-	flagBits                     = 2
+	isWeak, isEarly          = 1, 2
+	hasLength, hasGap        = 1, 2
+	tagBits                  = 2
+	isLate, isHeld, isPartly = 1, 2, 4
+	flagBits                 = 3
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// kind is the part of a verdict that repeats. It has no padding, so that it hashes fast.
-type kind struct{ flags, passed, fired, streams uint64 }
+// kind is the part of a verdict that repeats.
+type kind struct {
+	Outcome
+	boards     Set
+	held, late bool
+}
 
-func kindOf(v *Verdict) kind {
-	flags := uint64(v.Reason)<<flagBits | flag(v.Held, isHeld) | flag(v.Late, isLate)
-	return kind{flags, v.Passed, v.Fired, uint64(v.Streams)}
+// kinds numbers the kinds of a sheet. Most verdicts say the same as the last but one.
+type kinds struct {
+	numbers map[kind]uint64
+	recent  [2]struct {
+		verdict *Verdict
+		number  uint64
+	}
+}
+
+// number is that of the verdict's kind, and whether an earlier verdict had it.
+func (k *kinds) number(v *Verdict) (number uint64, known bool) {
+	if r := k.recent[1]; r.verdict != nil && r.verdict.saysTheSame(v) {
+		number, known = r.number, true
+	} else {
+		key := kind{v.Outcome, SetOf(v.Boards...), v.Held, v.Late}
+		if number, known = k.numbers[key]; !known {
+			number = uint64(len(k.numbers))
+			k.numbers[key] = number
+		}
+	}
+	k.recent[1] = k.recent[0]
+	k.recent[0].verdict, k.recent[0].number = v, number
+	return number, known
 }
 
 func flag(set bool, bit uint64) uint64 {
@@ -45,10 +71,10 @@ func flag(set bool, bit uint64) uint64 {
 // Append encodes the sheet onto dst.
 func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), version, byte(flag(s.Weak, 1)))
+	dst = append(append(dst, magic...), version, byte(flag(s.Weak, isWeak)|flag(s.Early, isEarly)))
 	dst = appendUvarints(dst, uint64(s.Run), s.Block, uint64(s.Level), uint64(len(s.Menu)))
-	dst = binary.AppendUvarint(append(dst, s.Menu...), uint64(len(s.Verdicts)))
-	kinds := make(map[kind]uint64)
+	dst = binary.AppendUvarint(appendSet(append(dst, s.Menu...), s.Masked), uint64(len(s.Verdicts)))
+	kinds := &kinds{numbers: map[kind]uint64{}}
 	var at uint64
 	for i := range s.Verdicts {
 		dst = appendVerdict(dst, &s.Verdicts[i], at, kinds)
@@ -57,17 +83,15 @@ func (s *Sheet) Append(dst []byte) []byte {
 	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
 
-func appendVerdict(dst []byte, v *Verdict, at uint64, kinds map[kind]uint64) []byte {
-	k := kindOf(v)
-	number, known := kinds[k]
-	if !known {
-		number = uint64(len(kinds))
-		kinds[k] = number
-	}
-	tag := number<<tagBits | flag(len(v.Boards) > 0, hasBoards) | flag(v.First != at, hasGap) | flag(v.Len() != 1, hasLength)
+func appendVerdict(dst []byte, v *Verdict, at uint64, kinds *kinds) []byte {
+	number, known := kinds.number(v)
+	tag := number<<tagBits | flag(v.First != at, hasGap) | flag(v.Len() != 1, hasLength)
 	dst = binary.AppendUvarint(dst, tag)
 	if !known {
-		dst = appendUvarints(dst, k.flags, k.passed, k.fired, k.streams)
+		dst = binary.AppendUvarint(dst, uint64(v.Reason)<<flagBits|flag(v.Partly, isPartly)|flag(v.Held, isHeld)|flag(v.Late, isLate))
+		for _, set := range []Set{v.Passed, v.Fired, v.Streams, v.Failed, v.Unexamined, SetOf(v.Boards...)} {
+			dst = appendSet(dst, set)
+		}
 	}
 	if tag&hasGap != 0 {
 		dst = binary.AppendUvarint(dst, v.First-at)
@@ -75,11 +99,14 @@ func appendVerdict(dst []byte, v *Verdict, at uint64, kinds map[kind]uint64) []b
 	if tag&hasLength != 0 {
 		dst = binary.AppendUvarint(dst, v.Len())
 	}
-	if tag&hasBoards != 0 {
-		dst = binary.AppendUvarint(dst, uint64(len(v.Boards)))
-		for _, board := range v.Boards {
-			dst = binary.AppendUvarint(dst, uint64(board))
-		}
+	return dst
+}
+
+func appendSet(dst []byte, s Set) []byte {
+	dst = binary.AppendUvarint(dst, uint64(s.Len()))
+	last := 0
+	for member := range s.All() {
+		dst, last = binary.AppendUvarint(dst, uint64(member-last)), member
 	}
 	return dst
 }

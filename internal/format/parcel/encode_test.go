@@ -22,9 +22,28 @@ func TestGoldenSheet(t *testing.T) {
 	if got, err := DecodeSheet(golden); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
+	want = widened(want)
+	if golden, err = os.ReadFile("testdata/v2.sheet"); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := DecodeSheet(golden); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 	if !bytes.Equal(want.Append([]byte("before"))[len("before"):], golden) {
 		t.Error("the encoding has changed; that needs a new format version")
 	}
+}
+
+// widened adds to a sheet all that version 1 cannot hold.
+func widened(s Sheet) Sheet {
+	s.Early, s.Masked = true, SetOf(0, 200)
+	for _, o := range []Outcome{
+		{Reason: Stage1, Partly: true, Unexamined: SetOf(255)},
+		{Reason: Debug, Passed: SetOf(1, 4095), Fired: SetOf(4095), Failed: SetOf(64), Streams: SetOf(40)},
+	} {
+		s.Add(Verdict{Range: ids.One(s.IDs().Span().End), Outcome: o, Held: !o.Partly})
+	}
+	return s
 }
 
 func TestDamageIsNoticed(t *testing.T) {
@@ -96,7 +115,7 @@ func BenchmarkProductionSheet(b *testing.B) {
 	for at := uint64(0); at < events; {
 		parked := at + uint64(rng.ExpFloat64()*29.5)
 		s.Add(Verdict{Range: ids.Range{First: at, End: parked}, Outcome: Outcome{Reason: Stage1}})
-		s.Add(Verdict{Range: ids.One(parked), Outcome: Outcome{Reason: Stage2, Passed: 1 << rng.IntN(8)}})
+		s.Add(Verdict{Range: ids.One(parked), Outcome: Outcome{Reason: Stage2, Passed: SetOfWord(1 << rng.IntN(8))}})
 		at = parked + 1
 	}
 	encoded := s.Append(nil)

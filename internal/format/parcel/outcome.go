@@ -1,10 +1,6 @@
 package parcel
 
-import (
-	"fmt"
-	"iter"
-	"math/bits"
-)
+import "fmt"
 
 // Reason says why an event has the decision it has. The numbers are stored on
 // disk. Zero is Unjudged, so an Outcome that nobody filled in decides nothing.
@@ -73,22 +69,17 @@ func (r Reason) Decision() Decision {
 // saved or dead time.
 func (r Reason) Final() bool { return r.Decision() != DecisionUndecided }
 
-// Outcome is the result of judging one event. Bits are numbered by the order
-// of lines and streams in the menu that judged it.
+// Outcome is the result of judging one event. Lines and streams are numbered
+// by their order in the menu that judged it.
 type Outcome struct {
-	Reason  Reason
-	Passed  uint64 // lines that passed stage one
-	Fired   uint64 // lines that passed both stages
-	Streams uint32 // streams it is saved to or, if Prescaled, dropped from
-}
-
-// Bits yields the numbers of the bits set in mask, lowest first.
-func Bits(mask uint64) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for rest := mask; rest != 0; rest &= rest - 1 {
-			if !yield(bits.TrailingZeros64(rest)) {
-				return
-			}
-		}
-	}
+	Reason Reason
+	// Partly means that the event was rejected without being built whole.
+	Partly bool
+	Passed Set // lines that passed stage one
+	Fired  Set // lines that passed both stages
+	Failed Set // lines that could not judge it, since an algorithm of theirs failed
+	// Streams is those that it is saved to; if Prescaled, dropped from; if Incomplete, selected by.
+	Streams Set
+	// Unexamined is the streams with a line that was kept from seeing it.
+	Unexamined Set
 }

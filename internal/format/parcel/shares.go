@@ -8,13 +8,12 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
-// Shares joins sheets of one block into one for each menu and level, its shares.
-// There are several only if the readouts lost their plan, and went on under another.
+// Shares joins sheets of one block into one for each setting, its shares.
 // The one with most judged events comes first. It fails if an ID has two verdicts.
 func Shares(sheets []Sheet) ([]Sheet, error) {
 	var groups [][]Sheet
 	for _, s := range sheets {
-		at := slices.IndexFunc(groups, func(g []Sheet) bool { return g[0].Menu == s.Menu && g[0].Level == s.Level })
+		at := slices.IndexFunc(groups, func(g []Sheet) bool { return g[0].Setting == s.Setting })
 		switch {
 		case len(s.Verdicts) == 0:
 		case at < 0:

@@ -9,10 +9,10 @@ import (
 
 func TestSharesGoByMenuAndLevelWithTheMostJudgedFirst(t *testing.T) {
 	sheet := func(menu string, level int, first, end uint64, reason Reason) Sheet {
-		return Sheet{Menu: menu, Level: level, Verdicts: []Verdict{{Range: ids.Range{First: first, End: end}, Outcome: Outcome{Reason: reason}}}}
+		return Sheet{Setting: Setting{Menu: menu, Level: level}, Verdicts: []Verdict{{Range: ids.Range{First: first, End: end}, Outcome: Outcome{Reason: reason}}}}
 	}
 	sheets := []Sheet{
-		sheet("a", 0, 0, 50, DeadTime), sheet("b", 0, 50, 52, Stage1), sheet("b", 1, 52, 55, Stage1), sheet("b", 0, 55, 57, Stage2), {Menu: "c"},
+		sheet("a", 0, 0, 50, DeadTime), sheet("b", 0, 50, 52, Stage1), sheet("b", 1, 52, 55, Stage1), sheet("b", 0, 55, 57, Stage2), {Setting: Setting{Menu: "c"}},
 	}
 	shares, err := Shares(sheets)
 	var events []uint64

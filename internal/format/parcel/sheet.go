@@ -14,17 +14,16 @@ import (
 type Verdict struct {
 	ids.Range
 	Outcome
-	Boards []uint16 // for Incomplete, the boards with no intact fragment; never modified in place
+	Boards []uint16 // those with no intact fragment, if the event is not whole; never modified in place
 	Held   bool     // the events' bytes are in the parcel
 	Late   bool     // the events were parked unjudged
 }
 
-// Sheet is verdicts on some events of one block, all under one menu and level.
+// Sheet is verdicts on some events of one block, all under one setting.
 type Sheet struct {
 	Run   uint32
 	Block uint64
-	Menu  string // version
-	Level int    // prescale level
+	Setting
 	// Weak marks a sheet that says Incomplete or DeadTime because a readout
 	// restarted or is absent. A real result for those IDs may exist elsewhere.
 	Weak     bool
@@ -33,8 +32,11 @@ type Sheet struct {
 
 // continues reports whether v starts where before ends and says the same.
 func (v *Verdict) continues(before *Verdict) bool {
-	return before.End == v.First && before.Outcome == v.Outcome &&
-		before.Held == v.Held && before.Late == v.Late && slices.Equal(before.Boards, v.Boards)
+	return before.End == v.First && before.saysTheSame(v)
+}
+
+func (v *Verdict) saysTheSame(o *Verdict) bool {
+	return v.Outcome == o.Outcome && v.Held == o.Held && v.Late == o.Late && slices.Equal(v.Boards, o.Boards)
 }
 
 // firstEndingAfter is the place of the first verdict that holds id or a later ID.
@@ -119,14 +121,14 @@ func (s *Sheet) Find(id uint64) (Verdict, bool) {
 }
 
 // Merge joins sheets of one block, given in any order. It fails if they differ
-// in menu or level or share an ID, since either would break a promise.
+// in setting or share an ID, since either would break a promise.
 func Merge(sheets []Sheet) (Sheet, error) {
 	if len(sheets) == 0 {
 		return Sheet{}, errors.New("no sheets to merge")
 	}
 	out, total := sheets[0], 0
 	for _, s := range sheets {
-		if s.Run != out.Run || s.Block != out.Block || s.Menu != out.Menu || s.Level != out.Level {
+		if s.Run != out.Run || s.Block != out.Block || s.Setting != out.Setting {
 			return Sheet{}, fmt.Errorf("cannot merge a sheet of %s with one of %s", s.label(), out.label())
 		}
 		out.Weak = out.Weak || s.Weak
@@ -159,5 +161,5 @@ func (s *Sheet) first() uint64 {
 }
 
 func (s *Sheet) label() string {
-	return fmt.Sprintf("run %d block %d (menu %s, level %d)", s.Run, s.Block, s.Menu, s.Level)
+	return fmt.Sprintf("run %d block %d (%s)", s.Run, s.Block, s.Describe())
 }

@@ -11,7 +11,7 @@ import (
 
 // example has every reason, every flag and a gap.
 func example() Sheet {
-	s := Sheet{Run: 7, Block: 3, Menu: "0123abcd", Level: 2, Weak: true}
+	s := Sheet{Run: 7, Block: 3, Setting: Setting{Menu: "0123abcd", Level: 2}, Weak: true}
 	at := uint64(1) << 40
 	add := func(n uint64, v Verdict) {
 		v.Range = ids.Range{First: at, End: at + n}
@@ -19,10 +19,10 @@ func example() Sheet {
 		at += n
 	}
 	add(30, Verdict{Outcome: Outcome{Reason: Stage1}})
-	add(1, Verdict{Outcome: Outcome{Reason: Stage2, Passed: 5}})
+	add(1, Verdict{Outcome: Outcome{Reason: Stage2, Passed: SetOfWord(5)}})
 	add(200, Verdict{Outcome: Outcome{Reason: Stage1}})
-	add(2, Verdict{Outcome: Outcome{Reason: Saved, Passed: 1<<63 | 3, Fired: 3, Streams: 5}, Held: true, Late: true})
-	add(1, Verdict{Outcome: Outcome{Reason: Prescaled, Passed: 4, Streams: 2}})
+	add(2, Verdict{Outcome: Outcome{Reason: Saved, Passed: SetOfWord(1<<63 | 3), Fired: SetOfWord(3), Streams: SetOfWord(5)}, Held: true, Late: true})
+	add(1, Verdict{Outcome: Outcome{Reason: Prescaled, Passed: SetOfWord(4), Streams: SetOfWord(2)}})
 	add(1, Verdict{Outcome: Outcome{Reason: Incomplete}, Boards: []uint16{3, 479}, Held: true})
 	at += 10
 	for _, reason := range []Reason{Debug, Parked, Unjudged, Suspect} {
@@ -40,7 +40,7 @@ func singles(rng *rand.Rand, n uint64) []Verdict {
 		v := Verdict{Range: ids.One(id), Outcome: Outcome{Reason: Stage1}}
 		switch rng.IntN(8) {
 		case 0:
-			v.Outcome = Outcome{Reason: Stage2, Passed: 1 + rng.Uint64N(2)}
+			v.Outcome = Outcome{Reason: Stage2, Passed: SetOfWord(1 + rng.Uint64N(2))}
 		case 1:
 			v.Reason, v.Boards = Incomplete, []uint16{uint16(rng.IntN(2))}
 		}

@@ -88,7 +88,7 @@ func flipped(file []byte, places ...int) []byte {
 }
 
 func TestGoldenFile(t *testing.T) {
-	const path = "testdata/v1.seg"
+	const path = "testdata/v1-sheets-v2.seg"
 	id, file := seal(t, sample(40))
 	if *update {
 		if err := os.WriteFile(path, file, 0o644); err != nil {
@@ -100,6 +100,13 @@ func TestGoldenFile(t *testing.T) {
 		t.Fatalf("the format has changed: %v", err)
 	}
 	expectParcels(t, reader(id, golden), sample(40))
+
+	released, err := os.ReadFile("testdata/v1.seg") // its sheets have version 1
+	if err != nil {
+		t.Fatal(err)
+	}
+	id.Bytes = int64(len(released))
+	expectParcels(t, reader(id, released), sample(40))
 }
 
 func TestIDText(t *testing.T) {

@@ -107,7 +107,7 @@ func (c *checker) closed(b api.Block) {
 		dead    bool
 	)
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
-		shares = append(shares, api.Share{Menu: sheet.Menu, Level: sheet.Level, Counts: sheet.Counts()})
+		shares = append(shares, api.Share{Setting: parcel.Setting{Menu: sheet.Menu, Level: sheet.Level}, Counts: sheet.Counts()})
 		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
 				decided.Add(ids.One(id))

@@ -112,7 +112,7 @@ func (a *attempt) write() {
 	for i := range reached {
 		outcomes[i] = stageOne(a.job.Run, a.Range.First+uint64(i), setting.Menu, setting.Level)
 	}
-	heading := parcel.Sheet{Run: a.job.Run, Block: a.Block, Menu: setting.Menu, Level: setting.Level}
+	heading := parcel.Sheet{Run: a.job.Run, Block: a.Block, Setting: parcel.Setting{Menu: setting.Menu, Level: setting.Level}}
 	p := builder.Pack(&a.job, nodesOf(a.readouts), heading, outcomes)
 	a.logf("built %v of run %d block %d (%s, %d), weak %v, flaws %d, absent %v", a.Range, heading.Run, a.Block, heading.Menu, heading.Level, p.Sheet.Weak, len(a.job.Flaws), a.job.Absent)
 	a.checker.built(p)

@@ -30,13 +30,13 @@ func decision(run uint32, id uint64, menu string, level int) parcel.Outcome {
 	hash := rand.NewPCG(id, uint64(run)<<8|uint64(menu[0])).Uint64()
 	switch kind := hash % 8; {
 	case kind == 0:
-		return parcel.Outcome{Reason: parcel.Saved, Passed: 1, Fired: 1, Streams: 1}
+		return parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(1), Fired: parcel.SetOfWord(1), Streams: parcel.SetOfWord(1)}
 	case kind == 1 && hash>>8%(1<<level) == 0:
-		return parcel.Outcome{Reason: parcel.Saved, Passed: 2, Fired: 2, Streams: 2}
+		return parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(2), Fired: parcel.SetOfWord(2), Streams: parcel.SetOfWord(2)}
 	case kind == 1:
-		return parcel.Outcome{Reason: parcel.Prescaled, Passed: 2, Streams: 2}
+		return parcel.Outcome{Reason: parcel.Prescaled, Passed: parcel.SetOfWord(2), Streams: parcel.SetOfWord(2)}
 	case kind == 2:
-		return parcel.Outcome{Reason: parcel.Stage2, Passed: 1}
+		return parcel.Outcome{Reason: parcel.Stage2, Passed: parcel.SetOfWord(1)}
 	}
 	return parcel.Outcome{Reason: parcel.Stage1}
 }

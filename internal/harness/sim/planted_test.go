@@ -43,7 +43,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
 	{"a wiped dispatcher stays silent", "readout/plan/keeper.go", "k.inquiry = k.whomToInquireOf(now)", "k.inquiry = Nobody"},
-	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Menu == s.Menu && g[0].Level == s.Level", "return true"},
+	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
 	{"a block keeps the setting that was guessed", "control/ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
 	{"a wiped dispatcher guesses the plan", "readout/plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
 }

@@ -22,12 +22,12 @@ func BenchmarkLookupInProductionFill(b *testing.B) {
 		ledger[i] = api.Block{Run: archivetest.Number, State: api.Complete, BlockCut: api.BlockCut{Block: n, First: n * events, End: (n + 1) * events, Menu: c.Block(0).Menu}}
 	}
 	last := &ledger[blocks-1]
-	sheet := parcel.Sheet{Run: last.Run, Block: last.Block, Menu: last.Menu}
+	sheet := parcel.Sheet{Run: last.Run, Block: last.Block, Setting: parcel.Setting{Menu: last.Menu}}
 	rng := rand.New(rand.NewPCG(1, 2))
 	for at := last.First; at < last.End; {
 		parked := min(at+uint64(rng.ExpFloat64()*29.5), last.End-1)
 		sheet.Add(parcel.Verdict{Range: ids.Range{First: at, End: parked}, Outcome: parcel.Outcome{Reason: parcel.Stage1}})
-		sheet.Add(parcel.Verdict{Range: ids.One(parked), Outcome: parcel.Outcome{Reason: parcel.Stage2, Passed: 1 << rng.IntN(6)}})
+		sheet.Add(parcel.Verdict{Range: ids.One(parked), Outcome: parcel.Outcome{Reason: parcel.Stage2, Passed: parcel.SetOfWord(1 << rng.IntN(6))}})
 		at = parked + 1
 	}
 	last.Archive = new(c.Put(b, segment.Archive, parcel.Parcel{Sheet: sheet}))

@@ -87,7 +87,7 @@ func (r *Reader) join(ctx context.Context, b api.Block, sheets []parcel.Sheet) (
 		return nil, err
 	}
 	if len(sheets) == 0 {
-		sheets = []parcel.Sheet{{Run: b.Run, Block: b.Block, Menu: b.Menu, Level: b.Level}}
+		sheets = []parcel.Sheet{{Run: b.Run, Block: b.Block, Setting: parcel.Setting{Menu: b.Menu, Level: b.Level}}}
 	}
 	shares := make([]Share, len(sheets))
 	for i, s := range sheets {

@@ -128,7 +128,7 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 		}
 		counts := s.Counts()
 		b.checkCounts(want.Counts, counts)
-		b.result.Totals.Add(counts, m.StreamNames(^uint32(0)))
+		b.result.Totals.Add(counts, m.StreamNames(m.AllStreams()))
 		shares = append(shares, shareAudit{b, m, s})
 	}
 	return shares, nil

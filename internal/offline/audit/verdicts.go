@@ -36,8 +36,8 @@ func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 
 func (b *shareAudit) checkDrop(v *parcel.Verdict) {
 	for bit, stream := range b.menu.Streams {
-		selected := v.Streams>>bit&1 != 0
-		for line := range parcel.Bits(v.Passed) {
+		selected := v.Streams.Has(bit)
+		for line := range v.Passed.All() {
 			selected = selected || line < len(b.menu.Lines) && b.menu.Lines[line].Stream == bit
 		}
 		switch {

@@ -93,7 +93,7 @@ func (r *row) load(stored parcel.Stored) error {
 	v, _ := r.front.Sheet.Find(e.ID)
 	r.id, r.beamNs, r.debug = e.ID, beamTime(e.Fragment(0)), v.Reason == parcel.Debug
 	setBits(r.lines, v.Fired)
-	setBits(r.streams, uint64(v.Streams))
+	setBits(r.streams, v.Streams)
 	r.evaluator.Load(&e)
 	for i := range r.objects {
 		table := &trigger.Table{}
@@ -124,9 +124,9 @@ func beamTime(fragment []byte) int64 {
 	return int64(binary.LittleEndian.Uint64(fragment[len(fragment)-event.TailBytes+8:]))
 }
 
-func setBits(flags []bool, mask uint64) {
+func setBits(flags []bool, set parcel.Set) {
 	for i := range flags {
-		flags[i] = mask>>i&1 != 0
+		flags[i] = set.Has(i)
 	}
 }
 

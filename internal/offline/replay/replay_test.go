@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 func TestReplayFindsTheSameHoweverItIsSpread(t *testing.T) {
 	run := archivetest.Example(t)
 	wrong := run.Blocks[2].First(t, parcel.Saved)
-	wrong.Passed ^= 1 << 6
+	wrong.Passed = parcel.SetOfWord(wrong.Passed.Word() ^ 1<<6)
 	run.Blocks[2].Replace(wrong)
 	var saved uint64
 	for _, b := range run.Blocks {

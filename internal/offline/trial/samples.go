@@ -74,10 +74,10 @@ type recording struct {
 // add takes the saved events of one block. Those in debug are left out, since
 // a trial has no guard against an event that ends its process.
 func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, events parcel.Events) error {
-	var blind uint64
+	var blind parcel.Set
 	for i, l := range was.Lines {
 		if l.Blind {
-			blind |= 1 << i
+			blind = blind.Union(parcel.SetOf(i))
 		}
 	}
 	return events(func(stored parcel.Stored) error {
@@ -89,7 +89,7 @@ func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet
 		if !whole {
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Missing())
 		}
-		r.biased = r.biased || v.Fired&blind == 0
+		r.biased = r.biased || v.Fired.Intersect(blind).Empty()
 		if r.Add(Event{Event: &e, Weight: 1, Classes: was.LineNames(v.Fired)}); r.sums.Events >= r.limit {
 			return errEnough
 		}

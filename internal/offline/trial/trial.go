@@ -100,19 +100,19 @@ func New(m *menu.Menu) *Trial {
 func (t *Trial) Add(e Event) {
 	if t.boards != len(e.Offsets) {
 		t.boards, t.evaluator = len(e.Offsets), menu.NewEvaluator(t.menu, len(e.Offsets))
-		t.time(e, t.allLines(), &Line{}) // algorithms set themselves up on first use
+		t.time(e, t.menu.AllLines(), &Line{}) // algorithms set themselves up on first use
 	}
 	t.sums.Events++
 	t.weight += e.Weight
-	passed, fired := t.time(e, t.allLines(), &t.sums.Total)
+	passed, fired := t.time(e, t.menu.AllLines(), &t.sums.Total)
 	if err := t.evaluator.Failure(); err != nil {
 		if t.sums.Panics++; t.sums.Panics == 1 {
 			t.sums.FirstPanic = err.Error()
 		}
-		passed, fired = 0, 0
+		passed, fired = "", ""
 	}
 	for i := range t.sums.Lines {
-		t.time(e, 1<<i, &t.sums.Lines[i])
+		t.time(e, parcel.SetOf(i), &t.sums.Lines[i])
 	}
 	t.count(e.Weight, passed, fired)
 	for _, name := range e.Classes {
@@ -120,10 +120,8 @@ func (t *Trial) Add(e Event) {
 	}
 }
 
-func (t *Trial) allLines() uint64 { return 1<<len(t.menu.Lines) - 1 }
-
 // time runs some lines from scratch, and adds the time that they take to sum.
-func (t *Trial) time(e Event, lines uint64, sum *Line) (passed, fired uint64) {
+func (t *Trial) time(e Event, lines parcel.Set, sum *Line) (passed, fired parcel.Set) {
 	t.evaluator.Load(e.Event)
 	start := time.Now()
 	passed = t.evaluator.Passing(1, lines)
@@ -135,50 +133,50 @@ func (t *Trial) time(e Event, lines uint64, sum *Line) (passed, fired uint64) {
 }
 
 // chance is the probability that at least one of the lines samples an event.
-func (t *Trial) chance(lines uint64) float64 {
+func (t *Trial) chance(lines parcel.Set) float64 {
 	none := 1.0
-	for i := range parcel.Bits(lines) {
+	for i := range lines.All() {
 		none *= 1 - 1/float64(t.menu.Lines[i].Sample)
 	}
 	return 1 - none
 }
 
 // feeding is the lines of a stream.
-func (t *Trial) feeding(stream int) (lines uint64) {
+func (t *Trial) feeding(stream int) (lines parcel.Set) {
 	for i, l := range t.menu.Lines {
 		if l.Stream == stream {
-			lines |= 1 << i
+			lines = lines.Union(parcel.SetOf(i))
 		}
 	}
 	return lines
 }
 
-func (t *Trial) count(weight float64, passed, fired uint64) {
-	add := func(sum *Line, lines uint64) {
-		sum.Passed += weight * t.chance(passed&lines)
-		sum.Saved += weight * t.chance(fired&lines)
-		if fired&lines != 0 {
+func (t *Trial) count(weight float64, passed, fired parcel.Set) {
+	add := func(sum *Line, lines parcel.Set) {
+		sum.Passed += weight * t.chance(passed.Intersect(lines))
+		sum.Saved += weight * t.chance(fired.Intersect(lines))
+		if !fired.Intersect(lines).Empty() {
 			sum.SavedEvents++
 		}
 	}
-	add(&t.sums.Total, t.allLines())
-	for i := range parcel.Bits(passed) {
-		sum, others := &t.sums.Lines[i], fired&^(1<<i)
-		add(sum, 1<<i)
-		saved := weight * t.chance(fired&(1<<i))
+	add(&t.sums.Total, t.menu.AllLines())
+	for i := range passed.All() {
+		sum, others := &t.sums.Lines[i], fired.Minus(parcel.SetOf(i))
+		add(sum, parcel.SetOf(i))
+		saved := weight * t.chance(fired.Intersect(parcel.SetOf(i)))
 		sum.Alone += saved * (1 - t.chance(others))
 		sum.Overlaps[i] += saved
-		for j := range parcel.Bits(others) {
-			sum.Overlaps[j] += saved * t.chance(1<<j)
+		for j := range others.All() {
+			sum.Overlaps[j] += saved * t.chance(parcel.SetOf(j))
 		}
 	}
 	for s := range t.sums.Streams {
-		t.sums.Streams[s].Saved += weight * t.chance(fired&t.feeding(s))
+		t.sums.Streams[s].Saved += weight * t.chance(fired.Intersect(t.feeding(s)))
 	}
 	for level := range t.sums.ParkedByLevel {
 		dropped := 1.0
 		for s := range t.sums.Streams {
-			dropped *= 1 - t.chance(passed&t.feeding(s))/float64(t.menu.Prescale(s, level))
+			dropped *= 1 - t.chance(passed.Intersect(t.feeding(s)))/float64(t.menu.Prescale(s, level))
 		}
 		t.sums.ParkedByLevel[level] += weight * (1 - dropped)
 	}
@@ -195,13 +193,13 @@ func (t *Trial) class(name string) *Class {
 	return c
 }
 
-func (t *Trial) countClass(c *Class, weight float64, passed, fired uint64) {
+func (t *Trial) countClass(c *Class, weight float64, passed, fired parcel.Set) {
 	c.Events++
 	c.weight += weight
 	c.Passed += weight * t.chance(passed)
 	c.Saved += weight * t.chance(fired)
-	for i := range parcel.Bits(fired) {
-		c.Lines[i] += weight * t.chance(1<<i)
+	for i := range fired.All() {
+		c.Lines[i] += weight * t.chance(parcel.SetOf(i))
 	}
 }
 

@@ -95,9 +95,9 @@ func TestRunSample(t *testing.T) {
 
 func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	m := menutest.Parse(t, withBlindLine)
-	front := raw.Front{Header: raw.Header{Boards: menutest.Boards}, Menu: m.Text, Sheet: parcel.Sheet{Run: 1, Menu: m.Version}}
+	front := raw.Front{Header: raw.Header{Boards: menutest.Boards}, Menu: m.Text, Sheet: parcel.Sheet{Run: 1, Setting: parcel.Setting{Menu: m.Version}}}
 	front.Header.Run, front.Header.Menu = 1, m.Version
-	front.Sheet.Add(parcel.Verdict{Range: ids.Range{End: 4}, Outcome: parcel.Outcome{Reason: parcel.Saved, Passed: 4, Fired: 4, Streams: menutest.Physics}, Held: true})
+	front.Sheet.Add(parcel.Verdict{Range: ids.Range{End: 4}, Outcome: parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(4), Fired: parcel.SetOfWord(4), Streams: menutest.Physics}, Held: true})
 	var file strings.Builder
 	err := raw.Write(&file, front, func(add func(parcel.Stored) error) (err error) {
 		for id := uint64(0); id < 4 && err == nil; id++ {

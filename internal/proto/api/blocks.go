@@ -106,6 +106,9 @@ type Totals struct {
 	Incomplete   uint64            `json:"incomplete"`
 	Debug        uint64            `json:"debug"`
 	Late         uint64            `json:"late"`
+	PartlyBuilt  uint64            `json:"partly_built"`
+	Unexamined   map[string]uint64 `json:"unexamined,omitempty"`
+	Quarantined  map[string]uint64 `json:"quarantined,omitempty"`
 	Streams      map[string]uint64 `json:"streams,omitempty"`
 	Prescaled    map[string]uint64 `json:"prescaled,omitempty"`
 }
@@ -114,7 +117,8 @@ type Totals struct {
 func (t *Totals) Add(c parcel.Counts, streams []string) {
 	t.Merge(Totals{
 		Rejected: c.Rejected, Saved: c.Saved, DeadTime: c.DeadTime, Stage1Passed: c.Stage1Passed,
-		Incomplete: c.Incomplete, Debug: c.Debug, Late: c.Late,
+		Incomplete: c.Incomplete, Debug: c.Debug, Late: c.Late, PartlyBuilt: c.PartlyBuilt,
+		Unexamined: byName(c.Unexamined, streams), Quarantined: byName(c.Quarantined, streams),
 		Streams: byName(c.Streams, streams), Prescaled: byName(c.Prescaled, streams),
 	})
 }
@@ -128,6 +132,8 @@ func (t *Totals) Merge(o Totals) {
 	t.Incomplete += o.Incomplete
 	t.Debug += o.Debug
 	t.Late += o.Late
+	t.PartlyBuilt += o.PartlyBuilt
+	t.Unexamined, t.Quarantined = sumByName(t.Unexamined, o.Unexamined), sumByName(t.Quarantined, o.Quarantined)
 	t.Streams, t.Prescaled = sumByName(t.Streams, o.Streams), sumByName(t.Prescaled, o.Prescaled)
 }
 

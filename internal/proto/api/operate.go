@@ -21,6 +21,8 @@ type StartRun struct {
 	// Partial starts without all farm nodes and stores, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
+	// Detector is filled in by control.
+	Detector Detector `json:"-"`
 }
 
 // StartLead is how far ahead a run's Start is set, so that all nodes hear first.

@@ -16,13 +16,29 @@ type Run struct {
 	Number   uint32           `json:"run"`   // from 1
 	Start    time.Time        `json:"start"` // the moment of beam time 0
 	Block    time.Duration    `json:"block_ns"`
-	External bool             `json:"external"` // boards feed the readouts; no generator runs
+	External bool             `json:"external"`          // boards feed the readouts; no generator runs
+	Detector Detector         `json:"detector,omitzero"` // zero in runs that earlier releases took
 	Rate     float64          `json:"rate"`
 	Beam     []scenario.Phase `json:"beam,omitempty"` // none: constant until stopped
 	Menu     string           `json:"menu"`           // in force when the run started
 	Level    int              `json:"prescale_level"` // likewise
 	Stop     bool             `json:"stop"`           // an operator asked for the end
 	Ended    bool             `json:"ended"`          // the ledger has the range of its last block
+}
+
+// Detector is the boards of one run, and how they were cabled to its readouts.
+type Detector struct {
+	Boards int `json:"boards"`
+	// Cabling is how many boards each readout serves. Readout 0 has the first ones, and so on.
+	Cabling []int `json:"cabling"`
+}
+
+// DetectorOf is the detector that a site has today.
+func DetectorOf(s *site.Site) (d Detector) {
+	for _, n := range s.Of(site.Readout) {
+		d.Boards, d.Cabling = d.Boards+n.Boards, append(d.Cabling, n.Boards)
+	}
+	return d
 }
 
 // StartOn is Start with a reading of now's monotonic clock, so that beam time

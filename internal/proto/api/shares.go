@@ -2,15 +2,14 @@ package api
 
 import "valmont.example/kestrel/internal/format/parcel"
 
-// Share counts the verdicts of a block that have one menu and level; see parcel.Shares.
+// Share counts the verdicts of a block that have one setting; see parcel.Shares.
 type Share struct {
-	Menu   string        `json:"menu"`
-	Level  int           `json:"prescale_level"`
+	parcel.Setting
 	Counts parcel.Counts `json:"counts"`
 }
 
 // ShareOf counts a sheet.
-func ShareOf(s *parcel.Sheet) Share { return Share{s.Menu, s.Level, s.Counts()} }
+func ShareOf(s *parcel.Sheet) Share { return Share{s.Setting, s.Counts()} }
 
 // SumOf is the counts of a whole block. Those by stream and line are left out if it
 // has several shares, since each menu numbers them in its own way.
@@ -19,7 +18,7 @@ func SumOf(shares []Share) (sum parcel.Counts) {
 		sum.Add(s.Counts)
 	}
 	if len(shares) > 1 {
-		sum.Prescaled, sum.Streams, sum.Lines = nil, nil, nil
+		sum.Unexamined, sum.Quarantined, sum.Prescaled, sum.Streams, sum.Lines = nil, nil, nil, nil, nil
 	}
 	return sum
 }
@@ -29,5 +28,5 @@ func (b Block) EveryShare() []Share {
 	if len(b.Shares) > 0 {
 		return b.Shares
 	}
-	return []Share{{b.Menu, b.Level, b.Counts}}
+	return []Share{{parcel.Setting{Menu: b.Menu, Level: b.Level}, b.Counts}}
 }

@@ -73,17 +73,17 @@ func (ev *Evaluator) StageOne(e *event.Event, level int) parcel.Outcome {
 			sampled |= 1 << i
 		}
 	}
-	passed := ev.Passing(1, sampled)
+	passed := ev.Passing(1, parcel.SetOfWord(sampled))
 	if ev.failure != nil {
 		return parcel.Outcome{Reason: parcel.Parked}
 	}
-	if passed == 0 {
+	if passed.Empty() {
 		return parcel.Outcome{Reason: parcel.Stage1}
 	}
 	// One stream that keeps the event keeps it for all its lines. Otherwise a
 	// stream could lose events that no count of drops would show.
 	streams := ev.menu.StreamsOf(passed)
-	for s := range parcel.Bits(uint64(streams)) {
+	for s := range streams.All() {
 		if ev.prescales[s].keeps(e.Run, e.ID, ev.menu.Prescale(s, level)) {
 			return parcel.Outcome{Reason: parcel.Parked, Passed: passed}
 		}
@@ -99,7 +99,7 @@ func (ev *Evaluator) StageTwo(first parcel.Outcome) parcel.Outcome {
 	switch fired := ev.Passing(2, first.Passed); {
 	case ev.failure != nil:
 		return parcel.Outcome{Reason: parcel.Debug}
-	case fired == 0:
+	case fired.Empty():
 		return parcel.Outcome{Reason: parcel.Stage2, Passed: first.Passed}
 	default:
 		return parcel.Outcome{Reason: parcel.Saved, Passed: first.Passed, Fired: fired, Streams: ev.menu.StreamsOf(fired)}
@@ -114,14 +114,15 @@ func (ev *Evaluator) Full(e *event.Event, level int) parcel.Outcome {
 // Passing is those of the given lines whose requirements for a stage, 1 or 2,
 // hold in the current event. It ignores samples and prescales. After a panic
 // it is meaningless, and Failure is set.
-func (ev *Evaluator) Passing(stage int, lines uint64) (passing uint64) {
+func (ev *Evaluator) Passing(stage int, lines parcel.Set) parcel.Set {
 	defer ev.catch()
-	for i := range parcel.Bits(lines) {
+	var passing uint64
+	for i := range lines.All() {
 		if ev.allHold(ev.lines[i].stages[stage-1]) {
 			passing |= 1 << i
 		}
 	}
-	return passing
+	return parcel.SetOfWord(passing)
 }
 
 func (ev *Evaluator) allHold(requirements []requirement) bool {

@@ -29,11 +29,11 @@ func TestOutcomes(t *testing.T) {
 		{toy{Pt: []float64{10}}, o{Reason: parcel.Stage1}, o{Reason: parcel.Stage1}},
 		{toy{Pt: []float64{math.Nextafter(10, 11)}}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Stage2, Passed: hard}},
 		{toy{Pt: []float64{21}}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Saved, Passed: hard, Fired: hard, Streams: physics}},
-		{toy{Pt: []float64{11, 2}}, o{Reason: parcel.Parked, Passed: hard | soft}, o{Reason: parcel.Saved, Passed: hard | soft, Fired: soft, Streams: extra}},
+		{toy{Pt: []float64{11, 2}}, o{Reason: parcel.Parked, Passed: hard.Union(soft)}, o{Reason: parcel.Saved, Passed: hard.Union(soft), Fired: soft, Streams: extra}},
 		{toy{Pt: []float64{21}, Fault: menutest.Spoil}, o{Reason: parcel.Parked}, o{Reason: parcel.Debug}},
 		{toy{Pt: []float64{21}, Fault: menutest.Panic, InStageTwo: true}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Debug}},
 		{toy{Pt: []float64{9}, Fault: menutest.Panic, InStageTwo: true}, o{Reason: parcel.Stage1}, o{Reason: parcel.Stage1}},
-		{toy{Pt: []float64{21, 2}}, o{Reason: parcel.Parked, Passed: hard | soft}, o{Reason: parcel.Saved, Passed: hard | soft, Fired: hard | soft, Streams: physics | extra}},
+		{toy{Pt: []float64{21, 2}}, o{Reason: parcel.Parked, Passed: hard.Union(soft)}, o{Reason: parcel.Saved, Passed: hard.Union(soft), Fired: hard.Union(soft), Streams: physics.Union(extra)}},
 	} {
 		e := c.event.View(1, 5)
 		if first, full := ev.StageOne(e, 0), ev.Full(e, 0); first != c.first || full != c.full {
@@ -53,7 +53,7 @@ func TestCutsAtTheirEdges(t *testing.T) {
 	} {
 		ev, got := evaluator(t, edited(t, "pt > 10", cut)), ""
 		for _, pt := range values {
-			got += string("01"[ev.StageOne(toy{Pt: []float64{pt}}.View(1, 1), 0).Passed])
+			got += string("01"[ev.StageOne(toy{Pt: []float64{pt}}.View(1, 1), 0).Passed.Word()])
 		}
 		if got != want {
 			t.Errorf("%s passes %s of %v, want %s", cut, got, values, want)
@@ -114,7 +114,7 @@ func TestPrescales(t *testing.T) {
 	checkShare(t, "two low streams", len(survivors(both, 1, n, 1, 11, 2)), n, 0.75)
 	for id := range uint64(64) {
 		got := both.Full(toy{Pt: []float64{21, 2}}.View(1, id), 1)
-		if got.Streams != menutest.Physics|menutest.Extra || got.Passed != menutest.Hard|menutest.Soft || got.Reason != parcel.Saved && got.Reason != parcel.Prescaled {
+		if got.Streams != menutest.Physics.Union(menutest.Extra) || got.Passed != menutest.Hard.Union(menutest.Soft) || got.Reason != parcel.Saved && got.Reason != parcel.Prescaled {
 			t.Fatalf("event %d must be saved to both streams or dropped from both: %+v", id, got)
 		}
 	}

@@ -91,19 +91,19 @@ func (m *Menu) Prescale(stream, level int) uint64 {
 	return factors[min(max(level, 0), len(factors)-1)]
 }
 
-// StreamNames names the streams whose bits are set.
-func (m *Menu) StreamNames(mask uint32) []string {
-	return names(m.Streams, uint64(mask), func(s Stream) string { return s.Name })
+// StreamNames names some streams.
+func (m *Menu) StreamNames(set parcel.Set) []string {
+	return names(m.Streams, set, func(s Stream) string { return s.Name })
 }
 
-// LineNames names the lines whose bits are set.
-func (m *Menu) LineNames(mask uint64) []string {
-	return names(m.Lines, mask, func(l Line) string { return l.Name })
+// LineNames names some lines.
+func (m *Menu) LineNames(set parcel.Set) []string {
+	return names(m.Lines, set, func(l Line) string { return l.Name })
 }
 
-func names[T any](items []T, mask uint64, name func(T) string) []string {
+func names[T any](items []T, set parcel.Set, name func(T) string) []string {
 	out := []string{}
-	for i := range parcel.Bits(mask) {
+	for i := range set.All() {
 		if i < len(items) {
 			out = append(out, name(items[i]))
 		}
@@ -112,10 +112,17 @@ func names[T any](items []T, mask uint64, name func(T) string) []string {
 }
 
 // StreamsOf is the streams that the given lines feed.
-func (m *Menu) StreamsOf(lines uint64) uint32 {
-	var streams uint32
-	for i := range parcel.Bits(lines) {
-		streams |= 1 << m.Lines[i].Stream
+func (m *Menu) StreamsOf(lines parcel.Set) parcel.Set {
+	var streams [MaxStreams / 8]byte
+	for i := range lines.All() {
+		s := m.Lines[i].Stream
+		streams[s/8] |= 1 << (s % 8)
 	}
-	return streams
+	return parcel.SetOfBytes(streams[:])
 }
+
+// AllLines is the set of all the menu's lines.
+func (m *Menu) AllLines() parcel.Set { return parcel.SetBelow(len(m.Lines)) }
+
+// AllStreams is the set of all the menu's streams.
+func (m *Menu) AllStreams() parcel.Set { return parcel.SetBelow(len(m.Streams)) }

@@ -146,7 +146,7 @@ func (p *parser) line(n *yaml.Node) Line {
 
 func (p *parser) streamIndex(n *yaml.Node) int {
 	name := p.text(n, "stream")
-	declared := p.menu.StreamNames(^uint32(0))
+	declared := p.menu.StreamNames(p.menu.AllStreams())
 	at := slices.Index(declared, name)
 	if at < 0 {
 		p.failf(n, "stream %q is not declared under `streams`, which has: %s", name, cmp.Or(strings.Join(declared, ", "), "none"))

@@ -36,7 +36,7 @@ func (m *Menu) facts() map[string]string {
 		}
 	}
 	if len(m.Lines) > 0 {
-		facts["order of lines"] = strings.Join(m.LineNames(^uint64(0)), ", ") // it numbers the bits
+		facts["order of lines"] = strings.Join(m.LineNames(m.AllLines()), ", ") // it numbers the bits
 	}
 	return facts
 }

@@ -134,7 +134,7 @@ func (c *Cluster) Blocks(_ context.Context, q api.BlockQuery) (api.BlockPage, er
 func (c *Cluster) Menu(_ context.Context, version string) (api.Menu, error) {
 	for _, m := range c.run.Menus {
 		if m.Version == version {
-			return api.Menu{Version: version, Text: m.Text, Streams: m.StreamNames(^uint32(0))}, nil
+			return api.Menu{Version: version, Text: m.Text, Streams: m.StreamNames(m.AllStreams())}, nil
 		}
 	}
 	return api.Menu{}, api.ErrNotFound

@@ -17,11 +17,11 @@ func example() (Front, []parcel.Stored) {
 	f := Front{
 		Header: Header{Summary: archive.Summary{Run: 7, Block: 3, First: 90, Last: "119", Menu: "0123abcd", Level: 1}, Stream: "muons", Boards: 2},
 		Menu:   []byte("name: example\n"),
-		Sheet:  parcel.Sheet{Run: 7, Block: 3, Menu: "0123abcd", Level: 1},
+		Sheet:  parcel.Sheet{Run: 7, Block: 3, Setting: parcel.Setting{Menu: "0123abcd", Level: 1}},
 	}
 	var events []parcel.Stored
 	for _, id := range []uint64{100, 101, 110} {
-		f.Sheet.Add(parcel.Verdict{Range: ids.One(id), Outcome: parcel.Outcome{Reason: parcel.Saved, Passed: 3, Fired: 1, Streams: 1}, Held: true})
+		f.Sheet.Add(parcel.Verdict{Range: ids.One(id), Outcome: parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(3), Fired: parcel.SetOfWord(1), Streams: parcel.SetOfWord(1)}, Held: true})
 		data := event.AppendFragment(nil, 0, 7, id, 3e9, []byte("board 0."))
 		events = append(events, parcel.Stored{ID: id, Data: event.AppendFragment(data, 1, 7, id, 3e9, []byte("board 1."))})
 	}

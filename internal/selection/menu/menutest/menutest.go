@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/trigger"
 )
@@ -84,8 +85,8 @@ lines:
 
 // The bits of Text's lines and streams.
 const (
-	Hard, Soft     uint64 = 1, 2
-	Extra, Physics uint32 = 1, 2
+	Hard, Soft     parcel.Set = "\x01", "\x02"
+	Extra, Physics parcel.Set = "\x01", "\x02"
 )
 
 // Parse returns a menu that must be good.
