@@ -69,8 +69,8 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, unblocks bool) e
 	switch own, err := s.shelf.Read(r.ID, disk.Cache); {
 	case err == nil:
 		defer func() { _ = own.Close() }() // only read
-		r.Copies = append(r.Copies, disk.Unaligned{File: own})
-	case !errors.Is(err, fs.ErrNotExist):
+		r.Copies = append(r.Copies, disk.Unaligned{File: &disk.Rescue{File: own}})
+	case !errors.Is(err, fs.ErrNotExist) && !disk.Damaged(err):
 		return err
 	}
 	for i, source := range r.Copies {

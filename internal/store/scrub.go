@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"sync"
-	"syscall"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -49,7 +48,7 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look fun
 		*window = r.Window
 	}
 	switch {
-	case errors.Is(err, segment.ErrDamaged) || errors.Is(err, syscall.EIO):
+	case errors.Is(err, segment.ErrDamaged) || disk.Damaged(err):
 		s.shelf.MarkDamaged(id, err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err

@@ -134,6 +134,10 @@ func (s *Store) readSpan(request storewire.Request, buffer *disk.Buffer) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	span, err := disk.ReadSpan(f, buffer[:], request.Offset, request.Length)
+	rescue := &disk.Rescue{File: f}
+	span, err := disk.ReadSpan(rescue, buffer[:], request.Offset, request.Length)
+	if rescue.BadBlocks > 0 {
+		s.suspect(request.Segment)
+	}
 	return span, errors.Join(err, f.Close())
 }

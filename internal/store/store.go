@@ -47,7 +47,7 @@ func Run(ctx context.Context, env node.Env) error {
 	}
 	var beating sync.WaitGroup
 	defer beating.Wait()
-	beating.Go(func() { env.Heartbeats(ctx, nil, nil) })
+	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil) })
 	s.Serve(ctx, data, users)
 	return nil
 }
@@ -76,6 +76,7 @@ type Store struct {
 	account  *account.Account
 	ledgerID string // used only by the goroutine that calls the ledger
 	throttle *throttle
+	health   health
 	suspects chan segment.ID // readers found these bad
 	// diskReads and userReads hold a token for each read in progress, which keeps
 	// the disk's queue short for the live writes.
@@ -126,7 +127,7 @@ func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	running.Go(func() { s.reportToLedger(ctx) })
 	running.Go(func() { s.patrol(ctx) })
 	running.Go(func() { s.checkSuspects(ctx) })
-	chores := []func(context.Context) error{s.tend, s.deleteDoomed, s.describe, s.scrub}
+	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub}
 	for range copiers {
 		chores = append(chores, s.copyOrdered)
 	}

@@ -23,8 +23,11 @@ type FS interface {
 	Open(path string, from Source) (File, error) // for reading
 	Rename(from, to string) error
 	Remove(path string) error
-	FreeBytes() (int64, error)
+	Space() (Space, error)
 }
+
+// Space is a file system's size, and what is left of it to an ordinary user.
+type Space struct{ Bytes, FreeBytes int64 }
 
 // Source says where a file's bytes may be read from.
 type Source int
@@ -40,6 +43,8 @@ const (
 type Entry struct {
 	Name  string
 	Bytes int64
+	// Damage is why the file's size could not be read, if so.
+	Damage error
 }
 
 // File moves whole aligned blocks. A change is durable only after Sync, and if

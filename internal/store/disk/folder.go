@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,11 @@ import (
 // than direct I/O, but stage two then reads from memory, and does not delay the
 // beam's syncs (journal/disk-writes.md).
 type Folder string
+
+// spareSuffix makes a second name for a file. A name whose inode is damaged can be
+// neither removed nor replaced until the file system is checked, so the file that
+// should replace it takes the second name, and answers to the first.
+const spareSuffix = "~"
 
 func (d Folder) path(name string) string { return filepath.Join(string(d), name) }
 
@@ -32,14 +38,20 @@ func (d Folder) List(dir string) ([]Entry, error) {
 		return nil, err
 	}
 	var entries []Entry
-	for _, e := range found {
+	for i, e := range found {
+		name := strings.TrimSuffix(e.Name(), spareSuffix)
+		if name == e.Name() && i+1 < len(found) && found[i+1].Name() == name+spareSuffix {
+			continue
+		}
 		info, err := e.Info()
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
+		case Damaged(err):
+			entries = append(entries, Entry{Name: name, Damage: err})
 		case err != nil:
 			return nil, err
 		case info.Mode().IsRegular():
-			entries = append(entries, Entry{e.Name(), info.Size()})
+			entries = append(entries, Entry{Name: name, Bytes: info.Size()})
 		}
 	}
 	return entries, nil
@@ -61,7 +73,7 @@ func (d Folder) Create(path string) (File, error) {
 
 // Open opens a file for reading.
 func (d Folder) Open(path string, from Source) (File, error) {
-	f, err := d.open(path, unix.O_RDONLY)
+	f, err := d.open(d.current(path), unix.O_RDONLY)
 	if err == nil && from == Device {
 		// A file system without direct I/O refuses this, and can only be read through its cache.
 		_, _ = unix.FcntlInt(f.(file).Fd(), unix.F_SETFL, unix.O_DIRECT)
@@ -77,17 +89,44 @@ func (d Folder) open(path string, flags int) (File, error) {
 	return file{f}, nil
 }
 
+// current is the name under which a file is to be found.
+func (d Folder) current(path string) string {
+	if _, err := os.Lstat(d.path(path + spareSuffix)); err == nil {
+		return path + spareSuffix
+	}
+	return path
+}
+
+func (d Folder) inodeDamaged(path string) bool {
+	_, err := os.Lstat(d.path(path))
+	return Damaged(err)
+}
+
 // Rename replaces to, if it exists.
-func (d Folder) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d Folder) Rename(from, to string) error {
+	if to = d.current(to); d.inodeDamaged(to) && !strings.HasSuffix(to, spareSuffix) {
+		to += spareSuffix
+	}
+	return os.Rename(d.path(d.current(from)), d.path(to))
+}
 
-// Remove deletes a file.
-func (d Folder) Remove(path string) error { return os.Remove(d.path(path)) }
+// Remove deletes a file. One whose inode is damaged stays in the folder, unread.
+func (d Folder) Remove(path string) error {
+	err := os.Remove(d.path(path))
+	if err != nil && d.inodeDamaged(path) {
+		err = nil
+	}
+	if spare := d.current(path); spare != path {
+		return os.Remove(d.path(spare))
+	}
+	return err
+}
 
-// FreeBytes is the space left to an ordinary user.
-func (d Folder) FreeBytes() (int64, error) {
+// Space measures the file system.
+func (d Folder) Space() (Space, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(string(d), &stat)
-	return int64(stat.Bavail) * stat.Bsize, err
+	return Space{Bytes: int64(stat.Blocks) * stat.Frsize, FreeBytes: int64(stat.Bavail) * stat.Frsize}, err
 }
 
 type file struct{ *os.File }

@@ -114,7 +114,7 @@ func (d *Draft) admit(bytes int, event bool) error {
 func (d *Draft) fail(err error) error {
 	if err != nil && d.poison == nil {
 		d.poison = err
-		if d.shelf.room.setFailing(true) {
+		if d.shelf.room.setFailing(err) {
 			d.shelf.Log.Error("the disk refused a write; taking none until it recovers", "error", err)
 		}
 	}

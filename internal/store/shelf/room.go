@@ -3,8 +3,11 @@ package shelf
 import (
 	"errors"
 	"sync"
+	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -38,7 +41,13 @@ type room struct {
 	capacity int64 // the limit, or less if the disk is smaller
 	disk     int64 // what the file system could hold of them
 	used     int64
-	failing  bool
+	archived int64 // bytes of results and archives
+	space    disk.Space
+	growth   growth
+
+	failing   bool
+	refusal   error // the last
+	refusedAt time.Time
 }
 
 func (r *room) init(limit int64, metrics *telemetry.Set) {
@@ -50,6 +59,17 @@ func (r *room) add(bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.change(bytes)
+}
+
+// count takes note of a sealed segment's bytes, which are negative when it goes.
+func (r *room) count(kind segment.Kind, bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if kind == segment.Buffer {
+		r.change(bytes)
+	} else {
+		r.archived += bytes
+	}
 }
 
 func (r *room) change(bytes int64) {
@@ -81,11 +101,15 @@ func (r *room) take(bytes, percent int64) error {
 	return nil
 }
 
-// setFailing reports whether that is news.
-func (r *room) setFailing(failing bool) (changed bool) {
+// setFailing takes why the disk refused a write, or nil once it has taken one, and
+// reports whether that is news.
+func (r *room) setFailing(cause error) (changed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	changed, r.failing = r.failing != failing, failing
+	changed, r.failing = r.failing != (cause != nil), cause != nil
+	if r.failing {
+		r.refusal, r.refusedAt = cause, time.Now()
+	}
 	return changed
 }
 
@@ -98,14 +122,14 @@ func (r *room) isFailing() bool {
 // measureDisk shrinks the buffer to what the file system can hold, so that the
 // ledger sees the true fill and sheds in time.
 func (s *Shelf) measureDisk() {
-	free, err := s.FS.FreeBytes()
+	space, err := s.FS.Space()
 	if err != nil {
 		return // a full disk then shows as a failed write
 	}
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.disk = max(0, r.used+free-diskReserveBytes)
+	r.space, r.disk = space, max(0, r.used+space.FreeBytes-diskReserveBytes)
 	r.capacity = min(r.limit, r.disk)
 	r.change(0)
 }

@@ -13,6 +13,9 @@ import (
 // maxSalvageBytes bounds the memory for one file. Writers move on at a fraction of it.
 const maxSalvageBytes = 2 << 30
 
+// readTries is how often a file must fail to read before the fault is taken to last.
+const readTries = 4
+
 // abandoned is a Live file that a crash or a disk error left unsealed, or a damaged sealed one.
 type abandoned struct {
 	path      string
@@ -20,6 +23,7 @@ type abandoned struct {
 	name      uint64
 	fileBytes int64 // how far it may hold parcels
 	charged   int64
+	tries     int
 	sealed    bool // it stays, since only the ledger may have it deleted
 }
 
@@ -44,7 +48,7 @@ func (s *Shelf) Tend() error {
 		if err := s.probe(); err != nil {
 			return err
 		}
-		s.room.setFailing(false)
+		s.room.setFailing(nil)
 		s.Log.Info("the disk takes writes again")
 	}
 	s.mu.Lock()
@@ -54,6 +58,7 @@ func (s *Shelf) Tend() error {
 	var failures []error
 	for _, f := range files {
 		if err := s.salvage(f); err != nil {
+			f.tries++
 			s.abandon(f)
 			failures = append(failures, fmt.Errorf("salvaging %s: %w", f.path, err))
 			continue
@@ -78,8 +83,14 @@ func (s *Shelf) probe() error {
 // the old file would prove nothing: after a failed sync the kernel may go on
 // serving pages that the disk never got, even to a later process.
 func (s *Shelf) salvage(f abandoned) error {
-	data, err := s.readAll(f)
-	if errors.Is(err, fs.ErrNotExist) {
+	data, badBlocks, err := s.readAll(f)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case disk.Damaged(err) && f.tries >= readTries:
+		if !f.sealed {
+			s.corruptOpen(f.path, err) // it stays, for a start at which it can be read
+		}
 		return nil
 	}
 	if err = errors.Join(err, segment.CheckVersion(data)); err != nil {
@@ -96,26 +107,42 @@ func (s *Shelf) salvage(f abandoned) error {
 	if f.sealed {
 		return nil
 	}
-	if found.Ending == segment.Corrupt {
-		s.Metrics.Counter("damaged_segments").Add(1)
-		s.Log.Error("an open segment was corrupt; its damaged parcels are left to the other copy", "file", f.path)
+	switch {
+	case badBlocks > 0:
+		s.corruptOpen(f.path, fmt.Errorf("%d blocks cannot be read", badBlocks))
+	case found.Ending == segment.Corrupt:
+		s.corruptOpen(f.path, segment.ErrDamaged)
 	}
-	if f.path != Path(id) {
+	switch {
+	case f.path == Path(id):
+	case badBlocks > 0:
+		_ = s.FS.Rename(f.path, f.path+damagedSuffix) // or else the next start salvages it again
+	default:
 		s.remove(f.path)
 	}
 	return nil
 }
 
-func (s *Shelf) readAll(f abandoned) ([]byte, error) {
+func (s *Shelf) corruptOpen(file string, cause error) {
+	s.Metrics.Counter("damaged_segments").Add(1)
+	s.Log.Error("an open segment is damaged; its lost parcels are left to the other copy", "file", file, "cause", cause)
+}
+
+// readAll reads around bad sectors, once they have had readTries to pass.
+func (s *Shelf) readAll(f abandoned) (data []byte, badBlocks int, err error) {
 	if f.fileBytes > maxSalvageBytes {
-		return nil, fmt.Errorf("it has %d bytes, more than any writer sends", f.fileBytes)
+		return nil, 0, fmt.Errorf("it has %d bytes, more than any writer sends", f.fileBytes)
 	}
 	file, err := s.FS.Open(f.path, disk.Cache)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	data, err := disk.ReadSpan(file, disk.Aligned(int(f.fileBytes)), 0, int(f.fileBytes))
-	return data, errors.Join(err, file.Close())
+	rescue := &disk.Rescue{File: file}
+	if f.tries >= readTries {
+		file = rescue
+	}
+	data, err = disk.ReadSpan(file, disk.Aligned(int(f.fileBytes)), 0, int(f.fileBytes))
+	return data, rescue.BadBlocks, errors.Join(err, file.Close())
 }
 
 func (s *Shelf) rewrite(f abandoned, found segment.Salvaged) (segment.ID, error) {

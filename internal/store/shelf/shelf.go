@@ -6,11 +6,14 @@
 //	ID.seg        sealed; synced before it got this name
 //	NAME-x.open   a writer's buffer segment; salvaged after a crash
 //	NAME-x.tmp    anything else being written; removed after a crash
+//	*.damaged     an open segment with bad sectors, whose readable parcels were salvaged
 package shelf
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"path"
@@ -23,7 +26,7 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-const sealedSuffix, openSuffix, scratchSuffix = ".seg", ".open", ".tmp"
+const sealedSuffix, openSuffix, scratchSuffix, damagedSuffix = ".seg", ".open", ".tmp", ".damaged"
 
 // Path is where a sealed segment lies in a store's folder.
 func Path(id segment.ID) string { return path.Join(id.Kind.String(), id.String()+sealedSuffix) }
@@ -96,8 +99,10 @@ func (s *Shelf) load(dir string) error {
 			s.enter(id)
 			s.Observer.Found(id)
 			if e.Bytes < id.Bytes {
-				s.damaged(id)
+				s.MarkDamaged(id, cmp.Or(e.Damage, io.ErrUnexpectedEOF))
 			}
+		case isOpen && e.Damage != nil:
+			s.corruptOpen(file, e.Damage) // it stays, for a start at which it can be read
 		case isOpen:
 			s.room.add(e.Bytes)
 			s.Observer.Opened(file)
@@ -115,8 +120,8 @@ func (s *Shelf) load(dir string) error {
 func (s *Shelf) enter(id segment.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.sealed[id] && id.Kind == segment.Buffer {
-		s.room.add(id.Bytes)
+	if !s.sealed[id] {
+		s.room.count(id.Kind, id.Bytes)
 	}
 	s.sealed[id] = true
 }
@@ -197,9 +202,7 @@ func (s *Shelf) Delete(id segment.ID, doomed func(segment.ID) bool) error {
 		s.mu.Lock()
 		delete(s.sealed, id)
 		s.mu.Unlock()
-		if id.Kind == segment.Buffer {
-			s.room.add(-id.Bytes)
-		}
+		s.room.count(id.Kind, -id.Bytes)
 	}
 	s.Observer.Deleted(id)
 	return nil

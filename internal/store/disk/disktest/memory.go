@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/store/disk"
 )
 
-const sectorBytes = 512
+const sectorBytes, diskBytes = 512, 1 << 40
 
 // Op is a kind of change to the disk.
 type Op string
@@ -60,7 +60,8 @@ func (c change) apply(names map[string]*inode) {
 
 type inode struct {
 	data, stored []byte
-	dirty        map[int]bool // sectors
+	dirty        map[int]bool    // sectors
+	bad          map[int64]error // by offset
 }
 
 // store returns the file as it is on disk if the dirty sectors that lands picks get there.
@@ -80,7 +81,7 @@ func resize(b []byte, size int) []byte {
 
 // New returns an empty disk.
 func New() *Memory {
-	return &Memory{free: 1 << 40, names: make(map[string]*inode), durable: make(map[string]*inode)}
+	return &Memory{free: diskBytes, names: make(map[string]*inode), durable: make(map[string]*inode)}
 }
 
 // SetHook has hook called before each change, which fails if it returns an
@@ -91,11 +92,22 @@ func (m *Memory) SetHook(hook func(Op) error) {
 	m.hook = hook
 }
 
-// SetFree sets what FreeBytes returns.
+// SetFree sets the free space.
 func (m *Memory) SetFree(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.free = bytes
+}
+
+// Spoil makes every read that covers an offset of a file fail with cause.
+func (m *Memory) Spoil(name string, offset int64, cause error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.names[name]
+	if n.bad == nil {
+		n.bad = map[int64]error{}
+	}
+	n.bad[offset] = cause
 }
 
 // PowerCut returns a disk as this one could be found if power went now: it has
@@ -204,11 +216,11 @@ func (m *Memory) Open(name string, _ disk.Source) (disk.File, error) {
 	return file{m, m.names[name]}, nil
 }
 
-// FreeBytes is what SetFree set.
-func (m *Memory) FreeBytes() (int64, error) {
+// Space has the free bytes that SetFree set.
+func (m *Memory) Space() (disk.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.free, nil
+	return disk.Space{Bytes: diskBytes, FreeBytes: m.free}, nil
 }
 
 type file struct {
@@ -225,6 +237,11 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	defer f.m.mu.Unlock()
 	if !aligned(p, offset) {
 		return 0, syscall.EINVAL
+	}
+	for at, cause := range f.bad {
+		if at >= offset && at < offset+int64(len(p)) {
+			return 0, cause
+		}
 	}
 	if n := copy(p, f.data[min(int(offset), len(f.data)):]); n < len(p) {
 		return n, io.EOF

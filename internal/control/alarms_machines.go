@@ -1,0 +1,80 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+func init() { rules = append(rules, diskAlarms) }
+
+// flagged is the nodes of these roles that have set a gauge, and their heartbeats.
+// Those written off or retired are nobody's concern.
+func (o *observation) flagged(gauge string, roles ...site.Role) (names []string, pulses []pulse) {
+	for _, role := range roles {
+		for n, p := range o.live(role) {
+			if n.Standing == api.Present && p.gauge(gauge) > 0 {
+				names, pulses = append(names, n.Name), append(pulses, p)
+			}
+		}
+	}
+	return names, pulses
+}
+
+// blame raises an alarm against nodes, if there are any, and adds them to its message.
+func (o *observation) blame(names []string, alarm api.Alarm) {
+	if len(names) > 0 {
+		alarm.Parties, alarm.Message = api.Parties(api.PartyNode, names...), alarm.Message+": "+someOf(names)
+		o.raise(alarm)
+	}
+}
+
+func diskAlarms(o *observation) {
+	const makeRoom = "Add stores, or free space on their disks. Never delete segment files by hand."
+	full, _ := o.flagged("disk_full", site.Store)
+	failing, _ := o.flagged("disk_refusing", site.Store)
+	racks := map[int]bool{}
+	for n := range o.live(site.Store) {
+		if n.Standing == api.Present && !slices.Contains(full, n.Name) && !slices.Contains(failing, n.Name) {
+			racks[n.Rack] = true
+		}
+	}
+	severity, effect := api.Warning, ""
+	if len(racks) < 2 {
+		severity, effect = api.Critical, ", so events cannot be stored on two racks"
+	}
+	losing := len(racks) < 2 && o.Rates.DeadTime > 0
+	o.blame(full, api.Alarm{Name: "store_full", Severity: severity, Losing: losing, Message: "Disk full" + effect, Action: makeRoom})
+	o.blame(failing, api.Alarm{
+		Name: "store_failing", Severity: severity, Losing: losing, Message: "Disk refusing writes" + effect,
+		Action: "The store's log has the error, and it tries again by itself. If that lasts, `kestrel node retire` it and replace the disk.",
+	})
+
+	filling, pulses := o.flagged("disk_filling", site.Store)
+	free, soonest := math.Inf(1), math.Inf(1)
+	for _, p := range pulses {
+		free = min(free, p.gauge("disk_free_bytes"))
+		if in := p.gauge("disk_full_in_s"); in > 0 {
+			soonest = min(soonest, in)
+		}
+	}
+	if len(filling) > 0 {
+		message := fmt.Sprintf("Disk filling, with as little as %s left", humanize.IBytes(uint64(free)))
+		if soonest < 1e6 {
+			message += fmt.Sprintf(", or %v at this pace", time.Duration(math.Ceil(soonest))*time.Second)
+		}
+		o.blame(filling, api.Alarm{Name: "store_filling", Severity: api.Warning, Message: message, Action: makeRoom})
+	}
+
+	damaged, _ := o.flagged("disk_damage", site.Store)
+	o.blame(damaged, api.Alarm{
+		Name: "store_damage", Severity: api.Warning, Message: "Damaged or unreadable files found",
+		Action: "They are repaired from the other copy, and the store's log names them. If this recurs, `kestrel node retire` the store and replace its disk.",
+	})
+}

@@ -1,0 +1,48 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+type levels = map[string]float64
+
+// observeMachines has one node of the role for each set of gauges, each in a rack of its own.
+func observeMachines(role site.Role, nodes ...levels) *observation {
+	o := &observation{Status: &api.Status{}}
+	for i, gauges := range nodes {
+		o.Nodes = append(o.Nodes, api.NodeStatus{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Rack: i, Standing: api.Present, Alive: true})
+		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &api.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
+	}
+	return o
+}
+
+func TestDiskAlarmsNameTheStore(t *testing.T) {
+	for want, nodes := range map[string][]levels{
+		"": {nil, nil, nil},
+		"warning store_full [store-1] Disk full: store-1":                                                            {nil, {"disk_full": 1}, nil},
+		"critical store_full [store-0 store-2] Disk full, so events cannot be stored on two racks: store-0, store-2": {{"disk_full": 1}, nil, {"disk_full": 1}},
+		"warning store_failing [store-2] Disk refusing writes: store-2":                                              {nil, nil, {"disk_refusing": 1}},
+		"warning store_damage [store-0] Damaged or unreadable files found: store-0":                                  {{"disk_damage": 1}, nil, nil},
+		"warning store_filling [store-0] Disk filling, with as little as 1.0 GiB left, or 2h0m0s at this pace: store-0": {
+			{"disk_filling": 1, "disk_free_bytes": 1 << 30, "disk_full_in_s": 7200}, nil, nil,
+		},
+	} {
+		o := observeMachines(site.Store, nodes...)
+		diskAlarms(o)
+		if got := describeRaised(o); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func describeRaised(o *observation) (text string) {
+	for _, a := range o.raised {
+		text += fmt.Sprint(a.Severity, " ", a.Name, " ", a.Parties, " ", a.Message)
+	}
+	return text
+}

@@ -1,0 +1,53 @@
+package store_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/storetest"
+)
+
+func TestCopiesWithBadSectorsMendEachOther(t *testing.T) {
+	for _, cause := range []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EUCLEAN, syscall.EBADMSG} {
+		t.Run(fmt.Sprint(int(cause)), func(t *testing.T) {
+			t.Parallel()
+			var disks []*disktest.Memory
+			ledger := new(fakeLedger)
+			c := storetest.Start(t, 2, ledger.join, memoryDisks(&disks))
+			id, _ := put(t, c, segment.Archive, 60)
+			for i := range 2 {
+				disks[i].Spoil(shelf.Path(id), int64(100_000+200_000*i), cause)
+				ledger.order(i, api.StoreOrders{Scrub: 5})
+				if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) {
+					t.Fatalf("after the scrub: %+v", r)
+				}
+				eventually(t, "the damage shows", func() bool { return c.Metrics(i).Gauge("disk_damage").Value() == 1 })
+			}
+			ledger.order(0, copyOrder(id, c.Nodes[1]))
+			ledger.await(t, 0, "the mended copy is offered", offers)
+			if got, err := scan(c.Client(), id, []string{"store-0"}, nil); err != nil || len(got) != 180 {
+				t.Errorf("read %d events: %v", len(got), err)
+			}
+		})
+	}
+}
+
+// A link to itself cannot be opened, as a damaged inode cannot.
+func TestCopyThatCannotBeOpenedIsReplaced(t *testing.T) {
+	c, ledger, id, file := twoCopies(t, segment.Archive)
+	path := c.Path(0, id)
+	if os.Remove(path) != nil || os.Symlink(filepath.Base(path), path) != nil {
+		t.Fatal("cannot spoil the file")
+	}
+	ledger.order(0, api.StoreOrders{Scrub: 1})
+	ledger.await(t, 0, "the damage is reported", damage)
+	ledger.order(0, copyOrder(id, c.Nodes[1]))
+	holds(t, path, file)
+}
