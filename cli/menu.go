@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -36,7 +36,7 @@ var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
 // menuText finds the menu that an argument stands for. Its version is set only
 // if it is a stored one.
 func (o *options) menuText(ctx context.Context, argument string) (api.Menu, error) {
-	text, fileErr := os.ReadFile(argument)
+	text, fileErr := yamlfile.ReadFile(argument)
 	version := argument
 	switch {
 	case fileErr == nil:

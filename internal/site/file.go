@@ -1,31 +1,28 @@
 package site
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
 // file is the YAML form of a site.
 type file struct {
-	Dir         string    `yaml:"dir"`
-	Credentials string    `yaml:"credentials"`
-	Racks       int       `yaml:"racks,omitempty"`
+	Dir         string `yaml:"dir"`
+	Credentials string `yaml:"credentials"`
+	Racks       int    `yaml:"racks,omitempty"`
+	stated      `yaml:",inline"`
 	Readout     []group   `yaml:"readout"`
 	Farm        []group   `yaml:"farm"`
 	Store       []group   `yaml:"store"`
 	Control     []group   `yaml:"control"`
-	Scenario    yaml.Node `yaml:"scenario"`
+	Scenario    yaml.Node `yaml:"scenario,omitempty"`
 }
 
 // group is one entry of a role's list: like nodes on one or more hosts.
@@ -35,25 +32,15 @@ type group struct {
 	Port    int    `yaml:"port,omitempty"`
 	Rack    *int   `yaml:"rack,omitempty"`
 	Workers int    `yaml:"workers,omitempty"`
-	line    int
+	// These are for readouts.
+	Boards        int     `yaml:"boards,omitempty"`
+	FragmentBytes float64 `yaml:"fragment_bytes,omitempty"`
 }
 
-var groupKeys = []string{"hosts", "nodes", "port", "rack", "workers"}
-
-// UnmarshalYAML takes a bare host pattern or a mapping, and notes its line.
-func (g *group) UnmarshalYAML(n *yaml.Node) error {
-	g.line = n.Line
-	if n.Kind == yaml.ScalarNode {
-		g.Hosts = n.Value
-		return nil
-	}
-	for i := 0; n.Kind == yaml.MappingNode && i < len(n.Content); i += 2 {
-		if key := n.Content[i]; !slices.Contains(groupKeys, key.Value) {
-			return fmt.Errorf("line %d: unknown key %q (known: %s)", key.Line, key.Value, strings.Join(groupKeys, ", "))
-		}
-	}
-	type plain group
-	return n.Decode((*plain)(g))
+// SetShort takes a bare host pattern.
+func (g *group) SetShort(text string) error {
+	g.Hosts = text
+	return nil
 }
 
 func (f *file) groups() map[Role]*[]group {
@@ -62,7 +49,7 @@ func (f *file) groups() map[Role]*[]group {
 
 // Load reads a site file. Paths in it are relative to the file's folder.
 func Load(path string) (*Site, error) {
-	text, err := os.ReadFile(path)
+	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -76,16 +63,22 @@ func Parse(path string, text []byte) (*Site, error) {
 		return nil, err
 	}
 	f := file{Dir: ".", Credentials: "credentials", Racks: 3}
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&f); err != nil && !errors.Is(err, io.EOF) {
+	document, err := yamlfile.Document(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	s := &Site{Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}
+	lines := yamlfile.Lines{}
+	if err := lines.Decode(document.Content[0], "", &f); err != nil {
+		return nil, fmt.Errorf("%s: %w%s", path, err, yamlfile.PasteHint(text))
+	}
+	if p := f.BoardProgram; p != nil && len(*p) > 0 && strings.ContainsRune((*p)[0], filepath.Separator) {
+		(*p)[0] = resolve(base, (*p)[0])
+	}
+	s := &Site{stated: f.stated, Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}
 	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {
 		return nil, err
 	}
-	if err := s.layOut(&f); err != nil {
+	if err := s.layOut(&f, lines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, nil
@@ -126,13 +119,21 @@ func (s *Site) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := file{Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
-	if err := f.Scenario.Encode(s.Scenario); err != nil {
-		return err
+	f := file{stated: s.stated, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
+	if s.Synthetic() {
+		if err := f.Scenario.Encode(s.Scenario); err != nil {
+			return err
+		}
+	} else {
+		f.stated = s.stateAll()
 	}
 	groups := f.groups()
 	for _, n := range s.Nodes {
-		*groups[n.Role] = append(*groups[n.Role], group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers})
+		g := group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers}
+		if n.Role == Readout && n.Index < len(s.cabling) {
+			g.Boards, g.FragmentBytes = s.cabling[n.Index].boards, s.cabling[n.Index].fragmentBytes
+		}
+		*groups[n.Role] = append(*groups[n.Role], g)
 	}
 	text, err := yaml.Marshal(&f)
 	if err != nil {

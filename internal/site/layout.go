@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 // layout numbers the nodes of a file and gives out default ports and racks.
 type layout struct {
-	racks int
-	ports portMap
-	nodes []Node
-	count map[Role]int
+	racks   int
+	ports   portMap
+	nodes   []Node
+	cabling []cable // by readout
+	count   map[Role]int
 	// rackOf keeps a machine in one rack, so that "two racks" never means one disk.
 	rackOf map[string]int
 	// turn counts the machines of each role that took a default rack.
@@ -19,7 +22,7 @@ type layout struct {
 }
 
 // layOut fills in s.Nodes from the file, and makes the scenario's cluster agree.
-func (s *Site) layOut(f *file) error {
+func (s *Site) layOut(f *file, lines yamlfile.Lines) error {
 	if f.Racks < 1 {
 		return errors.New("racks must be at least 1")
 	}
@@ -32,16 +35,16 @@ func (s *Site) layOut(f *file) error {
 	}
 	// Where roles share hosts, stores and control choose the racks: they need the spread.
 	for _, role := range []Role{Store, Control, Readout, Farm} {
-		for _, g := range *groups[role] {
+		for i, g := range *groups[role] {
 			if err := l.add(role, g); err != nil {
-				return fmt.Errorf("line %d: %w", g.line, err)
+				return lines.Errorf(fmt.Sprintf("%s[%d]", role, i), "%v", err)
 			}
 		}
 	}
 	slices.SortStableFunc(l.nodes, func(a, b Node) int { return slices.Index(Roles, a.Role) - slices.Index(Roles, b.Role) })
 	s.Nodes = l.nodes
 	if role, err := s.check(); err != nil {
-		return fmt.Errorf("line %d: %w", (*groups[role])[0].line, err)
+		return lines.Errorf(string(role)+"[0]", "%v", err)
 	}
 	c := &s.Scenario.Cluster
 	c.Readout, c.Farm, c.Store, c.Control = l.count[Readout], l.count[Farm], l.count[Store], l.count[Control]
@@ -49,14 +52,19 @@ func (s *Site) layOut(f *file) error {
 	for _, n := range s.Nodes {
 		c.Racks = max(c.Racks, n.Rack+1)
 	}
-	assignBoards(s.Nodes[:c.Readout], s.Scenario.BoardBytes())
-	return nil
+	if slices.ContainsFunc(l.cabling, func(c cable) bool { return c != cable{} }) {
+		s.cabling = l.cabling
+	}
+	return s.configure(lines)
 }
 
 func (l *layout) add(role Role, g group) error {
 	hosts, err := expandHosts(g.Hosts)
 	if err != nil {
 		return err
+	}
+	if role != Readout && (g.Boards != 0 || g.FragmentBytes != 0) {
+		return errors.New("only readouts have boards")
 	}
 	each := 1
 	if g.Nodes != nil {
@@ -73,6 +81,9 @@ func (l *layout) add(role Role, g group) error {
 			}
 			if err := l.place(n, g.Rack); err != nil {
 				return err
+			}
+			if role == Readout {
+				l.cabling = append(l.cabling, cable{g.Boards, g.FragmentBytes})
 			}
 		}
 	}
@@ -110,9 +121,6 @@ func (l *layout) place(n Node, rack *int) (err error) {
 func (s *Site) check() (Role, error) {
 	if n := len(s.Of(Control)); n != 1 && n != 3 && n != 5 {
 		return Control, fmt.Errorf("control needs 1, 3 or 5 nodes, not %d", n)
-	}
-	if n, boards := len(s.Of(Readout)), s.Scenario.Detector.Boards; n > boards {
-		return Readout, fmt.Errorf("%d readouts are more than the detector's %d boards", n, boards)
 	}
 	stores := s.Of(Store)
 	if !slices.ContainsFunc(stores, func(n Node) bool { return n.Rack != stores[0].Rack }) {

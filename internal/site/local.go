@@ -32,6 +32,7 @@ func Local(sc scenario.Scenario, dir string) *Site {
 			s.Nodes = append(s.Nodes, n)
 		}
 	}
-	assignBoards(s.Nodes[:c.Readout], sc.BoardBytes())
+	s.Config = ConfigOf(sc)
+	assignBoards(s.Nodes[:c.Readout], s.FragmentBytes)
 	return s
 }

@@ -84,8 +84,11 @@ func IsLoopback(host string) bool {
 type Site struct {
 	// Nodes is ordered by role, as in Roles, and then by index.
 	Nodes []Node
-	// Scenario gives the detector, the buffer sizes and the generator's mix.
+	Config
+	// Scenario is for the synthetic detector and the harness. No node reads it.
 	Scenario scenario.Scenario
+	stated   stated
+	cabling  []cable // by readout; nil if the file states none
 	// Dir holds one folder for each node on this machine.
 	Dir string
 	// Credentials is the folder of certificates and keys.

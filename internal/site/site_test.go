@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/harness/scenario"
 )
@@ -59,21 +60,28 @@ func TestLargeSite(t *testing.T) {
 
 func TestErrorsNameTheLine(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
-		{"workers: 8", "wokers: 8", `line 7: unknown key "wokers"`},
+		{"workers: 8", "wokers: 8", "line 7: farm[0].wokers: unknown key"},
 		{"dir:", "folder:", "line 1"},
+		{"scenario:", "---\nscenario:", "line 13: a second document"},
+		{"    nodes: 2", "\tnodes: 2", "line 6 is indented with a tab"},
+		{"nodes: 2", "nodes:\u00a02", "line 6 has a no-break space"},
+		{"nodes: 2", "boards: 2", "line 5: farm[0]: only readouts"},
+		{"dir:", "boards: 5000\ndir:", "line 1: boards: 5000 is not between"},
+		{"ro[000-479].example", "{hosts: a, boards: 2}\n  - b", "readout-1 lacks `boards`"},
+		{"dir:", "event_bytes: 16000\ndir:", "the synthetic detector does not fit"},
 		{"nodes: 2", "nodes: two", "line 6"},
-		{"nodes: 2", "nodes: 0", "line 5: nodes must be"},
-		{"[000-479]", "[479-0]", "line 3: host pattern"},
-		{"[000-479]", "[0-480]", "line 3: 481 readouts"},
-		{"[000-479]", "[0-2000000000]", "line 3: host pattern"},
-		{"ro[000-479].example", "0.0.0.0", "line 3: host 0.0.0.0 is every address"},
-		{"ro[000-479].example", "ro.example:9000", `line 3: "ro.example:9000" is not a host`},
-		{"farm[0-239].example", "localhost", "line 5: farm-0 on localhost"},
-		{"store[0-2].", "store[0-1].", "line 12: control needs 1, 3 or 5"},
-		{`"10.0.0.[7,9]", rack: 5, port: 9000`, "store0.example, port: 11402", "line 10: store-30 and store-0 overlap"},
-		{`"10.0.0.[7,9]"`, "store0.example", "line 10: store0.example cannot be in rack 5"},
-		{"port: 9000", "port: 65535", "line 10: port 65535"},
-		{"store[0-29].example", "{hosts: s.example, nodes: 6, rack: 5}", "line 9: stores must be in at least two racks"},
+		{"nodes: 2", "nodes: 0", "line 5: farm[0]: nodes must be"},
+		{"[000-479]", "[479-0]", "line 3: readout[0]: host pattern"},
+		{"[000-479]", "[0-480]", "line 3: readout[0]: 481 readouts"},
+		{"[000-479]", "[0-2000000000]", "line 3: readout[0]: host pattern"},
+		{"ro[000-479].example", "0.0.0.0", "line 3: readout[0]: host 0.0.0.0 is every address"},
+		{"ro[000-479].example", "ro.example:9000", `line 3: readout[0]: "ro.example:9000" is not a host`},
+		{"farm[0-239].example", "localhost", "line 5: farm[0]: farm-0 on localhost"},
+		{"store[0-2].", "store[0-1].", "line 12: control[0]: control needs 1, 3 or 5"},
+		{`"10.0.0.[7,9]", rack: 5, port: 9000`, "store0.example, port: 11402", "line 10: store[1]: store-30 and store-0 overlap"},
+		{`"10.0.0.[7,9]"`, "store0.example", "line 10: store[1]: store0.example cannot be in rack 5"},
+		{"port: 9000", "port: 65535", "line 10: store[1]: port 65535"},
+		{"store[0-29].example", "{hosts: s.example, nodes: 6, rack: 5}", "line 9: store[0]: stores must be in at least two racks"},
 		{"rate: 200000", "rat: 200000", "line 14"},
 		{"\n  rate: 200000", " absent.yaml", "line 13"},
 		{"  - ro[000-479].example", "", "no readout nodes"},
@@ -135,6 +143,45 @@ func TestBoardsAreCoveredAndBalanced(t *testing.T) {
 		if next != len(sizes) {
 			t.Fatalf("%d readouts cover %d boards", count, next)
 		}
+	}
+}
+
+// The sizes here are ones that the synthetic detector cannot make.
+func TestASiteStatesItsOwnDetector(t *testing.T) {
+	s := parse(t, `
+board_program: [bin/driver, --fast]
+rate: 3e6
+readout_buffer: 500ms
+buffer_bytes: 1 TiB
+readout:
+  - {hosts: "ro[0-1]", boards: 010, fragment_bytes: 40}
+  - {hosts: calo, boards: 1, fragment_bytes: 60000}
+farm: [farm]
+store: [{hosts: a, rack: 010}, b]
+control: [a]
+`)
+	want := Config{
+		FragmentBytes: append(slices.Repeat([]float64{40}, 20), 60000), Rate: 3e6, PeakRate: 3e6, ReadoutBuffer: 500 * time.Millisecond,
+		Block: time.Second, BufferBytes: 1 << 40, SpillBytes: 8 << 30, BoardProgram: []string{"/etc/kestrel/bin/driver", "--fast"},
+	}
+	if calo := s.Nodes[2]; !reflect.DeepEqual(s.Config, want) || calo.FirstBoard != 20 || s.EventBytes() != 60800 || s.Of(Store)[0].Rack != 10 {
+		t.Errorf("got %+v and %+v", s.Config, s.Nodes)
+	}
+	path := filepath.Join(t.TempDir(), FileName)
+	if err := s.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if again, err := Load(path); err != nil || !reflect.DeepEqual(again.Config, want) || !slices.Equal(again.Nodes, s.Nodes) {
+		t.Errorf("saved and loaded, it is %+v: %v", again, err)
+	}
+	if none := parse(t, "board_program: none\n"+large); none.Synthetic() || len(none.BoardProgram) != 0 {
+		t.Errorf("none is %q", none.BoardProgram)
+	}
+}
+
+func TestAnEndlessFileIsRefused(t *testing.T) {
+	if _, err := Load("/dev/zero"); err == nil || !strings.Contains(err.Error(), "longer than the limit of 4 MiB") {
+		t.Errorf("got %v", err)
 	}
 }
 

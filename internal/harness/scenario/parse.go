@@ -1,12 +1,10 @@
 package scenario
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 
@@ -16,7 +14,7 @@ import (
 // Load reads a scenario file. Relative paths under `signal` are taken from
 // the file's folder, and made absolute for the nodes.
 func Load(path string) (Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return Scenario{}, err
 	}
@@ -45,49 +43,36 @@ func Parse(name string, text []byte) (Scenario, error) {
 	return s, nil
 }
 
-func parse(text []byte) (Scenario, error) {
-	s, found := Default(), false
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	for {
-		var document yaml.Node
-		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return s, nil
-		} else if err != nil {
-			return s, fmt.Errorf("%w%s", yamlfile.SyntaxError(err), pasteHint(text))
-		}
-		if len(document.Content) == 0 || isNull(document.Content[0]) {
-			continue
-		}
-		if found {
-			return s, fmt.Errorf("line %d: a second document begins; a file holds one scenario", document.Line)
-		}
-		if err := s.UnmarshalYAML(document.Content[0]); err != nil {
-			return s, err
-		}
-		found = true
+func parse(text []byte) (s Scenario, err error) {
+	document, err := yamlfile.Document(text)
+	if errors.Is(err, yamlfile.ErrEmpty) {
+		return s, fmt.Errorf("%w; a scenario of all defaults is written {}", err)
+	} else if err != nil {
+		return s, err
 	}
+	if err := s.UnmarshalYAML(document.Content[0]); err != nil {
+		return s, fmt.Errorf("%w%s", err, yamlfile.PasteHint(text))
+	}
+	return s, nil
 }
 
-// pasteHint points out what copying from a web page leaves in a file, which YAML's
-// own messages do not make plain.
-func pasteHint(text []byte) string {
-	for i, line := range bytes.Split(text, []byte("\n")) {
-		switch line, _, _ = bytes.Cut(line, []byte("#")); {
-		case bytes.HasPrefix(line, []byte("```")):
-			return fmt.Sprintf("; remove the Markdown fence on line %d", i+1)
-		case bytes.ContainsRune(line, '\u00a0'):
-			return fmt.Sprintf("; line %d has a no-break space, which YAML does not take for a space", i+1)
-		}
+// SetShort takes `none`.
+func (m *Mix) SetShort(text string) error {
+	if m.None = strings.EqualFold(text, "none"); !m.None {
+		return fmt.Errorf("%q is neither none nor shares such as {saved: 0.001}", text)
 	}
-	return ""
+	return nil
 }
+
+// SetDefaults makes a phase run at the scenario's rate.
+func (p *Phase) SetDefaults() { p.Rate = 1 }
 
 // UnmarshalYAML fills in defaults and checks limits, so that a scenario inside
 // another file is read exactly as one on its own.
 func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
 	*s = Default()
-	lines := lines{}
-	if err := lines.decode(node, "", s); err != nil {
+	lines := yamlfile.Lines{}
+	if err := lines.Decode(node, "", s); err != nil {
 		return err
 	}
 	return s.check(lines)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"time"
 	"unicode/utf16"
+
+	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 const sample = `# A comment.
@@ -57,8 +60,11 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
-func TestEmptyFileIsTheDefault(t *testing.T) {
-	got, err := Parse("empty", []byte("# nothing\n"))
+func TestOnlyAnEmptyMapIsTheDefault(t *testing.T) {
+	if _, err := Parse("empty", []byte("# nothing\n")); !errors.Is(err, yamlfile.ErrEmpty) {
+		t.Errorf("a file with no keys, as a failed download leaves it, gave %v", err)
+	}
+	got, err := Parse("empty", []byte("{}"))
 	if err != nil || !reflect.DeepEqual(got, Default()) || got.Check() != nil {
 		t.Fatalf("got %+v, %v", got, err)
 	}

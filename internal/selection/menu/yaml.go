@@ -1,10 +1,8 @@
 package menu
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"regexp"
 	"slices"
@@ -28,23 +26,11 @@ func (r *reader) failf(at *yaml.Node, format string, args ...any) {
 
 // loadDocument returns the text's only document.
 func loadDocument(text []byte) (*yaml.Node, error) {
-	var found *yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		document := new(yaml.Node)
-		switch err := decoder.Decode(document); {
-		case errors.Is(err, io.EOF) && found == nil:
-			return nil, errors.New("the menu is empty; one that is meant to reject everything says `name: none`")
-		case errors.Is(err, io.EOF):
-			return found, nil
-		case err != nil:
-			return nil, yamlfile.SyntaxError(err)
-		case len(document.Content) == 0 || resolve(document.Content[0]) == nil:
-		case found != nil:
-			return nil, fmt.Errorf("line %d: a second document begins; a file holds one menu", document.Line)
-		default:
-			found = document
-		}
+	document, err := yamlfile.Document(text)
+	if errors.Is(err, yamlfile.ErrEmpty) {
+		return nil, errors.New("the menu is empty; one that is meant to reject everything says `name: none`")
 	}
+	return document, err
 }
 
 // resolve follows an alias, and makes nil of a null.

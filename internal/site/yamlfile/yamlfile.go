@@ -1,15 +1,83 @@
-// Package yamlfile words the YAML library's errors for the people who write menus and scenarios.
+// Package yamlfile reads the YAML that people write: site files, scenarios and menus.
+// Its errors name the line and the cause.
 package yamlfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 
 	"go.yaml.in/yaml/v4"
 )
 
-// SyntaxError makes the library's error begin with its line, if it has one.
-func SyntaxError(err error) error {
+// MaxBytes is the size of the largest file. Parsing takes up to a hundred times as much memory.
+const MaxBytes = 4 << 20
+
+// ErrEmpty means that a text has nothing but comments and space.
+var ErrEmpty = errors.New("the file is empty")
+
+var errTooLong = fmt.Errorf("the file is longer than the limit of %d MiB", MaxBytes>>20)
+
+// ReadFile is os.ReadFile that reads no further than the limit.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	text, err := io.ReadAll(io.LimitReader(file, MaxBytes+1))
+	if len(text) > MaxBytes {
+		return nil, fmt.Errorf("%s: %w", path, errTooLong)
+	}
+	return text, err
+}
+
+// Document parses a text's only document, whose Content[0] is its root.
+func Document(text []byte) (*yaml.Node, error) {
+	if len(text) > MaxBytes {
+		return nil, errTooLong
+	}
+	var found *yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		document := new(yaml.Node)
+		switch err := decoder.Decode(document); {
+		case errors.Is(err, io.EOF) && found == nil:
+			return nil, ErrEmpty
+		case errors.Is(err, io.EOF):
+			return found, nil
+		case err != nil:
+			return nil, fmt.Errorf("%w%s", syntaxError(err), PasteHint(text))
+		case len(document.Content) == 0 || isNull(document.Content[0]):
+		case found != nil:
+			return nil, fmt.Errorf("line %d: a second document begins; a file holds only one", document.Line)
+		default:
+			found = document
+		}
+	}
+}
+
+// PasteHint points out what an editor or a web page has left in a text, which
+// YAML's own messages do not make plain. It is to be appended to an error.
+func PasteHint(text []byte) string {
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		line, _, _ = bytes.Cut(line, []byte("#"))
+		content := bytes.TrimLeft(line, " \t")
+		switch {
+		case bytes.HasPrefix(line, []byte("```")):
+			return fmt.Sprintf("; remove the Markdown fence on line %d", i+1)
+		case bytes.ContainsRune(line, '\u00a0'):
+			return fmt.Sprintf("; line %d has a no-break space, which YAML does not take for a space", i+1)
+		case len(bytes.TrimSpace(content)) > 0 && bytes.ContainsRune(line[:len(line)-len(content)], '\t'):
+			return fmt.Sprintf("; line %d is indented with a tab, and YAML needs spaces", i+1)
+		}
+	}
+	return ""
+}
+
+// syntaxError makes the library's error begin with its line, if it has one.
+func syntaxError(err error) error {
 	var load *yaml.LoadError
 	if !errors.As(err, &load) || load.Mark.Line == 0 {
 		return err
@@ -19,3 +87,5 @@ func SyntaxError(err error) error {
 	}
 	return fmt.Errorf("line %d: %s", load.Mark.Line, load.Message)
 }
+
+func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }

@@ -1,4 +1,4 @@
-package scenario
+package yamlfile
 
 import (
 	"fmt"
@@ -10,17 +10,15 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
-
-	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
-// lines maps each key that a file gives, such as "steps[2].count", to its
+// Lines maps each key that a file gives, such as "steps[2].count", to its
 // line. The YAML library's own decoding keeps no positions for later checks.
-type lines map[string]int
+type Lines map[string]int
 
-// errorf blames a key, on its own line or else on that of the nearest map
+// Errorf blames a key, on its own line or else on that of the nearest map
 // around it that the file gives.
-func (l lines) errorf(key, format string, args ...any) error {
+func (l Lines) Errorf(key, format string, args ...any) error {
 	message := fmt.Sprintf(format, args...)
 	if key != "" {
 		message = key + ": " + message
@@ -35,10 +33,15 @@ func (l lines) errorf(key, format string, args ...any) error {
 	}
 }
 
-func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }
+// Short is a map or a list that may also be written as one value.
+type Short interface{ SetShort(text string) error }
 
-// decode stores node in what target points to, leaving alone what node omits.
-func (l lines) decode(node *yaml.Node, key string, target any) error {
+// Defaulted is an item of a list whose defaults are not zero.
+type Defaulted interface{ SetDefaults() }
+
+// Decode stores node in what target points to, leaving alone what node omits.
+// Keys are the fields' yaml tags, and a yaml.Node takes anything as it is.
+func (l Lines) Decode(node *yaml.Node, key string, target any) error {
 	if _, known := l[key]; !known {
 		l[key] = node.Line
 	}
@@ -46,9 +49,13 @@ func (l lines) decode(node *yaml.Node, key string, target any) error {
 		node = node.Alias
 	}
 	value := reflect.ValueOf(target).Elem()
-	if mix, ok := target.(*Mix); ok && node.Kind == yaml.ScalarNode && !isNull(node) {
-		if mix.None = strings.EqualFold(node.Value, "none"); !mix.None {
-			return l.errorf(key, "%q is neither none nor shares such as {saved: 0.001}", node.Value)
+	if whole, ok := target.(*yaml.Node); ok {
+		*whole = *node
+		return nil
+	}
+	if short, ok := target.(Short); ok && node.Kind == yaml.ScalarNode && !isNull(node) {
+		if err := short.SetShort(strings.TrimSpace(node.Value)); err != nil {
+			return l.Errorf(key, "%v", err)
 		}
 		return nil
 	}
@@ -61,40 +68,42 @@ func (l lines) decode(node *yaml.Node, key string, target any) error {
 		return l.decodeList(node, key, value)
 	case kind == reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
-		return l.decode(node, key, value.Interface())
+		return l.Decode(node, key, value.Interface())
 	case isNull(node):
-		return l.errorf(key, "has no value; leave the key out to get its default")
+		return l.Errorf(key, "has no value; leave the key out to get its default")
 	case node.Kind != yaml.ScalarNode:
-		return l.errorf(key, "takes one value, not a list or a map")
+		return l.Errorf(key, "takes one value, not a list or a map")
 	}
 	if err := decodeScalar(node, target); err != nil {
-		return l.errorf(key, "%v", err)
+		return l.Errorf(key, "%v", err)
 	}
 	return nil
 }
 
-func (l lines) decodeMap(node *yaml.Node, key string, value reflect.Value) error {
+func (l Lines) decodeMap(node *yaml.Node, key string, value reflect.Value) error {
 	var names []string
-	for field := range value.Type().Fields() {
-		name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-		names = append(names, name)
+	var fields [][]int
+	for _, field := range reflect.VisibleFields(value.Type()) {
+		if name, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); name != "" && name != "-" {
+			names, fields = append(names, name), append(fields, field.Index)
+		}
 	}
-	known := strings.TrimPrefix(strings.Join(names, ", "), "-, ")
+	known := strings.Join(names, ", ")
 	if node.Kind != yaml.MappingNode {
-		return l.errorf(key, "expected `key: value` pairs, with keys from: %s", known)
+		return l.Errorf(key, "expected `key: value` pairs, with keys from: %s", known)
 	}
 	var merged map[string]yaml.Node // resolves aliases and << merges, and refuses repeated keys
 	if err := node.Decode(&merged); err != nil {
-		return yamlfile.SyntaxError(err)
+		return syntaxError(err)
 	}
 	for _, name := range keysByLine(merged) {
 		child, path := merged[name], strings.TrimPrefix(key+"."+name, ".")
 		l[path] = keyLine(node, name, child.Line)
 		field := slices.Index(names, name)
-		if field < 0 || name == "-" {
-			return l.errorf(path, "unknown key; the keys here are: %s", known)
+		if field < 0 {
+			return l.Errorf(path, "unknown key; the keys here are: %s", known)
 		}
-		if err := l.decode(&child, path, value.Field(field).Addr().Interface()); err != nil {
+		if err := l.Decode(&child, path, value.FieldByIndex(fields[field]).Addr().Interface()); err != nil {
 			return err
 		}
 	}
@@ -120,17 +129,17 @@ func keyLine(mapping *yaml.Node, name string, otherwise int) int {
 	return otherwise
 }
 
-func (l lines) decodeList(node *yaml.Node, key string, value reflect.Value) error {
+func (l Lines) decodeList(node *yaml.Node, key string, value reflect.Value) error {
 	if node.Kind != yaml.SequenceNode {
-		return l.errorf(key, "expected a list, with each item on a line that begins with `- `")
+		return l.Errorf(key, "expected a list, with each item on a line that begins with `- `")
 	}
 	value.SetZero()
 	for i, item := range node.Content {
 		element := reflect.New(value.Type().Elem())
-		if phase, ok := element.Interface().(*Phase); ok {
-			phase.Rate = 1
+		if defaulted, ok := element.Interface().(Defaulted); ok {
+			defaulted.SetDefaults()
 		}
-		if err := l.decode(item, fmt.Sprintf("%s[%d]", key, i), element.Interface()); err != nil {
+		if err := l.Decode(item, fmt.Sprintf("%s[%d]", key, i), element.Interface()); err != nil {
 			return err
 		}
 		value.Set(reflect.Append(value, element.Elem()))

@@ -1,0 +1,37 @@
+package site
+
+import "time"
+
+// Config is what nodes know of the detector and of their own room.
+type Config struct {
+	// FragmentBytes is the mean size of each board's fragments, framing included.
+	FragmentBytes []float64
+	// Rate is the events a second of a run that names none, and PeakRate the most that readouts have memory for.
+	Rate, PeakRate float64
+	// ReadoutBuffer is how long a readout's memory lasts at PeakRate.
+	ReadoutBuffer time.Duration
+	// Block is the beam time in a block, unless a run names another.
+	Block time.Duration
+	// BufferBytes is each store's room for parked events, and SpillBytes each readout's room on disk.
+	BufferBytes, SpillBytes int64
+	// BoardProgram is the command that a readout starts to have its rings written. It is nil for the
+	// synthetic detector, and empty if the boards' drivers or feeders are started by other means.
+	BoardProgram []string
+}
+
+// Boards is the number of boards in the detector.
+func (c *Config) Boards() int { return len(c.FragmentBytes) }
+
+// EventBytes is the mean size of an event.
+func (c *Config) EventBytes() int { return int(c.RecordBytes(Node{Boards: c.Boards()}) + 0.5) }
+
+// RecordBytes is the mean size of a readout's fragments of one event.
+func (c *Config) RecordBytes(readout Node) (sum float64) {
+	for _, b := range c.FragmentBytes[readout.FirstBoard:][:readout.Boards] {
+		sum += b
+	}
+	return sum
+}
+
+// Synthetic reports whether the boards are the synthetic detector's.
+func (c *Config) Synthetic() bool { return c.BoardProgram == nil }

@@ -1,0 +1,136 @@
+package site
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/yamlfile"
+)
+
+// stated is what a site file itself says of the detector and the nodes' room. The rest comes from its scenario.
+type stated struct {
+	Boards        *int            `yaml:"boards,omitempty"`
+	EventBytes    *int            `yaml:"event_bytes,omitempty"`
+	Rate          *float64        `yaml:"rate,omitempty"`
+	ReadoutBuffer *time.Duration  `yaml:"readout_buffer,omitempty"`
+	Block         *time.Duration  `yaml:"block,omitempty"`
+	BufferBytes   *yamlfile.Bytes `yaml:"buffer_bytes,omitempty"`
+	SpillBytes    *yamlfile.Bytes `yaml:"spill_bytes,omitempty"`
+	BoardProgram  *command        `yaml:"board_program,omitempty,flow"`
+}
+
+// command is a program and its arguments, or `none`.
+type command []string
+
+// SetShort takes a program with no arguments.
+func (c *command) SetShort(text string) error {
+	if *c = (command{text}); text == "none" {
+		*c = command{}
+	}
+	return nil
+}
+
+// cable is what a site file says of one readout's boards.
+type cable struct {
+	boards        int
+	fragmentBytes float64
+}
+
+const maxBoards = 4096
+
+// ConfigOf is the configuration of a site that states none of its own.
+func ConfigOf(sc scenario.Scenario) Config {
+	return Config{
+		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
+		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes),
+	}
+}
+
+// stateAll states all of the site's configuration, so that its file needs no scenario.
+func (s *Site) stateAll() stated {
+	return stated{
+		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, &s.Block,
+		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
+	}
+}
+
+func override[T any](value, with *T) {
+	if with != nil {
+		*value = *with
+	}
+}
+
+// configure sets s.Config and each readout's boards from what the file states, and from the scenario
+// where it is silent. The scenario is made to agree, so that a synthetic detector fits the site.
+func (s *Site) configure(lines yamlfile.Lines) error {
+	sc, st := &s.Scenario, &s.stated
+	var cabled int
+	for _, c := range s.cabling {
+		cabled += c.boards
+	}
+	sc.Detector.Boards = cmp.Or(cabled, sc.Detector.Boards)
+	override(&sc.Detector.Boards, st.Boards)
+	override(&sc.Detector.EventBytes, st.EventBytes)
+	override(&sc.ReadoutBuffer, st.ReadoutBuffer)
+	override(&sc.Block, st.Block)
+	override(&sc.BufferBytes, st.BufferBytes)
+	override(&sc.SpillBytes, st.SpillBytes)
+	if sc.Detector.Boards < 1 || sc.Detector.Boards > maxBoards {
+		return lines.Errorf("boards", "%d is not between 1 and %d", sc.Detector.Boards, maxBoards)
+	}
+	s.Config = ConfigOf(*sc)
+	if st.Rate != nil {
+		s.Rate, s.PeakRate = *st.Rate, *st.Rate
+	}
+	if st.BoardProgram != nil {
+		s.BoardProgram = append([]string{}, *st.BoardProgram...)
+	}
+	if err := s.checkConfig(lines, sc.Detector, cabled); err != nil {
+		return err
+	}
+	if !s.Synthetic() {
+		s.FragmentBytes = slices.Repeat([]float64{float64(sc.Detector.EventBytes) / float64(sc.Detector.Boards)}, sc.Detector.Boards)
+	}
+	readouts := s.Nodes[:len(s.Of(Readout))]
+	if cabled == 0 {
+		assignBoards(readouts, s.FragmentBytes)
+		return nil
+	}
+	next := 0
+	for i, c := range s.cabling {
+		readouts[i].FirstBoard, readouts[i].Boards = next, c.boards
+		for range c.boards {
+			s.FragmentBytes[next] = cmp.Or(c.fragmentBytes, s.FragmentBytes[next])
+			next++
+		}
+	}
+	return nil
+}
+
+func (s *Site) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int) error {
+	c := &yamlfile.Checker{Lines: lines}
+	yamlfile.Within(c, "event_bytes", d.EventBytes, d.Boards*event.MinFragmentBytes, event.MaxEventBytes)
+	yamlfile.Within(c, "rate", s.Rate, 0.001, 1e9)
+	yamlfile.Within(c, "readout_buffer", s.ReadoutBuffer, 100*time.Millisecond, time.Hour)
+	yamlfile.Within(c, "block", s.Block, 10*time.Millisecond, time.Hour)
+	yamlfile.Within(c, "buffer_bytes", yamlfile.Bytes(s.BufferBytes), yamlfile.Bytes(max(1<<20, 8*d.EventBytes)), 1<<50)
+	yamlfile.Within(c, "spill_bytes", yamlfile.Bytes(s.SpillBytes), 0, 1<<50)
+	readouts := len(s.Of(Readout))
+	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
+	c.Require(cabled == 0 || cabled == d.Boards, "boards", "the readouts are cabled to %d boards, not %d", cabled, d.Boards)
+	for i, cable := range s.cabling {
+		c.Require(cable.boards > 0 || cabled == 0 && cable.fragmentBytes == 0, "readout", "readout-%d lacks `boards`: give it for all readouts or for none, and with any `fragment_bytes`", i)
+		c.Require(cable.fragmentBytes == 0 || cable.fragmentBytes >= event.MinFragmentBytes && cable.fragmentBytes <= event.MaxFragmentBytes,
+			"readout", "readout-%d: fragment_bytes must be from %d to %d", i, event.MinFragmentBytes, event.MaxFragmentBytes)
+	}
+	if c.Err == nil && s.Synthetic() && (s.stated != stated{} || cabled > 0) {
+		if err := s.Scenario.Check(); err != nil {
+			c.Err = fmt.Errorf("the synthetic detector does not fit this site (for another, give board_program): %w", err)
+		}
+	}
+	return c.Err
+}
