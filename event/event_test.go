@@ -93,16 +93,16 @@ func checkKernels(t *testing.T, data []byte, from, firstBoard, boards int) {
 	t.Helper()
 	want := make([]uint32, boards)
 	e := Event{Data: data, Offsets: want}
-	regular := indexAnyOrder(data, from, testRun, testID, firstBoard, want) && bytes.Equal(e.AppendTo(nil), data[from:])
+	regular := indexAnyOrder(data, from, testRun, testID, firstBoard, want) && bytes.Equal(e.AppendTo(nil), data[from:]) && e.Outvote() == nil
 	for name, kernel := range kernels() {
 		got := make([]uint32, boards)
-		if ok := kernel(data, from, testRun, testID, firstBoard, got); ok != regular || ok && !slices.Equal(got, want) {
+		if ok := kernel(data, from, testRun, testID, firstBoard, got, lastBeamTime(data[from:])); ok != regular || ok && !slices.Equal(got, want) {
 			t.Fatalf("%s on %d bytes: %v, %v; want %v, %v", name, len(data), ok, got, regular, want)
 		}
 	}
 }
 
-type kernel func(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool
+type kernel func(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool
 
 func TestKernelsAtEveryLength(t *testing.T) {
 	for n := 0; n <= MaxPayloadBytes; n += 8 {

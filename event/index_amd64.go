@@ -9,28 +9,28 @@ import (
 )
 
 // The kernels check the regular case alone: data[from:] is exactly one intact
-// fragment of each board, in order. Only if so have they set offsets, as
-// indexAnyOrder would.
+// fragment of each board, in order and with that beam time. Only if so have they
+// set offsets, as indexAnyOrder would.
 //
 //go:noescape
-func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, c *constants) bool
+func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64, c *constants) bool
 
 //go:noescape
-func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool
+func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool
 
 var (
 	hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasBMI2 && hasSSE42
 	hasSSE42  = cpu.X86.HasSSE42
 )
 
-func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool {
+func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool {
 	switch {
 	case uint(from) > uint(len(data)) || firstBoard < 0 || firstBoard+len(offsets) > 1<<16:
 		return false
 	case hasAVX512:
-		return indexAVX512(data, from, run, id, firstBoard, offsets, &clmul)
+		return indexAVX512(data, from, run, id, firstBoard, offsets, beamNs, &clmul)
 	}
-	return hasSSE42 && indexSSE42(data, from, run, id, firstBoard, offsets)
+	return hasSSE42 && indexSSE42(data, from, run, id, firstBoard, offsets, beamNs)
 }
 
 // unitWords is how many 8-byte words indexAVX512 takes at once, padding with zeros.

@@ -25,28 +25,31 @@
 // FRAME checks all of the fragment at SI but its CRC, and notes its offset. It
 // leaves its length in CX and its end in DX, and reads nothing past R9.
 #define FRAME \
-	LEAQ  32(SI), DX      \
-	CMPQ  DX, R9          \
-	JA    irregular       \
-	MOVL  4(SI), CX       \
-	LEAQ  -32(CX), BX     \
-	TESTQ $~0xfff8, BX    \
-	JNZ   irregular       \
-	CMPQ  CX, $65536      \
-	JA    irregular       \
-	LEAQ  (SI)(CX*1), DX  \
-	CMPQ  DX, R9          \
-	JA    irregular       \
-	CMPL  (SI), R12       \
-	JNE   irregular       \
-	CMPQ  -24(DX), R11    \
-	JNE   irregular       \
-	CMPL  -8(DX), R10     \
-	JNE   irregular       \
-	MOVQ  SI, AX          \
-	SUBQ  R8, AX          \
-	MOVL  AX, (DI)        \
-	ADDQ  $4, DI          \
+	LEAQ  32(SI), DX        \
+	CMPQ  DX, R9            \
+	JA    irregular         \
+	MOVL  4(SI), CX         \
+	LEAQ  -32(CX), BX       \
+	TESTQ $~0xfff8, BX      \
+	JNZ   irregular         \
+	CMPQ  CX, $65536        \
+	JA    irregular         \
+	LEAQ  (SI)(CX*1), DX    \
+	CMPQ  DX, R9            \
+	JA    irregular         \
+	CMPL  (SI), R12         \
+	JNE   irregular         \
+	CMPQ  -24(DX), R11      \
+	JNE   irregular         \
+	MOVQ  -16(DX), AX       \
+	CMPQ  AX, beamNs+80(FP) \
+	JNE   irregular         \
+	CMPL  -8(DX), R10       \
+	JNE   irregular         \
+	MOVQ  SI, AX            \
+	SUBQ  R8, AX            \
+	MOVL  AX, (DI)          \
+	ADDQ  $4, DI            \
 	ADDL  $0x10000, R12
 
 // WEIGH adds to the sum, Z0, the products of the 8 words in DATA and in WEIGHTS.
@@ -55,10 +58,10 @@
 	VPCLMULQDQ $0x11, WEIGHTS, DATA, DATA \
 	VPTERNLOGQ $0x96, Z6, DATA, Z0
 
-// func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, c *constants) bool
-TEXT ·indexAVX512(SB), NOSPLIT, $0-89
+// func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64, c *constants) bool
+TEXT ·indexAVX512(SB), NOSPLIT, $0-97
 	BEGIN
-	MOVQ            c+80(FP), R15
+	MOVQ            c+88(FP), R15
 	VMOVDQU64       constants_weights+0(R15), Z16
 	VMOVDQU64       constants_weights+64(R15), Z17
 	VMOVDQU64       constants_weights+128(R15), Z18
@@ -126,7 +129,7 @@ more:
 	VZEROUPPER
 	SUBQ  SI, R9
 	ORQ   R14, R9
-	SETEQ ret+88(FP)
+	SETEQ ret+96(FP)
 	RET
 
 longer:
@@ -139,11 +142,11 @@ longer:
 
 irregular:
 	VZEROUPPER
-	MOVB $0, ret+88(FP)
+	MOVB $0, ret+96(FP)
 	RET
 
-// func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool
-TEXT ·indexSSE42(SB), NOSPLIT, $0-81
+// func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool
+TEXT ·indexSSE42(SB), NOSPLIT, $0-89
 	BEGIN
 	JMP more
 
@@ -170,9 +173,9 @@ more:
 	JB    fragment
 	SUBQ  SI, R9
 	ORQ   R14, R9
-	SETEQ ret+80(FP)
+	SETEQ ret+88(FP)
 	RET
 
 irregular:
-	MOVB $0, ret+80(FP)
+	MOVB $0, ret+88(FP)
 	RET

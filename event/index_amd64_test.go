@@ -5,8 +5,8 @@ package event
 func kernels() map[string]kernel {
 	usable := map[string]kernel{}
 	if hasAVX512 {
-		usable["AVX-512"] = func(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) bool {
-			return indexAVX512(data, from, run, id, firstBoard, offsets, &clmul)
+		usable["AVX-512"] = func(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool {
+			return indexAVX512(data, from, run, id, firstBoard, offsets, beamNs, &clmul)
 		}
 	}
 	if hasSSE42 {
