@@ -71,8 +71,11 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	if result.Bytes = 4 * entries; result.Bytes > s.sliceBytes {
 		return nil, fetch.ErrTooLarge
 	}
+	setting := a.terms.SettingOf(a.Block)
+	heading := parcel.Sheet{Run: a.terms.Run.Number, Block: a.Block, Setting: parcel.Setting{Menu: setting.Menu, Level: setting.Level}}
+	heading.Masked = heading.Masked.Intersect(parcel.SetBelow(boards))
 	job := &fetch.Job{
-		Term: uint64(a.terms.Stamp.Term), Run: a.terms.Run.Number, Range: a.Range, Release: a.Release, Absent: a.terms.absent,
+		Term: uint64(a.terms.Stamp.Term), Run: a.terms.Run.Number, Range: a.Range, Release: a.Release, Absent: a.terms.absent, Masked: heading.Masked,
 		Data: s.slots.arena.Bytes, From: slot.from + (4*entries+63)&^63, To: slot.to, Offsets: s.slots.arena.Offsets(slot.from, entries),
 	}
 	err = s.fetcher.Fetch(ctx, job)
@@ -81,15 +84,14 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	if err == nil && int64(job.Bytes) > int64(s.Site.Scenario.BufferBytes/2) {
 		err = fetch.ErrTooLarge // no store could ever take its parcel, were all its events parked
 	}
-	setting := a.terms.SettingOf(a.Block)
-	built := newSlice(job, s.readouts, parcel.Sheet{Run: job.Run, Block: a.Block, Setting: parcel.Setting{Menu: setting.Menu, Level: setting.Level}})
 	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {
 		s.Log.Error("an event is too large to build, and is dead time", "id", a.Range.First, "bytes", job.Bytes)
-		return s.write(a, built.dead()), nil
+		return s.write(a, deadParcel(heading, a.Range)), nil
 	} else if err != nil {
 		return nil, err
 	}
 
+	built := newSlice(job, s.readouts, heading)
 	s.advance(a, judging)
 	began := time.Now()
 	outcomes, err := s.judge(ctx, a, built, slot.from)
@@ -97,7 +99,8 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 		return nil, err
 	}
 	result.Judging = time.Since(began)
-	p := built.pack(outcomes, &slot.held)
+	p := built.pack(outcomes, &slot.held, &s.samples)
+	built.faults.report(s.Metrics)
 	s.count(job, outcomes, p)
 	return s.write(a, p), nil
 }
@@ -122,7 +125,7 @@ func (s *shift) judge(ctx context.Context, a *attempt, built *slice, offsetsAt i
 		}
 		return outcomes, nil
 	}
-	batch := judge.Batch{Menu: m, Level: built.sheet.Level, Run: built.Run, OffsetsAt: offsetsAt, Skip: built.flawed()}
+	batch := judge.Batch{Menu: m, Level: built.sheet.Level, Run: built.Run, OffsetsAt: offsetsAt, Skip: built.unjudgeable()}
 	batch.IDs = make([]uint64, len(outcomes))
 	for i := range batch.IDs {
 		batch.IDs[i] = a.Range.First + uint64(i)

@@ -1,7 +1,9 @@
 package builder
 
 import (
+	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/fetch"
@@ -15,29 +17,64 @@ import (
 type slice struct {
 	*fetch.Job
 	readouts []site.Node
-	flaws    map[uint64][]fetch.Flaw
 	sheet    parcel.Sheet
+	flaws    map[uint64][]fetch.Flaw
+	missing  map[uint64][]uint16 // the boards of each event that is not whole
+	faults   boardFaults
 }
 
+// newSlice takes a job that has been fetched. It makes Absent, in the job's offsets,
+// the boards that are masked or out of step, so that no algorithm sees them.
 func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice {
-	s := &slice{Job: job, readouts: readouts, sheet: heading, flaws: map[uint64][]fetch.Flaw{}}
+	s := &slice{Job: job, readouts: readouts, sheet: heading, flaws: map[uint64][]fetch.Flaw{}, missing: map[uint64][]uint16{}, faults: boardFaults{}}
 	// An earlier attempt may have had what a restarted or absent readout now
 	// lacks, and been released. The ledger lets such a sheet win over a weak one.
 	s.sheet.Weak = len(job.Absent) > 0
 	for _, f := range job.Flaws {
 		s.flaws[f.ID] = append(s.flaws[f.ID], f)
-		s.sheet.Weak = s.sheet.Weak || f.Entry == wire.Lost
+		s.sheet.Weak = s.sheet.Weak || f.Entry == wire.Lost || f.Entry == wire.Overflow
+	}
+	for i := range job.Range.Len() {
+		id := job.Range.First + i
+		inStep := job.Clocks != nil && job.Clocks[i].Agrees()
+		if !inStep || len(s.flaws[id]) > 0 || len(job.Absent) > 0 || !heading.Masked.Empty() {
+			s.inspect(s.event(id), inStep)
+		}
 	}
 	return s
 }
 
-// flawed marks the events that stage one is not to see.
-func (s *slice) flawed() []bool {
+// inspect finds the boards that an event lacks, and why.
+func (s *slice) inspect(e event.Event, inStep bool) {
+	for _, f := range s.flaws[e.ID] {
+		s.faults.addFlaw(f, s.readouts[f.Readout], e, s.sheet.Masked)
+	}
+	missing := s.sheet.Mask(e.Offsets) // first, since a masked board has no vote
+	if !inStep {
+		outvoted := e.Outvote()
+		s.faults.addOutOfStep(outvoted)
+		missing = append(missing, outvoted...)
+		slices.Sort(missing)
+	}
+	if len(missing) > 0 {
+		s.missing[e.ID] = missing
+	}
+}
+
+// unjudgeable marks the events that stage one is not to see.
+func (s *slice) unjudgeable() []bool {
 	skip := make([]bool, s.Range.Len())
 	for id := range s.flaws {
-		skip[id-s.Range.First] = true
+		skip[id-s.Range.First] = s.lost(s.event(id))
 	}
 	return skip
+}
+
+// lost reports whether an event is dead time: no readout has a byte of it.
+func (s *slice) lost(e event.Event) bool {
+	flaws := s.flaws[e.ID]
+	return len(flaws) > 0 && !slices.ContainsFunc(flaws, func(f fetch.Flaw) bool { return len(f.Record) > 0 }) &&
+		!slices.ContainsFunc(e.Offsets, func(at uint32) bool { return at != event.Absent })
 }
 
 func (s *slice) event(id uint64) event.Event {
@@ -45,27 +82,25 @@ func (s *slice) event(id uint64) event.Event {
 	return event.Event{Run: s.Run, ID: id, Data: s.Data, Offsets: s.Offsets[int(id-s.Range.First)*boards:][:boards]}
 }
 
-// dead is the parcel that records the whole slice as dead time.
-func (s *slice) dead() *parcel.Parcel {
-	s.sheet.Add(parcel.Verdict{Range: s.Range, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
-	return &parcel.Parcel{Sheet: s.sheet}
+// deadParcel records a whole slice as dead time.
+func deadParcel(heading parcel.Sheet, r ids.Range) *parcel.Parcel {
+	heading.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
+	return &parcel.Parcel{Sheet: heading}
 }
 
 // pack makes the parcel. The events that it holds are gathered in *held.
-func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte) *parcel.Parcel {
+func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte, samples *sampleBudget) *parcel.Parcel {
 	p := &parcel.Parcel{Sheet: s.sheet}
 	*held = (*held)[:0]
 	for i, outcome := range outcomes {
 		e := s.event(s.Range.First + uint64(i))
-		flaws := s.flaws[e.ID]
-		v := s.verdict(&e, flaws, outcome)
+		v := s.verdict(&e, outcome, samples)
 		if v.Held {
 			start := len(*held)
-			*held = s.appendEvent(*held, &e, flaws)
-			if data := (*held)[start:]; len(data) == 0 || len(data) > event.MaxEventBytes {
-				v = parcel.Verdict{Range: v.Range, Outcome: parcel.Outcome{Reason: parcel.DeadTime}}
-			} else {
-				p.Events = append(p.Events, parcel.Stored{ID: e.ID, Data: data})
+			*held = s.appendEvent(*held, &e, v)
+			p.Events = append(p.Events, parcel.Stored{ID: e.ID, Data: (*held)[start:]})
+			if v.Reason == parcel.Parked && len(v.Boards) == 0 {
+				samples.earn(len(*held) - start)
 			}
 		}
 		p.Sheet.Add(v)
@@ -73,15 +108,18 @@ func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte) *parcel.Parcel {
 	return p
 }
 
-// verdict is what the sheet says of an event. Without an absent readout's boards
-// it cannot be saved, so it is kept, in quarantine, only if stage one would have parked it.
-func (s *slice) verdict(e *event.Event, flaws []fetch.Flaw, outcome parcel.Outcome) parcel.Verdict {
-	v := parcel.Verdict{Range: ids.One(e.ID), Outcome: outcome, Held: !outcome.Reason.Final()}
+// verdict is what the sheet says of an event. One that lacks boards is parked or
+// rejected as stage one says, unless it is parked as a sample.
+func (s *slice) verdict(e *event.Event, outcome parcel.Outcome, samples *sampleBudget) parcel.Verdict {
+	v := parcel.Verdict{Range: ids.One(e.ID), Outcome: outcome, Boards: s.missing[e.ID], Held: !outcome.Reason.Final()}
 	switch {
-	case slices.ContainsFunc(flaws, func(f fetch.Flaw) bool { return f.Entry == wire.Overflow }), s.oversized(e, outcome):
-		v.Outcome, v.Held = parcel.Outcome{Reason: parcel.DeadTime}, false
-	case len(flaws) > 0 || len(s.Absent) > 0:
-		v.Outcome, v.Boards, v.Held = parcel.Outcome{Reason: parcel.Incomplete}, e.Missing(), v.Held || len(flaws) > 0
+	case s.lost(*e) || s.oversized(e, outcome):
+		return parcel.Verdict{Range: v.Range, Outcome: parcel.Outcome{Reason: parcel.DeadTime}}
+	case v.Held || len(v.Boards) == 0:
+	case !outcome.Partly && outcome.Reason != parcel.NoMenu && samples.spend(e):
+		v.Outcome, v.Held = parcel.Outcome{Reason: parcel.Parked}, true
+	default:
+		v.Finish()
 	}
 	return v
 }
@@ -92,24 +130,54 @@ func (s *slice) oversized(e *event.Event, outcome parcel.Outcome) bool {
 	return s.Bytes-s.Spread > event.MaxEventBytes && outcome.Reason != parcel.NoMenu && e.Size() > event.MaxEventBytes
 }
 
-// appendEvent appends the event's fragments in board order, and a flawed record just as it arrived.
-func (s *slice) appendEvent(dst []byte, e *event.Event, flaws []fetch.Flaw) []byte {
+// appendEvent appends the event's fragments in board order. A flawed record goes
+// in just as it arrived, provided that readers would find no other fragments for it.
+func (s *slice) appendEvent(dst []byte, e *event.Event, v parcel.Verdict) []byte {
+	start, flaws := len(dst), s.flaws[e.ID]
+	dst = e.AppendTo(dst)
 	if len(flaws) == 0 {
-		return e.AppendTo(dst)
+		return dst
 	}
+	var arrived []byte
 	for _, r := range s.readouts {
 		if at := slices.IndexFunc(flaws, func(f fetch.Flaw) bool { return f.Readout == r.Index }); at >= 0 {
-			dst = append(dst, flaws[at].Record...)
+			arrived = append(arrived, flaws[at].Record...)
 			continue
 		}
 		part := event.Event{Data: e.Data, Offsets: e.Offsets[r.FirstBoard:][:r.Boards]}
-		dst = part.AppendTo(dst)
+		arrived = part.AppendTo(arrived)
 	}
-	return dst
+	alone := parcel.Sheet{Run: e.Run, Setting: s.sheet.Setting, Verdicts: []parcel.Verdict{v}}
+	read, _ := event.Parse(arrived, e.Run, e.ID, len(e.Offsets))
+	if len(arrived) > event.MaxEventBytes || !bytes.Equal(read.AppendTo(nil), dst[start:]) ||
+		alone.Boards(parcel.Stored{ID: e.ID, Data: arrived}) != len(e.Offsets) {
+		return dst
+	}
+	return append(dst[:start], arrived...)
+}
+
+// sampleBudget is the bytes that a builder may park of incomplete events which stage
+// one rejects: a quarter of those of the whole events that it has lately parked. Stage
+// two keeps some of them; see [parcel.Sheet.WithSamples].
+type sampleBudget struct{ bytes atomic.Int64 }
+
+func (b *sampleBudget) earn(parkedBytes int) {
+	if b.bytes.Load() < event.MaxEventBytes {
+		b.bytes.Add(int64(parkedBytes / 4))
+	}
+}
+
+// spend may go into debt by one event, which saves measuring any while there is no budget.
+func (b *sampleBudget) spend(e *event.Event) bool {
+	if b.bytes.Load() <= 0 {
+		return false
+	}
+	b.bytes.Add(-int64(e.Size()))
+	return true
 }
 
 // Pack makes the parcel of a fetched slice from stage one's outcomes. heading
 // gives its run, block and setting. It does no I/O, so a simulation can call it.
 func Pack(job *fetch.Job, readouts []site.Node, heading parcel.Sheet, outcomes []parcel.Outcome) *parcel.Parcel {
-	return newSlice(job, readouts, heading).pack(outcomes, new([]byte))
+	return newSlice(job, readouts, heading).pack(outcomes, new([]byte), new(sampleBudget))
 }

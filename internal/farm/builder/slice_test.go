@@ -2,6 +2,8 @@ package builder
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 	"testing"
 
@@ -9,53 +11,93 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
 
 func TestWhatASheetSaysOfAnEvent(t *testing.T) {
-	readouts := []site.Node{{Index: 0, Boards: 1}, {Index: 1, FirstBoard: 1, Boards: 1}}
-	first := event.AppendFragment(nil, 0, 1, 5, 0, []byte("first"))
-	both := event.AppendFragment(slices.Clone(first), 1, 1, 5, 0, []byte("second"))
-	whole, half, none := []uint32{0, uint32(len(first))}, []uint32{0, event.Absent}, []uint32{event.Absent, event.Absent}
-	flaw := func(readout int, entry uint32, record string) fetch.Flaw {
-		return fetch.Flaw{ID: 5, Readout: readout, Entry: entry, Record: []byte(record)}
+	readouts := []site.Node{{Index: 0, Boards: 2}, {Index: 1, FirstBoard: 2, Boards: 1}}
+	fragment := func(board uint16, beamNs int64) []byte {
+		return event.AppendFragment(nil, board, 1, 5, beamNs, []byte("hits"))
 	}
-	for name, c := range map[string]struct {
-		offsets  []uint32
-		flaws    []fetch.Flaw
-		absent   []int
+	first, last, slipped, junk := slices.Concat(fragment(0, 7), fragment(1, 7)), fragment(2, 7), fragment(2, 8), []byte("junk and more...")
+	all, board2 := slices.Concat(first, last), parcel.SetOf(2)
+	type row struct {
+		last     []byte // readout 1's record
+		entry    uint32 // in place of its length
+		absent   bool
+		masked   parcel.Set
+		budget   int64
 		stageOne parcel.Reason
 
-		reason parcel.Reason
-		weak   bool
-		held   []byte
-	}{
-		"rejected":            {offsets: whole, stageOne: parcel.Stage1, reason: parcel.Stage1},
-		"parked":              {offsets: whole, stageOne: parcel.Parked, reason: parcel.Parked, held: both},
-		"not reached in time": {offsets: whole, reason: parcel.Unjudged, held: both},
-		"killed its child":    {offsets: whole, stageOne: parcel.Suspect, reason: parcel.Suspect, held: both},
-		"never arrived":       {offsets: half, flaws: []fetch.Flaw{flaw(1, 0, "")}, reason: parcel.Incomplete, held: first},
-		"damaged":             {offsets: half, flaws: []fetch.Flaw{flaw(1, 4, "junk")}, reason: parcel.Incomplete, held: slices.Concat(first, []byte("junk"))},
-		"one readout forgot":  {offsets: half, flaws: []fetch.Flaw{flaw(1, wire.Lost, "")}, reason: parcel.Incomplete, weak: true, held: first},
-		"all forgot":          {offsets: none, flaws: []fetch.Flaw{flaw(0, wire.Lost, ""), flaw(1, wire.Lost, "")}, reason: parcel.DeadTime, weak: true},
-		"no room":             {offsets: half, flaws: []fetch.Flaw{flaw(1, wire.Overflow, "")}, reason: parcel.DeadTime},
-		"absent, wanted":      {offsets: half, absent: []int{1}, stageOne: parcel.Parked, reason: parcel.Incomplete, weak: true, held: first},
-		"absent, unwanted":    {offsets: half, absent: []int{1}, stageOne: parcel.Stage1, reason: parcel.Incomplete, weak: true},
+		reason  parcel.Reason
+		missing bool
+		weak    bool
+		held    []byte
+		fault   string
+	}
+	for name, c := range map[string]row{
+		"rejected":            {last: last, stageOne: parcel.Stage1, reason: parcel.Stage1, budget: 1},
+		"parked":              {last: last, stageOne: parcel.Parked, reason: parcel.Parked, held: all},
+		"not reached in time": {last: last, reason: parcel.Unjudged, held: all},
+		"killed its child":    {last: last, stageOne: parcel.Suspect, reason: parcel.Suspect, held: all},
+
+		"silent, wanted":   {stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardSilent},
+		"silent, unwanted": {stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, fault: api.BoardSilent},
+		"silent, a sample": {stageOne: parcel.Stage1, budget: 1, reason: parcel.Parked, missing: true, held: first, fault: api.BoardSilent},
+		"garbled":          {last: junk, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: slices.Concat(first, junk), fault: api.BoardGarbled},
+		"out of step":      {last: slipped, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardOutOfStep},
+		"poses as another": {last: fragment(1, 9), stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardGarbled},
+		"of no such board": {last: fragment(3, 7), stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardGarbled},
+
+		"masked":              {last: last, masked: board2, stageOne: parcel.Parked, reason: parcel.Parked, held: first},
+		"masked, out of step": {last: slipped, masked: board2, stageOne: parcel.Stage1, reason: parcel.Stage1},
+		"masked and absent":   {absent: true, masked: board2, stageOne: parcel.Parked, reason: parcel.Parked, weak: true, held: first},
+
+		"forgotten":        {entry: wire.Lost, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, weak: true, held: first},
+		"no room":          {entry: wire.Overflow, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, weak: true},
+		"absent, wanted":   {absent: true, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, weak: true, held: first},
+		"absent, unwanted": {absent: true, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, weak: true},
 	} {
-		job := &fetch.Job{Run: 1, Range: ids.One(5), Data: both, Offsets: c.offsets, Flaws: c.flaws, Absent: c.absent}
-		p := newSlice(job, readouts, parcel.Sheet{Run: 1}).pack([]parcel.Outcome{{Reason: c.stageOne}}, new([]byte))
+		job := &fetch.Job{Run: 1, Range: ids.One(5), Data: slices.Concat(first, c.last), Offsets: make([]uint32, 3), Clocks: make([]event.Clock, 1)}
+		job.Clocks[0].Index(job.Data, 0, len(first), 1, 5, 0, job.Offsets[:2])
+		if whole := job.Clocks[0].Index(job.Data, len(first), len(job.Data), 1, 5, 2, job.Offsets[2:]); c.absent {
+			job.Absent = []int{1}
+		} else if !whole {
+			job.Flaws = []fetch.Flaw{{ID: 5, Readout: 1, Entry: cmp.Or(c.entry, uint32(len(c.last))), Record: c.last}}
+		}
+		var samples sampleBudget
+		samples.bytes.Store(c.budget)
+		s := newSlice(job, readouts, parcel.Sheet{Run: 1, Setting: parcel.Setting{Masked: c.masked}})
+		p := s.pack([]parcel.Outcome{{Reason: c.stageOne}}, new([]byte), &samples)
 		v, _ := p.Sheet.Find(5)
 		var held []byte
 		for _, e := range p.Events {
-			held = append(held, e.Data...)
+			if held = e.Data; p.Sheet.Boards(e) != 3 {
+				t.Errorf("%s: the parcel tells of %d boards", name, p.Sheet.Boards(e))
+			}
 		}
 		if v.Reason != c.reason || p.Sheet.Weak != c.weak || v.Held != (c.held != nil) || !bytes.Equal(held, c.held) {
 			t.Errorf("%s: verdict %+v, weak %v, %d bytes held", name, v, p.Sheet.Weak, len(held))
 		}
-		if v.Reason == parcel.Incomplete && !slices.Equal(v.Boards, []uint16{1}) {
+		if c.missing != slices.Equal(v.Boards, []uint16{2}) || c.missing != (len(v.Boards) > 0) {
 			t.Errorf("%s: names boards %v", name, v.Boards)
 		}
+		if provisional := p.Sheet.Graded(parcel.WeakPartly).Has(5); provisional != (c.weak && c.missing) {
+			t.Errorf("%s: a whole result would beat it: %v", name, provisional)
+		}
+		if c.fault == "" && len(s.faults) > 0 || c.fault != "" && !maps.Equal(s.faults, boardFaults{{c.fault, 2}: 1}) {
+			t.Errorf("%s: blames %v", name, s.faults)
+		}
+	}
+}
+
+func TestAnEventThatEveryReadoutForgotIsDeadTime(t *testing.T) {
+	job := &fetch.Job{Run: 1, Range: ids.One(5), Offsets: []uint32{event.Absent}, Flaws: []fetch.Flaw{{ID: 5, Entry: wire.Lost}}}
+	p := Pack(job, []site.Node{{Boards: 1}}, parcel.Sheet{Run: 1}, make([]parcel.Outcome, 1))
+	if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime || v.Held || !p.Sheet.Weak {
+		t.Errorf("verdict %+v, weak %v", v, p.Sheet.Weak)
 	}
 }
 
@@ -67,7 +109,7 @@ func TestAnOversizedEventGetsOneVerdictWhetherOrNotItIsJudgedInTime(t *testing.T
 	}
 	job.Bytes = len(job.Data)
 	for _, stageOne := range []parcel.Reason{parcel.Stage1, parcel.Unjudged} {
-		p := newSlice(job, nil, parcel.Sheet{Run: 1}).pack([]parcel.Outcome{{Reason: stageOne}}, new([]byte))
+		p := Pack(job, nil, parcel.Sheet{Run: 1}, []parcel.Outcome{{Reason: stageOne}})
 		if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime {
 			t.Errorf("after %v, the verdict is %v", stageOne, v.Reason)
 		}

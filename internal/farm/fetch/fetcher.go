@@ -92,7 +92,7 @@ func (f *Fetcher) Connected(absent []int) bool {
 
 // Fetch builds the job's slice. Jobs are served oldest first.
 func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
-	j.done = make(chan struct{})
+	j.done, j.Clocks = make(chan struct{}), make([]event.Clock, j.Range.Len())
 	for _, readout := range j.Absent {
 		for id := j.Range.First; id < j.Range.End; id++ {
 			markAbsent(f.row(j, f.sources[readout], id))

@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -35,12 +37,16 @@ type Job struct {
 	Release wire.Release
 	// Absent lists the readouts that are not asked.
 	Absent []int
+	// Masked is the boards that a record may lack and still be whole.
+	Masked parcel.Set
 	// Records are put into Data[From:To]. Offsets has a row for each event and a
 	// column for each board, and gets each verified fragment's place in Data.
 	Data     []byte
 	From, To int
 	Offsets  []uint32
 
+	// Clocks has one for each event, which tells whether its fragments agree on the beam time.
+	Clocks []event.Clock
 	// Flaws is every record that is not whole, in no order.
 	Flaws []Flaw
 	// Bytes is how much the readouts sent, or wanted to.
@@ -84,6 +90,16 @@ func (j *Job) weight() float64 {
 		return 1
 	}
 	return j.brought / j.average
+}
+
+// onlyMasked reports whether every board that a readout's row lacks is masked.
+func (j *Job) onlyMasked(row []uint32, firstBoard int) bool {
+	for i, at := range row {
+		if at == event.Absent && !j.Masked.Has(firstBoard+i) {
+			return false
+		}
+	}
+	return true
 }
 
 // finish ends the job, unless it is over already.

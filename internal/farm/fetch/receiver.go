@@ -151,9 +151,10 @@ func (r *receiver) verify(asked request, at int) (doubtful ids.Range) {
 	r.flaws = r.flaws[:0]
 	for i, entry := range r.piece.Index {
 		id, end := asked.ids.First+uint64(i), at+wire.RecordBytes(entry)
-		switch whole := event.Index(j.Data, at, end, j.Run, id, s.FirstBoard, r.row(j, s, id)); {
-		case whole:
-		case at == end || vouched:
+		part := event.Event{Data: j.Data, Offsets: r.row(j, s, id)}
+		switch whole := j.Clocks[id-j.Range.First].Index(j.Data, at, end, j.Run, id, s.FirstBoard, part.Offsets); {
+		case whole || j.onlyMasked(part.Offsets, s.FirstBoard):
+		case vouched || part.Size() == end-at: // all its bytes are intact, so none was damaged on the way
 			r.flaws = append(r.flaws, Flaw{ID: id, Readout: s.Index, Entry: entry, Record: j.Data[at:end]})
 		case doubtful.Empty():
 			doubtful = ids.One(id)

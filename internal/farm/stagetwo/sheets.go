@@ -67,8 +67,11 @@ func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 				return parcel.Sheet{}, fmt.Errorf("event %d of run %d is parked, but its segment does not hold it", id, s.Run)
 			}
 			v.Range = ids.One(id)
-			v.Held = v.Reason.Decision() == parcel.DecisionSaved || v.Reason == parcel.Incomplete
 			v.Late = before.Reason != parcel.Parked && v.Reason != parcel.Debug
+			if len(before.Boards) > 0 {
+				v.Boards = before.Boards
+			}
+			v.Finish()
 			out.Add(v)
 		}
 	}

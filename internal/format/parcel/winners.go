@@ -10,7 +10,7 @@ type Grade uint8
 // The grades. A weak sheet can have all three.
 const (
 	Firm       Grade = iota // it rests on no readout's restart or absence
-	WeakPartly              // Incomplete, on a weak sheet
+	WeakPartly              // it lacks boards, on a weak sheet
 	WeakDead                // DeadTime, on any sheet: an attempt may have done without the readout that had no room
 	Grades                  // how many there are
 )
@@ -22,7 +22,7 @@ func (s *Sheet) Graded(g Grade) ids.Set {
 	}
 	return s.Select(func(v *Verdict) bool {
 		switch {
-		case s.Weak && v.Reason == Incomplete:
+		case s.Weak && (v.Reason == Incomplete || len(v.Boards) > 0):
 			return g == WeakPartly
 		case v.Reason == DeadTime:
 			return g == WeakDead

@@ -60,11 +60,11 @@ const (
 	allLost
 )
 
-func lossOf(reason parcel.Reason) loss {
-	switch reason {
-	case parcel.DeadTime:
+func lossOf(v parcel.Verdict) loss {
+	switch {
+	case v.Reason == parcel.DeadTime:
 		return allLost
-	case parcel.Incomplete:
+	case len(v.Boards) > 0:
 		return fragmentsLost
 	default:
 		return nothingLost
@@ -162,8 +162,8 @@ func (c *checker) built(p *parcel.Parcel) {
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
 		if !e.released {
-			e.worst = max(e.worst, lossOf(v.Reason))
-		} else if lossOf(v.Reason) > e.worst {
+			e.worst = max(e.worst, lossOf(v))
+		} else if lossOf(v) > e.worst {
 			c.w.seen["released event reported lost"]++
 		}
 	})

@@ -39,7 +39,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a replaced dispatcher reports blocks", "readout/plan/keeper.go", "case p.IsAbsent(i):", "case i != k.self:"},
 	{"a run ends at a stop that is not agreed", "readout/plan/plan.go", " || !p.StopAgreed {", " {"},
 	{"marks past the stop are dispatched", "readout/plan/plan.go", "return p.Run.Number == run && p.StopBlock != 0", "return false && p.StopBlock != 0"},
-	{"all weak verdicts rank alike", "format/parcel/winners.go", "case s.Weak && v.Reason == Incomplete:\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
+	{"all weak verdicts rank alike", "format/parcel/winners.go", "case s.Weak && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
 	{"a wiped dispatcher stays silent", "readout/plan/keeper.go", "k.inquiry = k.whomToInquireOf(now)", "k.inquiry = Nobody"},
