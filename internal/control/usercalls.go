@@ -92,8 +92,15 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	if len(request.Beam) > 0 {
 		sc.Beam = request.Beam
 	}
-	if len(request.Token) > maxTokenBytes || len(request.Beam) > maxPhases {
-		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes and %d phases of beam", maxTokenBytes, maxPhases)
+	if len(request.Token) > maxTokenBytes || max(len(request.Beam), len(request.Faults)) > maxPhases {
+		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)
+	}
+	if !request.External && l.site.Synthetic() {
+		text, err := l.site.Scenario.Marshal()
+		if err != nil {
+			return api.Run{}, err
+		}
+		request.Scenario = string(text)
 	}
 	if err := sc.Check(); err != nil {
 		return api.Run{}, api.ErrInvalid.With("%v", err)

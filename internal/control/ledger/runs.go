@@ -86,6 +86,7 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: api.Run{
 		Number: uint32(len(l.runs)) + 1, Start: now.Add(l.startLead()).UTC(), Block: request.Block,
 		External: request.External, Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Level: l.head.Level,
+		Faults: request.Faults, Scenario: request.Scenario,
 	}})
 	l.noteAbsent(r)
 	l.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))

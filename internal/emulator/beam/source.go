@@ -19,6 +19,8 @@ type Source struct {
 	blanks             *blanks
 	spoiler            spoiler
 	meanBytes          float64
+	faults             []scenario.BoardFault // of its own boards, in their order
+	schedule           Schedule              // set with faults
 }
 
 // NewSource simulates the scenario's collisions for these boards.
@@ -62,20 +64,41 @@ func (s *Source) Append(dst []byte, run uint32, id uint64, beamNs int64) []byte 
 	dst = slices.Grow(dst, len(blank))[:start+len(blank)]
 	fillIn(dst[start:], blank, run, id, beamNs)
 
-	bad, mine := s.spoils(id)
-	if !mine {
-		return dst
+	// Fragments are changed from the last to the first, so each is still where the blank has it.
+	bad, spoiled := s.spoils(id)
+	spoil := func() {
+		at, end := s.place(blank, bad.Board)
+		dst = s.spoiler.spoil(dst, start+at, start+end, bad, run, id, beamNs)
 	}
-	at := start
-	for range bad.Board - s.firstBoard {
-		at += fragmentBytes(dst[at:])
+	for _, f := range slices.Backward(s.faultsAt(beamNs)) {
+		if spoiled && bad.Board > f.Board {
+			spoil()
+		}
+		spoiled = spoiled && bad.Board < f.Board
+		at, end := s.place(blank, f.Board)
+		dst = s.sicken(dst, start+at, start+end, f, run, id)
 	}
-	return s.spoiler.spoil(dst, at, at+fragmentBytes(dst[at:]), bad, run, id, beamNs)
+	if spoiled {
+		spoil()
+	}
+	return dst
+}
+
+// place finds a board's fragment in a record that has them all.
+func (s *Source) place(record []byte, board int) (at, end int) {
+	for range board - s.firstBoard + 1 {
+		at, end = end, end+fragmentBytes(record[end:])
+	}
+	return at, end
+}
+
+func (s *Source) serves(board int) bool {
+	return board >= s.firstBoard && board < s.firstBoard+s.boards
 }
 
 func (s *Source) spoils(id uint64) (bad Bad, mine bool) {
 	bad = s.spoiler.bad(id)
-	return bad, bad.Kind != None && bad.Board >= s.firstBoard && bad.Board < s.firstBoard+s.boards
+	return bad, bad.Kind != None && s.serves(bad.Board)
 }
 
 // Sink takes records in ID order. hold.Writer is one.
@@ -94,7 +117,7 @@ func (s *Source) Emit(sink Sink, schedule Schedule, run uint32, first, end uint6
 		next = s.pick(id + 1)
 		size := len(s.blanks.record(this))
 		record := sink.Space(size)
-		if _, mine := s.spoils(id); mine {
+		if _, mine := s.spoils(id); mine || s.faultsAt(beamNs) != nil {
 			record = s.Append(record, run, id, beamNs)
 		} else {
 			record = record[:size]

@@ -18,7 +18,7 @@ import (
 // machine has been restarted in the middle of it.
 func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, err error) {
 	sc, began := f.site.Scenario, time.Now()
-	request := api.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam}
+	request := api.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam, Faults: sc.BoardFaults()}
 	err = f.retryStart(ctx, f.screen, f.config.StartWait, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {

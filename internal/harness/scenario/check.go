@@ -118,6 +118,12 @@ func (s Scenario) checkStep(c *yamlfile.Checker, key string, step Step) {
 	c.Require(step.For != 0 || c.Lines[key+".for"] == 0, key+".for", "must be above 0; leave it out for a step that is never undone")
 	c.Require(step.Every == 0 || step.Every >= minEvery, key+".every", "must be at least %v", minEvery)
 	c.Require(step.Do == Slow || step.Factor == 0, key+".factor", "only goes with `do: slow`")
+	c.Require(step.Do.HitsBoard() || step.Board == nil, key+".board", "only goes with silence_board, garble_board and slip_board")
+	c.Require(!step.Do.HitsBoard() || step.Board != nil, key, "%s needs a board, such as `board: 0`", step.Do)
+	if step.Board != nil {
+		yamlfile.Within(c, key+".board", *step.Board, 0, s.Detector.Boards-1)
+	}
+	c.Require(step.Do != SlipBoard || s.Detector.Boards > 1, key+".do", "a lone board has no other to be out of step with")
 	if !step.Do.HitsNodes() {
 		c.Require(step.Role == "" && step.Count == 0 && step.Rack == nil && !step.Leader, key, "%s takes no role, count, rack or leader", step.Do)
 		return

@@ -37,6 +37,9 @@ func Random(seed uint64, cuts bool) Scenario {
 	if d.IntN(2) == 0 {
 		s.drawReadoutFault(d, length)
 	}
+	if d.IntN(2) == 0 {
+		s.drawBoardFault(d, length)
+	}
 	slices.SortStableFunc(d.steps, func(a, b Step) int { return int(a.At - b.At) })
 	s.Steps = d.steps
 	return s
@@ -126,5 +129,16 @@ func (s *Scenario) drawReadoutFault(d *drawing, length time.Duration) {
 	if step.Do == Pause {
 		step.For = min(step.For/6, s.ReadoutBuffer/2).Round(100 * time.Millisecond)
 	}
+	if step.Do == Kill {
+		const restart = 3 * time.Second
+		s.Expect.Incomplete += uint64(s.Rate * (step.For + s.ReadoutBuffer + restart).Seconds())
+	}
+	d.steps = append(d.steps, step)
+}
+
+func (s *Scenario) drawBoardFault(d *drawing, length time.Duration) {
+	step := d.step("", SilenceBoard, GarbleBoard, SlipBoard)
+	step.At, step.Board = d.seconds(2, int(length.Seconds())-8), new(d.IntN(s.Detector.Boards))
+	s.Expect.Incomplete += uint64(s.Rate*step.For.Seconds()) + 1
 	d.steps = append(d.steps, step)
 }

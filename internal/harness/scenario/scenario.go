@@ -102,7 +102,8 @@ func (p Phase) End() float64 {
 
 // Expect is what must hold at the end of a fill, beyond the promises.
 type Expect struct {
-	DeadTime     uint64        `yaml:"dead_time"` // at most this many events
+	DeadTime     uint64        `yaml:"dead_time"`  // at most this many events
+	Incomplete   uint64        `yaml:"incomplete"` // likewise, besides those of Bad
 	MaxResidence time.Duration `yaml:"max_residence"`
 	Shed         Policy        `yaml:"shed"`
 	Spill        Policy        `yaml:"spill"`

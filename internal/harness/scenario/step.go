@@ -5,24 +5,30 @@ import "time"
 // Action is what a step does.
 type Action string
 
-// The actions. All but HoldStage2 and SwitchMenu hit nodes of one role.
+// The actions. Most hit nodes of one role.
 const (
-	Kill        Action = "kill"
-	Pause       Action = "pause"
-	Cut         Action = "cut"
-	Slow        Action = "slow"
-	Wipe        Action = "wipe"
-	Rollback    Action = "rollback"
-	FillDisk    Action = "fill_disk"
-	CorruptDisk Action = "corrupt_disk"
-	HoldStage2  Action = "hold_stage2"
-	SwitchMenu  Action = "switch_menu"
+	Kill         Action = "kill"
+	Pause        Action = "pause"
+	Cut          Action = "cut"
+	Slow         Action = "slow"
+	Wipe         Action = "wipe"
+	Rollback     Action = "rollback"
+	FillDisk     Action = "fill_disk"
+	CorruptDisk  Action = "corrupt_disk"
+	SilenceBoard Action = "silence_board"
+	GarbleBoard  Action = "garble_board"
+	SlipBoard    Action = "slip_board"
+	HoldStage2   Action = "hold_stage2"
+	SwitchMenu   Action = "switch_menu"
 )
 
-var actions = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback, FillDisk, CorruptDisk, HoldStage2, SwitchMenu}
+var actions = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback, FillDisk, CorruptDisk, SilenceBoard, GarbleBoard, SlipBoard, HoldStage2, SwitchMenu}
 
 // HitsNodes reports whether the action needs a role.
-func (a Action) HitsNodes() bool { return a != HoldStage2 && a != SwitchMenu }
+func (a Action) HitsNodes() bool { return a != HoldStage2 && a != SwitchMenu && !a.HitsBoard() }
+
+// HitsBoard reports whether the action needs a board.
+func (a Action) HitsBoard() bool { return a == SilenceBoard || a == GarbleBoard || a == SlipBoard }
 
 // Kills reports whether the action ends the node's process.
 func (a Action) Kills() bool { return a == Kill || a == Wipe || a == Rollback }
@@ -31,7 +37,7 @@ func (a Action) Kills() bool { return a == Kill || a == Wipe || a == Rollback }
 func (a Action) Lasts() bool { return a != CorruptDisk && a != SwitchMenu }
 
 // Step is one fault or change, timed from the start of the beam. It hits
-// Count running nodes drawn by the seed, or a rack, or the control leader.
+// Count running nodes drawn by the seed, or a rack, or the control leader, or a board.
 type Step struct {
 	At     time.Duration `yaml:"at"`
 	Do     Action        `yaml:"do"`
@@ -39,9 +45,38 @@ type Step struct {
 	Count  int           `yaml:"count,omitempty"` // zero: one node, or all of Rack
 	Rack   *int          `yaml:"rack,omitempty"`
 	Leader bool          `yaml:"leader,omitempty"`
+	Board  *int          `yaml:"board,omitempty"`
 	Factor float64       `yaml:"factor,omitempty"` // Slow only
 	For    time.Duration `yaml:"for,omitempty"`    // zero: never undone
 	Every  time.Duration `yaml:"every,omitempty"`  // zero: once
+}
+
+// BoardFault is a step that hits a board, as the synthetic detector is told of it.
+type BoardFault struct {
+	Do    Action        `json:"do"`
+	Board int           `json:"board"`
+	At    time.Duration `json:"at_ns"`
+	For   time.Duration `json:"for_ns,omitempty"`
+	Every time.Duration `json:"every_ns,omitempty"`
+}
+
+// InForce reports whether the fault hits a collision at that beam time.
+func (f BoardFault) InForce(t time.Duration) bool {
+	since := t - f.At
+	if since > 0 && f.Every > 0 {
+		since %= f.Every
+	}
+	return since >= 0 && (f.For == 0 || since < f.For)
+}
+
+// BoardFaults lists the steps that hit boards.
+func (s Scenario) BoardFaults() (faults []BoardFault) {
+	for _, step := range s.Steps {
+		if step.Do.HitsBoard() {
+			faults = append(faults, BoardFault{step.Do, *step.Board, step.At, step.For, step.Every})
+		}
+	}
+	return faults
 }
 
 // Of returns the number of nodes of a role, and whether there is such a role.

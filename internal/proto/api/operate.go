@@ -21,8 +21,11 @@ type StartRun struct {
 	// Partial starts without all farm nodes and stores, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
-	// Detector is filled in by control.
+	// Faults are for the synthetic detector.
+	Faults []scenario.BoardFault `json:"board_faults,omitempty"`
+	// Detector and Scenario are filled in by control.
 	Detector Detector `json:"-"`
+	Scenario string   `json:"-"`
 }
 
 // StartLead is how far ahead a run's Start is set, so that all nodes hear first.

@@ -24,6 +24,11 @@ type Run struct {
 	Level    int              `json:"prescale_level"` // likewise
 	Stop     bool             `json:"stop"`           // an operator asked for the end
 	Ended    bool             `json:"ended"`          // the ledger has the range of its last block
+
+	// Faults are what the synthetic detector does to its boards.
+	Faults []scenario.BoardFault `json:"board_faults,omitempty"`
+	// Scenario is the synthetic detector's, as YAML, from which an audit makes the events again.
+	Scenario string `json:"scenario,omitempty"`
 }
 
 // Detector is the boards of one run, and how they were cabled to its readouts.

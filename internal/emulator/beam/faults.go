@@ -1,0 +1,60 @@
+package beam
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/harness/scenario"
+)
+
+// WithFaults is the same source with boards that fail. A fault goes by the beam
+// time of a collision, not by the clock, so an audit knows just which events it hit.
+func (s *Source) WithFaults(faults []scenario.BoardFault, schedule Schedule) *Source {
+	sick := *s
+	sick.schedule = schedule
+	sick.faults = slices.DeleteFunc(slices.Clone(faults), func(f scenario.BoardFault) bool { return !s.serves(f.Board) })
+	slices.SortStableFunc(sick.faults, func(a, b scenario.BoardFault) int { return cmp.Compare(a.Board, b.Board) })
+	return &sick
+}
+
+// faultsAt lists the faults in force, by board. Of several on one board, the first counts.
+func (s *Source) faultsAt(beamNs int64) (faults []scenario.BoardFault) {
+	for _, f := range s.faults {
+		if f.InForce(time.Duration(beamNs)) && (faults == nil || faults[len(faults)-1].Board != f.Board) {
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
+// Sick lists, in order, this source's boards that a fault keeps out of an event.
+func (s *Source) Sick(id uint64) (boards []uint16) {
+	if len(s.faults) == 0 {
+		return nil
+	}
+	for _, f := range s.faultsAt(s.schedule.TimeOf(id)) {
+		boards = append(boards, uint16(f.Board))
+	}
+	return boards
+}
+
+// sicken applies a fault to the fragment data[at:end], of an event that ends data.
+func (s *Source) sicken(data []byte, at, end int, f scenario.BoardFault, run uint32, id uint64) []byte {
+	switch f.Do {
+	case scenario.GarbleBoard:
+		noise := rand.NewPCG(s.spoiler.hash(id, drawBits), uint64(f.Board))
+		for word := at; word < end; word += 8 {
+			le.PutUint64(data[word:], noise.Uint64())
+		}
+		return data
+	case scenario.SlipBoard:
+		next := s.blanks.record(s.pick(id + 1))
+		from, to := s.place(next, f.Board)
+		payload := next[from+event.HeadBytes : to-event.TailBytes]
+		return slices.Replace(data, at, end, event.AppendFragment(nil, uint16(f.Board), run, id, s.schedule.TimeOf(id+1), payload)...)
+	}
+	return slices.Delete(data, at, end)
+}
