@@ -82,7 +82,7 @@ func (in *intake) releaseRiding(g *wire.Grant) error {
 		return nil
 	}
 	in.merged.Store(&wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial})
-	durable, _, err := ids.Decode(g.Release.Set)
+	durable, _, err := g.Release.Decode()
 	if err != nil {
 		return errors.Join(wire.ErrMalformed, err)
 	}

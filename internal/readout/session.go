@@ -145,7 +145,7 @@ func (s *session) tick(h *hold.Hold) {
 	s.act(func(d *dispatch.Dispatcher, now time.Duration) {
 		d.Release(now, h.Released())
 		h.Release(d.Released())
-		d.Unspilled(h.OldestAge())
+		d.Load(now, s.Node.Index, dispatch.Load{Age: h.OldestAge(), SpillFill: h.SpillFill()})
 		s.orders = d.Tick(now, s.orders)
 		if d.ReleaseOverdue(now) {
 			s.agreement.nudge()

@@ -186,9 +186,7 @@ func (s *shift) credit() int {
 func (s *shift) report(results ...wire.Result) {
 	r := wire.Report{Credit: s.credit(), Results: results}
 	for number, a := range s.attempts {
-		if a.stage == judging {
-			r.Judging = append(r.Judging, number)
-		}
+		r.Progress = append(r.Progress, wire.Progress{Attempt: number, Stage: wire.Stage(a.stage)})
 	}
 	s.offered, s.spoke = r.Credit, time.Now()
 	s.ready.Store(r.Credit > 0)

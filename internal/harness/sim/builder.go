@@ -92,9 +92,7 @@ func (s *shift) credit() int {
 func (s *shift) report(results ...wire.Result) {
 	r := wire.Report{Credit: s.credit(), Results: results}
 	for _, a := range s.attempts {
-		if a.stage == judging {
-			r.Judging = append(r.Judging, a.Attempt)
-		}
+		r.Progress = append(r.Progress, wire.Progress{Attempt: a.Attempt, Stage: wire.Stage(a.stage)})
 	}
 	s.offered, s.spoke = r.Credit, s.now
 	s.socket.send(func() { s.link.report(r) })

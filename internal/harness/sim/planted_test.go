@@ -18,7 +18,7 @@ var plant = flag.Bool("plant", false, "build the product with each planted bug, 
 var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"release before the second sync", "store/storeclient/placement/machine.go", "min(l.legs[0].acked, l.legs[1].acked)", "max(l.legs[0].acked, l.legs[1].acked)"},
 	{"both copies in one rack", "store/storeclient/placement/opening.go", "case g.store.Rack != a.store.Rack:", "default:"},
-	{"a dropped slice is released", "readout/dispatch/dispatcher.go", "if result.Ending == wire.Durable {", "if result.Ending != wire.TooLarge {"},
+	{"a dropped slice is released", "readout/dispatch/attempts.go", "if r.Ending == wire.Durable {", "if r.Ending != wire.TooLarge {"},
 	{"a lost builder keeps its slices", "readout/dispatch/builders.go", "d.end(a)", "a.ended = true"},
 	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
 	{"dispatch past an unsettled setting", "readout/plan/keeper.go", "return settings[k.settled].FromBlock", "return math.MaxUint64"},

@@ -228,7 +228,7 @@ func (r *readout) followPlan() {
 
 func (r *readout) answer(g wire.Grant) wire.Piece {
 	if g.Release.Serial != 0 {
-		durable, _, err := ids.Decode(g.Release.Set)
+		durable, _, err := g.Release.Decode()
 		if err != nil {
 			r.failf("a release does not decode: %v", err)
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/uvarint"
@@ -14,12 +15,37 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 	return dst
 }
 
+func appendText(dst []byte, text string) []byte {
+	return append(appendNumbers(dst, uint64(len(text))), text...)
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 // fields reads a body's uvarints, and remembers whether any was bad.
 type fields struct{ uvarint.Reader }
 
 func fieldsOf(body []byte) fields { return fields{uvarint.Reader{Rest: body}} }
 
 func (f *fields) count() int { return int(f.UpTo(1<<31 - 1)) }
+
+func (f *fields) flag() bool { return f.UpTo(1) == 1 }
+
+func (f *fields) duration() time.Duration { return time.Duration(f.UpTo(1<<63 - 1)) }
+
+func (f *fields) text() string {
+	length := f.Length()
+	if f.Bad = f.Bad || length > uint64(len(f.Rest)); f.Bad {
+		return ""
+	}
+	text := string(f.Rest[:length])
+	f.Rest = f.Rest[length:]
+	return text
+}
 
 // slice reads a range of at most MaxSliceEvents IDs.
 func (f *fields) slice() ids.Range {

@@ -9,13 +9,25 @@ import (
 // MaxSliceEvents is the most events that one message may ask for or bring.
 const MaxSliceEvents = 1 << 14
 
-// Release tells of IDs of a run that are durable: the longest ranges of the whole
-// released set. Any number may be lost, since later ones and Syncs cover them.
+// Release tells of IDs of a run that readouts may free: the longest ranges of the whole
+// released set, and those given up as dead time. Any number may be lost, since later ones and Syncs cover them.
 type Release struct {
 	// Serial rises within a dispatcher's term. Zero means that there is no news.
 	Serial uint64
-	// Set is an encoded ids.Set. Builders pass it on unread.
+	// Set is those two ids.Sets, encoded. Builders pass it on unread.
 	Set []byte
+}
+
+// NewRelease encodes a release.
+func NewRelease(serial uint64, durable, givenUp ids.Set) Release {
+	return Release{Serial: serial, Set: givenUp.Append(durable.Append(nil))}
+}
+
+// Decode reads a release's sets.
+func (r Release) Decode() (durable, givenUp ids.Set, err error) {
+	f := fieldsOf(r.Set)
+	durable, givenUp = f.set(), f.set()
+	return durable, givenUp, f.err()
 }
 
 // ReleaseID names a release among those of all runs and terms, so that it is sent and taken once.

@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 var (
 	slice   = ids.Range{First: 1 << 40, End: 1<<40 + 200}
-	release = Release{Serial: 9, Set: ids.Of(slice).Append(nil)}
+	release = NewRelease(9, ids.Of(slice), ids.Of(ids.One(3)))
 	grant   = Grant{Term: 1 << 41, Run: 3, Range: slice, Vouch: true, Release: release}
 	piece   = Piece{Answer: Released, Bytes: 64, Hash: 1<<64 - 1, Released: ids.Of(slice), Index: []uint32{64, 0, 1<<32 - 1}}
-	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Age: time.Second, Release: release}
-	report  = Report{Credit: 3, Judging: []uint64{4}, Results: []Result{{Attempt: 7, Ending: TooLarge, Bytes: 5, Judging: 6, Released: ids.Of(slice)}}}
+	setting = parcel.Setting{Menu: "version", Level: 3, Early: true, Masked: parcel.SetOf(2, 400)}
+	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Setting: setting, Skip: []int{0, 9}, Dead: true, Age: time.Second, ParkAfter: 5, Release: release}
+	result  = Result{Attempt: 7, Ending: TooLarge, Bytes: 5, Fetching: 2, Judging: 6, Unjudged: 4, Released: ids.Of(slice), GivenUp: ids.Of(ids.One(3))}
+	report  = Report{Credit: 3, BufferFill: 0.25, Progress: []Progress{{Attempt: 4, Stage: Judging, Bytes: 8, Judged: 9}}, Results: []Result{result}}
 )
 
 func decodePiece(body []byte) (p Piece, err error) { return p, p.Decode(body) }
@@ -63,7 +66,7 @@ func FuzzBodies(f *testing.F) {
 		if p, err := decodePiece(data); err == nil && (len(p.Index) > MaxSliceEvents || p.Bytes < 0) {
 			t.Errorf("a piece passes its limits: %+v", p)
 		}
-		if r, err := DecodeReport(data); err == nil && (r.Credit < 0 || len(r.Judging) > len(data)) {
+		if r, err := DecodeReport(data); err == nil && (r.Credit < 0 || len(r.Progress) > len(data)) {
 			t.Errorf("a report passes its limits: %+v", r)
 		}
 	})

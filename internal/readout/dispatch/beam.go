@@ -7,6 +7,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
+// marksKept is how long the times of events are remembered, in units of Timing.Buffer.
+const marksKept = 4
+
 // mark says that the events from nextID on came no earlier than at.
 type mark struct {
 	nextID uint64
@@ -47,6 +50,26 @@ func (b *beam) timeOf(id uint64) time.Duration {
 	return b.marks[next-1].at
 }
 
+// idAt is the first event that came at or after a time, erring early.
+func (b *beam) idAt(at time.Duration) uint64 {
+	if len(b.marks) == 0 {
+		return 0
+	}
+	next := sort.Search(len(b.marks), func(i int) bool { return b.marks[i].at > at })
+	return b.marks[max(next-1, 0)].nextID
+}
+
+// since is how many events have come since a time.
+func (b *beam) since(at time.Duration) uint64 { return b.head() - b.idAt(at) }
+
+// all is the run's IDs so far.
+func (b *beam) all() ids.Range {
+	if len(b.boundaries) == 0 {
+		return ids.Range{}
+	}
+	return ids.Range{First: b.boundaries[0], End: b.head()}
+}
+
 // forget drops the marks that tell only of events before the given time.
 func (b *beam) forget(before time.Duration) {
 	for len(b.marks) > 1 && b.marks[1].at <= before {
@@ -71,7 +94,10 @@ func (d *Dispatcher) Mark(at time.Duration, nextID uint64, boundaries []uint64, 
 	}
 	b.ended = ended
 	if nextID > b.head() {
-		d.todo.AddSet(d.released.Missing(ids.Range{First: b.head(), End: nextID}))
+		for _, r := range d.released.Missing(ids.Range{First: b.head(), End: nextID}) {
+			d.fresh.AddSet(d.givenUp.Missing(r))
+			d.dead.AddSet(d.givenUp.Within(r))
+		}
 		b.marks = append(b.marks, mark{nextID, at})
 	} else if nextID == b.head() {
 		b.marks[len(b.marks)-1].at = at
@@ -79,6 +105,4 @@ func (d *Dispatcher) Mark(at time.Duration, nextID uint64, boundaries []uint64, 
 }
 
 // Drained reports whether the run has ended and all of it is released.
-func (d *Dispatcher) Drained() bool {
-	return d.beam.ended && d.released.Covers(ids.Range{First: d.beam.boundaries[0], End: d.beam.head()})
-}
+func (d *Dispatcher) Drained() bool { return d.beam.ended && d.released.Covers(d.beam.all()) }

@@ -6,95 +6,111 @@ import (
 	"time"
 )
 
-// restPerExcess sets a slow builder back in line: by 5 s for each 100 ms that its pace is over
-// one and a half times the typical. It still gets work when the others are busy, and
-// often enough to show that it has recovered. The others take turns, since a machine that is never idle slows down.
-const restPerExcess = 50
+const (
+	// doubtedWeight is that of a builder that is new, has been silent or has dropped a slice.
+	// It gets the beam's slices only when all the others have two to build.
+	doubtedWeight = Depth
+	// A slow builder's next trial is put off by restPerExcess times what it took over the typical, up to mostRest.
+	restPerExcess = 20
+	mostRest      = 5 * time.Second
+)
 
 // Builder is the dispatcher's record of one connection to a builder.
 type Builder struct {
 	// Name is the farm node's.
 	Name string
 
-	sliceBytes int
-	credit     int
-	open       int           // attempts that have no result yet
-	heard      time.Duration // its last word, or the end of its last idle time
-	silent     bool          // suspected, until its next word
-	gone       bool
-	benched    int           // attempts that it dropped unasked, within the last Patience
-	given      time.Duration // its last attempt
-	pace       time.Duration // what its recent attempts took; 0 before the first
-	rest       time.Duration // how far it is set back
-	place      int           // in the queue
+	sliceBytes  int
+	credit      int
+	open        int           // attempts that have no result yet
+	heard       time.Duration // its last word, or the end of its last idle time
+	given       time.Duration // its last attempt
+	silent      bool          // until its next word
+	suspensions int
+	gone        bool
+
+	pace time.Duration // what its recent attempts took; 0 while it has to prove itself
+	// weight is its pace in typical attempts, rounded and at least 1. So builders of about the same
+	// speed take turns, which matters because a machine that is never idle slows down.
+	weight  int
+	trialAt time.Duration
+	listed  bool // in farm.doubted
+	place   int  // in the ranking
 }
 
 func (b *Builder) free() int {
-	if b.silent || b.benched > 0 {
+	if b.silent || b.suspensions > 0 {
 		return 0
 	}
-	return b.credit - b.open
+	return max(0, b.credit-b.open)
 }
 
-// learn takes an attempt's time. It counts for half, since a machine's speed changes at once.
-func (b *Builder) learn(took, typical time.Duration) {
-	b.pace = (cmp.Or(b.pace, took) + took) / 2
-	b.rest = restPerExcess * max(0, b.pace-typical*3/2)
-}
-
-func (b *Builder) rested() time.Duration { return b.given + b.rest }
-
-// queue is a heap of builders: by most free credit, and then by who is rested first.
-type queue []*Builder
-
-func (q queue) Len() int { return len(q) }
-
-func (q queue) Less(i, j int) bool {
-	if a, b := q[i].free(), q[j].free(); a != b {
-		return a > b
+// finish is when one more slice would be done, in typical attempts.
+func (b *Builder) finish() int {
+	if b.free() == 0 {
+		return 1 << 30
 	}
-	return q[i].rested() < q[j].rested()
+	return b.weight * (max(0, Depth-b.free()) + 1)
 }
 
-func (q queue) Swap(i, j int) {
+// ranking is a heap of builders: by expected finish, and then by who has waited longest.
+type ranking []*Builder
+
+func (q ranking) Len() int { return len(q) }
+
+func (q ranking) Less(i, j int) bool {
+	if a, b := q[i].finish(), q[j].finish(); a != b {
+		return a < b
+	}
+	return q[i].given < q[j].given
+}
+
+func (q ranking) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
 	q[i].place, q[j].place = i, j
 }
 
-func (q *queue) Push(x any) {
+func (q *ranking) Push(x any) {
 	b := x.(*Builder)
 	b.place = len(*q)
 	*q = append(*q, b)
 }
 
-func (q *queue) Pop() any {
+func (q *ranking) Pop() any {
 	last := (*q)[len(*q)-1]
 	*q = (*q)[:len(*q)-1]
 	return last
 }
 
-// quickest is the builder with the best pace among those with most free credit.
-func (q queue) quickest() *Builder {
-	best := q[0]
-	for _, b := range q {
-		if b.free() == best.free() && b.pace > 0 && (best.pace == 0 || b.pace < best.pace) {
-			best = b
-		}
-	}
-	return best
+// farm is the builders that are connected.
+type farm struct {
+	ranking   ranking
+	doubted   []*Builder   // those of weight over 1, in the order of their turns for a trial
+	suspended []suspension // oldest first
 }
 
-// Join adds a builder. It gets work once it has reported credit.
+// suspension keeps a builder from work for a while. One that fails at once
+// always has credit, and would be given the same slice for ever.
+type suspension struct {
+	builder *Builder
+	until   time.Duration
+}
+
+// Join adds a builder. It gets work once it has reported credit. One that
+// joins a farm which is at work proves its links on copies of slices first.
 func (d *Dispatcher) Join(name string, sliceBytes int) *Builder {
-	b := &Builder{Name: name, sliceBytes: sliceBytes}
-	heap.Push(&d.builders, b)
+	b := &Builder{Name: name, sliceBytes: sliceBytes, weight: 1}
+	heap.Push(&d.builders.ranking, b)
+	if d.flow.typical > 0 {
+		d.builders.doubt(b, 0)
+	}
 	return b
 }
 
 // Leave removes a builder whose connection broke, and takes its slices back.
 func (d *Dispatcher) Leave(b *Builder) {
 	b.gone = true
-	heap.Remove(&d.builders, b.place)
+	heap.Remove(&d.builders.ranking, b.place)
 	for _, a := range d.order {
 		if a.builder == b && !a.ended {
 			d.end(a)
@@ -102,29 +118,81 @@ func (d *Dispatcher) Leave(b *Builder) {
 	}
 }
 
-// benching keeps a builder that dropped a slice from work for a while. One that
-// fails at once always has credit, and would be given the same slice for ever.
-type benching struct {
-	builder *Builder
-	until   time.Duration
+// weigh takes an attempt's time. It counts for half, since a machine's speed changes at once, or for all if it was a trial.
+func (d *Dispatcher) weigh(now time.Duration, a *attempt, took time.Duration) {
+	b, usual := a.builder, max(d.flow.typical, d.timing.Patience/4)
+	if b.pace = (cmp.Or(b.pace, took) + took) / 2; a.from == fromTrial {
+		b.pace = took
+	}
+	d.builders.setWeight(b, max(1, int((b.pace+usual/2)/usual)), now+min(restPerExcess*(b.pace-usual), mostRest))
 }
 
-func (d *Dispatcher) bench(now time.Duration, b *Builder) {
-	b.benched++
-	d.benched = append(d.benched, benching{b, now + d.timing.Patience})
+// doubt forgets what a builder has shown so far.
+func (f *farm) doubt(b *Builder, now time.Duration) {
+	b.pace = 0
+	f.setWeight(b, doubtedWeight, now)
 }
 
-func (d *Dispatcher) unbench(now time.Duration) {
-	for ; len(d.benched) > 0 && d.benched[0].until <= now; d.benched = d.benched[1:] {
-		b := d.benched[0].builder
-		b.benched--
-		d.reorder(b)
+func (f *farm) setWeight(b *Builder, weight int, trialAt time.Duration) {
+	b.weight, b.trialAt = weight, trialAt
+	if weight > 1 && !b.listed {
+		b.listed, f.doubted = true, append(f.doubted, b)
+	}
+	f.reorder(b)
+}
+
+// dueForTrial gives the next doubted builder its turn, and returns it if it is idle and rested.
+func (f *farm) dueForTrial(now time.Duration) *Builder {
+	if len(f.doubted) == 0 {
+		return nil
+	}
+	b := f.doubted[0]
+	f.doubted = f.doubted[1:]
+	if b.listed = b.weight > 1 && !b.gone; !b.listed {
+		return nil
+	}
+	if f.doubted = append(f.doubted, b); b.open > 0 || b.free() == 0 || now < b.trialAt {
+		return nil
+	}
+	return b
+}
+
+// first is the builder that is expected to finish a slice first, or nil if none has credit.
+func (f *farm) first() *Builder {
+	if len(f.ranking) == 0 || f.ranking[0].free() == 0 {
+		return nil
+	}
+	return f.ranking[0]
+}
+
+// quickest is the builder with the best pace among those that rank with the first.
+func (f *farm) quickest() *Builder {
+	best := f.ranking[0]
+	for _, b := range f.ranking {
+		if b.finish() == best.finish() && b.pace > 0 && (best.pace == 0 || b.pace < best.pace) {
+			best = b
+		}
+	}
+	return best
+}
+
+func (f *farm) suspend(b *Builder, until time.Duration) {
+	b.suspensions++
+	f.suspended = append(f.suspended, suspension{b, until})
+	f.reorder(b)
+}
+
+func (f *farm) wake(now time.Duration) {
+	for ; len(f.suspended) > 0 && f.suspended[0].until <= now; f.suspended = f.suspended[1:] {
+		b := f.suspended[0].builder
+		b.suspensions--
+		f.reorder(b)
 	}
 }
 
-// reorder moves b to its place after a change of its credit or load.
-func (d *Dispatcher) reorder(b *Builder) {
+// reorder moves b to its place after a change of its credit, load or weight.
+func (f *farm) reorder(b *Builder) {
 	if !b.gone {
-		heap.Fix(&d.builders, b.place)
+		heap.Fix(&f.ranking, b.place)
 	}
 }

@@ -62,7 +62,7 @@ func TestAGlimpseOfStageOneDoesNotRestartASlicesClock(t *testing.T) {
 	b.run(200 * ms)
 	report := wire.Report{Credit: Depth}
 	for _, o := range b.open {
-		report.Judging = append(report.Judging, o.Attempt)
+		report.Progress = append(report.Progress, wire.Progress{Attempt: o.Attempt, Stage: wire.Judging})
 	}
 	b.Report(b.now, stuck, report)
 	if worst := b.worstLag(time.Second); worst > 2*b.timing.Patience {

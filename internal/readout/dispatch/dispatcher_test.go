@@ -196,9 +196,9 @@ func TestADispatcherThatWasHeldUpBlamesNobody(t *testing.T) {
 func TestBacklogThatTheSpillHasNotReachedGoesFirst(t *testing.T) {
 	const age = 1800 * ms
 	b := newBench(1)
-	b.Unspilled(age)
 	b.hung[b.all[0]] = true
 	b.run(5 * time.Second)
+	b.Load(b.now, 0, Load{Oldest: uint64((b.now - age) / ms), Age: age, SpillFill: 1})
 	b.hung[b.all[0]] = false
 	b.run(ms)
 	if first := b.given[0]; first.Age < age-2*ms || first.Age > age+ms {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,10 +23,16 @@ func (d *Dispatcher) Release(now time.Duration, durable ids.Set) {
 			continue
 		}
 		d.released.Add(r)
-		d.todo.Remove(r)
-		if !d.news {
-			d.news, d.newsSince = true, now
-		}
+		d.givenUp.Remove(r)
+		d.dequeue(r)
+		d.note(now)
+	}
+}
+
+// note records that the readouts have something to be told.
+func (d *Dispatcher) note(now time.Duration) {
+	if !d.news {
+		d.news, d.newsSince = true, now
 	}
 }
 
@@ -41,7 +48,11 @@ func (d *Dispatcher) riding(now time.Duration) wire.Release {
 }
 
 func (d *Dispatcher) encodeRelease(now time.Duration) {
-	d.release = wire.Release{Serial: d.release.Serial + 1, Set: longest(d.released, maxRidingRanges).Append(nil)}
+	durable := d.released
+	if len(durable) > maxRidingRanges { // what has left memory is in no hurry
+		durable = durable.Within(ids.Range{First: d.beam.idAt(now - d.timing.Buffer), End: math.MaxUint64})
+	}
+	d.release = wire.NewRelease(d.release.Serial+1, longest(durable, maxRidingRanges), longest(d.givenUp, maxRidingRanges))
 	d.news, d.releaseAt = false, now
 }
 
@@ -59,7 +70,7 @@ func longest(s ids.Set, ranges int) ids.Set {
 }
 
 // ReleaseOverdue reports, once, that releases have found no grants to ride on,
-// so that the caller must send Released to the readouts itself.
+// so that the caller must send Released and GivenUp to the readouts itself.
 func (d *Dispatcher) ReleaseOverdue(now time.Duration) bool {
 	if !d.news || now-d.newsSince < 2*d.timing.Gather {
 		return false

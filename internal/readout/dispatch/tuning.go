@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
@@ -13,9 +14,11 @@ const Depth = 3
 // Timing is the clock settings that dispatcher and builders share. They follow
 // from the site, and change where and when events are judged, never how.
 type Timing struct {
+	// Buffer is how long a readout's memory lasts.
+	Buffer time.Duration
 	// Gather is how long the first event of a slice may wait for more.
 	Gather time.Duration
-	// Patience is how long a builder with work may be silent.
+	// Patience is how long a builder with work may be silent, or a slice stand still.
 	Patience time.Duration
 	// Park is the age at which what stage one has not reached is parked unjudged.
 	Park time.Duration
@@ -29,6 +32,7 @@ type Timing struct {
 func TimingFor(readouts int, buffer time.Duration) Timing {
 	n := time.Duration(readouts)
 	return Timing{
+		Buffer:   buffer,
 		Gather:   min(10*time.Millisecond+n*200*time.Microsecond, buffer/16),
 		Patience: 140*time.Millisecond + n*300*time.Microsecond,
 		Park:     buffer / 4,
@@ -74,27 +78,38 @@ func SealAfter(builders int) time.Duration {
 
 // sizer learns what events weigh and cost, and sizes slices by it.
 type sizer struct {
-	sliceBytes     int
-	eventBytes     float64
-	eventJudgingNs float64
+	sliceBytes int
+	eventBytes float64
+	// eventJudgingNs is for whole events, and for those with early prescales.
+	eventJudgingNs [2]float64
+	// What those stages take for a slice of whole events.
+	fetching, judging time.Duration
 }
 
 // smooth moves an average a sixteenth of the way to a sample.
 func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/16 }
 
-func (s *sizer) learn(events uint64, r wire.Result) {
-	bytes := float64(r.Bytes) / float64(events)
-	switch r.Ending {
-	case wire.Durable:
-		s.eventBytes = smooth(s.eventBytes, bytes)
-		s.eventJudgingNs = smooth(s.eventJudgingNs, float64(r.Judging)/float64(events))
-	case wire.TooLarge:
+func (s *sizer) learn(a *attempt, r wire.Result) {
+	events := float64(a.slice.Len())
+	switch bytes, judgingNs := float64(r.Bytes)/events, float64(r.Judging)/events; {
+	case r.Ending == wire.TooLarge:
 		s.eventBytes = max(s.eventBytes, 2*bytes)
-	case wire.Dropped:
+	case r.Ending != wire.Durable:
+	case a.early:
+		s.eventJudgingNs[1] = smooth(cmp.Or(s.eventJudgingNs[1], s.eventJudgingNs[0]), judgingNs)
+	case r.Unjudged > 0: // stage one would have taken longer
+		s.eventBytes, s.eventJudgingNs[0] = smooth(s.eventBytes, bytes), smooth(s.eventJudgingNs[0], max(s.eventJudgingNs[0], judgingNs))
+	default:
+		s.eventBytes, s.eventJudgingNs[0] = smooth(s.eventBytes, bytes), smooth(s.eventJudgingNs[0], judgingNs)
+		s.fetching, s.judging = smooth(s.fetching, r.Fetching), smooth(s.judging, r.Judging)
 	}
 }
 
-// events is the size of a full slice for a builder that takes up to builderBytes.
-func (s *sizer) events(builderBytes int) uint64 {
-	return SliceEvents(min(s.sliceBytes, builderBytes), s.eventBytes, s.eventJudgingNs)
+// events is the size of a full slice for a builder that takes up to builderBytes. One that is built in
+// two steps brings a small part of its bytes, so it is bounded only by the room for all of them.
+func (s *sizer) events(builderBytes int, early bool) uint64 {
+	if early {
+		return SliceEvents(builderBytes, s.eventBytes, cmp.Or(s.eventJudgingNs[1], s.eventJudgingNs[0]))
+	}
+	return SliceEvents(min(s.sliceBytes, builderBytes), s.eventBytes, s.eventJudgingNs[0])
 }

@@ -33,7 +33,7 @@ func TestARetryThatStallsTooIsReplacedSooner(t *testing.T) {
 func TestARetryLeavesNoSliver(t *testing.T) {
 	b := newBench(0)
 	lost := b.Join("lost", 28<<20)
-	size := b.sizer.events(28 << 20)
+	size := b.sizer.events(28<<20, false)
 	b.Mark(0, 0, []uint64{0}, false)
 	b.Mark(0, size, nil, false)
 	b.Report(0, lost, wire.Report{Credit: Depth})
@@ -77,7 +77,7 @@ func TestTheBeamsLastSlicesGetTwinsWithNoLaterOneToOvertakeThem(t *testing.T) {
 func TestOneTwinTellsThatAllWaitAfterTheBeam(t *testing.T) {
 	b := lastSlicesStall(6)
 	b.given = nil
-	if b.run(lastResort - 200*ms); len(b.given) != 1 {
+	if b.run(probeEvery - 200*ms); len(b.given) != 1 {
 		t.Errorf("%d slices were given out again", len(b.given))
 	}
 }

@@ -1,0 +1,206 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/util/trend"
+)
+
+// Step 2: parking unjudged.
+const (
+	// leastJudging is what stage one gets for a slice that is late already, but for no lack of farm.
+	leastJudging = 150 * time.Millisecond
+	// Parking takes 30 times the room, and only stage two frees any. So a farm that is short
+	// parks its excess up to ParkAllBelow of the buffer, and only stragglers up to parkStragglersBelow.
+	ParkAllBelow        = 0.5
+	parkStragglersBelow = 0.85
+)
+
+// Step 3: prescales for the buffer's sake.
+const (
+	// ShedAbove is the buffer's fill at and below which it raises no prescale.
+	ShedAbove = 0.60
+	// bufferBand is the stretch of fill over which the levels are spread. A narrower one swings between levels.
+	// A wider one takes room from the protected streams, and nobody knows how long stage two will stay behind.
+	bufferBand = 0.20
+	// bufferSlack keeps a buffer that hovers at a level's threshold from flipping it.
+	bufferSlack = 0.03
+	// Builders' reports of the fill are averaged over fillSmoothing, and a level shows in it after fillDelay.
+	fillSmoothing = 400 * time.Millisecond
+	fillDelay     = 1500 * time.Millisecond
+	// bufferBlocked is the fill at which writers wait, so that it cannot be seen to rise.
+	bufferBlocked = 0.93
+)
+
+// Step 4: prescales for the farm's sake. Backlogs and ages are in units of Timing.Buffer.
+const (
+	// The lossless steps are running out when the backlog has passed backlogHigh and the spill
+	// is past spillHigh or has less room than spillLow, or when memory has events of ageHigh.
+	backlogHigh, ageHigh = 0.45, 0.70
+	spillHigh, spillLow  = 0.75, 0.5
+	// leastGrowth of the backlog, while slices get through, tells a short farm from one that was away.
+	leastGrowth = 0.05
+	// queueBand is the stretch of queue over which the levels are spread.
+	queueBand = 0.15
+	// The band moves down by drainRate of the beam, by mostDrain and as far as leastQueue,
+	// which wins back room for the next fault and keeps the builders busy.
+	drainRate, mostDrain, leastQueue = 0.1, 0.35, 0.05
+)
+
+// Cause is why the site does not keep up. The numbers are those of the gauge overload_cause.
+type Cause uint8
+
+// The causes of overload.
+const (
+	NoOverload Cause = iota
+	FarmShort
+	BufferFull
+	ReadoutSlow
+)
+
+// Rung is where the dispatcher stands on the ladder.
+type Rung struct {
+	Level int
+	Early bool
+	Cause Cause
+}
+
+// ladder chooses the prescale setting. Both of its parts make the level proportional to a
+// backlog, so each stops at the first level that lets the site keep up, with no model of what a level saves.
+type ladder struct {
+	levels int // of the menu of the last slice
+	buffer bufferControl
+	farm   farmControl
+}
+
+// pressure is what the ladder sees. Its amounts are in events.
+type pressure struct {
+	// beam is what comes in Timing.Buffer, backlog what is neither durable nor given up, and queue what no builder has.
+	beam, backlog, queue float64
+	spillRoom, spillFill float64
+	age                  time.Duration // of the oldest event in memory
+	stalled              bool          // nothing gets through
+}
+
+func (d *Dispatcher) pressure(now time.Duration) pressure {
+	p := pressure{
+		beam: 4 * float64(d.beam.since(now-d.timing.Buffer/4)), queue: float64(d.fresh.Len() + d.again.Len()),
+		spillFill: d.memory.spillFill, age: d.memory.age, stalled: d.stalled(now),
+		spillRoom: (1 - d.memory.spillFill) * float64(d.config.SpillBytes) * float64(d.config.Readouts) / max(d.sizer.eventBytes, 1),
+	}
+	p.backlog = float64(d.released.Missing(d.beam.all()).Len()) - float64(d.givenUp.Len())
+	return p
+}
+
+func (d *Dispatcher) stalled(now time.Duration) bool {
+	return now-d.flow.last > max(2*d.timing.Patience, d.flow.typical)
+}
+
+func (l *ladder) climb(now, elapsed time.Duration, t Timing, p pressure) {
+	l.buffer.adjust(now)
+	l.farm.adjust(now, elapsed, t, p)
+}
+
+// setting is the level and whether prescales act early. The farm's first rung builds in two steps and drops nothing.
+func (l *ladder) setting() (level int, early bool) {
+	rung := int(math.Ceil(l.farm.share * float64(l.levels)))
+	return max(int(math.Ceil(l.buffer.share*float64(l.levels-1))), rung-1, 0), rung > 0
+}
+
+// Ladder is the setting that the next slice would get, and why.
+func (d *Dispatcher) Ladder() Rung {
+	var r Rung
+	r.Level, r.Early = d.ladder.setting()
+	switch short := r.Early || d.ticked < d.memory.gaveUpUntil; {
+	case !short && r.Level == 0:
+	case !short || d.ladder.buffer.fill >= bufferBlocked:
+		r.Cause = BufferFull
+	case d.builders.first() != nil && d.readoutsBusy(d.ticked):
+		r.Cause = ReadoutSlow
+	default:
+		r.Cause = FarmShort
+	}
+	return r
+}
+
+// parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
+func (d *Dispatcher) parkAfter(from queue, a wire.Assign) time.Duration {
+	left, fill := d.timing.Park-a.Age-d.sizer.fetching, d.ladder.buffer.fill
+	switch {
+	case fill >= parkStragglersBelow, a.Age >= d.timing.Live && a.Range.First < d.memory.stuckFrom:
+		return 0
+	case d.ladder.farm.active:
+		return d.timing.Park
+	case fill < ParkAllBelow && from == fromFresh && d.sizer.judging > 2*d.sizer.fetching:
+		return max(left, time.Millisecond) // it has queued for lack of stage one
+	}
+	return max(left, leastJudging)
+}
+
+// bufferControl is step 3.
+type bufferControl struct {
+	fill  float64
+	heard time.Duration
+	known bool
+	trend trend.Trend
+	share float64 // of the way to the top level
+}
+
+func (c *bufferControl) observe(now time.Duration, fill float64) {
+	weight := min(1, float64(now-c.heard)/float64(fillSmoothing))
+	if !c.known {
+		weight = 1
+	}
+	c.fill, c.heard, c.known = c.fill+max(weight, 0)*(fill-c.fill), now, true
+}
+
+func (c *bufferControl) adjust(now time.Duration) {
+	if !c.known {
+		return
+	}
+	c.trend.Observe(now, c.fill)
+	rising := c.trend.PerSecond()
+	coming := (c.fill + max(rising, 0)*fillDelay.Seconds() - ShedAbove) / bufferBand
+	if c.fill > ShedAbove && rising > 0 || c.fill >= bufferBlocked {
+		c.share = max(c.share, unit(coming))
+	} else {
+		c.share = min(c.share, unit(coming+bufferSlack/bufferBand))
+	}
+}
+
+func unit(x float64) float64 { return min(max(x, 0), 1) }
+
+// farmControl is step 4.
+type farmControl struct {
+	least  float64 // the smallest backlog since slices last began to get through
+	active bool
+	// The band begins at a queue of from events, which falls to floor.
+	from, floor float64
+	needed      time.Duration // when share was last above 0
+	share       float64       // of the way to the top level
+}
+
+func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
+	if c.least = min(c.least, p.backlog); p.stalled {
+		c.least = p.backlog
+	}
+	old := float64(p.age) > ageHigh*float64(t.Buffer)
+	if !c.active {
+		runningOut := old || p.backlog > backlogHigh*p.beam && (p.spillFill > spillHigh || p.spillRoom < spillLow*p.beam)
+		if !runningOut || p.beam == 0 || p.queue <= leastQueue*p.beam || p.backlog-c.least <= leastGrowth*p.beam {
+			return
+		}
+		c.active, c.needed, c.from, c.floor = true, now, p.queue, max(p.queue-mostDrain*p.beam, leastQueue*p.beam)
+	}
+	c.from = max(c.floor, c.from-drainRate*p.beam*float64(elapsed)/float64(t.Buffer))
+	if c.share = unit((p.queue - c.from) / max(queueBand*p.beam, 1)); old && p.queue > leastQueue*p.beam {
+		c.share = 1
+	}
+	if c.share > 0 {
+		c.needed = now
+	} else if now-c.needed > t.Buffer {
+		c.active, c.least = false, p.backlog
+	}
+}

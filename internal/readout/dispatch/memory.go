@@ -1,0 +1,128 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+const (
+	// Events are given up when a readout's memory passes giveUpAbove, down to giveUpTo. The
+	// rest is for the word to get round, and the gap keeps the ranges of dead time few.
+	giveUpAbove, giveUpTo = 0.90, 0.86
+	// spillFull is the fill at which a spill is not counted on.
+	spillFull = 0.95
+	// windowSteps is in how many steps the live window moves by its own length. Each leaves one range to the spill.
+	windowSteps = 8
+)
+
+// Load is a readout's word on its buffer.
+type Load struct {
+	// Oldest is the lowest ID in memory that is not released, and Age is its age: 0 if there is none.
+	Oldest uint64
+	Age    time.Duration
+	// MemoryFill and SpillFill are from 0 to 1. The spill's is 1 while it takes nothing.
+	MemoryFill, SpillFill float64
+}
+
+type readoutLoad struct {
+	Load
+	events       uint64 // from Oldest to the head
+	heard, since time.Duration
+}
+
+// memory is what the dispatcher knows of the readouts' buffers. Each field but the first is the worst of them.
+type memory struct {
+	readouts  []readoutLoad
+	age       time.Duration
+	spillFill float64
+	// stuckFrom is the lowest ID that a spill should have taken and has not.
+	stuckFrom uint64
+	// room is how many events fit in the memory that is nearest to full, which has those from oldest on. It is 0 if none is near.
+	room, oldest uint64
+
+	gaveUpUntil time.Duration // the site counts as past the ladder until then
+}
+
+// Load takes a readout's word on its buffer, which must come several times in a quarter of Timing.Buffer.
+func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
+	r := &d.memory.readouts[readout]
+	if now-r.heard > d.timing.Park {
+		r.since = now
+	}
+	r.Load, r.heard, r.events = l, now, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
+}
+
+// survey finds the worst of the loads. A readout that has just come back is given time
+// to spill first: what the others have kept for it must not be given up for its sake.
+func (m *memory) survey(now time.Duration, t Timing) {
+	*m = memory{readouts: m.readouts, gaveUpUntil: m.gaveUpUntil, stuckFrom: math.MaxUint64}
+	fullest := 0.5 // below this the fill says too little of the room
+	for i := range m.readouts {
+		r := &m.readouts[i]
+		if now-r.heard > t.Park {
+			continue
+		}
+		m.spillFill = max(m.spillFill, r.SpillFill)
+		if r.Age > t.Live+t.Buffer/16 || r.Age > t.Live && r.SpillFill >= spillFull {
+			m.stuckFrom = min(m.stuckFrom, r.Oldest)
+		}
+		if r.Age == 0 || now-r.since < t.Buffer/2 {
+			continue
+		}
+		if m.age = max(m.age, r.Age); r.MemoryFill > fullest {
+			fullest, m.room, m.oldest = r.MemoryFill, uint64(float64(r.events)/r.MemoryFill), r.Oldest
+		}
+	}
+}
+
+// filledFrom is the ID from which the events up to the head fill so much of the fullest memory.
+func (d *Dispatcher) filledFrom(share float64) uint64 {
+	head := d.beam.head()
+	return head - min(head, uint64(math.Ceil(share*float64(d.memory.room))))
+}
+
+// giveUpOldest is the ladder's last step. It names the oldest events in memory as dead time
+// before any readout overflows, so that all lose the same ones. An attempt that has them already may still win.
+func (d *Dispatcher) giveUpOldest(now time.Duration) {
+	if d.memory.room == 0 || d.beam.ended {
+		return
+	}
+	over := ids.Range{First: d.memory.oldest, End: d.filledFrom(giveUpAbove)}
+	if len(d.released.Missing(over).Minus(d.givenUp)) > 0 {
+		over.End = d.filledFrom(giveUpTo)
+		d.giveUp(now, ids.Set{over})
+		d.memory.gaveUpUntil = now + d.timing.Buffer/2
+	}
+}
+
+func (d *Dispatcher) giveUp(now time.Duration, s ids.Set) {
+	for _, r := range s.Minus(d.released).Minus(d.givenUp) {
+		d.givenUp.Add(r)
+		queued := append(d.fresh.Within(r), d.again.Within(r)...)
+		d.dequeue(r)
+		d.dead.AddSet(queued)
+		d.note(now)
+	}
+}
+
+// GivenUp is a copy of the set of IDs that are named as dead time, and have no durable record yet.
+func (d *Dispatcher) GivenUp() ids.Set { return d.givenUp.Clone() }
+
+// liveFrom is the first ID that is built before all older ones. Work is not begun that the spill
+// or dead time would overtake: a readout that is short of processor would pay for both.
+func (d *Dispatcher) liveFrom(now time.Duration) uint64 {
+	m, t := &d.memory, d.timing
+	lead := min(d.flow.typical*5/4+2*t.Gather, t.Live*2/3)
+	switch losing := now < m.gaveUpUntil; {
+	case m.spillFill < spillFull && (losing || m.stuckFrom == math.MaxUint64):
+		step := t.Live / windowSteps
+		if edge := now - t.Live + lead; edge > 0 {
+			return d.beam.idAt((edge + step - 1) / step * step)
+		}
+	case losing && m.room > 0:
+		return d.filledFrom(giveUpTo) + d.beam.since(now-lead)
+	}
+	return min(d.beam.idAt(now-t.Live), m.stuckFrom)
+}
