@@ -1,28 +1,68 @@
 package cli
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/control/view"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-func init() { commands = append(commands, newHistoryCommand) }
+func init() { commands = append(commands, newHistoryCommand, newAcknowledgeCommand) }
+
+// historyRow is a change, or the start or end of an alarm.
+type historyRow struct {
+	api.Change
+	Alarm *api.AlarmRecord `json:"alarm,omitempty"`
+}
 
 func newHistoryCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "history",
-		Short: "List who changed what, every move of the prescale level, and any data destroyed",
+		Short: "List who changed what, any data destroyed, and the start and end of each alarm",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			changes, err := c.Control.History(cmd.Context())
 			if err != nil {
 				return err
 			}
-			return printRows(o, cmd, changes, "TIME\tWHO\tACTION\tDETAIL", func(c api.Change) []any {
-				return []any{c.Time.Local().Format(time.DateTime), c.Who, c.Action, c.Detail}
+			alarms, err := c.Control.Alarms(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return printRows(o, cmd, historyRows(changes, alarms), "TIME\tWHO\tACTION\tDETAIL", func(r historyRow) []any {
+				return []any{r.Time.Local().Format(time.DateTime), r.Who, r.Action, view.Printable(r.Detail)}
 			})
+		}),
+	}
+}
+
+func historyRows(changes []api.Change, alarms []api.AlarmRecord) (rows []historyRow) {
+	for _, change := range changes {
+		rows = append(rows, historyRow{Change: change})
+	}
+	for _, a := range alarms {
+		rows = append(rows, historyRow{api.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.Message(a.Alarm)}, &a})
+		if !a.Ended.IsZero() {
+			rows = append(rows, historyRow{api.Change{Time: a.Ended, Who: "control", Action: "alarm end", Detail: a.Name}, &a})
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b historyRow) int { return a.Time.Compare(b.Time) })
+	return rows
+}
+
+func newAcknowledgeCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "acknowledge ALARM",
+		Short: "Say that you have seen an alarm, until it ends or gets worse",
+		Args:  cobra.ExactArgs(1),
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
+			if err := c.Control.Acknowledge(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return o.say(cmd, api.AlarmRef{Name: args[0]}, "%s is acknowledged", args[0])
 		}),
 	}
 }

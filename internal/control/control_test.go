@@ -250,7 +250,7 @@ func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
 	metrics.Histogram("dimuon_mass_mev").Record(91_000, 3)
 	c.beat(site.Farm, metrics.Snapshot())
 	c.beat(site.Readout, telemetry.Snapshot{})
-	c.beat(site.Readout, telemetry.Snapshot{Counters: map[string]int64{"events_in": 500, "dead_time_events": 4}})
+	c.beat(site.Readout, telemetry.Snapshot{Counters: map[string]int64{"events_in": 500, "dead_time_events": 4, "run_dead_time/1": 4}})
 	c.want(c.operator.HoldStageTwo(ctx, true), nil)
 
 	status := must(c.reader.Status(ctx))

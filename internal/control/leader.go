@@ -24,6 +24,7 @@ type leader struct {
 	log    *slog.Logger
 	ended  <-chan struct{}
 	roster *roster
+	watch  watch
 	notes  notes
 
 	commitWanted chan struct{}
@@ -47,13 +48,18 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
+	log, err := s.openLogbook(get)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leader{
-		site: s.site, name: s.node.Name(), log: s.log, ended: ctx.Done(), roster: newRoster(time.Now()),
+		site: s.site, name: s.node.Name(), log: s.log, ended: ctx.Done(),
 		commitWanted: make(chan struct{}, 1), tasksWaiting: make(chan struct{}, 1),
 		ledger: book, committed: make(chan struct{}), logged: book.HistoryLen(),
 	}
+	l.watch.logbook, l.roster = log, newRoster(len(s.site.Nodes), l.watch.hear, time.Now())
 	if err := l.commitOnce(ctx, store); err != nil {
 		return err
 	}
@@ -61,6 +67,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	go l.tick()
+	go l.keepWatch()
 	return l.commitAll(ctx, store)
 }
 
@@ -104,6 +111,7 @@ func (l *leader) commitAll(ctx context.Context, store quorum.Store) error {
 func (l *leader) commitOnce(ctx context.Context, store quorum.Store) error {
 	l.mu.Lock()
 	puts, deletes := l.ledger.Changes()
+	l.watch.addChanges(puts)
 	done := l.committed
 	l.committed = make(chan struct{})
 	news := l.ledger.History(l.logged)

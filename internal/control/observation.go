@@ -3,8 +3,10 @@ package control
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/control/linerates"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -20,6 +22,10 @@ type observation struct {
 	ledger      *ledger.Ledger // to read only; its lock is held, so be brief
 	pulses      []pulse        // of Status.Nodes, by index
 	raised      []api.Alarm
+
+	lines        *linerates.Meter
+	stageTwoIdle time.Duration // with work waiting
+	lateAfter    time.Duration // a node unheard for so long may be about to be called silent
 }
 
 // raise adds an alarm. Raise each name once, with all of its parties.
@@ -37,6 +43,14 @@ func (o *observation) live(role site.Role) iter.Seq2[api.NodeStatus, pulse] {
 			}
 		}
 	}
+}
+
+// sum is how fast a counter rises on all of a role's nodes together.
+func (o *observation) sum(role site.Role, counter string) (perS float64) {
+	for _, p := range o.live(role) {
+		perS += p.rate(counter)
+	}
+	return perS
 }
 
 // rates adds up, by label, how fast a family of counters rises on a role's nodes.
@@ -62,6 +76,7 @@ func alarms(o *observation) []api.Alarm {
 	for _, rule := range rules {
 		rule(o)
 	}
+	symptoms(o)
 	rank := map[api.Severity]int{api.Critical: 0, api.Warning: 1}
 	slices.SortStableFunc(o.raised, func(a, b api.Alarm) int { return rank[a.Severity] - rank[b.Severity] })
 	return o.raised

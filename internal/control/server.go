@@ -46,7 +46,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallCommit, (*leader).commit)
 	route(mux, s, api.CallFail, (*leader).fail)
 
-	route(mux, s, api.CallStatus, (*leader).status)
+	s.routeRoom(mux)
 	route(mux, s, api.CallRuns, (*leader).runs)
 	route(mux, s, api.CallBlocks, (*leader).blocks)
 	route(mux, s, api.CallStores, (*leader).stores)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -11,63 +12,34 @@ import (
 
 // shownMetrics is what the list of nodes gives for each, kept short since a site
 // has thousands.
-var shownMetrics = map[site.Role]struct{ gauges, rates []string }{
-	site.Readout: {[]string{"memory_fill", "spill_fill", "oldest_age_ms", "uncalled_s"}, []string{"events_in"}},
+var shownMetrics = map[site.Role]struct{ gauges, counters []string }{
+	site.Readout: {[]string{"memory_fill", "spill_fill", "oldest_age_ms", "dispatching"}, []string{"events_in"}},
 	site.Farm:    {nil, []string{"events_built", "stage2_events"}},
-	site.Store:   {[]string{"buffer_fill"}, []string{"bytes_written"}},
+	site.Store:   {[]string{"buffer_fill", "disk_bytes", "disk_free_bytes", "disk_full_in_s", "disk_full"}, []string{"bytes_written"}},
 }
 
-func (l *leader) status(c caller, _ api.None) (api.Status, error) {
-	var members []ledger.Member
-	status, err := durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Status, error) {
-		members = book.Members()
-		return book.Status(now), nil
-	})
-	if err != nil {
-		return status, err
+// describe adds to the ledger's status all that comes from heartbeats.
+func (l *leader) describe(o *observation, members []ledger.Member, inForce api.Menu) {
+	o.Leader = l.name
+	o.Residence.Limit = float64(l.site.ReadoutBuffer.Milliseconds())
+	o.lateAfter = l.roster.lateAfter
+	for i, p := range o.pulses {
+		o.Nodes = append(o.Nodes, describeNode(members[i], p, o.Time, l.roster.began))
 	}
-	status.Leader = l.name
-	status.Residence.Limit = float64(l.site.Scenario.ReadoutBuffer.Milliseconds())
-	pulses := l.roster.pulses(members)
-	addNodes(&status, members, pulses, l.roster.began)
-	if status.Run != nil {
-		status.DeadTimeEvents = max(status.DeadTimeEvents, l.roster.deadTimeIn(status.Run.Number))
+	o.mergeMetrics()
+	o.addRates(inForce.Streams)
+	// A new leader's first sums lack the nodes that it has yet to hear.
+	o.Rates.Known = o.Rates.Known && (o.Time.Sub(l.roster.began) > 2*o.lateAfter || !slices.ContainsFunc(o.pulses, func(p pulse) bool { return !p.measured }))
+	o.addSpace()
+	if level, told := o.Metrics.Gauges["prescale_level"]; told {
+		o.Level, o.EarlyPrescales = int(level), o.Metrics.Gauges["early_prescales"] > 0
 	}
-	l.apply(func(book *ledger.Ledger, _ time.Time) {
-		status.Alarms = alarms(&observation{Status: &status, ledger: book, pulses: pulses})
-	})
-	return status, nil
-}
-
-// addNodes adds all that comes from heartbeats.
-func addNodes(status *api.Status, members []ledger.Member, pulses []pulse, began time.Time) {
-	var residence telemetry.Distribution
-	for i, p := range pulses {
-		node := describeNode(members[i], p, status.Time, began)
-		status.Nodes = append(status.Nodes, node)
-		if p.last.Heartbeat == nil {
-			continue
-		}
-		metrics := p.last.Metrics
-		if node.Alive {
-			addRates(&status.Rates, p)
-			residence = residence.Plus(metrics.Histograms["residence_us"].Since(p.base.Metrics.Histograms["residence_us"]))
-		} else {
-			metrics.Gauges = nil // its totals still hold, but its levels do not
-		}
-		status.Metrics.Merge(metrics)
-	}
-	const usPerMs = 1000.0
-	status.Residence.P50 = float64(residence.Quantile(0.5)) / usPerMs
-	status.Residence.P99 = float64(residence.Quantile(0.99)) / usPerMs
-	status.Residence.Max = float64(status.Metrics.Histograms["residence_us"].Max) / usPerMs
-	status.Residence.Oldest = status.Metrics.Gauges["oldest_age_ms"]
 }
 
 func describeNode(m ledger.Member, p pulse, now, began time.Time) api.NodeStatus {
 	node := api.NodeStatus{
 		Name: m.Node.Name(), Role: m.Node.Role, Host: m.Node.Host, Rack: m.Node.Rack, Standing: m.Standing,
-		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments,
+		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
 	}
 	if p.last.Heartbeat != nil {
 		node.SilentS = max(now.Sub(p.last.at).Seconds(), 0)
@@ -77,22 +49,69 @@ func describeNode(m ledger.Member, p pulse, now, began time.Time) api.NodeStatus
 	}
 	node.Ready, node.Metrics = p.last.Ready, map[string]float64{}
 	for _, name := range shownMetrics[node.Role].gauges {
-		node.Metrics[name] = p.last.Metrics.Gauges[name]
+		node.Metrics[name] = p.gauge(name)
 	}
-	for _, name := range shownMetrics[node.Role].rates {
-		node.Metrics[name+"_per_s"] = p.rate(name)
+	for _, name := range shownMetrics[node.Role].counters {
+		node.Metrics[name] = float64(p.last.Metrics.Counters[name])
+		if p.measured {
+			node.Metrics[name+"_per_s"] = p.rate(name)
+		}
 	}
 	return node
 }
 
-// addRates adds one node's share. Every readout sees every event, so for their
-// counts of events the highest stands for all.
-func addRates(rates *api.Rates, p pulse) {
-	rates.Input = max(rates.Input, p.rate("events_in"))
-	rates.DeadTime = max(rates.DeadTime, p.rate("dead_time_events"))
-	rates.Spilled = max(rates.Spilled, p.rate("spilled_events"))
-	rates.InputBytes += p.rate("bytes_in")
-	rates.Built += p.rate("events_built")
-	rates.Parked += p.rate("events_parked")
-	rates.StageTwo += p.rate("stage2_events")
+func (o *observation) mergeMetrics() {
+	var residence telemetry.Distribution
+	for _, p := range o.pulses {
+		if p.last.Heartbeat == nil {
+			continue
+		}
+		metrics := p.last.Metrics
+		if p.measured {
+			residence = residence.Plus(metrics.Histograms["residence_us"].Since(p.base.Metrics.Histograms["residence_us"]))
+		}
+		if !p.alive(o.Time) {
+			metrics.Gauges = nil // its totals still hold, but its levels do not
+		}
+		o.Metrics.Merge(metrics)
+	}
+	const usPerMs = 1000.0
+	o.Residence.P50 = float64(residence.Quantile(0.5)) / usPerMs
+	o.Residence.P99 = float64(residence.Quantile(0.99)) / usPerMs
+	o.Residence.Max = float64(o.Metrics.Histograms["residence_us"].Max) / usPerMs
+	o.Residence.Oldest = o.Metrics.Gauges["oldest_age_ms"]
+}
+
+func (o *observation) addRates(streams []string) {
+	r := api.Rates{
+		InputBytes: o.sum(site.Readout, "bytes_in"), Built: o.sum(site.Farm, "events_built"), Parked: o.sum(site.Farm, "events_parked"),
+		StageTwo: o.sum(site.Farm, "stage2_events"), Saved: o.sum(site.Farm, "events_saved"),
+		Incomplete: o.sum(site.Farm, "events_incomplete"), Debug: max(o.sum(site.Farm, "events_failed"), o.sum(site.Farm, "events_debug")),
+		Streams: o.rates(site.Farm, "stream_saved"), Prescaled: o.rates(site.Farm, "stream_prescaled"),
+		Unexamined: o.rates(site.Farm, "stream_unexamined"), Boards: o.rates(site.Farm, "board_incomplete"),
+	}
+	for _, name := range streams {
+		r.Streams[name] += 0
+	}
+	// Every readout sees every event, so for their counts of events the highest stands for all.
+	for _, p := range o.live(site.Readout) {
+		r.Known = r.Known || p.measured
+		r.Input = max(r.Input, p.rate("events_in"))
+		r.DeadTime = max(r.DeadTime, p.rate("dead_time_events"))
+		r.Spilled = max(r.Spilled, p.rate("spilled_events"))
+	}
+	o.Rates = r
+}
+
+func (o *observation) addSpace() {
+	for n, p := range o.live(site.Store) {
+		if n.Standing != api.Present {
+			continue
+		}
+		o.Space.Bytes += int64(p.gauge("disk_bytes"))
+		o.Space.FreeBytes += int64(p.gauge("disk_free_bytes"))
+		if fullInS := p.gauge("disk_full_in_s"); fullInS > 0 && (o.Space.FullInS == 0 || fullInS < o.Space.FullInS) {
+			o.Space.FullInS, o.Space.FirstFull = fullInS, n.Name
+		}
+	}
 }

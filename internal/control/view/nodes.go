@@ -27,7 +27,7 @@ type Rack struct {
 // Node is one cell of the map.
 type Node struct {
 	Name   string `json:"name"`
-	State  string `json:"state"` // up, starting, silent, absent or retired
+	State  string `json:"state"` // up, unready, full, silent, absent or retired
 	Detail string `json:"detail"`
 }
 
@@ -56,8 +56,8 @@ func roles(nodes []api.NodeStatus) []Role {
 }
 
 func summary(byState map[string][]string, total int) string {
-	text := fmt.Sprintf("%s of %s up", count(len(byState["up"])), count(total))
-	for _, state := range []string{"silent", "absent", "starting", "retired"} {
+	text := fmt.Sprintf("%s of %s up", Count(len(byState["up"])), Count(total))
+	for _, state := range []string{"silent", "absent", "full", "unready", "retired"} {
 		names := byState[state]
 		if len(names) > 0 {
 			text += fmt.Sprintf("; %s: %s", state, strings.Join(names[:min(len(names), namesShown)], ", "))
@@ -77,15 +77,38 @@ func NodeOf(n api.NodeStatus) Node {
 		cell.State = string(n.Standing)
 	case !n.Alive:
 		cell.State = "silent"
-		cell.Detail += ", unheard for " + span(n.SilentS)
+		cell.Detail += ", unheard for " + Span(n.SilentS)
+	case n.Metrics["disk_full"] > 0:
+		cell.State = "full"
 	case !n.Ready:
-		cell.State = "starting"
+		cell.State = "unready"
 	}
 	if n.Role == site.Store {
-		cell.Detail += ", segments " + count(n.Segments)
+		cell.Detail += ", " + Count(n.Segments) + " segments"
 	}
-	for _, name := range slices.Sorted(maps.Keys(n.Metrics)) {
-		cell.Detail += ", " + name + " " + threeDigits(n.Metrics[name])
+	for _, m := range nodeMetrics {
+		if value, ok := n.Metrics[m.name]; ok && (value > 0 || !m.ifAny) {
+			cell.Detail += ", " + fmt.Sprintf(m.format, m.write(value))
+		}
 	}
 	return cell
 }
+
+var nodeMetrics = []struct {
+	name, format string
+	write        func(float64) string
+	ifAny        bool
+}{
+	{"dispatching", "dispatching%.0s", Rate, true},
+	{"events_in_per_s", "taking %s", Rate, false},
+	{"memory_fill", "memory %s full", Percent, false},
+	{"spill_fill", "spill %s full", Percent, true},
+	{"events_built_per_s", "building %s", Rate, false},
+	{"stage2_events_per_s", "stage two %s", Rate, false},
+	{"bytes_written_per_s", "writing %s/s", bytes, false},
+	{"buffer_fill", "buffer %s full", Percent, false},
+	{"disk_free_bytes", "%s free", bytes, false},
+	{"disk_full_in_s", "full in %s", Span, true},
+}
+
+func bytes(n float64) string { return scaled(n, "B") }

@@ -22,10 +22,13 @@ func (v View) Text() string {
 	row(v.Menu)
 	for _, a := range v.Alarms {
 		row()
-		row(strings.ToUpper(string(a.Severity)) + ": " + a.Message)
+		row(strings.ToUpper(string(a.Severity)) + " " + a.Name + ": " + a.Message)
+		if a.AcknowledgedBy != "" {
+			row("  Acknowledged by " + a.AcknowledgedBy)
+		}
 		row("  " + a.Action)
 	}
-	for _, figures := range [][]Figure{v.Flow, v.Health} {
+	for _, figures := range [][]Figure{v.Health, v.Flow} {
 		row()
 		for _, f := range figures {
 			row(f.Label, f.Text, f.Detail)
@@ -34,9 +37,9 @@ func (v View) Text() string {
 	for i, s := range v.Streams {
 		if i == 0 {
 			row()
-			row("STREAM", "RATE", "SAVED", "DROP RATE", "DROPPED")
+			row("STREAM", "RATE", "SAVED", "DROP RATE", "DROPPED", "UNEXAMINED")
 		}
-		row(s.Name, s.Rate, s.Saved, s.DropRate, s.Dropped)
+		row(s.Name, s.Rate, s.Saved, s.DropRate, s.Dropped, s.Unexamined)
 	}
 	row()
 	for _, r := range v.Roles {

@@ -8,7 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-func count[N int | uint64](n N) string { return humanize.Comma(int64(n)) }
+// Count writes a number with commas.
+func Count[N int | uint64](n N) string { return humanize.Comma(int64(n)) }
 
 // rounded keeps three significant digits.
 func rounded(x float64) float64 {
@@ -26,9 +27,27 @@ func scaled(x float64, unit string) string {
 	return threeDigits(x) + " " + prefix + unit
 }
 
-func rate(perS float64) string { return scaled(perS, "Hz") }
+// Percent writes a share to three digits, or more if that would round a loss away.
+func Percent(share float64) string {
+	if gap := 100 * (1 - share); gap > 0 && gap < 0.1 {
+		return strconv.FormatFloat(100*share, 'f', min(int(1-math.Log10(gap)), 10), 64) + "%"
+	}
+	return threeDigits(100*share) + "%"
+}
 
-func span(seconds float64) string {
+// Total adds up rates.
+func Total(rates map[string]float64) (sum float64) {
+	for _, perS := range rates {
+		sum += perS
+	}
+	return sum
+}
+
+// Rate writes events a second.
+func Rate(perS float64) string { return scaled(perS, "Hz") }
+
+// Span writes a length of time.
+func Span(seconds float64) string {
 	switch {
 	case seconds <= 0:
 		return "0 s"

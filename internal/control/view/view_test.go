@@ -9,22 +9,34 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-func TestHeadline(t *testing.T) {
-	running, beam := &api.RunInfo{}, api.Rates{Input: 1000}
-	alarm := func(s api.Severity) []api.Alarm { return []api.Alarm{{Severity: s}} }
+func TestBanner(t *testing.T) {
+	running, beam, whole := &api.RunInfo{Run: api.Run{Number: 3}}, api.Rates{Known: true, Input: 1000}, api.LiveTime{Now: 1}
+	taking := func(change func(*api.Status), alarms ...api.Alarm) api.Status {
+		s := api.Status{Run: running, Rates: beam, LiveTime: whole, Alarms: alarms}
+		change(&s)
+		return s
+	}
+	same := func(*api.Status) {}
+	board := api.Alarm{Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyBoard, 7)}
+	line := api.Alarm{Severity: api.Warning, Losing: true, Parties: api.Parties(api.PartyLine, "a", "b", "c", "d", "a")}
 	for _, c := range []struct {
 		status api.Status
 		text   string
 		tone   Tone
 	}{
 		{api.Status{}, "No run in progress", Idle},
-		{api.Status{Run: running, Rates: beam}, "Taking data, no dead time", Good},
-		{api.Status{Run: running}, "Run in progress, no collisions arriving", Warning},
-		{api.Status{Run: running, Rates: beam, Alarms: alarm(api.Warning)}, "Taking data, no dead time", Warning},
-		{api.Status{Run: running, Rates: beam, Alarms: alarm(api.Critical)}, "Data is at risk", Critical},
-		{api.Status{Run: running, Rates: api.Rates{DeadTime: 1}}, "Data is being lost", Critical},
-		{api.Status{Run: &api.RunInfo{Drained: true}, DeadTimeEvents: 1}, "Data has been lost", Critical},
-		{api.Status{Run: &api.RunInfo{Run: api.Run{Ended: true}}}, "Draining, no dead time", Good},
+		{taking(same), "Taking data, live time 100%", Good},
+		{api.Status{Run: running}, "Run in progress, rates not known yet", Idle},
+		{taking(func(s *api.Status) { s.Rates.Input = 0 }, api.Alarm{Name: "no_collisions"}), "Run in progress, no collisions arriving", Warning},
+		{taking(same, api.Alarm{Severity: api.Warning}), "Taking data, live time 100%", Warning},
+		{taking(same, api.Alarm{Severity: api.Warning, AcknowledgedBy: "ada"}), "Taking data, live time 100%", Good},
+		{taking(same, api.Alarm{Severity: api.Critical, AcknowledgedBy: "ada", Parties: api.Parties(api.PartyNode, "store-1")}), "Data is at risk at store-1", Critical},
+		{taking(func(s *api.Status) { s.Rates.Incomplete, s.LiveTime.Now = 1000, 0 }, board, line), "Data is being lost at board 7: live time 0%", Critical},
+		{taking(func(s *api.Status) { s.Rates.Incomplete, s.LiveTime.Now = 1, 0.999996 }, board), "Data is being lost at board 7: live time 99.9996%", Critical},
+		{taking(same, line), "Data is being lost at line a, line b, line c and 1 more", Warning},
+		{taking(func(s *api.Status) { s.DeadTimeEvents, s.IncompleteEvents = 258, 10000 }, api.Alarm{}), "Taking data, live time 100%; run 3 has lost 10,258 events", Warning},
+		{taking(func(s *api.Status) { s.Storage.Gone = 1 }), "Data has been lost", Critical},
+		{api.Status{Run: &api.RunInfo{Run: api.Run{Ended: true}}}, "Draining", Good},
 	} {
 		if v := Of(c.status); v.Headline != c.text || v.Tone != c.tone {
 			t.Errorf("got %q (%s), want %q (%s)", v.Headline, v.Tone, c.text, c.tone)
@@ -32,10 +44,20 @@ func TestHeadline(t *testing.T) {
 	}
 }
 
+func TestRatesThatAreNotKnownAreNotShown(t *testing.T) {
+	s := api.Status{Rates: api.Rates{Input: 1234, Streams: map[string]float64{"muons": 5}}}
+	if text := Of(s).Text(); strings.Contains(text, "Hz") {
+		t.Errorf("a rate is shown in:\n%s", text)
+	}
+	if _, ok := Trends(s)["input"]; ok {
+		t.Error("a rate is in the trends")
+	}
+}
+
 func TestText(t *testing.T) {
 	s := api.Status{
 		Menu: "abc", MenuName: "x\x1b[2J\ny",
-		Rates:  api.Rates{Input: 30e6, InputBytes: 3.6e12, Saved: 3000, Streams: map[string]float64{"muons": 0.25}},
+		Rates:  api.Rates{Known: true, Input: 30e6, InputBytes: 3.6e12, Saved: 3000, Streams: map[string]float64{"muons": 0.25}},
 		Buffer: api.Buffer{Bytes: 4e9, Fill: 0.5, FullInS: 9000},
 	}
 	for i := range 2000 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
 )
 
@@ -87,6 +88,7 @@ func TestPageInABrowser(t *testing.T) {
 
 	losing := production()
 	losing.Rates.DeadTime, losing.Nodes = 5, losing.Nodes[:3]
+	losing.Alarms = []api.Alarm{{Name: "dead_time", Severity: api.Critical, Losing: true}}
 	l.Store(&losing)
 	b.await("losing", says("headline", "Data is being lost")+and+has("#nodes .node", 3)+and+"!"+greyed)
 

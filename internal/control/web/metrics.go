@@ -31,6 +31,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if up {
 		out.flow(last.status)
 		out.margins(last.status)
+		out.alarms(last.status)
 		out.run(last.status)
 		out.nodes(last.status)
 	}
@@ -38,14 +39,22 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 
 type exporter chan<- prometheus.Metric
 
-// gauge exports one value; labels are names and values in turn.
+// gauge exports a level; labels are names and values in turn.
 func (out exporter) gauge(name, help string, value float64, labels ...string) {
+	out.export(prometheus.GaugeValue, name, help, value, labels)
+}
+
+// counter exports a total that only rises, or starts again from zero.
+func (out exporter) counter(name, help string, value float64, labels ...string) {
+	out.export(prometheus.CounterValue, name+"_total", help, value, labels)
+}
+
+func (out exporter) export(kind prometheus.ValueType, name, help string, value float64, labels []string) {
 	fixed := prometheus.Labels{}
 	for i := 0; i < len(labels); i += 2 {
 		fixed[labels[i]] = labels[i+1]
 	}
-	desc := prometheus.NewDesc("kestrel_"+name, help, nil, fixed)
-	if metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value); err == nil {
+	if metric, err := prometheus.NewConstMetric(prometheus.NewDesc("kestrel_"+name, help, nil, fixed), kind, value); err == nil {
 		out <- metric
 	}
 }
@@ -59,9 +68,13 @@ func flag(b bool) float64 {
 
 func (out exporter) flow(s api.Status) {
 	r := s.Rates
+	if !r.Known {
+		return
+	}
+	out.gauge("live_time_ratio", "Share of events that are neither dead time nor incomplete, over the last few seconds.", s.LiveTime.Now)
 	for stage, perS := range map[string]float64{
 		"input": r.Input, "built": r.Built, "parked": r.Parked, "stage2": r.StageTwo,
-		"saved": r.Saved, "spilled": r.Spilled, "dead_time": r.DeadTime,
+		"saved": r.Saved, "spilled": r.Spilled, "dead_time": r.DeadTime, "incomplete": r.Incomplete, "debug": r.Debug,
 	} {
 		out.gauge("events_per_second", "Events through each stage, over the last few seconds.", perS, "stage", stage)
 	}
@@ -69,6 +82,10 @@ func (out exporter) flow(s api.Status) {
 	for stream, perS := range r.Streams {
 		out.gauge("stream_events_per_second", "Events saved to each stream.", perS, "stream", stream)
 		out.gauge("stream_drops_per_second", "Events that prescales dropped from each stream.", r.Prescaled[stream], "stream", stream)
+		out.gauge("stream_unexamined_per_second", "Events that prescales kept each stream's lines from seeing.", r.Unexamined[stream], "stream", stream)
+	}
+	for board, perS := range r.Boards {
+		out.gauge("board_incomplete_per_second", "Events that lack a board's fragment.", perS, "board", board)
 	}
 }
 
@@ -90,8 +107,15 @@ func (out exporter) margins(s api.Status) {
 	} {
 		out.gauge("segments", "Segments on the stores. The states overlap.", float64(n), "state", state)
 	}
+}
+
+func (out exporter) alarms(s api.Status) {
 	for _, a := range s.Alarms {
 		out.gauge("alarm", "An alarm that the control room shows.", 1, "name", a.Name, "severity", string(a.Severity))
+		out.gauge("alarm_acknowledged", "Whether an operator has seen it.", flag(a.AcknowledgedBy != ""), "name", a.Name)
+		for _, p := range a.Parties {
+			out.gauge("alarm_party", "What is at fault in an alarm.", 1, "name", a.Name, "kind", string(p.Kind), "party", p.Name)
+		}
 	}
 }
 
@@ -102,20 +126,43 @@ func (out exporter) run(s api.Status) {
 	}
 	out.gauge("run_number", "The newest run.", float64(s.Run.Number))
 	out.gauge("run_active", "Whether it still takes beam.", flag(!s.Run.Ended))
-	t := s.Run.Totals
-	for outcome, n := range map[string]uint64{
-		"rejected": t.Rejected, "saved": t.Saved, "dead_time": s.DeadTimeEvents, "incomplete": t.Incomplete, "debug": t.Debug,
-	} {
-		out.gauge("run_events", "Its events so far. Incomplete ones are among the rejected, debug among the saved.", float64(n), "outcome", outcome)
+	out.gauge("run_live_time_ratio", "Share of its events that are neither dead time nor incomplete.", s.LiveTime.Run)
+	t, run := s.Run.Totals, strconv.Itoa(int(s.Run.Number))
+	for outcome, n := range map[string]uint64{"rejected": t.Rejected, "saved": t.Saved, "dead_time": t.DeadTime, "incomplete": t.Incomplete, "debug": t.Debug} {
+		out.counter("run_events", "Events in its closed blocks. Incomplete ones are among the rejected, debug among the saved.", float64(n), "run", run, "outcome", outcome)
 	}
+	// These are gauges because they may fall: a whole result beats a provisional loss.
+	for cause, n := range map[string]uint64{"dead_time": s.DeadTimeEvents, "incomplete": s.IncompleteEvents} {
+		out.gauge("run_lost_events", "Events that it has lost so far, in open blocks too.", float64(n), "cause", cause)
+	}
+}
+
+// nodeMetrics gives each of a node's figures a metric of its own, in a base unit.
+var nodeMetrics = []struct {
+	figure, name, help string
+	scale              float64
+	export             func(out exporter, name, help string, value float64, labels ...string)
+}{
+	{"events_in", "readout_events", "Events that a readout has taken.", 1, exporter.counter},
+	{"memory_fill", "readout_memory_fill_ratio", "Share of its memory in use.", 1, exporter.gauge},
+	{"spill_fill", "readout_spill_fill_ratio", "Share of its spill in use.", 1, exporter.gauge},
+	{"oldest_age_ms", "readout_oldest_event_seconds", "Age of the oldest event that it holds.", 1e-3, exporter.gauge},
+	{"events_built", "farm_built_events", "Events that a farm node has built.", 1, exporter.counter},
+	{"stage2_events", "farm_stage2_events", "Events that it has judged in stage two.", 1, exporter.counter},
+	{"bytes_written", "store_written_bytes", "Bytes that a store has written.", 1, exporter.counter},
+	{"buffer_fill", "store_buffer_fill_ratio", "Share of its room for parked events in use.", 1, exporter.gauge},
+	{"disk_bytes", "store_size_bytes", "Size of its disk.", 1, exporter.gauge},
+	{"disk_free_bytes", "store_free_bytes", "What it may still write.", 1, exporter.gauge},
 }
 
 func (out exporter) nodes(s api.Status) {
 	for _, n := range s.Nodes {
 		out.gauge("node_up", "Whether control hears from the node.", flag(n.Alive),
 			"node", n.Name, "role", string(n.Role), "rack", strconv.Itoa(n.Rack), "standing", string(n.Standing))
-		for name, value := range n.Metrics {
-			out.gauge("node_figure", "A node's own level or rate.", value, "node", n.Name, "figure", name)
+		for _, m := range nodeMetrics {
+			if value, ok := n.Metrics[m.figure]; ok {
+				m.export(out, m.name, m.help, value*m.scale, "node", n.Name)
+			}
 		}
 	}
 }

@@ -39,7 +39,7 @@ func production() api.Status {
 	s := api.Status{
 		Leader: "control-1", Run: &api.RunInfo{Run: api.Run{Number: 7}}, Menu: "0123456789abcdef", MenuName: markup,
 		Alarms:  []api.Alarm{{Name: "farm_silent", Severity: api.Warning, Message: markup, Action: "Restart it."}},
-		Rates:   api.Rates{Input: 30e6, Streams: map[string]float64{markup: 1, "muons": 2000}},
+		Rates:   api.Rates{Known: true, Input: 30e6, Streams: map[string]float64{markup: 1, "muons": 2000}},
 		Metrics: metrics.Snapshot(),
 	}
 	for role, count := range map[site.Role]int{site.Readout: 480, site.Farm: 2000, site.Store: 60, site.Control: 5} {

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -86,7 +87,9 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	}
 	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {
 		s.Log.Error("an event is too large to build, and is dead time", "id", a.Range.First, "bytes", job.Bytes)
-		return s.write(a, deadParcel(heading, a.Range)), nil
+		p := deadParcel(heading, a.Range)
+		tally.StageOne(s.Metrics, nil, &p.Sheet)
+		return s.write(a, p), nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -102,6 +105,7 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	p := built.pack(outcomes, &slot.held, &s.samples)
 	built.faults.report(s.Metrics)
 	s.count(job, outcomes, p)
+	tally.StageOne(s.Metrics, a.terms.menus[p.Sheet.Menu], &p.Sheet)
 	return s.write(a, p), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -45,6 +46,7 @@ func (w *worker) judge(ctx context.Context, task *api.Task, conveyor *judge.Conv
 	if err == nil {
 		err = h.hear(ctx, conveyor, others, false)
 	}
+	parked := slices.Clone(h.sheets)
 	for i := 0; i < len(h.sheets) && err == nil; i++ {
 		run := h.sheets[i].Run
 		h.sheets[i], err = Decide(h.sheets[i], func(id uint64) parcel.Verdict { return h.verdicts[api.EventRef{Run: run, ID: id}] })
@@ -55,6 +57,9 @@ func (w *worker) judge(ctx context.Context, task *api.Task, conveyor *judge.Conv
 	commit, err := w.write(ctx, task, segment.Result, h.sheets, []input{h.input})
 	if err == nil {
 		w.Metrics.Counter("stage2_events").Add(int64(len(h.verdicts)))
+		for i := range parked {
+			tally.StageTwo(w.Metrics, h.menus[i], &parked[i], &h.sheets[i])
+		}
 	}
 	return commit, err
 }

@@ -1,6 +1,9 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Severity says how soon an alarm needs a person.
 type Severity string
@@ -20,6 +23,9 @@ type Alarm struct {
 	Parties  []Party  `json:"parties,omitempty"` // at fault; never those that only suffer from it
 	// Losing means that this fault costs physics now, so the banner names it.
 	Losing bool `json:"losing,omitempty"`
+
+	Since          time.Time `json:"since,omitzero"`
+	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
 }
 
 // PartyKind is a sort of thing that can be at fault.
@@ -34,7 +40,8 @@ const (
 	PartyLine      PartyKind = "line"
 	PartyStream    PartyKind = "stream"
 	PartyAlgorithm PartyKind = "algorithm"
-	PartyMenu      PartyKind = "menu" // by version
+	PartyMenu      PartyKind = "menu"     // by version
+	PartyOperator  PartyKind = "operator" // an order that is in force, in words
 )
 
 // Party is one thing at fault.
@@ -55,7 +62,7 @@ func Parties[Name any](kind PartyKind, names ...Name) []Party {
 // String names the party as a shifter would.
 func (p Party) String() string {
 	switch p.Kind {
-	case PartyNode:
+	case PartyNode, PartyOperator:
 		return p.Name
 	case PartyRole:
 		return "the " + p.Name + " nodes"

@@ -20,13 +20,20 @@ type Status struct {
 	MenuName string   `json:"menu_name"`
 	Level    int      `json:"prescale_level"`
 	MaxLevel int      `json:"max_prescale_level"`
+	// EarlyPrescales means that they act before their lines, and events are built in two steps.
+	EarlyPrescales bool `json:"early_prescales"`
 
-	Rates          Rates     `json:"rates"`
-	DeadTimeEvents uint64    `json:"dead_time_events"` // in the newest run
-	Residence      Residence `json:"residence_ms"`
-	Buffer         Buffer    `json:"buffer"`
-	Backlog        Backlog   `json:"backlog"`
-	Storage        Storage   `json:"storage"`
+	Rates    Rates    `json:"rates"`
+	LiveTime LiveTime `json:"live_time"`
+	// The newest run's losses. They are the nodes' counts until it has drained, and then the ledger's.
+	DeadTimeEvents   uint64 `json:"dead_time_events"`
+	IncompleteEvents uint64 `json:"incomplete_events"`
+
+	Space     Space     `json:"space"`
+	Residence Residence `json:"residence_ms"`
+	Buffer    Buffer    `json:"buffer"`
+	Backlog   Backlog   `json:"backlog"`
+	Storage   Storage   `json:"storage"`
 
 	Nodes []NodeStatus `json:"nodes"` // by role, then index
 	// Metrics is the merge of the last heartbeat of every node. Its histograms
@@ -34,19 +41,40 @@ type Status struct {
 	Metrics telemetry.Snapshot `json:"metrics"`
 }
 
-// Rates are a second's worth, over the last few seconds.
+// LiveTime is the share of events, from 0 to 1, that are neither dead time nor incomplete.
+type LiveTime struct {
+	Now float64 `json:"now"` // over the last few seconds
+	Run float64 `json:"run"` // over the newest run
+}
+
+// Rates are a second's worth, over the last few seconds. A node that has stopped
+// reporting adds nothing to them.
 type Rates struct {
+	// Known is false while no readout reports, and for a moment under a new leader.
+	Known      bool    `json:"known"`
 	Input      float64 `json:"input"` // events
 	InputBytes float64 `json:"input_bytes"`
 	Built      float64 `json:"built"`
 	Parked     float64 `json:"parked"`
 	StageTwo   float64 `json:"stage2"`
+	Saved      float64 `json:"saved"` // as stage two decides them
 	DeadTime   float64 `json:"dead_time"`
+	Incomplete float64 `json:"incomplete"`
+	Debug      float64 `json:"debug"` // on which an algorithm fails
 	Spilled    float64 `json:"spilled"`
-	// The rest are per second of beam, in the blocks that closed last.
-	Saved     float64            `json:"saved"`
-	Streams   map[string]float64 `json:"streams,omitempty"`
-	Prescaled map[string]float64 `json:"prescaled,omitempty"`
+
+	Streams    map[string]float64 `json:"streams,omitempty"` // saved
+	Prescaled  map[string]float64 `json:"prescaled,omitempty"`
+	Unexamined map[string]float64 `json:"unexamined,omitempty"`
+	Boards     map[string]float64 `json:"incomplete_by_board,omitempty"`
+}
+
+// Space is the disks of the present stores that answer.
+type Space struct {
+	Bytes     int64   `json:"bytes"`
+	FreeBytes int64   `json:"free_bytes"`
+	FirstFull string  `json:"first_full,omitempty"` // the store that will be, at this pace
+	FullInS   float64 `json:"full_in_s,omitempty"`
 }
 
 // Residence is the time from a collision to the freeing of its readout memory.
@@ -114,7 +142,10 @@ type NodeStatus struct {
 	Ready    bool      `json:"ready"`
 	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began
 	Segments int       `json:"segments,omitempty"` // that a store holds for the ledger
-	// Metrics has a few gauges by name, and counters as NAME_per_s.
+	// FirstBoard and Boards are those that a readout serves.
+	FirstBoard int `json:"first_board,omitempty"`
+	Boards     int `json:"boards,omitempty"`
+	// Metrics has a few gauges and counters by name, and the counters' rates as NAME_per_s.
 	Metrics map[string]float64 `json:"metrics,omitempty"`
 }
 

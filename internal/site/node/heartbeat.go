@@ -9,9 +9,9 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// heartbeatPeriod keeps control's load near a thousand heartbeats a second until
+// HeartbeatPeriod keeps control's load near a thousand heartbeats a second until
 // the period reaches its limit.
-func heartbeatPeriod(nodes int) time.Duration {
+func HeartbeatPeriod(nodes int) time.Duration {
 	return min(max(time.Duration(nodes)*time.Millisecond, 250*time.Millisecond), 2*time.Second)
 }
 
@@ -19,11 +19,11 @@ func heartbeatPeriod(nodes int) time.Duration {
 // goroutine, whenever the orders change. Either function may be nil. Control being
 // down is not an error: the node carries on under its last orders.
 func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(api.Orders)) {
-	period := heartbeatPeriod(len(e.Site.Nodes))
+	period := HeartbeatPeriod(len(e.Site.Nodes))
 	var seen uint64
 	reached := true
 	for {
-		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Ready: ready == nil || ready(), Metrics: e.Metrics.Snapshot(), Seen: seen}
+		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen}
 		orders, err := e.Control.Heartbeat(ctx, beat)
 		switch {
 		case ctx.Err() != nil:

@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"iter"
+	"maps"
 	"strings"
 	"sync"
 )
@@ -12,6 +13,7 @@ type Snapshot struct {
 	Counters   map[string]int64        `json:"counters,omitempty"`
 	Gauges     map[string]float64      `json:"gauges,omitempty"`
 	Histograms map[string]Distribution `json:"histograms,omitempty"`
+	Tallies    map[string]Tally        `json:"tallies,omitempty"` // only in a Report, and not merged
 }
 
 // Snapshot copies every instrument. It does not stop those who record.
@@ -20,10 +22,16 @@ func (s *Set) Snapshot() Snapshot {
 		return Snapshot{}
 	}
 	return Snapshot{
-		Counters:   read(&s.counters, (*Counter).Value),
-		Gauges:     read(&s.gauges, (*Gauge).Value),
+		Counters:   withoutIdleLabels(read(&s.counters, (*Counter).Value)),
+		Gauges:     withoutIdleLabels(read(&s.gauges, (*Gauge).Value)),
 		Histograms: read(&s.histograms, (*Histogram).Distribution),
 	}
+}
+
+// withoutIdleLabels keeps a family of hundreds from costing anything while all is well.
+func withoutIdleLabels[V int64 | float64](values map[string]V) map[string]V {
+	maps.DeleteFunc(values, func(name string, value V) bool { return value == 0 && strings.Contains(name, "/") })
+	return values
 }
 
 func read[I, V any](instruments *sync.Map, value func(*I) V) map[string]V {

@@ -14,6 +14,7 @@ import (
 // Set is one process's instruments, by name. The zero value is ready to use.
 type Set struct {
 	counters, gauges, histograms sync.Map
+	tallies                      tallies
 }
 
 // NewSet returns an empty set.
@@ -25,6 +26,13 @@ func (s *Set) Counter(name string) *Counter {
 		return nil
 	}
 	return instrument[Counter](&s.counters, name)
+}
+
+// Forget leaves a counter out of snapshots from now on.
+func (s *Set) Forget(counter string) {
+	if s != nil {
+		s.counters.Delete(counter)
+	}
 }
 
 // Gauge returns the gauge of that name, making it if need be.

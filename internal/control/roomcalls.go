@@ -1,0 +1,73 @@
+package control
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func (s *server) routeRoom(mux *http.ServeMux) {
+	route(mux, s, api.CallStatus, (*leader).status)
+	route(mux, s, api.CallPast, (*leader).past)
+	route(mux, s, api.CallAlarms, (*leader).pastAlarms)
+	route(mux, s, api.CallLines, (*leader).lineRates)
+	route(mux, s, api.CallAcknowledge, (*leader).acknowledge)
+}
+
+func (l *leader) status(c caller, _ api.None) (api.Status, error) {
+	status, committed := l.look()
+	return status, l.await(c.ctx, committed)
+}
+
+// watching is durably for a function that also needs the watch.
+func watching[Reply any](l *leader, c caller, fn func(*ledger.Ledger, *watch, time.Time) (Reply, error)) (Reply, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (Reply, error) {
+		l.watch.mu.Lock()
+		defer l.watch.mu.Unlock()
+		return fn(book, &l.watch, now)
+	})
+}
+
+func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
+	span := cmp.Or(query.Span, api.MaxPast)
+	if span < 0 || span > api.MaxPast {
+		return api.Past{}, api.ErrInvalid.With("trends go back %v, and %v was asked for", api.MaxPast, span)
+	}
+	return watching(l, c, func(book *ledger.Ledger, w *watch, now time.Time) (api.Past, error) {
+		from := now.Add(-span)
+		past := api.Past{Time: now, Span: span, Alarms: w.logbook.AlarmsSince(from)}
+		past.Points, past.Step = w.logbook.Trends(span, now)
+		past.Runs = slices.DeleteFunc(book.Runs(), func(r api.RunInfo) bool {
+			return r.Ended && r.Start.Add(time.Duration(r.Blocks)*r.Block).Before(from)
+		})
+		latest := book.History(book.HistoryLen() - min(book.HistoryLen(), api.MaxHistoryPage))
+		past.Changes = slices.DeleteFunc(slices.Clone(latest), func(c api.Change) bool { return c.Time.Before(from) })
+		return past, nil
+	})
+}
+
+func (l *leader) pastAlarms(c caller, _ api.None) ([]api.AlarmRecord, error) {
+	return watching(l, c, func(_ *ledger.Ledger, w *watch, _ time.Time) ([]api.AlarmRecord, error) {
+		return w.logbook.AlarmsSince(time.Time{}), nil
+	})
+}
+
+func (l *leader) lineRates(c caller, _ api.None) ([]api.LineRate, error) {
+	return watching(l, c, func(_ *ledger.Ledger, w *watch, _ time.Time) ([]api.LineRate, error) {
+		return w.lines.Rates(w.rates.Built, w.rates.Saved, len(w.rates.Unexamined) == 0), nil
+	})
+}
+
+func (l *leader) acknowledge(c caller, alarm api.AlarmRef) (api.None, error) {
+	l.look()
+	return watching(l, c, func(_ *ledger.Ledger, w *watch, _ time.Time) (api.None, error) {
+		if !w.logbook.Acknowledge(alarm.Name, c.who) {
+			return api.None{}, api.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
+		}
+		return api.None{}, nil
+	})
+}

@@ -1,0 +1,131 @@
+// Package tally counts a farm node's verdicts as they are made, for the control
+// room. The ledger's counts are exact, but come only when a block closes, which
+// may be hours later. These are prompt, and count repeated work twice.
+package tally
+
+import (
+	"strconv"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// StageOne counts the sheet of a slice. m is its menu, and may be nil if it is all dead time.
+func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
+	t := newTally(metrics, m)
+	var incomplete, failed uint64
+	boards := map[uint16]uint64{}
+	for i := range sheet.Verdicts {
+		v := &sheet.Verdicts[i]
+		for _, board := range v.Boards {
+			boards[board] += v.Len()
+		}
+		if len(v.Boards) > 0 || v.Reason == parcel.Incomplete {
+			incomplete += v.Len()
+		}
+		if !v.Failed.Empty() || v.Reason == parcel.Suspect {
+			failed += v.Len()
+		}
+		if v.Reason != parcel.Unjudged && v.Reason != parcel.Suspect && v.Reason != parcel.DeadTime {
+			t.stageOne(v)
+		}
+	}
+	for board, n := range boards {
+		t.add(telemetry.Labelled("board_incomplete", strconv.Itoa(int(board))), n)
+	}
+	counts := sheet.Counts()
+	t.add("events_failed", failed)
+	t.add("events_incomplete", incomplete)
+	t.add("events_dead", counts.DeadTime)
+	t.addInRun("run_incomplete", sheet.Run, incomplete)
+	t.addInRun("run_dead_time", sheet.Run, counts.DeadTime)
+	t.addInRun("run_built", sheet.Run, counts.Events()-counts.DeadTime)
+	t.addByStream("stream_unexamined", counts.Unexamined)
+	t.finish(sheet.Menu, counts)
+}
+
+// StageTwo counts what stage two has decided: the verdicts in after that were not final in before.
+func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet) {
+	t := newTally(metrics, m)
+	decided := after.Restrict(before.Select(func(v *parcel.Verdict) bool { return !v.Reason.Final() }))
+	for i := range decided.Verdicts {
+		v := &decided.Verdicts[i]
+		if v.Late {
+			t.stageOne(v)
+		} else {
+			addAll(t.failed, v.Failed, v.Len())
+		}
+		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
+			t.events[api.StageTwoJudged] += int64(v.Len())
+		}
+		if v.Reason.Decision() == parcel.DecisionSaved && !v.Fired.Empty() {
+			t.events[api.StageTwoSaved] += int64(v.Len())
+			addAll(t.fired, v.Fired, v.Len())
+		}
+	}
+	t.finish(after.Menu, decided.Counts())
+}
+
+// tally gathers one sheet's counts, so that the shared instruments are touched once for each.
+type tally struct {
+	metrics                       *telemetry.Set
+	menu                          *menu.Menu
+	events, passed, fired, failed map[int]int64
+}
+
+func newTally(metrics *telemetry.Set, m *menu.Menu) *tally {
+	if m == nil {
+		m = &menu.Menu{}
+	}
+	return &tally{metrics, m, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}}
+}
+
+func (t *tally) stageOne(v *parcel.Verdict) {
+	t.events[api.StageOneJudged] += int64(v.Len())
+	if !v.Passed.Empty() {
+		t.events[api.StageOnePassed] += int64(v.Len())
+	}
+	addAll(t.passed, v.Passed, v.Len())
+	addAll(t.failed, v.Failed, v.Len())
+}
+
+func addAll(counts map[int]int64, members parcel.Set, n uint64) {
+	for i := range members.All() {
+		counts[i] += int64(n)
+	}
+}
+
+func (t *tally) finish(version string, counts parcel.Counts) {
+	t.add("events_saved", counts.Saved)
+	t.add("events_debug", counts.Debug)
+	t.addByStream("stream_saved", counts.Streams)
+	t.addByStream("stream_prescaled", counts.Prescaled)
+	for line, n := range t.failed {
+		if line < len(t.menu.Lines) {
+			t.add(telemetry.Labelled("line_failed", t.menu.Lines[line].Name), uint64(n))
+		}
+	}
+	t.metrics.AddTally(telemetry.Labelled(api.TallyEvents, version), t.events)
+	t.metrics.AddTally(telemetry.Labelled(api.TallyPassed, version), t.passed)
+	t.metrics.AddTally(telemetry.Labelled(api.TallyFired, version), t.fired)
+}
+
+func (t *tally) add(counter string, n uint64) {
+	if n > 0 {
+		t.metrics.Counter(counter).Add(int64(n))
+	}
+}
+
+func (t *tally) addByStream(family string, counts []uint64) {
+	for stream, n := range counts[:min(len(counts), len(t.menu.Streams))] {
+		t.add(telemetry.Labelled(family, t.menu.Streams[stream].Name), n)
+	}
+}
+
+// addInRun also forgets the run before last, so that a year's runs do not pile up in every heartbeat.
+func (t *tally) addInRun(family string, run uint32, n uint64) {
+	t.add(telemetry.Labelled(family, strconv.Itoa(int(run))), n)
+	t.metrics.Forget(telemetry.Labelled(family, strconv.Itoa(int(run)-2)))
+}

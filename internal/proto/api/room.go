@@ -1,0 +1,106 @@
+package api
+
+import (
+	"context"
+	"time"
+)
+
+// The calls of the control room.
+var (
+	CallPast        = Call[PastQuery, Past]{"/v1/past", ForReaders}
+	CallAlarms      = Call[None, []AlarmRecord]{"/v1/alarms", ForReaders}
+	CallLines       = Call[None, []LineRate]{"/v1/lines", ForReaders}
+	CallAcknowledge = Call[AlarmRef, None]{"/v1/alarms/acknowledge", ForOperators}
+)
+
+// MaxPast is how long trends are kept.
+const MaxPast = 12 * time.Hour
+
+// PastQuery says how far to look back.
+type PastQuery struct {
+	Span time.Duration `json:"span_ns"` // 0: MaxPast
+}
+
+// Past is what happened in a span that ends now. Each list is oldest first.
+type Past struct {
+	Time    time.Time     `json:"time"`
+	Span    time.Duration `json:"span_ns"`
+	Step    time.Duration `json:"step_ns"` // that each point covers
+	Points  []TrendPoint  `json:"points"`  // none while there was no leader
+	Alarms  []AlarmRecord `json:"alarms"`
+	Runs    []RunInfo     `json:"runs"`
+	Changes []Change      `json:"changes"`
+}
+
+// TrendPoint is the control room's figures over a short time.
+type TrendPoint struct {
+	Time    time.Time         `json:"time"` // its start
+	Figures map[string]Extent `json:"figures"`
+}
+
+// Extent is the lowest and the highest value of a figure.
+type Extent [2]float32
+
+// AlarmRecord is an alarm from its start to its end, at its worst.
+type AlarmRecord struct {
+	Alarm
+	Ended time.Time `json:"ended,omitzero"`
+}
+
+// Past returns the trends, alarms, runs and changes of the last span.
+func (c *Client) Past(ctx context.Context, span time.Duration) (Past, error) {
+	return call(ctx, c, CallPast, PastQuery{span}, 0)
+}
+
+// Alarms returns the last two thousand alarms, in order of their start.
+func (c *Client) Alarms(ctx context.Context) ([]AlarmRecord, error) {
+	return call(ctx, c, CallAlarms, None{}, 0)
+}
+
+// AlarmRef names an alarm.
+type AlarmRef struct {
+	Name string `json:"name"`
+}
+
+// Acknowledge says that the caller has seen an alarm. That holds until it ends or gets worse.
+func (c *Client) Acknowledge(ctx context.Context, name string) error {
+	return tell(ctx, c, CallAcknowledge, AlarmRef{name})
+}
+
+// LineState says whether a line's rate looks right.
+type LineState string
+
+// The states of a line. Both are judged by stage one's passes.
+const (
+	LineHot  LineState = "hot"  // far above its usual share of events, or over a tenth of them all
+	LineDead LineState = "dead" // has passed nothing for far longer than is usual
+)
+
+// LineRate is one line of the menu in force, over the last few seconds.
+type LineRate struct {
+	Name   string    `json:"name"`
+	Passed float64   `json:"passed"` // events a second, in stage one and before prescales
+	Usual  float64   `json:"usual"`  // what Passed would be at the line's long-term share of events
+	Saved  float64   `json:"saved"`  // events a second, as stage two decides them
+	State  LineState `json:"state,omitempty"`
+}
+
+// Lines returns the rate of each line, in the menu's order.
+func (c *Client) Lines(ctx context.Context) ([]LineRate, error) {
+	return call(ctx, c, CallLines, None{}, 0)
+}
+
+// The tallies that farm nodes report, each labelled with a menu's version.
+const (
+	TallyPassed = "line_passed" // by line: events that it passed in stage one
+	TallyFired  = "line_fired"  // by line: saved events that it fired on
+	TallyEvents = "menu_events" // by the indices below
+)
+
+// The indices of TallyEvents.
+const (
+	StageOneJudged = iota
+	StageOnePassed
+	StageTwoJudged
+	StageTwoSaved
+)
