@@ -8,11 +8,15 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 
-func init() { rules = append(rules, diskAlarms) }
+// outsideFor is how long a control node may take to join the quorum.
+const outsideFor = 3 * time.Second
+
+func init() { rules = append(rules, diskAlarms, quorumAlarms, nameAlarms) }
 
 // flagged is the nodes of these roles that have set a gauge, and their heartbeats.
 // Those written off or retired are nobody's concern.
@@ -76,5 +80,35 @@ func diskAlarms(o *observation) {
 	o.blame(damaged, api.Alarm{
 		Name: "store_damage", Severity: api.Warning, Message: "Damaged or unreadable files found",
 		Action: "They are repaired from the other copy, and the store's log names them. If this recurs, `kestrel node retire` the store and replace its disk.",
+	})
+}
+
+func quorumAlarms(o *observation) {
+	var outside []string
+	var size float64
+	for n, p := range o.live(site.Control) {
+		if p.gauge("outside_quorum_s") > outsideFor.Seconds() {
+			outside = append(outside, n.Name)
+		}
+		size = max(size, p.gauge("ledger_bytes"))
+	}
+	o.blame(outside, api.Alarm{
+		Name: "control_outside_quorum", Severity: api.Warning, Message: "Running, but no part of control's quorum",
+		Action: "Stop no other control node. Its log says what it waits for; check its disk, and its peer port from the other control nodes.",
+	})
+	if size > quorum.AdvisedBytes/2 {
+		o.raise(api.Alarm{
+			Name: "ledger_large", Severity: api.Warning, Parties: api.Parties(api.PartyRole, site.Control),
+			Message: fmt.Sprintf("Control's database has %s, and etcd is made for %s", humanize.IBytes(uint64(size)), humanize.IBytes(quorum.AdvisedBytes)),
+			Action:  "Elections and restarts grow slow. Let stage two finish its backlog, use longer blocks, and keep twice that size free on control's disks.",
+		})
+	}
+}
+
+func nameAlarms(o *observation) {
+	names, _ := o.flagged("names_unresolved", site.Roles...)
+	o.blame(names, api.Alarm{
+		Name: "names_unresolved", Severity: api.Warning, Message: "DNS gives no address for some of the site's hosts, as seen from",
+		Action: "Running nodes keep the addresses that they have, but a restarted one needs DNS. Their logs name the hosts.",
 	})
 }

@@ -40,6 +40,22 @@ func TestDiskAlarmsNameTheStore(t *testing.T) {
 	}
 }
 
+func TestQuorumAndNameAlarms(t *testing.T) {
+	for want, gauges := range map[string]levels{
+		"": {"outside_quorum_s": 1, "ledger_bytes": 1 << 30},
+		"warning control_outside_quorum [control-1] Running, but no part of control's quorum: control-1":                  {"outside_quorum_s": 4},
+		"warning ledger_large [the control nodes] Control's database has 5.0 GiB, and etcd is made for 8.0 GiB":           {"ledger_bytes": 5 << 30},
+		"warning names_unresolved [control-1] DNS gives no address for some of the site's hosts, as seen from: control-1": {"names_unresolved": 1},
+	} {
+		o := observeMachines(site.Control, nil, gauges, nil)
+		quorumAlarms(o)
+		nameAlarms(o)
+		if got := describeRaised(o); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func describeRaised(o *observation) (text string) {
 	for _, a := range o.raised {
 		text += fmt.Sprint(a.Severity, " ", a.Name, " ", a.Parties, " ", a.Message)

@@ -35,7 +35,16 @@ func Run(ctx context.Context, env node.Env) error {
 		return web.Serve(ctx, web.Config{Node: env.Node, Credentials: env.Credentials, Log: env.Log, Status: env.Control.Status})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, nil, nil)
+		insideAt := time.Now()
+		env.Heartbeats(ctx, func() bool {
+			inside := member.InQuorum()
+			if inside {
+				insideAt = time.Now()
+			}
+			env.Metrics.Gauge("outside_quorum_s").Set(time.Since(insideAt).Seconds())
+			env.Metrics.Gauge("ledger_bytes").Set(float64(member.DatabaseBytes()))
+			return inside
+		}, nil)
 		return nil
 	})
 	return group.Wait()

@@ -1,13 +1,16 @@
 package quorum
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math"
-	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -19,6 +22,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
 )
 
 const (
@@ -31,7 +35,11 @@ const (
 
 	// MaxCommitBytes bounds the keys and values of one Commit.
 	MaxCommitBytes = 32 << 20
-	quotaBytes     = 8 << 30
+	// AdvisedBytes is the largest database that etcd is made for. It is no quota: past
+	// one, no member could become leader, and nothing could even be read.
+	AdvisedBytes = 8 << 30
+	// shrinkAboveBytes is the least size of file that is worth defragmenting.
+	shrinkAboveBytes = 1 << 30
 	// Nobody reads old revisions, so they are kept only briefly.
 	keepRevisions = 30 * time.Second
 	// Log entries are large and the database small, so little log is kept: a member
@@ -44,26 +52,24 @@ const (
 // open a client port, own the peer port, and dial from no particular address.
 func (m *Member) serverConfig() (config.ServerConfig, error) {
 	self := m.config.Node
-	local, err := net.ResolveIPAddr("ip", self.Host)
+	local, err := link.Resolve(context.Background(), self.Host)
 	if err != nil {
 		return config.ServerConfig{}, fmt.Errorf("address of %s: %w", self.Name(), err)
 	}
-	peers := types.URLsMap{}
-	for _, n := range m.members {
-		peers[n.Name()] = types.URLs{url.URL{Scheme: "https", Host: n.ExtraAddr()}}
+	// etcd would send raft through the proxy that these name, and control has no other use for one.
+	if err := errors.Join(os.Unsetenv("https_proxy"), os.Unsetenv("HTTPS_PROXY")); err != nil {
+		return config.ServerConfig{}, err
 	}
 	pair, authority := m.config.Credentials.Files()
 	log := newEtcdLog().With(zap.String("node", self.Name()))
 	return config.ServerConfig{
-		Name:                self.Name(),
-		DataDir:             filepath.Join(m.config.Dir, "etcd"),
-		PeerURLs:            peers[self.Name()],
-		InitialPeerURLsMap:  peers,
-		InitialClusterToken: "kestrel",
-		NewCluster:          true, // counts only on an empty disk, which decide admits
+		Name:     self.Name(),
+		DataDir:  filepath.Join(m.config.Dir, "etcd"),
+		PeerURLs: types.URLs{url.URL{Scheme: "https", Host: self.ExtraAddr()}},
 		PeerTLSInfo: transport.TLSInfo{
 			CertFile: pair, KeyFile: pair, TrustedCAFile: authority, Logger: log,
-			ServerName: credentials.ServerName, MinVersion: tls.VersionTLS13, LocalAddr: local.String(),
+			ServerName: credentials.ServerName, MinVersion: tls.VersionTLS13,
+			LocalAddr: strings.TrimSuffix(netip.AddrPortFrom(local, 0).String(), ":0"), // etcd appends ":0"
 		},
 
 		TickMs:                     uint(tick.Milliseconds()),
@@ -77,7 +83,7 @@ func (m *Member) serverConfig() (config.ServerConfig, error) {
 		MaxWALFiles:                       2,
 		AutoCompactionMode:                "periodic",
 		AutoCompactionRetention:           keepRevisions,
-		QuotaBackendBytes:                 m.quota,
+		QuotaBackendBytes:                 -1,
 		BackendFreelistType:               bolt.FreelistMapType,
 		BootstrapDefragThresholdMegabytes: 256,
 		MaxRequestBytes:                   MaxCommitBytes,

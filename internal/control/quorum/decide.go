@@ -33,6 +33,8 @@ const (
 type report struct {
 	State state    `json:"state"`
 	Log   position `json:"log"` // when waiting or leaderless
+	// Identity is nil if the member has no log, and has not yet joined a cluster.
+	Identity *identity `json:"identity,omitempty"`
 }
 
 // String is for logs.

@@ -11,16 +11,16 @@ func TestDecide(t *testing.T) {
 		reports []report
 		want    action
 	}{
-		"alone":                  {[]report{{waiting, old}}, useOwnDisk},
+		"alone":                  {[]report{{State: waiting, Log: old}}, useOwnDisk},
 		"first start":            {[]report{{State: waiting}, {State: waiting}, {State: leaderless}}, useOwnDisk},
 		"empty, one unheard":     {[]report{{State: waiting}, {State: waiting}, {}}, awaitAll},
 		"empty beside damage":    {[]report{{State: waiting}, {State: waiting}, {State: damaged}}, awaitAll},
-		"empty beside two logs":  {[]report{{State: waiting}, {waiting, old}, {waiting, recent}}, awaitLeader},
-		"live quorum":            {[]report{{waiting, recent}, {}, {State: led}}, copyState},
-		"newest, one unheard":    {[]report{{waiting, recent}, {leaderless, old}, {}}, awaitAll},
-		"behind, and needed":     {[]report{{waiting, old}, {waiting, old}, {waiting, recent}}, useOwnDisk},
-		"behind, and not needed": {[]report{{waiting, old}, {leaderless, old}, {waiting, recent}}, awaitLeader},
-		"damaged":                {[]report{{State: damaged}, {waiting, old}, {waiting, recent}}, awaitLeader},
+		"empty beside two logs":  {[]report{{State: waiting}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
+		"live quorum":            {[]report{{State: waiting, Log: recent}, {}, {State: led}}, copyState},
+		"newest, one unheard":    {[]report{{State: waiting, Log: recent}, {State: leaderless, Log: old}, {}}, awaitAll},
+		"behind, and needed":     {[]report{{State: waiting, Log: old}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, useOwnDisk},
+		"behind, and not needed": {[]report{{State: waiting, Log: old}, {State: leaderless, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
+		"damaged":                {[]report{{State: damaged}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
 	} {
 		if got := decide(0, c.reports); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
@@ -33,7 +33,7 @@ func TestDecide(t *testing.T) {
 func TestAdmittedMembersCanElectOnlyTheNewestLog(t *testing.T) {
 	var choices []report
 	for _, log := range []position{{}, {2, 9}, {2, 10}, {3, 5}} {
-		choices = append(choices, report{waiting, log}, report{leaderless, log})
+		choices = append(choices, report{State: waiting, Log: log}, report{State: leaderless, Log: log})
 	}
 	var try func(reports []report, members int)
 	try = func(reports []report, members int) {

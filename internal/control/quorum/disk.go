@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/config"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -21,13 +22,8 @@ import (
 	"valmont.example/kestrel/internal/util/durable"
 )
 
-// disk is a member's etcd folder. Membership never changes, so the member and
-// cluster IDs always follow from the site's control addresses.
-type disk struct {
-	config  config.ServerConfig
-	cluster *membership.RaftCluster
-	self    uint64
-}
+// disk is a member's etcd folder.
+type disk struct{ config config.ServerConfig }
 
 // logInfo is what a write-ahead log says about its member.
 type logInfo struct {
@@ -42,11 +38,7 @@ func (m *Member) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	cluster, err := membership.NewClusterFromURLsMap(c.Logger, c.InitialClusterToken, c.InitialPeerURLsMap)
-	if err != nil {
-		return disk{}, err
-	}
-	d := disk{config: c, cluster: cluster, self: uint64(cluster.MemberByName(c.Name).ID)}
+	d := disk{config: c}
 	if _, err := os.Stat(c.DataDir); errors.Is(err, fs.ErrNotExist) {
 		// Undo a replacement that was cut short, if there was one.
 		if err := os.Rename(d.previous(), c.DataDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -54,16 +46,21 @@ func (m *Member) openDisk() (disk, error) {
 		}
 	}
 	log, err := d.read()
+	id := identity{Cluster: log.cluster}
+	if err == nil && log.end != (position{}) {
+		id.Members, err = readMembers(c.BackendPath())
+	}
 	switch {
 	case err != nil && len(m.members) == 1:
 		return d, fmt.Errorf("%s is damaged, and there is no other member to copy: %w", c.DataDir, err)
 	case err != nil:
 		m.config.Log.Error("the log is damaged; it will be replaced by the others' state", "err", err)
 		m.tell(report{State: damaged})
-	case log.end != position{} && log.cluster != uint64(cluster.ID()):
-		return d, fmt.Errorf("%s was written under other control hosts or ports: restore them in the site file", c.DataDir)
+	case log.end == position{}:
+		m.tell(report{State: waiting})
 	default:
-		m.tell(report{State: waiting, Log: log.end})
+		m.tell(report{State: waiting, Log: log.end, Identity: &id})
+		return d, id.fits(m.members)
 	}
 	return d, nil
 }
@@ -109,17 +106,30 @@ func (d disk) read() (info logInfo, err error) {
 	return info, nil
 }
 
-// clear sets aside what an unfinished first start may have left.
-func (d disk) clear() error {
-	return d.replace(func(config.ServerConfig) error { return nil })
+// found gives a member with no log the state in which every member of a cluster
+// begins: one entry of the first term for each member, all applied.
+func (d disk) found(id identity) error {
+	return d.replace(func(draft config.ServerConfig) error {
+		if err := os.MkdirAll(draft.SnapDir(), 0o700); err != nil {
+			return err
+		}
+		at := position{Term: 1, Index: uint64(len(id.Members))}
+		db := backend.NewDefaultBackend(draft.Logger, draft.BackendPath())
+		tx := db.BatchTx()
+		tx.LockOutsideApply()
+		schema.UnsafeCreateMetaBucket(tx)
+		schema.UnsafeUpdateConsistentIndexForce(tx, at.Index, at.Term)
+		tx.Unlock()
+		return errors.Join(db.Close(), durable.SyncDir(draft.SnapDir()), writeLog(draft, id, at, at.Term))
+	})
 }
 
 // install makes a database from another member this member's whole state, as raft
 // itself would with a leader's snapshot. It returns the position of that state.
-func (d disk) install(database io.Reader) (at position, err error) {
+func (d disk) install(id identity, database io.Reader) (at position, err error) {
 	old, _ := d.read()
 	err = d.replace(func(draft config.ServerConfig) error {
-		if err := saveDatabase(draft.BackendPath(), io.LimitReader(database, 2*quotaBytes)); err != nil {
+		if err := saveDatabase(draft.BackendPath(), database); err != nil {
 			return err
 		}
 		db := backend.NewDefaultBackend(draft.Logger, draft.BackendPath())
@@ -127,7 +137,7 @@ func (d disk) install(database io.Reader) (at position, err error) {
 		if err := db.Close(); err != nil {
 			return err
 		}
-		return d.writeLog(draft, at, max(at.Term, old.term))
+		return writeLog(draft, id, at, max(at.Term, old.term))
 	})
 	if err == nil {
 		_ = os.RemoveAll(d.previous()) // the next replacement tries again
@@ -149,8 +159,9 @@ func saveDatabase(path string, from io.Reader) error {
 
 // writeLog writes a log that holds nothing but a snapshot at the given position.
 // The member's vote in term is recorded as spent, since it may have been.
-func (d disk) writeLog(draft config.ServerConfig, at position, term uint64) error {
-	header, err := proto.Marshal(&pb.Metadata{NodeID: &d.self, ClusterID: new(uint64(d.cluster.ID()))})
+func writeLog(draft config.ServerConfig, id identity, at position, term uint64) error {
+	self := id.Members[draft.Name]
+	header, err := proto.Marshal(&pb.Metadata{NodeID: &self, ClusterID: &id.Cluster})
 	if err != nil {
 		return err
 	}
@@ -158,13 +169,10 @@ func (d disk) writeLog(draft config.ServerConfig, at position, term uint64) erro
 	if err != nil {
 		return err
 	}
-	members := &raftpb.ConfState{}
-	for _, id := range d.cluster.MemberIDs() {
-		members.Voters = append(members.Voters, uint64(id))
-	}
+	members := &raftpb.ConfState{Voters: slices.Sorted(maps.Values(id.Members))}
 	return errors.Join(
 		w.SaveSnapshot(&walpb.Snapshot{Index: &at.Index, Term: &at.Term, ConfState: members}),
-		w.Save(&raftpb.HardState{Term: &term, Vote: &d.self, Commit: &at.Index}, nil),
+		w.Save(&raftpb.HardState{Term: &term, Vote: &self, Commit: &at.Index}, nil),
 		w.Close())
 }
 

@@ -12,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
 )
 
 // The peer port carries etcd's own traffic and these two calls.
@@ -27,7 +26,7 @@ const (
 
 // servePeers opens the peer port, to nodes only.
 func (m *Member) servePeers(d disk) (stop func(), err error) {
-	listener, err := link.ListenTLS(m.config.Node.ExtraAddr(), m.config.Credentials.ServerTLS())
+	listener, err := m.listen(m.config.Node.ExtraAddr(), m.config.Credentials.ServerTLS())
 	if err != nil {
 		return nil, fmt.Errorf("peer port: %w", err)
 	}
@@ -69,13 +68,13 @@ func (m *Member) report(d disk) report {
 		return before
 	}
 	if server.Lead() != 0 {
-		return report{State: led}
+		return report{State: led, Identity: before.Identity}
 	}
 	log, err := d.read()
 	if err != nil {
 		return report{State: silent}
 	}
-	return report{State: leaderless, Log: log.end}
+	return report{State: leaderless, Log: log.end, Identity: before.Identity}
 }
 
 func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
@@ -99,7 +98,6 @@ func (m *Member) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), barrierTimeout)
 	defer cancel()
-	// Unlike a put, a delete is taken even when the database is over its quota.
 	if _, err := server.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
 		http.Error(w, "no live quorum: "+err.Error(), http.StatusServiceUnavailable)
 		return

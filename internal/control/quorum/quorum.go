@@ -7,19 +7,24 @@ package quorum
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -38,12 +43,18 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
-	quota   int64
+	// Tests change these two.
+	listen      func(addr string, config *tls.Config) (net.Listener, error)
+	shrinkAbove int64
 
-	mu     sync.Mutex
-	before report // what peers are told until the server runs
-	server *etcdserver.EtcdServer
-	raft   http.Handler // the server's side of the peer port
+	patience      time.Duration // see awaitStale
+	databaseBytes atomic.Int64
+
+	mu       sync.Mutex
+	before   report // what peers are told until the server runs
+	provedAt time.Time
+	server   *etcdserver.EtcdServer
+	raft     http.Handler // the server's side of the peer port
 }
 
 // New returns a member that does nothing until Run.
@@ -51,7 +62,10 @@ func New(c Config) *Member {
 	if c.Log == nil {
 		c.Log = slog.Default()
 	}
-	return &Member{config: c, members: c.Site.Of(site.Control), client: newPeerClient(c), quota: quotaBytes}
+	return &Member{
+		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
+		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, patience: firstPatience,
+	}
 }
 
 // Run takes part in the quorum until ctx ends, and then returns nil. It may be
@@ -74,13 +88,31 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 	if err := m.rejoin(ctx, d); err != nil || ctx.Err() != nil {
 		return err
 	}
+	for {
+		// The disk was this process's own a moment ago, so it needs no rejoining.
+		if err := m.runServer(ctx, d, lead); !errors.Is(err, errRedial) {
+			return err
+		}
+		m.config.Log.Warn("connecting to the other members afresh", "why", errRedial)
+	}
+}
+
+func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Context, Store) error) error {
+	if err := writeMembers(d.config, *m.ask(ctx, m.config.Node).Identity, peerURLs(ctx, m.members)); err != nil {
+		return fmt.Errorf("record the members' addresses in %s: %w", d.config.DataDir, err)
+	}
 	server, err := m.startServer(d.config)
 	if err != nil {
 		return err
 	}
 	// Stop would wait to hand leadership over, in vain when the whole cluster stops.
 	defer server.HardStop()
-	return m.serve(ctx, server, lead)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { m.tendFile(ctx, server); return nil })
+	group.Go(func() error { m.prove(ctx, server); return nil })
+	group.Go(func() error { return m.awaitStale(ctx, server) })
+	group.Go(func() error { return m.serve(ctx, server, lead) })
+	return group.Wait()
 }
 
 // Leader names the member that this one believes to lead, or is empty. It is a
@@ -114,7 +146,7 @@ func (m *Member) startServer(c config.ServerConfig) (*etcdserver.EtcdServer, err
 	return server, nil
 }
 
-// serve calls lead for each spell of leadership.
+// serve calls lead for each term of leadership.
 func (m *Member) serve(ctx context.Context, server *etcdserver.EtcdServer, lead func(context.Context, Store) error) error {
 	for {
 		select {
@@ -123,10 +155,6 @@ func (m *Member) serve(ctx context.Context, server *etcdserver.EtcdServer, lead 
 		case <-server.StoppingNotify():
 			return errors.New("etcd has stopped; the log says why")
 		case <-time.After(leaderPoll):
-		}
-		if err := shrink(server, m.quota); err != nil {
-			m.config.Log.Warn("cannot defragment the database", "err", err)
-			pace.Sleep(ctx, fencePause)
 		}
 		if leads(server) {
 			if err := m.reign(ctx, server, lead); err != nil {

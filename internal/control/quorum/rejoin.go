@@ -45,23 +45,46 @@ func (m *Member) rejoin(ctx context.Context, d disk) error {
 		}
 		switch next {
 		case useOwnDisk:
-			own := reports[m.config.Node.Index].Log
-			m.tell(report{State: leaderless, Log: own})
-			if own == (position{}) {
-				return d.clear()
-			}
-			return nil
+			return m.useOwnDisk(d, reports)
 		case copyState:
-			donor := m.members[slices.IndexFunc(reports, func(r report) bool { return r.State == led })]
-			copied, err := m.copyFrom(ctx, donor, d)
+			i := slices.IndexFunc(reports, func(r report) bool { return r.State == led })
+			donor, id := m.members[i], reports[i].Identity
+			if err := id.fits(m.members); err != nil {
+				return err
+			}
+			copied, err := m.copyFrom(ctx, donor, *id, d)
 			if err == nil {
-				m.tell(report{State: leaderless, Log: copied})
+				m.tell(report{State: leaderless, Log: copied, Identity: id})
 				return nil
 			}
 			m.config.Log.Warn("could not copy the quorum's state", "from", donor.Name(), "err", err)
 			pace.Sleep(ctx, copyPause)
 		}
 		pace.Sleep(ctx, surveyPause)
+	}
+	return nil
+}
+
+// useOwnDisk joins the cluster of the newest log, or founds one if there is none.
+func (m *Member) useOwnDisk(d disk, reports []report) error {
+	own := reports[m.config.Node.Index]
+	id := slices.MaxFunc(reports, func(a, b report) int { return a.Log.compare(b.Log) }).Identity
+	if id == nil {
+		founded, err := newIdentity(m.members)
+		if err != nil {
+			return err
+		}
+		id = &founded
+	}
+	if own.Identity != nil && own.Identity.Cluster != id.Cluster {
+		return fmt.Errorf("%s is from another ledger than the other members have: move it away", d.config.DataDir)
+	}
+	if err := id.fits(m.members); err != nil {
+		return err
+	}
+	m.tell(report{State: leaderless, Log: own.Log, Identity: id})
+	if own.Log == (position{}) {
+		return d.found(*id)
 	}
 	return nil
 }
@@ -97,13 +120,13 @@ func (m *Member) ask(ctx context.Context, member site.Node) report {
 	defer func() { _ = body.Close() }()
 	var r report
 	if json.NewDecoder(io.LimitReader(body, 1<<10)).Decode(&r) != nil ||
-		!slices.Contains([]state{waiting, damaged, leaderless, led}, r.State) {
+		!slices.Contains([]state{waiting, damaged, leaderless, led}, r.State) || r.State == led && r.Identity == nil {
 		return report{}
 	}
 	return r
 }
 
-func (m *Member) copyFrom(ctx context.Context, donor site.Node, d disk) (position, error) {
+func (m *Member) copyFrom(ctx context.Context, donor site.Node, id identity, d disk) (position, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(copyIdle, cancel)
@@ -113,7 +136,7 @@ func (m *Member) copyFrom(ctx context.Context, donor site.Node, d disk) (positio
 		return position{}, err
 	}
 	defer func() { _ = body.Close() }()
-	return d.install(watched{body, watchdog})
+	return d.install(id, watched{body, watchdog})
 }
 
 // watched is a reader that holds off a watchdog while it makes progress.

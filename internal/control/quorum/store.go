@@ -49,7 +49,7 @@ type fencedStore struct {
 func raiseFence(spell context.Context, end context.CancelCauseFunc, server *etcdserver.EtcdServer) (*fencedStore, error) {
 	put, err := server.Put(spell, &pb.PutRequest{Key: []byte(fenceKey), Value: []byte(server.Cfg.Name)})
 	if errors.Is(err, etcderrors.ErrNoSpace) {
-		err = errors.Join(err, makeRoom(spell, server))
+		err = errors.Join(err, clearQuotaAlarms(spell, server))
 	}
 	if err != nil {
 		return nil, err
@@ -57,25 +57,14 @@ func raiseFence(spell context.Context, end context.CancelCauseFunc, server *etcd
 	return &fencedStore{server: server, fence: put.Header.Revision, spell: spell, end: end}, nil
 }
 
-// makeRoom does what etcd leaves to an operator once the quota has been passed.
-// Compaction has gone on by itself; if that freed too little, the alarm returns.
-func makeRoom(ctx context.Context, server *etcdserver.EtcdServer) error {
-	err := server.Defragment()
+// clearQuotaAlarms lifts what etcd stored if the database once passed a quota.
+func clearQuotaAlarms(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
 	for _, alarm := range server.Alarms() {
 		if err == nil && alarm.Alarm == pb.AlarmType_NOSPACE {
 			_, err = server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
 		}
 	}
 	return err
-}
-
-// shrink defragments a member's file if it is near the quota and mostly unused. Each
-// member holds its own file to the quota, and one that passes it stops all writes.
-func shrink(server *etcdserver.EtcdServer, quota int64) error {
-	if db := server.Backend(); db.Size() < quota*3/4 || db.SizeInUse() > db.Size()/2 {
-		return nil
-	}
-	return server.Defragment()
 }
 
 // Load reads all at once. For each page etcd would count all the keys that remain,

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -141,7 +140,7 @@ func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
 		d, err := copier.openDisk()
 		must(t, err)
 		before := m.running().CommittedIndex()
-		at, err := copier.copyFrom(ctx, m.config.Node, d)
+		at, err := copier.copyFrom(ctx, m.config.Node, *m.report(d).Identity, d)
 		must(t, err)
 		if log, err := d.read(); err != nil || log.end != at || at.Index <= before {
 			t.Errorf("copied up to %v after commit %d; the disk says %v, %v", at, before, log.end, err)
@@ -149,33 +148,17 @@ func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
 	})
 }
 
-func TestMovedControlIsRefused(t *testing.T) {
+// A release with a quota may have left etcd's alarm set, under which every put fails.
+func TestStoredQuotaAlarmIsCleared(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) { must(t, store.Commit(ctx, nil, nil)) })
-	s.Nodes[len(s.Nodes)-1].Port += site.PortsPerNode
-	if err := newLoneMember(t, s).Run(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "other control hosts or ports") {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestQuotaAlarmClearsOnceOldRevisionsAreGone(t *testing.T) {
-	t.Parallel()
-	m := newLoneMember(t, newSite(t, 1))
-	m.quota = 8 << 20
-	value := map[string][]byte{"key": make([]byte, 1<<20)}
-	spells(t, m, func(ctx context.Context, store Store) {
-		for store.Commit(ctx, value, nil) == nil {
-			m.running().KV().Commit()
-		}
+	m := newLoneMember(t, s)
+	spells(t, m, func(ctx context.Context, _ Store) {
 		server := m.running()
-		for len(server.Alarms()) == 0 {
-			time.Sleep(time.Millisecond)
-		}
-		// As the periodic compaction will, in a while.
-		_, err := server.Compact(t.Context(), &pb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})
+		_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(server.MemberID()), Alarm: pb.AlarmType_NOSPACE})
 		must(t, err)
-	}, func(ctx context.Context, store Store) {
-		must(t, store.Commit(ctx, value, nil))
+	})
+	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
+		must(t, store.Commit(ctx, map[string][]byte{"key": {1}}, nil))
 	})
 }

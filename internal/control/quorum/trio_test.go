@@ -25,7 +25,7 @@ type spell struct {
 	leader *Member
 }
 
-func startTrio(t *testing.T, quota int64) trio {
+func startTrio(t *testing.T, adjust func(*Member)) trio {
 	t.Parallel()
 	s := newSite(t, 3)
 	creds, err := credentials.Load(s.Credentials, credentials.Node)
@@ -33,7 +33,7 @@ func startTrio(t *testing.T, quota int64) trio {
 	c := trio{t, map[*Member]func(){}, make(chan spell)}
 	for _, n := range s.Of(site.Control) {
 		m := New(Config{Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler)})
-		m.quota = quota
+		adjust(m)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() {
@@ -67,7 +67,7 @@ func (c trio) next() spell {
 
 // etcd answers a transaction with no operations from the member's own copy.
 func TestAnEmptyCommitNeedsAQuorum(t *testing.T) {
-	c := startTrio(t, quotaBytes)
+	c := startTrio(t, func(*Member) {})
 	s := c.next()
 	for m, stop := range c.stops {
 		if m != s.leader {
@@ -79,12 +79,13 @@ func TestAnEmptyCommitNeedsAQuorum(t *testing.T) {
 	}
 }
 
-// Each member raises etcd's alarm for its own file, and compaction never shrinks a file.
-func TestEveryMemberGetsBackUnderItsQuota(t *testing.T) {
-	const quota = 8 << 20
-	c := startTrio(t, quota)
+// Compaction never shrinks a file, and no size of file stops commits.
+func TestEveryMemberShrinksItsFile(t *testing.T) {
+	const large = 6 << 20
+	c := startTrio(t, func(m *Member) { m.shrinkAbove = large })
 	s := c.next()
-	for s.Commit(t.Context(), map[string][]byte{"key": make([]byte, 1<<20)}, nil) == nil {
+	for range 16 {
+		must(t, s.Commit(t.Context(), map[string][]byte{"key": make([]byte, 1<<20)}, nil))
 		for m := range c.stops {
 			if server := m.running(); server != nil {
 				server.KV().Commit()
@@ -92,16 +93,15 @@ func TestEveryMemberGetsBackUnderItsQuota(t *testing.T) {
 		}
 	}
 	for m := range c.stops {
-		for deadline := time.Now().Add(30 * time.Second); m.running() == nil || m.running().Backend().Size() > quota*3/4; time.Sleep(100 * time.Millisecond) {
+		for deadline := time.Now().Add(30 * time.Second); m.running() == nil || m.running().Backend().Size() > large; time.Sleep(100 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("the file of %s never shrinks", m.config.Node.Name())
 			}
-			// As the periodic compaction will. It fails when there is nothing new.
+			// As the ledger and the periodic compaction will. Pages count as free only after later commits.
+			must(t, s.Commit(t.Context(), map[string][]byte{"other": {1}}, nil))
 			server := s.leader.running()
 			_, _ = server.Compact(t.Context(), &pb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})
 		}
 	}
-	for c.next().Commit(t.Context(), map[string][]byte{"key": {1}}, nil) != nil {
-		t.Log("a spell from before the files shrank")
-	}
+	must(t, s.Commit(t.Context(), map[string][]byte{"key": {1}}, nil))
 }

@@ -9,21 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
+	"net/netip"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/site"
 )
 
-const (
-	// handshakeTimeout is how long a peer has to prove itself.
-	handshakeTimeout = 10 * time.Second
-	// firstWindowBytes is what a new connection can receive at once. TCP sends no packet
-	// larger than half of that, and its usual 64 KiB grow slowly on a link that is seldom used.
-	firstWindowBytes = 1 << 20
-)
+// handshakeTimeout is how long a peer has to prove itself.
+const handshakeTimeout = 10 * time.Second
 
 var errNoKey = errors.New("link: no key; data links need a node's credentials")
 
@@ -38,6 +31,7 @@ func Dial(ctx context.Context, from site.Node, addr string, key []byte) (*net.TC
 	if err != nil {
 		return nil, err
 	}
+	checkKernel(conn)
 	if err := prove(ctx, conn, func() error { return call(conn, key, newHello()) }); err != nil {
 		return nil, fmt.Errorf("link to %s: %w", addr, err)
 	}
@@ -64,11 +58,15 @@ func DialTLS(ctx context.Context, from site.Node, addr string, config *tls.Confi
 func DialTCP(ctx context.Context, from site.Node, addr string) (*net.TCPConn, error) {
 	dialer := net.Dialer{Control: tune}
 	if from.Host != "" {
-		local, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(from.Host, "0"))
+		local, err := Resolve(ctx, from.Host)
 		if err != nil {
 			return nil, err
 		}
-		dialer.LocalAddr = local
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
+	}
+	addr, err := resolveAddr(ctx, addr)
+	if err != nil {
+		return nil, err
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
@@ -88,20 +86,4 @@ func prove(ctx context.Context, conn net.Conn, handshake func() error) error {
 		_ = conn.Close()
 	}
 	return err
-}
-
-// tune sets a socket up before it connects or listens; accepted sockets inherit
-// from the listener. Go itself turns Nagle's delay off. All the options
-// are optimisations, so a kernel that refuses one is left at its default.
-func tune(_, _ string, raw syscall.RawConn) error {
-	return raw.Control(func(fd uintptr) {
-		// Receivers schedule the traffic, so a pacing controller such as BBR only adds timers.
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
-		// Binding a source address would otherwise reserve a port against all destinations.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-		// A high mark makes the kernel enlarge the buffer, which stays when the mark is lowered.
-		// SO_RCVBUF would be cut to the machine's limit, and would stop the buffer from growing.
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, firstWindowBytes)
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
-	})
 }

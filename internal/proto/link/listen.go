@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// maxPending bounds the handshakes in progress. It is twice the largest farm;
-	// callers beyond it wait in the kernel's queue.
-	maxPending = 4096
+	// maxPending bounds the handshakes in progress. It is twice the largest farm.
+	// A caller beyond it takes the place of the oldest, once that has had handshakeGrace.
+	maxPending     = 4096
+	handshakeGrace = 500 * time.Millisecond
 	// bindPatience covers a predecessor that has been killed but is still exiting.
 	bindPatience = 3 * time.Second
 	retryPause   = 20 * time.Millisecond
@@ -42,6 +43,10 @@ func ListenTLS(addr string, config *tls.Config) (net.Listener, error) {
 // ListenTCP takes bare connections on addr. A restarted node can call it at once:
 // lingering connections do not hold the address.
 func ListenTCP(addr string) (net.Listener, error) {
+	addr, err := resolveAddr(context.Background(), addr)
+	if err != nil {
+		return nil, err
+	}
 	config := net.ListenConfig{Control: tune}
 	config.SetMultipathTCP(false)
 	for deadline := time.Now().Add(bindPatience); ; time.Sleep(retryPause) {
@@ -75,7 +80,7 @@ func listen(addr string, handshake func(net.Conn) (net.Conn, error)) (net.Listen
 }
 
 func (g *gate) run(ctx context.Context) {
-	pending := make(chan struct{}, maxPending)
+	var recent []*pending // the last maxPending callers, oldest first
 	for {
 		conn, err := g.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -86,26 +91,43 @@ func (g *gate) run(ctx context.Context) {
 			time.Sleep(retryPause)
 			continue
 		}
-		pending <- struct{}{}
-		go func() {
-			g.admit(ctx, conn)
-			<-pending
-		}()
+		if len(recent) == maxPending {
+			recent[0].end()
+			recent = recent[1:]
+		}
+		limited, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		recent = append(recent, &pending{time.Now(), limited, cancel})
+		go g.admit(limited, cancel, conn)
 	}
 }
 
-func (g *gate) admit(ctx context.Context, raw net.Conn) {
-	limited, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
+// pending is a handshake, which is over when ctx ends.
+type pending struct {
+	began  time.Time
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// end stops the handshake if it is still going when its grace is over.
+func (p *pending) end() {
+	select {
+	case <-p.ctx.Done():
+	case <-time.After(time.Until(p.began.Add(handshakeGrace))):
+	}
+	p.cancel()
+}
+
+func (g *gate) admit(ctx context.Context, done context.CancelFunc, raw net.Conn) {
+	defer done()
 	var conn net.Conn
-	err := prove(limited, raw, func() (err error) {
+	err := prove(ctx, raw, func() (err error) {
 		conn, err = g.handshake(raw)
 		return err
 	})
 	if err != nil {
 		// Callers hang up as a matter of course, when another peer answers first.
 		hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-		if ctx.Err() == nil && !hungUp {
+		if !errors.Is(err, context.Canceled) && !hungUp {
 			g.warn("refused a connection", "peer", raw.RemoteAddr(), "err", err)
 		}
 		return

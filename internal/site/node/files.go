@@ -25,6 +25,7 @@ func (e Env) startMetricsFile() (stop func() error) {
 		for {
 			select {
 			case <-tick.C:
+				e.checkSurroundings()
 				_ = e.writeMetrics() // a full disk keeps the last snapshot, and must not stop the node
 			case <-quit:
 				done <- e.writeMetrics()

@@ -1,0 +1,94 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+const (
+	watchPause = 250 * time.Millisecond
+	// proofLife is how long a member counts as in the quorum after proving it.
+	proofLife = 3 * time.Second
+	// firstPatience is longer than an election. It doubles at each redial in vain.
+	firstPatience, lastPatience = 3 * time.Second, 24 * time.Second
+)
+
+var errRedial = errors.New("a majority answers, and yet there is no leader")
+
+// InQuorum reports whether this member could stand in for another: it has lately
+// been heard by a leader, heard it, and applied all that it had committed.
+func (m *Member) InQuorum() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.provedAt) < proofLife
+}
+
+// DatabaseBytes is the size of this member's database file, as last seen.
+func (m *Member) DatabaseBytes() int64 { return m.databaseBytes.Load() }
+
+// tendFile measures the database file, and defragments it if it is large and mostly unused.
+func (m *Member) tendFile(ctx context.Context, server *etcdserver.EtcdServer) {
+	for pace.Sleep(ctx, watchPause) {
+		db := server.Backend()
+		m.databaseBytes.Store(db.Size())
+		if db.Size() < m.shrinkAbove || db.SizeInUse() > db.Size()/2 {
+			continue
+		}
+		if err := server.Defragment(); err != nil {
+			m.config.Log.Warn("cannot defragment the database", "err", err)
+			pace.Sleep(ctx, time.Minute)
+		}
+	}
+}
+
+// prove makes linearizable reads, which need all that InQuorum promises.
+func (m *Member) prove(ctx context.Context, server *etcdserver.EtcdServer) {
+	for ok := true; ok; ok = pace.Sleep(ctx, watchPause) {
+		limited, cancel := context.WithTimeout(ctx, proofLife)
+		_, err := server.Range(limited, &pb.RangeRequest{Key: []byte(fenceKey)})
+		cancel()
+		if err == nil {
+			m.mu.Lock()
+			m.provedAt = time.Now()
+			m.mu.Unlock()
+		}
+	}
+}
+
+// awaitStale returns errRedial once new connections reach a majority of voters
+// and etcd's own do not. Those have no deadlines, so after a long cut they would
+// wait out TCP's backoff, which is as long again. It returns nil when ctx ends.
+func (m *Member) awaitStale(ctx context.Context, server *etcdserver.EtcdServer) error {
+	for since := time.Now(); pace.Sleep(ctx, watchPause); {
+		switch {
+		case server.Lead() != 0:
+			since, m.patience = time.Now(), firstPatience
+		case !m.majorityVotes(ctx):
+			since = time.Now()
+		case server.Lead() == 0 && time.Since(since) > m.patience:
+			m.patience = min(2*m.patience, lastPatience)
+			return errRedial
+		}
+	}
+	return nil
+}
+
+func (m *Member) majorityVotes(ctx context.Context) bool {
+	m.client.CloseIdleConnections()
+	voters := 0
+	for i, r := range m.survey(ctx) {
+		if r.State == led {
+			return true
+		}
+		if r.State == leaderless || i == m.config.Node.Index {
+			voters++
+		}
+	}
+	return voters > len(m.members)/2
+}
