@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/harness/fill"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/audit"
@@ -20,6 +24,7 @@ func init() { commands = append(commands, newAuditCommand) }
 func newAuditCommand(o *options) *cobra.Command {
 	var chosen selection
 	var noSeed bool
+	var scenarioPath string
 	c := audit.Config{Live: true}
 	cmd := &cobra.Command{
 		Use:   "audit",
@@ -27,7 +32,7 @@ func newAuditCommand(o *options) *cobra.Command {
 		Long: `Check that every ID has one decision, that every kept event is whole on two racks,
 and that the decisions are the menu's. It fails if any promise is broken.
 
-Events that the generator made are made again from the site's seed, compared byte
+Events that the generator made are made again from the run's seed, compared byte
 for byte, and judged again. Events that boards fed in are checked against their
 checksums and their other copy, and the saved ones are judged again.`,
 		Args: cobra.NoArgs,
@@ -37,11 +42,16 @@ checksums and their other copy, and the saved ones are judged again.`,
 			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run api.RunInfo, _ archive.Query) error {
 				c.Reader, c.Run = r, run.Number
-				c.ReadoutLost = c.ReadoutLost || readoutWasLost(r.Site, run)
-				if sc := r.Site.Scenario; !run.External && !noSeed {
-					sc.Rate, sc.Beam = run.Rate, run.Beam
-					c.Scenario = &sc
+				if !run.External && !noSeed {
+					var err error
+					if c.Scenario, err = scenarioOf(r.Site, run.Run, scenarioPath); err != nil {
+						return err
+					}
+					if c.Scenario == nil {
+						notice(cmd, "Run %d has no record of its scenario, so its events are not made again; --scenario can give it.", run.Number)
+					}
 				}
+				c.ReadoutLost = c.ReadoutLost || readoutWasLost(c.Scenario, run)
 				result, err := audit.Run(cmd.Context(), c)
 				if err != nil {
 					return err
@@ -57,13 +67,34 @@ checksums and their other copy, and the saved ones are judged again.`,
 	flags.IntVar(&c.Shard, "shard", 0, "which of them this is, from 0")
 	flags.IntVar(&c.Workers, "workers", 0, "processes that judge (default: one for each core)")
 	flags.BoolVar(&c.ReadoutLost, "readout-lost", false, "allow events that lack a whole readout, as after its restart")
-	flags.BoolVar(&noSeed, "no-seed", false, "do not regenerate events, as when the site's scenario has changed since the run")
+	flags.BoolVar(&noSeed, "no-seed", false, "do not make the events again")
+	flags.StringVar(&scenarioPath, "scenario", "", "scenario `file` that made a run which has no record of it")
+	cmd.MarkFlagsMutuallyExclusive("no-seed", "scenario")
 	return cmd
 }
 
-// readoutWasLost reports whether the ledger or the site's scenario knows of a lost readout.
-func readoutWasLost(s *site.Site, run api.RunInfo) bool {
-	return len(run.Absent) > 0 || slices.ContainsFunc(s.Scenario.Steps, func(step scenario.Step) bool { return string(step.Role) == string(site.Readout) })
+// scenarioOf is the one that made a run: the file at path, the run's own record, or what its
+// fill left beside the nodes. It is nil if there is none. The site file's may have changed since.
+func scenarioOf(s *site.Site, run api.Run, path string) (_ *scenario.Scenario, err error) {
+	var sc scenario.Scenario
+	switch kept := fill.KeptScenario(s, run.Number); {
+	case path != "":
+		sc, err = scenario.Load(path)
+	case run.Scenario != "":
+		sc, err = scenario.Parse(fmt.Sprintf("the scenario of run %d", run.Number), []byte(run.Scenario))
+	default:
+		if _, err := os.Stat(kept); errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		sc, err = scenario.Load(kept)
+	}
+	sc.Rate, sc.Beam = run.Rate, run.Beam
+	return &sc, err
+}
+
+// readoutWasLost reports whether the ledger or the run's scenario, which may be nil, knows of a lost readout.
+func readoutWasLost(sc *scenario.Scenario, run api.RunInfo) bool {
+	return len(run.Absent) > 0 || sc != nil && slices.ContainsFunc(sc.Steps, func(step scenario.Step) bool { return step.Role == string(site.Readout) })
 }
 
 func printAudit(cmd *cobra.Command, o *options, r audit.Result, fromSeed bool) (err error) {

@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -23,8 +25,8 @@ func newBlocksCommand(o *options) *cobra.Command {
 The ledger counts a block's decisions when the block closes. Until then all its
 events show as undecided, unless --count-open reads them from the stores.
 
-A menu such as 0123abcd+1 means that some of the block's events were judged under
-another menu or level; --json gives each share.`,
+A block whose events were judged under several settings (menu, prescale level and
+masked boards) is followed by a row for each, with its IDs.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
@@ -40,15 +42,21 @@ another menu or level; --json gives each share.`,
 
 // listBlocks counts open blocks too if q asks for their sources.
 func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query) error {
-	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED")
+	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
 	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce,
 		func(ctx context.Context, b api.Block) (archive.Summary, error) { return r.Summary(ctx, b, q.Sources) },
-		func(s archive.Summary) error { return list.add(s, func() []any { return blockCells(s) }) }))
+		func(s archive.Summary) error {
+			err := list.add(s, func() []any { return blockCells(s) })
+			for i := 0; i < len(s.Shares) && err == nil && !o.json; i++ {
+				err = list.add(nil, func() []any { return append([]any{"", "", "", ""}, blockCells(s.Shares[i])[4:]...) })
+			}
+			return err
+		}))
 }
 
 func blockCells(s archive.Summary) []any {
 	cells := []any{s.Block, s.First, s.Last, s.State, s.Menu, s.Level,
-		s.Rejected, s.Saved, s.Undecided, s.DeadTime, s.Stage1Passed, s.Incomplete, countsCell(s.Prescales, 1), countsCell(s.Prescaled, 0)}
+		s.Rejected, s.Saved, s.Undecided, s.DeadTime, s.Stage1Passed, s.Incomplete, countsCell(s.Prescales, 1), countsCell(s.Prescaled, 0), blockDetail(s)}
 	if len(s.Shares) > 1 {
 		cells[4] = fmt.Sprintf("%s+%d", s.Menu, len(s.Shares)-1)
 	}
@@ -56,4 +64,39 @@ func blockCells(s archive.Summary) []any {
 		cells[1], cells[2] = "-", "-"
 	}
 	return cells
+}
+
+// blockDetail has what most blocks lack.
+func blockDetail(s archive.Summary) string {
+	var set ids.Set
+	for _, r := range s.IDs {
+		set.Add(ids.Range{First: r.First, End: r.Last + 1})
+	}
+	var d details
+	d.add(len(set) > 0, "IDs "+archive.RangesText(set))
+	if len(s.Shares) == 0 {
+		d.add(!s.Masked.Empty(), "masked boards "+archive.BoardSetText(s.Masked))
+		d.add(s.Early, "early prescales")
+	}
+	d.add(s.PartlyBuilt > 0, fmt.Sprint(s.PartlyBuilt, " partly built"))
+	unexamined, quarantined := countsCell(s.Unexamined, 0), countsCell(s.Quarantined, 0)
+	d.add(unexamined != "-", "unexamined "+unexamined)
+	d.add(quarantined != "-", "quarantined "+quarantined)
+	return d.String()
+}
+
+// details is a table's cell of remarks.
+type details []string
+
+func (d *details) add(shown bool, text string) {
+	if shown {
+		*d = append(*d, text)
+	}
+}
+
+func (d details) String() string {
+	if len(d) == 0 {
+		return "-"
+	}
+	return strings.Join(d, "; ")
 }

@@ -81,17 +81,23 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 }
 
 func decisionDetail(d archive.Decision) string {
+	var text details
+	text.add(len(d.Boards) > 0, "boards "+archive.BoardsText(d.Boards))
 	switch {
-	case len(d.Boards) > 0:
-		return "boards " + archive.BoardsText(d.Boards)
 	case len(d.DroppedFrom) > 0:
-		return "dropped from " + listCell(d.DroppedFrom)
+		text.add(true, "dropped from "+listCell(d.DroppedFrom))
+	case len(d.SelectedBy) > 0:
+		text.add(true, listCell(d.Fired)+" to quarantine")
 	case len(d.Fired) > 0:
-		return listCell(d.Fired) + " to " + listCell(d.Streams)
+		text.add(true, listCell(d.Fired)+" to "+listCell(d.Streams))
 	case len(d.Passed) > 0:
-		return "passed stage one: " + listCell(d.Passed)
+		text.add(true, "passed stage one: "+listCell(d.Passed))
 	}
-	return "-"
+	text.add(len(d.Failed) > 0, "failed: "+listCell(d.Failed))
+	text.add(len(d.Unexamined) > 0, "not examined by "+listCell(d.Unexamined))
+	text.add(d.Partly, "partly built")
+	text.add(!d.Masked.Empty(), "masked boards "+archive.BoardSetText(d.Masked))
+	return text.String()
 }
 
 // explanations has a sentence for each reason.
@@ -99,10 +105,10 @@ var explanations = map[string]string{
 	parcel.Stage1.String():     "no line passed stage one",
 	parcel.Stage2.String():     "it passed stage one, but no line passed stage two",
 	parcel.Prescaled.String():  "it passed stage one only for low-priority streams, whose prescales dropped it",
-	parcel.Incomplete.String(): "fragments were missing or damaged",
+	parcel.Incomplete.String(): "fragments were missing, damaged or out of step",
 	parcel.NoMenu.String():     "the menu has no lines",
 	parcel.Saved.String():      "it passed both stages",
-	parcel.Debug.String():      "it crashed or hung an algorithm",
+	parcel.Debug.String():      "an algorithm panicked, crashed, hung or ran out of steps on it",
 	parcel.DeadTime.String():   "nothing of it survived at the readout",
 	parcel.Parked.String():     "it is parked, waiting for stage two",
 	parcel.Unjudged.String():   "it is parked, waiting for both stages",
@@ -133,13 +139,19 @@ func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run uint
 	add(d.Stage > 0, "decided in stage", d.Stage)
 	add(len(d.Passed) > 0, "passed stage one", listCell(d.Passed))
 	add(len(d.Fired) > 0, "lines fired", listCell(d.Fired))
+	add(len(d.Failed) > 0, "lines failed", listCell(d.Failed))
+	add(len(d.SelectedBy) > 0, "selected by", listCell(d.SelectedBy))
 	add(len(d.Streams) > 0, "streams", listCell(d.Streams))
 	add(len(d.DroppedFrom) > 0, "dropped from", listCell(d.DroppedFrom))
+	add(len(d.Unexamined) > 0, "not examined by", listCell(d.Unexamined))
+	add(d.Partly, "built", "only from the boards that its lines needed")
+	add(!d.Masked.Empty(), "masked boards", archive.BoardSetText(d.Masked))
 	add(len(d.Boards) > 0, "missing boards", archive.BoardsText(d.Boards))
 	add(d.Quarantined, "quarantine", "holds what did arrive")
 	add(true, "block", d.Block)
 	add(true, "menu", d.Menu)
 	add(true, "prescale level", d.Level)
+	add(d.Early, "prescales", "acted before their streams' lines ran")
 	_, err = io.WriteString(cmd.OutOrStdout(), text)
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"reflect"
-	"slices"
 
 	"valmont.example/kestrel/internal/harness/scenario"
 )
@@ -14,9 +13,6 @@ const (
 	// beyond shareSigmas standard deviations of chance.
 	shareTolerance = 0.2
 	shareSigmas    = 4.5
-	// shedAbove is the fill of the buffer below which prescales must not rise. It
-	// is not taken from the ledger, which it is there to check.
-	shedAbove = 0.6
 )
 
 // findings is a list of violations.
@@ -36,6 +32,9 @@ func (e evidence) violations(r *Report) []string {
 	}
 	e.checkCounts(&f, r)
 	checkExpect(&f, e.site.Scenario.Expect, r)
+	if besides, most := r.Incomplete-min(r.Incomplete, e.audit.Spoiled), e.site.Scenario.Expect.Incomplete; e.audited {
+		f.unless(besides <= most, "incomplete: %d events lacked boards, besides those of `bad`, and at most %d may", besides, most)
+	}
 	if e.run.Drained {
 		e.checkShares(&f, r)
 		e.checkPrescales(&f, r)
@@ -65,17 +64,25 @@ func checkExpect(f *findings, want scenario.Expect, r *Report) {
 	f.unless(r.ResidenceMs.Max <= want.MaxResidence.Seconds()*1000,
 		"max_residence: the worst was %.0f ms, and the limit is %v", r.ResidenceMs.Max, want.MaxResidence)
 	f.unless(want.Spill != scenario.None || r.SpilledEvents == 0, "spill: %d events went to a disk unjudged, and none may", r.SpilledEvents)
-	f.unless(want.Shed != scenario.None || r.shed() == 0, "shed: prescales dropped %d events, and none may be", r.shed())
-	f.unless(want.Shed != scenario.Required || r.shed() > 0, "shed: prescales dropped nothing, and the scenario requires it")
+	f.unless(want.Shed != scenario.None || r.shed()+r.PartlyBuilt == 0, "shed: prescales dropped %d events and %d were partly built, and none may be", r.shed(), r.PartlyBuilt)
+	f.unless(want.Shed != scenario.Required || r.shed()+r.PartlyBuilt > 0, "shed: prescales dropped nothing, and the scenario requires it")
 	f.unless(want.MaxDrain == 0 || r.DrainS <= want.MaxDrain.Seconds(), "max_drain: the drain took %.1f s, and the limit is %v", r.DrainS, want.MaxDrain)
 }
 
-// shed is the number of drops by prescales, over all streams.
+// shed is the number of drops by prescales, over all streams, whether they acted after
+// stage one or before it. At level 0 only a line that is off leaves events unexamined.
 func (r *Report) shed() (drops uint64) {
-	for _, n := range r.Prescaled {
-		drops += n
+	if drops = total(r.Prescaled); r.MaxPrescaleLevel > 0 {
+		drops += total(r.Unexamined)
 	}
 	return drops
+}
+
+func total(byStream map[string]uint64) (sum uint64) {
+	for _, n := range byStream {
+		sum += n
+	}
+	return sum
 }
 
 // checkShares makes sure that a fill did the work that its scenario names.
@@ -91,11 +98,14 @@ func (e evidence) checkShares(f *findings, r *Report) {
 		f.unless(float64(got) >= low && float64(got) <= high,
 			"menu.%s: %d of %.0f events, where a share of %v means %.0f to %.0f", key, got, judged, share, low, high)
 	}
-	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed, 1)
-	kept := 1.0
+	passed, kept := 1.0, 1.0
 	if r.shed() > 0 { // any of the saved may have been among those dropped
 		kept = 0
 	}
+	if total(r.Unexamined) > 0 {
+		passed = 1 - sc.Menu.LowPriority
+	}
+	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed, passed)
 	check("saved", sc.Menu.Saved, r.Saved-r.Debug, kept)
 }
 
@@ -105,26 +115,4 @@ func bounds(expected float64) (low, high float64) {
 	low = max(0, math.Sqrt(expected*(1-shareTolerance))-shareSigmas/2)
 	high = math.Sqrt(expected*(1+shareTolerance)) + shareSigmas/2
 	return low * low, high * high
-}
-
-// checkPrescales holds each move of the level against the buffer's fill at the
-// time, and each block's level against the moves. That the level is back at 0
-// after the drain has been waited for.
-func (e evidence) checkPrescales(f *findings, r *Report) {
-	levels := []int{e.run.Level}
-	for _, move := range e.moves {
-		if move.To > move.From {
-			f.unless(move.Fill > shedAbove && move.FillPerS > 0, "prescales rose to level %d with the buffer %.0f%% full and changing by %+.2f%% a second",
-				move.To, 100*move.Fill, 100*move.FillPerS)
-		}
-		levels = append(levels, move.To)
-	}
-	for _, b := range e.blocks {
-		at := slices.Index(levels, b.Level)
-		if f.unless(at >= 0, "block %d has prescale level %d, which control did not order at that point", b.Block, b.Level); at < 0 {
-			break
-		}
-		levels = levels[at:]
-	}
-	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
 }

@@ -35,7 +35,11 @@ func TestEachExpectationCanFail(t *testing.T) {
 	shed := func(e *evidence, move api.LevelChange) {
 		e.site.Scenario.Expect.Shed = scenario.Required
 		e.run.Totals.Prescaled = map[string]uint64{"charm": 5}
-		e.moves, e.blocks = []api.LevelChange{move}, []api.BlockCut{{}, {Block: 1, Level: 1}}
+		e.moves, e.blocks = []api.LevelChange{move}, []api.Block{{}, {BlockCut: api.BlockCut{Block: 1, Level: 1}}}
+	}
+	incomplete := func(e *evidence, expected uint64) {
+		e.site.Scenario.Expect.Incomplete, e.run.Totals.Incomplete = expected, 10
+		e.audited, e.audit.Totals, e.audit.Spoiled = true, e.run.Totals, 7
 	}
 	rise := api.LevelChange{To: 1, Fill: 0.7, FillPerS: 0.01}
 	for _, c := range []struct {
@@ -52,6 +56,9 @@ func TestEachExpectationCanFail(t *testing.T) {
 		{"are damaged", func(e *evidence) { e.run.Complete, e.run.Damaged = 29, 1 }},
 		{"the stores hold", func(e *evidence) { e.audited = true }},
 		{"dead_time:", func(e *evidence) { e.run.Totals.Rejected, e.run.Totals.DeadTime = 299_969, 1 }},
+		{"", func(e *evidence) { incomplete(e, 3) }},
+		{"incomplete: 3 events", func(e *evidence) { incomplete(e, 2) }},
+		{"and 9 were partly built", func(e *evidence) { e.run.Totals.PartlyBuilt = 9 }},
 		{"max_residence:", func(e *evidence) { e.site.Scenario.Expect.MaxResidence = 39 * time.Millisecond }},
 		{"no readout measured", func(e *evidence) { e.seen = nil }},
 		{"max_drain:", func(e *evidence) { e.site.Scenario.Expect.MaxDrain = time.Second }},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -111,7 +112,7 @@ func (l *lead) readoutLost(e evidence) bool {
 	}
 	for _, n := range l.site.Of(site.Readout) {
 		mark, measured := e.seen[l.hostOf(n)].Readouts[n.Name()]
-		lost = lost || mark.Restarted || !measured
+		lost = lost || mark.Restarted || mark.Overflowed || !measured
 	}
 	return lost
 }
@@ -125,7 +126,7 @@ func (l *lead) readLedger(ctx context.Context, e *evidence) error {
 		}
 	}
 	return errors.Join(err, l.control.EachBlock(ctx, api.BlockQuery{Run: l.run.Number}, func(b api.Block) error {
-		e.blocks = append(e.blocks, b.BlockCut)
+		e.blocks = append(e.blocks, b)
 		return nil
 	}))
 }
@@ -133,10 +134,15 @@ func (l *lead) readLedger(ctx context.Context, e *evidence) error {
 // keep leaves the run's scenario and report beside the nodes' folders, since the
 // next fill there replaces the scenario in the site file.
 func (l *lead) keep(report *Report) error {
-	path := filepath.Join(l.site.Dir, fmt.Sprintf("run-%d", l.run.Number))
+	path := KeptScenario(l.site, l.run.Number)
 	text, err := l.site.Scenario.Marshal()
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(path+".yaml", text, 0o644), report.WriteFile(path+".json"))
+	return errors.Join(os.WriteFile(path, text, 0o644), report.WriteFile(strings.TrimSuffix(path, ".yaml")+".json"))
+}
+
+// KeptScenario is the path at which a fill leaves the scenario of its run.
+func KeptScenario(s *site.Site, run uint32) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("run-%d.yaml", run))
 }

@@ -62,7 +62,8 @@ type measurements struct {
 type readoutMark struct {
 	ResidenceUs int64 `json:"residence_us"` // the worst
 	Spilled     int64 `json:"spilled"`
-	Restarted   bool  `json:"restarted"` // during the run
+	Restarted   bool  `json:"restarted"`  // during the run
+	Overflowed  bool  `json:"overflowed"` // it had no room for some events
 }
 
 func metricsFiles(dir string) []string {
@@ -124,6 +125,7 @@ func (m *measurements) addNodes(h *host, start time.Time, before map[site.Node]t
 			m.Readouts[n.Name()] = readoutMark{
 				ResidenceUs: metrics.Histograms["residence_us"].Max,
 				Spilled:     metrics.Counters["spilled_events"],
+				Overflowed:  metrics.Counters["dead_time_events"] > 0,
 				Restarted:   startedAfter(h.site.NodeDir(n), start),
 			}
 		}

@@ -3,6 +3,7 @@ package fill
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -32,12 +33,15 @@ type Report struct {
 	Stage1Passed uint64            `json:"stage1_passed"`
 	Streams      map[string]uint64 `json:"streams"`
 	Prescaled    map[string]uint64 `json:"prescaled"`
+	Unexamined   map[string]uint64 `json:"unexamined"`
+	Quarantined  map[string]uint64 `json:"quarantined"`
 	Incomplete   uint64            `json:"incomplete"`
 	Debug        uint64            `json:"debug"`
 
 	DeadTimeEvents uint64 `json:"dead_time_events"`
 	SpilledEvents  uint64 `json:"spilled_events"`
 	RetriedEvents  uint64 `json:"retried_events"`
+	PartlyBuilt    uint64 `json:"partly_built"`
 
 	ResidenceMs      Spread             `json:"residence_ms"`
 	WorstResidenceMs map[string]float64 `json:"worst_residence_ms"` // by readout
@@ -97,7 +101,7 @@ type evidence struct {
 	site   *site.Site
 	plan   fault.Plan
 	run    api.RunInfo
-	blocks []api.BlockCut
+	blocks []api.Block
 	moves  []api.LevelChange
 	hosts  []string
 	seen   map[string]measurements // by host
@@ -114,8 +118,8 @@ func (e evidence) report() *Report {
 		Name: sc.Name, Seed: sc.Seed, Rate: sc.Rate, Run: e.run.Number,
 		Events: schedule.Events(), BeamS: schedule.BeamTime().Seconds(),
 		Rejected: totals.Rejected, Saved: totals.Saved, DeadTimeEvents: totals.DeadTime,
-		Stage1Passed: totals.Stage1Passed, Incomplete: totals.Incomplete, Debug: totals.Debug,
-		Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
+		Stage1Passed: totals.Stage1Passed, Incomplete: totals.Incomplete, Debug: totals.Debug, PartlyBuilt: totals.PartlyBuilt,
+		Streams: map[string]uint64{}, Prescaled: map[string]uint64{}, Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
 		Blocks: e.run.Blocks, BlocksComplete: e.run.Complete, BlocksDamaged: e.run.Damaged, Menus: []string{},
 		Audit:  Audited{e.audit.Blocks, e.audit.Copies, e.audit.Rejudged, round(e.auditTime.Seconds())},
 		Faults: e.faults(),
@@ -123,12 +127,16 @@ func (e evidence) report() *Report {
 	r.Undecided = r.Events - min(r.Events, r.Rejected+r.Saved+r.DeadTimeEvents)
 	maps.Copy(r.Streams, totals.Streams)
 	maps.Copy(r.Prescaled, totals.Prescaled)
+	maps.Copy(r.Unexamined, totals.Unexamined)
+	maps.Copy(r.Quarantined, totals.Quarantined)
 	if r.Events > 0 {
 		lastCollision := e.run.Start.Add(time.Duration(schedule.TimeOf(r.Events - 1)))
 		r.DrainS = round(max(0, e.run.LastClosed.Sub(lastCollision).Seconds()))
 	}
 	for _, b := range e.blocks {
-		r.MaxPrescaleLevel = max(r.MaxPrescaleLevel, b.Level)
+		for _, share := range b.EveryShare() {
+			r.MaxPrescaleLevel = max(r.MaxPrescaleLevel, share.Level)
+		}
 		r.Menus = slices.Compact(append(r.Menus, b.Menu))
 	}
 	e.addMeasurements(r)
@@ -200,10 +208,14 @@ func (e evidence) faults() []fault.Applied {
 	return faults
 }
 
-// skipped explains a fault that nobody applied. Short of a reason, that is an error.
+// skipped explains a fault that no machine applied. Short of a reason, that is an error.
 func (e evidence) skipped(f fault.Fault) fault.Applied {
 	entry := fault.Applied{Number: f.Number, TimeS: f.At.Seconds(), Action: f.Do, Nodes: []string{}}
 	switch {
+	case f.Do.HitsBoard(): // the detector goes by beam time, and the audit checks each event
+		if entry.Detail = fmt.Sprint("board ", *f.Board); f.For > 0 {
+			entry.UndoneS = (f.At + f.For).Seconds()
+		}
 	case f.Do.HitsNodes() && len(f.Nodes) == 0:
 		entry.Detail = "no such node was running"
 	case len(e.hosts) > 1:

@@ -28,12 +28,15 @@ func (r *Report) Summary() string {
 		fmt.Fprintf(&b, "  %-11s %s\n", label, fmt.Sprintf(format, args...))
 	}
 	fmt.Fprintf(&b, "Run %d of %s: %s events in %g s of beam\n", r.Run, r.Name, count(r.Events), r.BeamS)
-	row("rejected", "%s, of which %s incomplete", count(r.Rejected), count(r.Incomplete))
+	row("rejected", "%s, of which %s incomplete%s", count(r.Rejected), count(r.Incomplete), byName("; in quarantine: ", r.Quarantined))
 	row("stage one", "%s passed%s", count(r.Stage1Passed), oneIn(r.Stage1Passed, r.Events))
 	row("saved", "%s%s, of which %s to debug%s", count(r.Saved), oneIn(r.Saved, r.Events), count(r.Debug), byName("; ", r.Streams))
 	row("dead time", "%s events; %s undecided", count(r.DeadTimeEvents), count(r.Undecided))
 	row("overload", "%s retried, %s spilled, %s shed%s; buffer at most %.1f%% full",
-		count(r.RetriedEvents), count(r.SpilledEvents), count(r.shed()), byName(": ", r.Prescaled), 100*r.BufferPeak)
+		count(r.RetriedEvents), count(r.SpilledEvents), count(total(r.Prescaled)), byName(": ", r.Prescaled), 100*r.BufferPeak)
+	if len(r.Unexamined) > 0 || r.PartlyBuilt > 0 {
+		row("", "%s partly built%s", count(r.PartlyBuilt), byName("; unexamined: ", r.Unexamined))
+	}
 	row("residence", "%s", r.ResidenceMs.describe("ms"))
 	if r.Stage1Us.Max > 0 {
 		row("judging", "stage one: %s", r.Stage1Us.describe("µs"))

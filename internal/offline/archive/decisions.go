@@ -20,11 +20,17 @@ type Decision struct {
 	Reason   string          `json:"reason"`
 	Menu     string          `json:"menu"`
 	Level    int             `json:"prescale_level"`
+	Early    bool            `json:"early_prescales,omitempty"`
+	Masked   parcel.Set      `json:"masked_boards,omitempty"`
 
 	Stage       int      `json:"stage,omitempty"`        // that made the decision, if one did
 	Passed      []string `json:"stage1_lines,omitempty"` // lines that passed stage one
 	Fired       []string `json:"lines,omitempty"`        // lines that passed both stages
+	Failed      []string `json:"failed_lines,omitempty"` // that could not judge it
 	Streams     []string `json:"streams,omitempty"`
+	SelectedBy  []string `json:"selected_by,omitempty"` // streams that would have saved it, were it whole
+	Unexamined  []string `json:"unexamined,omitempty"`  // streams with a line that was kept from seeing it
+	Partly      bool     `json:"partly_built,omitempty"`
 	DroppedFrom []string `json:"dropped_from,omitempty"`
 	Boards      []uint16 `json:"missing_boards,omitempty"`
 	Quarantined bool     `json:"quarantined,omitempty"`
@@ -50,7 +56,7 @@ func Streams(m *menu.Menu, o parcel.Outcome) []string {
 	case parcel.Saved:
 		return m.StreamNames(o.Streams)
 	case parcel.Debug:
-		return []string{DebugStream}
+		return append(m.StreamNames(o.Streams), DebugStream)
 	}
 	return nil
 }
@@ -119,7 +125,8 @@ func (c *Contents) decision(r ids.Range, decision parcel.Decision, reason string
 func (c *Contents) describe(v parcel.Verdict, share *Share) Decision {
 	m := share.Menu
 	d := c.decision(v.Range, v.Reason.Decision(), v.Reason.String())
-	d.Menu, d.Level = share.Sheet.Menu, share.Sheet.Level
+	d.Menu, d.Level, d.Early, d.Masked = share.Sheet.Menu, share.Sheet.Level, share.Sheet.Early, share.Sheet.Masked
+	d.Failed, d.Unexamined, d.Partly, d.Boards = m.LineNames(v.Failed), m.StreamNames(v.Unexamined), v.Partly, v.Boards
 	d.Passed, d.Fired, d.Streams = m.LineNames(v.Passed), m.LineNames(v.Fired), Streams(m, v.Outcome)
 	switch v.Reason {
 	case parcel.Stage1:
@@ -133,7 +140,7 @@ func (c *Contents) describe(v parcel.Verdict, share *Share) Decision {
 			d.Reason = ReasonDestroyed
 		}
 	case parcel.Incomplete:
-		d.Boards, d.Quarantined = v.Boards, v.Held
+		d.SelectedBy, d.Quarantined = m.StreamNames(v.Streams), v.Held
 	}
 	return d
 }

@@ -19,8 +19,8 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// QuarantineStream stands for what arrived of incomplete events, which are
-// rejected and not saved. No menu declares it.
+// QuarantineStream stands for the incomplete events that are kept, though they
+// are rejected and not saved. No menu declares it.
 const QuarantineStream = "quarantine"
 
 // InStream is the events whose bytes a stream keeps. The empty name stands for
@@ -65,17 +65,20 @@ func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) 
 
 // Event is a stored event that has just been read and verified.
 type Event struct {
-	Run       uint32   `json:"run"`
-	Block     uint64   `json:"block"`
-	ID        uint64   `json:"id"`
-	Streams   []string `json:"streams"`
-	Lines     []string `json:"lines,omitempty"`
-	Menu      string   `json:"menu"`
-	Fragments int      `json:"fragments"` // that are intact
-	Boards    []uint16 `json:"missing_boards,omitempty"`
-	Bytes     int      `json:"bytes"`
-	SHA256    string   `json:"sha256"`
-	Stores    []string `json:"stores"` // that each gave these very bytes
+	Run        uint32     `json:"run"`
+	Block      uint64     `json:"block"`
+	ID         uint64     `json:"id"`
+	Streams    []string   `json:"streams"`
+	Lines      []string   `json:"lines,omitempty"`
+	Failed     []string   `json:"failed_lines,omitempty"`
+	SelectedBy []string   `json:"selected_by,omitempty"` // in quarantine: the streams that would have saved it
+	Menu       string     `json:"menu"`
+	Fragments  int        `json:"fragments"` // that are intact
+	Boards     []uint16   `json:"missing_boards,omitempty"`
+	Masked     parcel.Set `json:"masked_boards,omitempty"`
+	Bytes      int        `json:"bytes"`
+	SHA256     string     `json:"sha256"`
+	Stores     []string   `json:"stores"` // that each gave these very bytes
 }
 
 // Listing is the events of one block.
@@ -92,7 +95,11 @@ func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listin
 	if err != nil {
 		return Listing{}, err
 	}
-	l := lister{reader: r, contents: c, found: make(map[uint64]Event)}
+	detector, err := r.Detector(ctx, b.Run)
+	if err != nil {
+		return Listing{}, err
+	}
+	l := lister{reader: r, contents: c, boards: detector.Boards, found: make(map[uint64]Event)}
 	var want ids.Set
 	for _, share := range c.Shares {
 		want.AddSet(share.InStream(stream))
@@ -119,6 +126,7 @@ func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listin
 type lister struct {
 	reader   *Reader
 	contents *Contents
+	boards   int
 	found    map[uint64]Event
 	faults   []error
 	conflict error
@@ -177,15 +185,16 @@ func (l *lister) add(store string, stored parcel.Stored) error {
 	if digest := hex.EncodeToString(sum[:]); !seen {
 		v, share := l.contents.find(stored.ID)
 		b, m := &l.contents.Block, share.Menu
-		parsed, whole := event.Parse(stored.Data, b.Run, stored.ID, l.reader.Boards())
+		parsed, _ := event.Parse(stored.Data, b.Run, stored.ID, l.boards)
 		e = Event{
 			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
-			Menu: share.Sheet.Menu, Boards: parsed.Missing(), Bytes: len(stored.Data), SHA256: digest,
+			Failed: m.LineNames(v.Failed), Menu: share.Sheet.Menu, Boards: share.Sheet.Mask(parsed.Offsets), Masked: share.Sheet.Masked,
+			Bytes: len(stored.Data), SHA256: digest,
 		}
-		e.Fragments = l.reader.Boards() - len(e.Boards)
+		e.Fragments = l.boards - len(parsed.Missing())
 		if v.Reason == parcel.Incomplete {
-			e.Streams = []string{QuarantineStream}
-		} else if !whole {
+			e.Streams, e.SelectedBy = []string{QuarantineStream}, m.StreamNames(v.Streams)
+		} else if len(e.Boards) > 0 {
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Boards)
 		}
 	} else if digest != e.SHA256 {

@@ -31,7 +31,8 @@ type Reader struct {
 	Ledger Ledger
 	Stores *storeclient.Client
 
-	silent sync.Map // when each store last timed out
+	silent    sync.Map // when each store last timed out
+	detectors sync.Map // of api.Detector, by run
 
 	mu    sync.Mutex
 	racks map[string]int        // by store name
@@ -70,7 +71,7 @@ func (r *Reader) Close() {
 }
 
 // Boards is the number of fragments in a whole event.
-func (r *Reader) Boards() int { return r.Site.Scenario.Detector.Boards }
+func (r *Reader) Boards() int { return r.Site.Boards() }
 
 // findStores asks control for the stores, since some may have joined that the site file lacks.
 func (r *Reader) findStores(ctx context.Context) error {

@@ -29,7 +29,7 @@ type Contents struct {
 	parts  []part
 }
 
-// Share is the verdicts of a block that have one menu and level.
+// Share is the verdicts of a block that have one setting.
 type Share struct {
 	Menu  *menu.Menu // an outline
 	Sheet parcel.Sheet
@@ -80,20 +80,20 @@ func (r *Reader) readSource(ctx context.Context, b api.Block, source api.Source,
 	return slices.DeleteFunc(parcel.Winners(all, source.Lost), func(s parcel.Sheet) bool { return s.Run != b.Run || s.Block != b.Block }), nil
 }
 
-// join makes sheets into shares. It fails unless the record of a closed block has each one's menu and level.
+// join makes sheets into shares. It fails unless the record of a closed block has each one's setting.
 func (r *Reader) join(ctx context.Context, b api.Block, sheets []parcel.Sheet) ([]Share, error) {
 	sheets, err := parcel.Shares(sheets)
 	if err != nil {
 		return nil, err
 	}
 	if len(sheets) == 0 {
-		sheets = []parcel.Sheet{{Run: b.Run, Block: b.Block, Setting: parcel.Setting{Menu: b.Menu, Level: b.Level}}}
+		sheets = []parcel.Sheet{{Run: b.Run, Block: b.Block, Setting: b.EveryShare()[0].Setting}}
 	}
 	shares := make([]Share, len(sheets))
 	for i, s := range sheets {
-		recorded := func(share api.Share) bool { return share.Menu == s.Menu && share.Level == s.Level }
+		recorded := func(share api.Share) bool { return share.Setting == s.Setting }
 		if b.State != api.Open && !slices.ContainsFunc(b.EveryShare(), recorded) {
-			return nil, fmt.Errorf("it has verdicts under menu %s, level %d, which the ledger does not record", s.Menu, s.Level)
+			return nil, fmt.Errorf("it has verdicts under %s, which the ledger does not record", s.Describe())
 		}
 		shares[i].Sheet = s
 		if shares[i].Menu, err = r.Menu(ctx, s.Menu); err != nil {

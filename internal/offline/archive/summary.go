@@ -6,6 +6,7 @@ import (
 	"maps"
 	"strconv"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -16,10 +17,14 @@ type Summary struct {
 	Block uint64 `json:"block"`
 	First uint64 `json:"first"`
 	// Last is inclusive. It is First-1 if the block is empty, and so may be -1.
-	Last  json.Number    `json:"last"`
-	State api.BlockState `json:"state"`
-	Menu  string         `json:"menu"`
-	Level int            `json:"prescale_level"`
+	Last   json.Number    `json:"last"`
+	State  api.BlockState `json:"state"`
+	Menu   string         `json:"menu"`
+	Level  int            `json:"prescale_level"`
+	Early  bool           `json:"early_prescales,omitempty"`
+	Masked parcel.Set     `json:"masked_boards,omitempty"`
+	// IDs is set in a share: the events that were judged under its setting.
+	IDs []IDRange `json:"ids,omitempty"`
 
 	Events       uint64 `json:"events"` // the sum of the next four
 	Rejected     uint64 `json:"rejected"`
@@ -29,35 +34,45 @@ type Summary struct {
 	Stage1Passed uint64 `json:"stage1_passed"`
 	Incomplete   uint64 `json:"incomplete"`
 	Debug        uint64 `json:"debug"`
+	PartlyBuilt  uint64 `json:"partly_built"`
 
-	Streams   map[string]uint64 `json:"streams"`   // events saved to each stream
-	Lines     map[string]uint64 `json:"lines"`     // saved events on which each line fired
-	Prescaled map[string]uint64 `json:"prescaled"` // events dropped, by stream
+	Streams     map[string]uint64 `json:"streams"`     // events saved to each stream
+	Lines       map[string]uint64 `json:"lines"`       // saved events on which each line fired
+	Prescaled   map[string]uint64 `json:"prescaled"`   // events dropped, by stream
+	Unexamined  map[string]uint64 `json:"unexamined"`  // events that each stream's lines were kept from seeing
+	Quarantined map[string]uint64 `json:"quarantined"` // incomplete events that each stream selected
 	// A stream keeps 1 in Prescales of what it selects. A line's effective
 	// prescale is its stream's times its own sample.
 	Prescales     map[string]uint64 `json:"prescales"`
 	LinePrescales map[string]uint64 `json:"line_prescales"`
 
-	// Shares is set only if the block's events were judged under more than one menu or
-	// level. The counts above are then their sums, and the prescales those of the first.
+	// Shares is set only if the block's events were judged under more than one setting.
+	// The counts above are then their sums, and the setting and prescales those of the first.
 	Shares []Summary `json:"shares,omitempty"`
+}
+
+// IDRange is consecutive events.
+type IDRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"` // inclusive
 }
 
 // Summarize names the counts of one share of a block, whose menu is m.
 func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
 	c := &share.Counts
 	s := Summary{
-		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level,
+		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level, Early: share.Early, Masked: share.Masked,
 		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
-		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug,
+		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
-		Prescales: map[string]uint64{}, LinePrescales: map[string]uint64{},
+		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, Prescales: map[string]uint64{}, LinePrescales: map[string]uint64{},
 	}
 	if b.End > 0 {
 		s.Last = json.Number(strconv.FormatUint(b.End-1, 10))
 	}
 	for bit, stream := range m.Streams {
 		s.Streams[stream.Name], s.Prescaled[stream.Name] = at(c.Streams, bit), at(c.Prescaled, bit)
+		s.Unexamined[stream.Name], s.Quarantined[stream.Name] = at(c.Unexamined, bit), at(c.Quarantined, bit)
 		s.Prescales[stream.Name] = m.Prescale(bit, share.Level)
 	}
 	for bit, line := range m.Lines {
@@ -74,28 +89,13 @@ func at(list []uint64, i int) uint64 {
 	return 0
 }
 
-// Summary describes a block from the ledger alone or, if it is open and countOpen
-// is set, from the verdicts on the stores. IDs that the counts leave out are
-// undecided while the block is open, and dead time once it is not.
+// Summary describes a block from the ledger alone, unless it is open and countOpen is
+// set, or has several settings, whose IDs only the stores know. IDs that the counts
+// leave out are undecided while the block is open, and dead time once it is not.
 func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summary, error) {
-	shares := b.EveryShare()
-	if b.State == api.Open && countOpen {
-		c, err := r.Read(ctx, b, b.Range())
-		if err != nil {
-			return Summary{}, err
-		}
-		shares = nil
-		for _, share := range c.Shares {
-			shares = append(shares, api.ShareOf(&share.Sheet))
-		}
-	}
-	summaries := make([]Summary, len(shares))
-	for i, share := range shares {
-		m, err := r.Menu(ctx, share.Menu)
-		if err != nil {
-			return Summary{}, err
-		}
-		summaries[i] = Summarize(b, m, share)
+	summaries, err := r.summarizeShares(ctx, b, countOpen)
+	if err != nil {
+		return Summary{}, err
 	}
 	s := sum(summaries)
 	uncounted := b.Range().Len() - min(b.Range().Len(), s.Events)
@@ -107,12 +107,38 @@ func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summ
 	return s, nil
 }
 
+func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen bool) (summaries []Summary, err error) {
+	if b.State == api.Open && countOpen || len(b.Shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
+		c, err := r.Read(ctx, b, b.Range())
+		if err != nil {
+			return nil, err
+		}
+		for _, share := range c.Shares {
+			s := Summarize(b, share.Menu, api.ShareOf(&share.Sheet))
+			for _, r := range share.Sheet.IDs() {
+				s.IDs = append(s.IDs, IDRange{r.First, r.End - 1})
+			}
+			summaries = append(summaries, s)
+		}
+		return summaries, nil
+	}
+	for _, share := range b.EveryShare() {
+		m, err := r.Menu(ctx, share.Menu)
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, Summarize(b, m, share))
+	}
+	return summaries, nil
+}
+
 func sum(shares []Summary) Summary {
 	s := shares[0]
-	if len(shares) == 1 {
+	if s.IDs = nil; len(shares) == 1 {
 		return s
 	}
 	s.Shares, s.Streams, s.Lines, s.Prescaled = shares, maps.Clone(s.Streams), maps.Clone(s.Lines), maps.Clone(s.Prescaled)
+	s.Unexamined, s.Quarantined = maps.Clone(s.Unexamined), maps.Clone(s.Quarantined)
 	for _, o := range shares[1:] {
 		s.Events += o.Events
 		s.Rejected += o.Rejected
@@ -122,6 +148,9 @@ func sum(shares []Summary) Summary {
 		s.Stage1Passed += o.Stage1Passed
 		s.Incomplete += o.Incomplete
 		s.Debug += o.Debug
+		s.PartlyBuilt += o.PartlyBuilt
+		addByName(s.Unexamined, o.Unexamined)
+		addByName(s.Quarantined, o.Quarantined)
 		addByName(s.Streams, o.Streams)
 		addByName(s.Lines, o.Lines)
 		addByName(s.Prescaled, o.Prescaled)

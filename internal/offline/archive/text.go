@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 // RangesText writes a set as inclusive ranges, the first few only.
@@ -34,4 +35,13 @@ func BoardsText(boards []uint16) string {
 		set.Add(ids.One(uint64(board)))
 	}
 	return RangesText(set)
+}
+
+// BoardSetText writes a set of boards as BoardsText does.
+func BoardSetText(set parcel.Set) string {
+	var boards []uint16
+	for board := range set.All() {
+		boards = append(boards, uint16(board))
+	}
+	return BoardsText(boards)
 }

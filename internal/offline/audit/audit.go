@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/offline/replay"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
 )
 
 const (
@@ -58,7 +59,8 @@ type Result struct {
 	Kept     uint64     `json:"kept"`        // saved or quarantined
 	Copies   uint64     `json:"copies"`      // of those, read and found right
 	Rejudged uint64     `json:"rejudged"`
-	Totals   api.Totals `json:"totals"` // counted from the sheets on the stores
+	Spoiled  uint64     `json:"spoiled"` // incomplete events that the scenario's `bad` explains
+	Totals   api.Totals `json:"totals"`  // counted from the sheets on the stores
 }
 
 // Add joins the result of other blocks to r.
@@ -72,6 +74,7 @@ func (r *Result) Add(o Result) {
 	r.Kept += o.Kept
 	r.Copies += o.Copies
 	r.Rejudged += o.Rejudged
+	r.Spoiled += o.Spoiled
 	r.Totals.Merge(o.Totals)
 }
 
@@ -83,6 +86,7 @@ func (r *Result) violate(format string, args ...any) {
 type auditor struct {
 	Config
 	run      api.RunInfo
+	detector api.Detector
 	judge    *replay.Judge
 	schedule beam.Schedule
 	menus    menu.Cache
@@ -102,15 +106,25 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	if a.run, err = c.Reader.Run(ctx, c.Run); err != nil {
 		return Result{}, err
 	}
+	if a.detector, err = c.Reader.Detector(ctx, a.run.Number); err != nil {
+		return Result{}, err
+	}
 	if sc := c.Scenario; sc != nil {
+		if sc.Detector.Boards != a.detector.Boards {
+			return Result{}, fmt.Errorf("run %d has %d boards, so a scenario with %d did not make it", a.run.Number, a.detector.Boards, sc.Detector.Boards)
+		}
+		if a.detector.Cabling == nil {
+			a.detector = api.DetectorOf(site.Local(*sc, ""))
+		}
 		a.schedule = beam.NewSchedule(sc.Rate, sc.Beam)
 		if a.Source == nil {
 			if a.Source, err = beam.NewSource(*sc, 0, sc.Detector.Boards); err != nil {
 				return Result{}, err
 			}
 		}
+		a.Source = a.Source.WithFaults(a.run.Faults, a.schedule)
 	}
-	if a.judge, err = replay.NewJudge(c.Reader.Boards(), replay.Options{Workers: c.Workers}); err != nil {
+	if a.judge, err = replay.NewJudge(a.detector.Boards, replay.Options{Workers: c.Workers}); err != nil {
 		return Result{}, err
 	}
 	defer a.judge.Close()
@@ -161,6 +175,10 @@ func (a *auditor) checkTiling(blocks []api.Block) (r Result) {
 func (a *auditor) firstID(block uint64) uint64 {
 	return a.schedule.IDAt(int64(block) * int64(a.run.Block))
 }
+
+// released reports whether the run was taken by a release that recorded no detector.
+// Those compared no beam times, and quarantined every incomplete event unjudged.
+func (a *auditor) released() bool { return a.run.Detector.Boards == 0 }
 
 // live reports whether the run may still be taking data, so that blocks are open by right.
 func (a *auditor) live() bool { return a.Live && !a.run.Ended }

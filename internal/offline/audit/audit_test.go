@@ -126,7 +126,7 @@ func TestWrongContentsAreFound(t *testing.T) {
 		"left parked":                {flip(parcel.Stage2, func(v *parcel.Verdict) { v.Reason = parcel.Parked }), "still parked"},
 		"spoiled event judged":       {flip(parcel.Incomplete, reject), "was spoiled"},
 		"wrong board blamed":         {flip(parcel.Incomplete, func(v *parcel.Verdict) { v.Boards = []uint16{v.Boards[0] ^ 1} }), "those spoiled or lost"},
-		"not in quarantine":          {flip(parcel.Incomplete, func(v *parcel.Verdict) { v.Held = false }), "not in quarantine"},
+		"not in quarantine":          {flip(parcel.Incomplete, func(v *parcel.Verdict) { v.Fired, v.Held = parcel.SetOf(0), false }), "not in quarantine"},
 		"poison rejected":            {flip(parcel.Debug, reject), "was made to break"},
 		"neighbour in debug":         {flip(parcel.Saved, func(v *parcel.Verdict) { v.Outcome = parcel.Outcome{Reason: parcel.Debug} }), "not made to break"},
 		"another level":              {func(_ *testing.T, b *block) { b.Sheet.Level++ }, "but the ledger has menu"},
@@ -253,7 +253,7 @@ func TestEachShareOfABlockIsAuditedUnderItsOwnMenu(t *testing.T) {
 	c := run.Serve(t)
 	seeded, unseeded := config(run, c), config(run, c)
 	seeded.Sample, unseeded.Scenario, unseeded.Source = 1, nil, nil
-	if r := mustRun(t, seeded); r.Found > 0 || r.Rejudged != 900-r.Totals.Incomplete || r.Copies != 2*r.Kept {
+	if r := mustRun(t, seeded); r.Found > 0 || r.Rejudged != 900 || r.Copies != 2*r.Kept {
 		t.Errorf("%+v", r)
 	}
 	if r := mustRun(t, unseeded); r.Found > 0 || r.Rejudged < r.Totals.Saved {
@@ -263,7 +263,7 @@ func TestEachShareOfABlockIsAuditedUnderItsOwnMenu(t *testing.T) {
 	hidden := c.Block(0)
 	hidden.Shares = nil
 	c.Set(hidden)
-	wantViolation(t, mustRun(t, seeded), "its sheets have 2 menus or levels")
+	wantViolation(t, mustRun(t, seeded), "its sheets have 2 settings")
 
 	second.Sheet.Menu, second.Sheet.Level = run.Menus[0].Version, 2
 	seeded.Reader = run.Serve(t).Reader

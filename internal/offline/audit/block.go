@@ -20,7 +20,7 @@ type blockAudit struct {
 	buffer []byte // the event last regenerated
 }
 
-// shareAudit is the audit of those of a block's verdicts that have one menu and level.
+// shareAudit is the audit of those of a block's verdicts that have one setting.
 type shareAudit struct {
 	*blockAudit
 	menu  *menu.Menu
@@ -108,16 +108,16 @@ func (b *blockAudit) readSheets(ctx context.Context) (stores []string) {
 func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err error) {
 	block, recorded := &b.block, b.block.EveryShare()
 	if len(b.sheets) > 0 && len(b.sheets) != len(recorded) {
-		b.violate("its sheets have %d menus or levels, but the ledger has %d", len(b.sheets), len(recorded))
+		b.violate("its sheets have %d settings, but the ledger has %d", len(b.sheets), len(recorded))
 	}
 	for i, want := range recorded {
 		var s parcel.Sheet
 		if i < len(b.sheets) {
-			if s = b.sheets[i]; s.Run != block.Run || s.Block != block.Block || s.Menu != want.Menu || s.Level != want.Level {
-				b.violate("its sheet is of run %d, block %d, menu %s, level %d, but the ledger has menu %s, level %d", s.Run, s.Block, s.Menu, s.Level, want.Menu, want.Level)
+			if s = b.sheets[i]; s.Run != block.Run || s.Block != block.Block || s.Setting != want.Setting {
+				b.violate("its sheet is of run %d, block %d, %s, but the ledger has %s", s.Run, s.Block, s.Describe(), want.Describe())
 			}
 		}
-		s.Run, s.Block, s.Menu, s.Level = block.Run, block.Block, want.Menu, want.Level
+		s.Run, s.Block, s.Setting = block.Run, block.Block, want.Setting
 		outline, err := b.Reader.Menu(ctx, want.Menu)
 		if err != nil {
 			return nil, err
@@ -166,12 +166,12 @@ func (b *blockAudit) checkTotal() {
 	}
 }
 
-// verdict is the one on an event, in whichever share.
-func (b *blockAudit) verdict(id uint64) parcel.Verdict {
+// verdict is the one on an event, in whichever share, and that share's setting.
+func (b *blockAudit) verdict(id uint64) (parcel.Verdict, parcel.Setting) {
 	for i := range b.sheets {
 		if v, ok := b.sheets[i].Find(id); ok {
-			return v
+			return v, b.sheets[i].Setting
 		}
 	}
-	return parcel.Verdict{}
+	return parcel.Verdict{}, parcel.Setting{}
 }

@@ -35,6 +35,7 @@ func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []
 
 func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, first digests) {
 	var seen ids.Set
+	var savedBytes, sampleBytes int
 	err := b.Reader.Stores.Scan(ctx, b.block.Archive.Segment, []string{store}, nil, func(run uint32, e parcel.Stored) error {
 		switch {
 		case run != b.block.Run || !held.Has(e.ID):
@@ -44,6 +45,11 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 			b.violate("%s holds event %d twice", store, e.ID)
 		default:
 			b.checkBytes(store, e, first)
+		}
+		if v, _ := b.verdict(e.ID); v.Reason == parcel.Saved {
+			savedBytes += len(e.Data)
+		} else if v.Reason == parcel.Incomplete && !selected(&v) {
+			sampleBytes += len(e.Data)
 		}
 		seen.Add(ids.One(e.ID))
 		return nil
@@ -55,17 +61,22 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 	for _, r := range held.Minus(seen) {
 		b.violate("%s lacks events %v, which the sheet keeps", store, r)
 	}
+	if sampleBytes > savedBytes && !b.released() {
+		b.violate("%s quarantines %d bytes that the menu did not select, and saves only %d", store, sampleBytes, savedBytes)
+	}
 }
 
 func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digests) {
-	v := b.verdict(stored.ID)
-	e, _ := event.Parse(stored.Data, b.block.Run, stored.ID, b.Reader.Boards())
+	v, setting := b.verdict(stored.ID)
+	e, _ := event.Parse(stored.Data, b.block.Run, stored.ID, b.detector.Boards)
 	sum := sha256.Sum256(stored.Data)
 	other, compared := first[e.ID]
-	switch missing := e.Missing(); {
+	switch missing := setting.Mask(e.Offsets); {
 	case !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
-	case b.Source != nil && !b.asGenerated(&e, &v):
+	case !b.released() && e.Outvote() != nil:
+		b.violate("event %d on %s has fragments whose beam times disagree", e.ID, store)
+	case b.Source != nil && !b.asGenerated(&e, &v, setting):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
 	case compared && sum != other:
 		b.violate("event %d on %s differs from its other copy", e.ID, store)
@@ -76,19 +87,22 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 }
 
 // asGenerated compares a stored event with the generator's, byte for byte.
-func (b *blockAudit) asGenerated(stored *event.Event, v *parcel.Verdict) bool {
+func (b *blockAudit) asGenerated(stored *event.Event, v *parcel.Verdict, setting parcel.Setting) bool {
 	sent := b.regenerate(stored.ID)
-	if bytes.Equal(stored.Data, sent) && v.Reason == parcel.Incomplete {
-		return true // quarantine keeps what arrived, damage included
-	}
 	made, _ := event.Parse(sent, stored.Run, stored.ID, len(stored.Offsets))
+	setting.Masked = setting.Masked.Union(parcel.SetOf(v.Boards...)) // checkBoards sees to it that they are the right ones
+	setting.Mask(made.Offsets)
 	if v.Reason != parcel.Incomplete {
 		return bytes.Equal(stored.Data, made.AppendTo(nil))
 	}
-	lost := b.lostBoards(v)
-	for _, board := range lost {
-		made.Offsets[board] = event.Absent
+	// Quarantine may keep damaged bytes as well, but only ones that were sent.
+	return bytes.Equal(stored.AppendTo(nil), made.AppendTo(nil)) && isPartOf(stored.Data, sent)
+}
+
+// isPartOf reports whether part is whole with some 8-byte words left out.
+func isPartOf(part, whole []byte) bool {
+	for word := range slices.Chunk(whole, 8) {
+		part = bytes.TrimPrefix(part, word)
 	}
-	// A loss that is not allowed is reported once, by checkIncomplete.
-	return (b.ReadoutLost && len(lost) > 0 || b.beyondSpoiling(stored.ID, lost)) && bytes.Equal(stored.AppendTo(nil), made.AppendTo(nil))
+	return len(part) == 0
 }

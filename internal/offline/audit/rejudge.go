@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -21,27 +22,37 @@ func (b *shareAudit) rejudge(ctx context.Context, sound []string) error {
 	return err
 }
 
-// regenerated gives every judged event that got past stage one or was parked
-// unjudged, and a sample of the others.
+// regenerated gives every judged event that got past stage one, was parked unjudged or
+// was made to break an algorithm, and a sample of the others.
 func (b *shareAudit) regenerated(add func(parcel.Stored) error) error {
 	for i := range b.sheet.Verdicts {
 		v := &b.sheet.Verdicts[i]
-		if !v.Reason.Final() || v.Reason == parcel.Incomplete || v.Reason == parcel.DeadTime {
+		if !v.Reason.Final() || v.Reason == parcel.DeadTime {
 			continue
 		}
-		r, step := v.Clip(b.block.Range()), uint64(1)
-		if plain := v.Outcome == (parcel.Outcome{Reason: parcel.Stage1}) || v.Reason == parcel.NoMenu; plain && !v.Late {
+		r, plain := v.Clip(b.block.Range()), v.Passed.Empty() && v.Failed.Empty() && !v.Held && !v.Late
+		for id := r.First; id < r.End; id++ {
 			// The generator picks collisions by a hash of the ID, so a stride is unbiased.
-			step = b.Sample
-			r.First += (step - r.First%step) % step
-		}
-		for id := r.First; id < r.End; id += step {
-			if err := add(parcel.Stored{ID: id, Data: b.regenerate(id)}); err != nil {
+			if plain && id%b.Sample != 0 && !b.trapped(id) {
+				continue
+			}
+			if err := add(parcel.Stored{ID: id, Data: b.asBuilt(id, v.Boards)}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// asBuilt is an event made again, without the boards that its builder lacked.
+func (b *shareAudit) asBuilt(id uint64, missing []uint16) []byte {
+	sent := b.regenerate(id)
+	if len(missing) == 0 {
+		return sent
+	}
+	e, _ := event.Parse(sent, b.block.Run, id, b.detector.Boards)
+	parcel.Setting{Masked: parcel.SetOf(missing...)}.Mask(e.Offsets)
+	return e.AppendTo(nil)
 }
 
 func (b *shareAudit) stored(ctx context.Context, stores []string, add func(parcel.Stored) error) error {

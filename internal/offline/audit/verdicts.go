@@ -6,7 +6,6 @@ import (
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -20,16 +19,22 @@ func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 		b.violate("events %v are saved, but their bytes are not held", v.Range)
 	case v.Held && !saved && v.Reason != parcel.Incomplete:
 		b.violate("events %v are held, though neither saved nor quarantined", v.Range)
-	case v.Reason == parcel.Incomplete && len(v.Boards) == 0:
-		b.violate("events %v are incomplete, but name no board", v.Range)
+	case (v.Reason == parcel.Incomplete) != (len(v.Boards) > 0):
+		b.violate("events %v are %v, and the boards that they lack are %s", v.Range, v.Reason, archive.BoardsText(v.Boards))
+	case v.Reason == parcel.Incomplete && selected(v) && !v.Held:
+		b.violate("events %v are incomplete and selected, but not in quarantine", v.Range)
+	case v.Partly && (v.Held || !b.sheet.Early):
+		b.violate("events %v are partly built, which only those rejected under early prescales may be", v.Range)
 	case v.Reason == parcel.NoMenu && len(b.menu.Lines) > 0:
 		b.violate("events %v were rejected unseen, though the menu has lines", v.Range)
 	case v.Reason == parcel.Prescaled:
 		b.checkDrop(v)
 	}
+	b.checkUnexamined(v)
 	if inBlock := v.Clip(b.block.Range()); b.Source != nil && v.Reason != parcel.DeadTime {
 		for id := inBlock.First; id < inBlock.End; id++ {
-			b.checkInjection(id, v)
+			b.checkBoards(id, v)
+			b.checkTrap(id, v)
 		}
 	}
 }
@@ -49,60 +54,77 @@ func (b *shareAudit) checkDrop(v *parcel.Verdict) {
 	}
 }
 
-// checkInjection makes sure that an event is incomplete or in debug exactly if
-// the generator spoiled it that way.
-func (b *shareAudit) checkInjection(id uint64, v *parcel.Verdict) {
-	bad := b.Source.Bad(id)
-	broken := spoils(bad.Kind)
-	trapped := (bad.Kind == beam.Poison || bad.Kind == beam.Fatal) &&
-		slices.ContainsFunc(b.menu.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" })
-	switch {
-	case v.Reason == parcel.Incomplete:
-		b.checkIncomplete(id, v, broken, uint16(bad.Board))
-	case broken:
-		b.violate("event %d is %v, though its fragment from board %d was spoiled", id, v.Reason, bad.Board)
-	case trapped && v.Reason != parcel.Debug:
-		b.violate("event %d is %v, though it was made to break an algorithm", id, v.Reason)
-	case !trapped && v.Reason == parcel.Debug:
-		b.violate("event %d is in debug, though it was not made to break an algorithm", id)
-	}
-}
+// selected reports whether the menu wants an event kept.
+func selected(v *parcel.Verdict) bool { return !v.Fired.Empty() || !v.Failed.Empty() }
 
-func (b *blockAudit) checkIncomplete(id uint64, v *parcel.Verdict, broken bool, board uint16) {
-	want := b.lostBoards(v)
-	if !b.ReadoutLost && b.beyondSpoiling(id, want) {
-		b.violate("event %d lacks boards %s, all of a readout that is not known to have been lost (see --readout-lost)", id, archive.BoardsText(want))
-		return
-	}
-	if !b.ReadoutLost {
-		want = nil // the one board of a readout may have been spoiled
-	}
-	if len(want) == 0 && !v.Held {
-		b.violate("event %d is incomplete, but not in quarantine", id)
-	}
-	if at, found := slices.BinarySearch(want, board); broken && !found {
-		want = slices.Insert(want, at, board)
-	}
-	if !slices.Equal(v.Boards, want) {
-		b.violate("event %d is incomplete in boards %s, but those spoiled or lost are %s", id, archive.BoardsText(v.Boards), archive.BoardsText(want))
-	}
-}
-
-func spoils(kind beam.BadKind) bool { return kind == beam.Corrupt || kind == beam.Missing }
-
-// beyondSpoiling reports whether an event lacks more readouts' boards than a spoiled fragment explains.
-func (b *blockAudit) beyondSpoiling(id uint64, lost []uint16) bool {
-	return len(lost) > 1 || len(lost) == 1 && !spoils(b.Source.Bad(id).Kind)
-}
-
-// lostBoards is the boards of every readout that v lacks altogether.
-func (b *blockAudit) lostBoards(v *parcel.Verdict) (boards []uint16) {
-	for _, n := range b.Reader.Site.Of(site.Readout) {
-		from, _ := slices.BinarySearch(v.Boards, uint16(n.FirstBoard))
-		if to := from + n.Boards; to > from && to <= len(v.Boards) && int(v.Boards[to-1]) == n.FirstBoard+n.Boards-1 {
-			boards = append(boards, v.Boards[from:to]...)
+// checkUnexamined makes sure that only a declared prescale, or a line that is off, kept a stream from an event.
+func (b *shareAudit) checkUnexamined(v *parcel.Verdict) {
+	for bit := range v.Unexamined.All() {
+		if bit >= len(b.menu.Streams) || !b.hasLineOff(bit) && (!b.sheet.Early || b.menu.Prescale(bit, b.sheet.Level) == 1) {
+			b.violate("events %v were kept from stream number %d, which has no early prescale under %s", v.Range, bit, b.sheet.Describe())
 		}
 	}
-	slices.Sort(boards)
-	return boards
+}
+
+func (b *shareAudit) hasLineOff(stream int) bool {
+	return false // LINEOFF
+}
+
+// trapped reports whether an event was made to break an algorithm of the menu.
+func (b *shareAudit) trapped(id uint64) bool {
+	kind := b.Source.Bad(id).Kind
+	return (kind == beam.Poison || kind == beam.Fatal) &&
+		slices.ContainsFunc(b.menu.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" })
+}
+
+// checkTrap makes sure that an event is in debug exactly if the generator spoiled it that way.
+// Where the trap's board or line may have been left out, judging the event again settles it.
+func (b *shareAudit) checkTrap(id uint64, v *parcel.Verdict) {
+	switch trapped := b.trapped(id); {
+	case !trapped && v.Reason == parcel.Debug:
+		b.violate("event %d is in debug, though it was not made to break an algorithm", id)
+	case trapped && v.Reason != parcel.Debug && v.Reason != parcel.Incomplete && !v.Partly && v.Unexamined.Empty() && b.sheet.Masked.Empty():
+		b.violate("event %d is %v, though it was made to break an algorithm", id, v.Reason)
+	}
+}
+
+// checkBoards makes sure that an event lacks exactly the boards that the generator
+// spoiled and, where that is allowed, those of whole readouts.
+func (b *shareAudit) checkBoards(id uint64, v *parcel.Verdict) {
+	spoiled := b.Source.Sick(id)
+	if bad := b.Source.Bad(id); bad.Kind == beam.Corrupt || bad.Kind == beam.Missing {
+		if spoiled = append(spoiled, uint16(bad.Board)); v.Reason == parcel.Incomplete && !b.sheet.Masked.Has(bad.Board) {
+			b.result.Spoiled++
+		}
+	}
+	if len(spoiled) == 0 && len(v.Boards) == 0 {
+		return
+	}
+	want, named := parcel.SetOf(spoiled...).Minus(b.sheet.Masked), parcel.SetOf(v.Boards...)
+	if v.Partly { // a board that was not fetched cannot be missed
+		want = want.Intersect(named)
+	}
+	switch lost := b.lostBoards(named); {
+	case named == want:
+	case named.Empty():
+		b.violate("event %d is %v, though its fragment from board %s was spoiled", id, v.Reason, archive.BoardSetText(want))
+	case named != want.Union(lost):
+		b.violate("event %d is incomplete in boards %s, but those spoiled or lost are %s", id, archive.BoardSetText(named), archive.BoardSetText(want.Union(lost)))
+	case !b.ReadoutLost:
+		b.violate("event %d lacks boards %s, all of a readout that is not known to have been lost (see --readout-lost)", id, archive.BoardSetText(lost))
+	}
+}
+
+// lostBoards is the boards, masked ones aside, of every readout that has given none.
+func (b *shareAudit) lostBoards(missing parcel.Set) (lost parcel.Set) {
+	first, absent := 0, missing.Union(b.sheet.Masked)
+	for _, boards := range b.detector.Cabling {
+		if absent.Has(first) {
+			if own := parcel.SetBelow(first + boards).Minus(parcel.SetBelow(first)); own.Minus(absent).Empty() {
+				lost = lost.Union(own)
+			}
+		}
+		first += boards
+	}
+	return lost.Minus(b.sheet.Masked)
 }

@@ -18,7 +18,11 @@ import (
 
 // Cluster replays the committed events of a stream; see archive.Share.InStream.
 func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Range, stream string, o Options) (total Tally, err error) {
-	j, err := NewJudge(r.Boards(), o)
+	detector, err := r.Detector(ctx, run)
+	if err != nil {
+		return total, err
+	}
+	j, err := NewJudge(detector.Boards, o)
 	if err != nil {
 		return total, err
 	}

@@ -163,8 +163,8 @@ func (r *Reader) readFront() error {
 	if r.Sheet, err = parcel.DecodeSheet(records[2]); err != nil {
 		return err
 	}
-	if h, s := &r.Header, &r.Sheet; h.Run != s.Run || h.Block != s.Block || h.Menu != s.Menu || h.Level != s.Level {
-		return errors.New("the header and the sheet disagree on run, block, menu or level")
+	if h, s := &r.Header, &r.Sheet; h.Run != s.Run || h.Block != s.Block || s.Setting != (parcel.Setting{Menu: h.Menu, Level: h.Level, Early: h.Early, Masked: h.Masked}) {
+		return errors.New("the header and the sheet disagree on run, block or setting")
 	}
 	return nil
 }

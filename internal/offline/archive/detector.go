@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Detector is the one with which a run was taken, whatever the site has today.
+// Runs from before it was recorded have no Cabling, and their events tell their Boards.
+func (r *Reader) Detector(ctx context.Context, number uint32) (api.Detector, error) {
+	if known, ok := r.detectors.Load(number); ok {
+		return known.(api.Detector), nil
+	}
+	run, err := r.Run(ctx, number)
+	if err != nil {
+		return api.Detector{}, err
+	}
+	d := run.Detector
+	if d.Boards == 0 {
+		if d.Boards, err = r.storedBoards(ctx, run.Number); err != nil {
+			return d, err
+		}
+	}
+	if d.Boards == 0 { // it has stored no event, so there is none to misread
+		return api.Detector{Boards: r.Site.Boards()}, nil
+	}
+	r.detectors.Store(run.Number, d)
+	return d, nil
+}
+
+// storedBoards counts the boards of an event of the run, or is 0 if it has none.
+// A whole event is the best witness: a quarantined one may hold any bytes.
+func (r *Reader) storedBoards(ctx context.Context, run uint32) (boards int, err error) {
+	found := errors.New("found")
+	var unread error
+	for _, whole := range []bool{true, false} {
+		err := r.EachBlock(ctx, Query{Run: run, Blocks: AllBlocks, Sources: true}, func(b api.Block) (err error) {
+			if b.State != api.Open && b.Counts.Saved == 0 && (whole || b.Counts.Incomplete == 0) {
+				return nil
+			}
+			boards, err = readCurrent(ctx, r, b, func(ctx context.Context, b api.Block) (int, error) { return r.blockBoards(ctx, b, whole) })
+			if err != nil {
+				unread = err // another block will do
+			} else if boards > 0 {
+				return found
+			}
+			return ctx.Err()
+		})
+		if errors.Is(err, found) {
+			return boards, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return 0, unread
+}
+
+func (r *Reader) blockBoards(ctx context.Context, b api.Block, whole bool) (boards int, err error) {
+	c, err := r.Read(ctx, b, b.Range())
+	if err != nil {
+		return 0, err
+	}
+	for _, share := range c.Shares {
+		if held := share.Sheet.Select(func(v *parcel.Verdict) bool { return v.Held && whole == (len(v.Boards) == 0) }); len(held) > 0 {
+			err := r.Scan(ctx, c, ids.Of(ids.One(held[0].First)))(func(e parcel.Stored) error {
+				boards = share.Sheet.Boards(e)
+				return nil
+			})
+			return boards, err
+		}
+	}
+	return 0, nil
+}
