@@ -41,7 +41,11 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 				}
 				n, listed := s.Find(asked.Name())
 				if joins := cmd.Flags().Changed("host") || cmd.Flags().Changed("port") || cmd.Flags().Changed("rack"); !listed || joins {
-					if n, err = s.Join(asked); err != nil {
+					join := s.Join
+					if role == site.Readout {
+						join = s.Spare
+					}
+					if n, err = join(asked); err != nil {
 						return err
 					}
 				}
@@ -53,6 +57,10 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 			cmd.Flags().StringVar(&asked.Host, "host", "", "`address` of a node that joins without being in the site file (default 127.0.0.1)")
 			cmd.Flags().IntVar(&asked.Port, "port", 0, "first port of such a node")
 			cmd.Flags().IntVar(&asked.Rack, "rack", 0, "rack of such a node")
+		}
+		if role == site.Readout {
+			cmd.Flags().StringVar(&asked.Host, "host", "", "`address` of a spare machine that takes this readout's place")
+			cmd.Flags().IntVar(&asked.Port, "port", 0, "first port of such a spare (default: the readout's)")
 		}
 		return cmd
 	}

@@ -19,7 +19,7 @@ import (
 func init() { commands = append(commands, newRunCommand) }
 
 func newRunCommand(o *options) *cobra.Command {
-	return commandGroup("run", "Start, stop and list runs", newRunStartCommand(o), newRunStopCommand(o), newRunListCommand(o))
+	return commandGroup("run", "Start, change, stop and list runs", newRunStartCommand(o), newRunNextCommand(o), newRunStopCommand(o), newRunListCommand(o))
 }
 
 func newRunStartCommand(o *options) *cobra.Command {
@@ -63,6 +63,22 @@ func newRunStartCommand(o *options) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("boards", "rate")
 	cmd.MarkFlagsMutuallyExclusive("boards", "for")
 	return cmd
+}
+
+func newRunNextCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "next",
+		Short: "Change to a new run, with no beam lost",
+		Long:  "End the run at a block boundary, and start one like it at that same moment.",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			run, err := c.Control.StartRun(cmd.Context(), api.StartRun{Next: true})
+			if err != nil {
+				return err
+			}
+			return o.say(cmd, run, "run %d follows on at %s with menu %s", run.Number, run.Start.Local().Format(time.TimeOnly), run.Menu)
+		}),
+	}
 }
 
 // menuForRun returns the version of the menu that name stands for, storing the

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/bench/internal/fabric"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/util/pace"
@@ -126,13 +126,11 @@ func (c *cluster) watch(ctx context.Context, r *result) error {
 	return nil
 }
 
-// beamStart waits until the first readout's plan file has a run.
+// beamStart waits until the first readout's state file has a run.
 func (c *cluster) beamStart(ctx context.Context) (time.Time, error) {
 	for pace.Sleep(ctx, 50*time.Millisecond) {
-		var record plan.Record
-		text, _ := os.ReadFile(c.path("readout-0", "plan")) // absent at first
-		if _, body, _ := strings.Cut(string(text), "\n"); json.Unmarshal([]byte(body), &record) == nil && record.Plan.Run.Number > 0 {
-			return record.Plan.Run.Start, nil
+		if state, err := readout.LoadState(c.path("readout-0")); err == nil && len(state.Runs) > 0 {
+			return state.Runs[0].Start, nil
 		}
 	}
 	return time.Time{}, errors.New("the run did not start")

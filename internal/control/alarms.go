@@ -10,7 +10,7 @@ import (
 
 const troubleShown = 15 * time.Second
 
-func init() { rules = append(rules, storageAlarms, silenceAlarms, readoutAlarms, taskAlarms) }
+func init() { rules = append(rules, storageAlarms, silenceAlarms, taskAlarms) }
 
 func (o *observation) raiseIf(applies bool, severity api.Severity, name, message, action string, parties ...api.Party) {
 	if applies {
@@ -76,23 +76,6 @@ func storageAlarms(o *observation) {
 	o.raiseIf(o.Storage.UnderReplicated > o.Storage.Unreachable, api.Warning, "under_replicated",
 		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated-o.Storage.Unreachable),
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
-}
-
-func readoutAlarms(o *observation) {
-	var absent, unreached []string
-	for i, n := range o.Nodes {
-		switch {
-		case n.Role != site.Readout:
-		case n.Standing != api.Present:
-			absent = append(absent, n.Name)
-		case n.Alive && o.pulses[i].gauge("uncalled_s") >= aliveFor.Seconds():
-			unreached = append(unreached, n.Name)
-		}
-	}
-	o.raiseIf(o.running() && len(unreached) > 0, api.Critical, "readout_unreached", "Running, but not reached by a dispatcher: "+someOf(unreached),
-		"Events may wait for it, or be built without it. Restart any silent readout, and check the network between the readouts.")
-	o.raiseIf(len(absent) > 0, api.Critical, "readout_absent", "Recorded as absent, so no event is whole: "+someOf(absent),
-		"Once it is repaired, take it back with `kestrel node present`.", api.Parties(api.PartyNode, absent...)...)
 }
 
 func taskAlarms(o *observation) {

@@ -192,7 +192,7 @@ func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
 
 	beat := api.Heartbeat{Node: c.site.Of(site.Readout)[0]}
 	orders := must(c.node.Heartbeat(ctx, beat))
-	if orders.Run.Number != 1 || string(orders.MenuText) != string(menu.None) {
+	if orders.Run.Number != 1 || string(orders.Menus[orders.Menu].Text) != string(menu.None) {
 		t.Fatalf("the orders are %+v", orders)
 	}
 	beat.Seen = orders.Version

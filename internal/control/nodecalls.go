@@ -9,7 +9,10 @@ import (
 
 func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
 	committed := l.apply(func(book *ledger.Ledger, now time.Time) {
-		orders, err = book.Orders(), book.Join(beat.Node, now)
+		if err = l.checkMove(book, beat.Node, now); err == nil {
+			err = book.Join(beat.Node, now)
+		}
+		orders = book.Orders()
 	})
 	if err != nil {
 		return nil, err
@@ -23,10 +26,6 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 
 func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) {
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.ReportBlocks(report, now) })
-}
-
-func (l *leader) keepPlan(c caller, offered api.PlanCopy) (api.PlanCopy, error) {
-	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.PlanCopy, error) { return book.KeepPlan(offered), nil })
 }
 
 // maxPending keeps a commit well within quorum.MaxCommitBytes when a whole rack

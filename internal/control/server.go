@@ -39,7 +39,6 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	route(mux, s, api.CallHeartbeat, (*leader).heartbeat)
 	route(mux, s, api.CallReportBlocks, (*leader).reportBlocks)
-	route(mux, s, api.CallKeepPlan, (*leader).keepPlan)
 	route(mux, s, api.CallStoreSync, (*leader).storeSync)
 	route(mux, s, api.CallLease, (*leader).lease)
 	route(mux, s, api.CallRenew, (*leader).renew)
@@ -61,6 +60,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallSwitchMenu, (*leader).switchMenu)
 	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
 	route(mux, s, api.CallSetStanding, (*leader).setStanding)
+	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)
 	route(mux, s, api.CallScrub, (*leader).scrub)
 	route(mux, s, api.CallPutNote, (*leader).putNote)
 	return mux

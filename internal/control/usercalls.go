@@ -113,7 +113,10 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
-		notReady := cmp.Or(checkRunnable(book, request.Menu), l.roster.checkReady(book.Members(), request.Partial, now))
+		notReady := checkRunnable(book, request.Menu)
+		if !request.Next { // which needs no more nodes than the run before it
+			notReady = cmp.Or(notReady, l.roster.checkReady(book.Members(), request.Partial, now))
+		}
 		run, err := book.StartRun(c.who, request, notReady, now)
 		if err == nil {
 			l.roster.beginRun(run.Number)
@@ -138,6 +141,12 @@ func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
 func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, book.SetStanding(c.who, request, now)
+	})
+}
+
+func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Mask, error) {
+		return book.MaskBoards(c.who, request, l.site.Boards(), now)
 	})
 }
 

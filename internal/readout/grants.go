@@ -10,7 +10,6 @@ import (
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/readout/plan"
 )
 
 const (
@@ -68,8 +67,7 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 	}
 	refusal, err := wire.Piece{Answer: wire.NotYet}, error(nil)
 	s.intake.with(g.Run, func(h *hold.Hold) {
-		// A blank readout cannot tell whether it has promised to refuse the grant's term.
-		if !s.await(h, g.Range.End) || !s.agreement.view().Informed || s.deposed(g) {
+		if !s.await(h, g.Range.End) || !s.duty.state.Load().Serves(g.Run, g.Range) {
 			return
 		}
 		refusal.Answer = wire.Sent
@@ -83,16 +81,10 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 	if refusal.Answer == wire.Sent {
 		return err
 	}
-	if s.deposed(g) {
+	if s.duty.state.Load().Over(g.Run) {
 		refusal = wire.Piece{Answer: wire.Deposed}
 	}
 	return s.send(&refusal, nil, false)
-}
-
-// deposed reports whether the grant comes from an earlier term or run than this readout has moved on to.
-func (s *sender) deposed(g *wire.Grant) bool {
-	v := s.agreement.view()
-	return plan.Term(g.Term) < v.Promised || g.Run < v.Plan.Run.Number || g.Run == v.Plan.Run.Number && v.Plan.Finished
 }
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
@@ -100,10 +92,10 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 	var timeout <-chan time.Time
 	for {
 		head, moved := h.Head()
-		if head.Ended || head.NextID >= end {
+		if head.NextID >= end {
 			return true
 		}
-		if time.Since(s.gaveUp) < queuedWithin {
+		if head.Ended || time.Since(s.gaveUp) < queuedWithin {
 			return false
 		}
 		if timeout == nil {

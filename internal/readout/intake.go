@@ -16,14 +16,14 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site/node"
 )
 
 // spareBytes comes on top of the readout buffer, for pages that are partly filled.
 const spareBytes = 16 << 20
 
-// intake opens a hold for each run that the plan names, and has it fed.
+// intake opens a hold for each run that is open, and has it fed.
 type intake struct {
 	node.Env
 	memory *hold.Memory
@@ -59,18 +59,6 @@ func (in *intake) with(run uint32, use func(*hold.Hold)) {
 	}
 }
 
-func (in *intake) progress() plan.Progress {
-	t := in.taking.Load()
-	if t == nil {
-		return plan.Progress{}
-	}
-	head, _ := t.hold.Head()
-	return plan.Progress{
-		Run: t.run, NextID: head.NextID, BeamNs: head.BeamNs, Ended: head.Ended,
-		SpillFill: t.hold.SpillFill(), Released: t.hold.Released(),
-	}
-}
-
 func (in *intake) release(run uint32, durable ids.Set) {
 	in.with(run, func(h *hold.Hold) { h.Release(durable) })
 }
@@ -90,27 +78,6 @@ func (in *intake) releaseRiding(g *wire.Grant) error {
 	return nil
 }
 
-// follow takes each run that the agreed plan names, until ctx ends.
-func (in *intake) follow(ctx context.Context, a *agreement) error {
-	for ctx.Err() == nil {
-		v := a.view()
-		if v.Plan.Active() {
-			if err := in.take(ctx, a, v.Plan.Run); err != nil {
-				return fmt.Errorf("run %d: %w", v.Plan.Run.Number, err)
-			}
-			continue
-		}
-		if v.Plan.Finished {
-			in.sweep(v.Plan.Run.Number)
-		}
-		select {
-		case <-ctx.Done():
-		case <-v.superseded:
-		}
-	}
-	return nil
-}
-
 func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.Sprintf("run-%d", run)) }
 
 // sweep deletes the files of runs up to the given one, which are all released.
@@ -122,8 +89,8 @@ func (in *intake) sweep(finished uint32) {
 	}
 }
 
-// take holds and feeds one run until the plan has moved past it.
-func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
+// take holds and feeds one run until it is no longer the oldest that is open.
+func (in *intake) take(ctx context.Context, d *duty, run api.Run) error {
 	run.Start = run.StartOn(time.Now())
 	in.sweep(run.Number - 1)
 	h, err := hold.Open(hold.Config{
@@ -138,7 +105,19 @@ func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
 	in.Log.Info("taking a run", "run", run.Number)
 
 	feeding, stop := context.WithCancelCause(ctx)
-	stopBlock := func() uint64 { return a.view().Plan.EndBlock(run.Number) }
+	current := func() (open succession.Run, is bool) {
+		runs := d.state.Load().Runs
+		if len(runs) == 0 {
+			return open, false
+		}
+		return runs[0], runs[0].Number == run.Number
+	}
+	stopBlock := func() uint64 {
+		if open, is := current(); is {
+			return open.StopBlock
+		}
+		return 0
+	}
 	var generator sync.WaitGroup
 	if run.External {
 		in.boards.Attach(h, run, stopBlock)
@@ -149,18 +128,10 @@ func (in *intake) take(ctx context.Context, a *agreement, run api.Run) error {
 			}
 		})
 	}
-	for v := a.view(); feeding.Err() == nil && v.Plan.Active() && v.Plan.Run.Number == run.Number; v = a.view() {
-		select {
-		case <-feeding.Done():
-		case <-v.superseded:
-		}
+	for _, is := current(); is && d.takeDue.await(feeding); _, is = current() {
 	}
 	if ctx.Err() == nil {
 		err = context.Cause(feeding)
-	}
-	if p := &a.view().Plan; p.Finished || p.Run.Number != run.Number {
-		head, _ := h.Head()
-		h.Release(ids.Of(ids.Range{End: head.NextID})) // the plan can overtake the last release
 	}
 	stop(nil)
 	generator.Wait()

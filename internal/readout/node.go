@@ -1,6 +1,5 @@
 // Package readout is the readout node. It holds its boards' fragments until they
-// are durable elsewhere, sends them on builders' grants, keeps the run's plan
-// with the other readouts and, when that falls to it, hosts the dispatcher.
+// are durable elsewhere, sends them on builders' grants and, when its turn comes, hosts the dispatcher.
 package readout
 
 import (
@@ -8,15 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 )
 
@@ -25,24 +21,18 @@ const callTimeout = 2 * time.Second
 
 type readout struct {
 	node.Env
-	readouts  []site.Node
-	timing    dispatch.Timing
-	intake    *intake
-	agreement *agreement
-	session   atomic.Pointer[session] // nil unless this readout dispatches
+	intake *intake
+	duty   *duty
 }
 
 // Run is one readout node, until ctx ends.
 func Run(ctx context.Context, env node.Env) error {
-	r := &readout{Env: env, readouts: env.Site.Of(site.Readout)}
-	r.timing = dispatch.TimingFor(len(r.readouts), env.Site.Scenario.ReadoutBuffer)
+	r := &readout{Env: env}
 	var err error
 	if r.intake, err = newIntake(env); err != nil {
 		return err
 	}
-	if r.agreement, err = newAgreement(env, r.intake); err != nil {
-		return err
-	}
+	r.duty = newDuty(env, buffers{r.intake})
 	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
 	if err != nil {
 		return err
@@ -55,17 +45,13 @@ func Run(ctx context.Context, env node.Env) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = peers.Close() })
 	group.Go(func() error { return r.intake.boards.Serve(ctx, boards) })
-	group.Go(func() error { return r.intake.follow(ctx, r.agreement) })
-	group.Go(func() error { r.agreement.run(ctx); return nil })
-	group.Go(func() error { r.agreement.callControl(ctx); return nil })
-	group.Go(func() error { r.hostDispatcher(ctx); return nil })
-	group.Go(func() error { env.Heartbeats(ctx, r.ready, r.agreement.obey); return nil })
+	group.Go(func() error { return r.follow(ctx) })
+	group.Go(func() error { r.duty.step(ctx); return nil })
+	group.Go(func() error { r.duty.save(ctx); return nil })
+	group.Go(func() error { env.Heartbeats(ctx, r.duty.ready, r.duty.obey); return nil })
 	group.Go(func() error { r.accept(ctx, peers); return nil })
 	return group.Wait()
 }
-
-// ready reports whether a run could start: some readout has been agreed on as dispatcher.
-func (r *readout) ready() bool { return r.agreement.view().Plan.Stamp.Term != 0 }
 
 func (r *readout) accept(ctx context.Context, l net.Listener) {
 	for {
@@ -95,13 +81,10 @@ func (r *readout) serve(ctx context.Context, conn *link.Socket) error {
 	switch hello.Purpose {
 	case wire.ForGrants:
 		return r.serveGrants(ctx, conn, in)
-	case wire.ForPlans:
-		return r.agreement.serve(conn, in)
+	case wire.ForCalls:
+		return r.duty.answerCalls(conn, in)
 	case wire.ForSlices:
-		if s := r.session.Load(); s != nil {
-			return s.serve(conn, in, hello)
-		}
-		return wire.Send(conn, wire.JSON(wire.KindRedirect, r.agreement.view().Promised.Readout()), callTimeout)
+		return r.duty.serveBuilder(ctx, conn, in, hello)
 	}
 	return fmt.Errorf("%w: unknown purpose %q", wire.ErrMalformed, hello.Purpose)
 }

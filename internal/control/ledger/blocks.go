@@ -69,7 +69,7 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 		return 0, err
 	}
 	limit := r.count() + api.MaxBlockCuts
-	for _, cut := range report.Blocks {
+	for _, cut := range l.noteFront(r, report) {
 		if r.Ended || cut.Block != r.count() || r.count() == limit {
 			continue
 		}

@@ -138,7 +138,7 @@ func TestTheOrdersVersionChangesOnlyWithTheOrders(t *testing.T) {
 	want("an absent readout", true)
 	r.elect()
 	want("another leader", false)
-	if orders := r.Orders(); len(orders.Stores) != 7 || len(orders.Absent) != 1 || string(orders.MenuText) != "name: first" {
+	if orders := r.Orders(); len(orders.Stores) != 7 || len(orders.Absent) != 1 || string(orders.Menus[orders.Menu].Text) != "name: first" {
 		t.Fatalf("the new leader's orders are %+v", orders)
 	}
 }

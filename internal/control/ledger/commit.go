@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -108,7 +109,7 @@ func (l *Ledger) commitArchive(archive *seg, held *lease, commit api.Commit) {
 	if len(commit.Shares) > 0 { // the sheets know better than a readout that lost its plan
 		b.Menu, b.Level = commit.Shares[0].Menu, commit.Shares[0].Level
 	}
-	if len(commit.Shares) > 1 {
+	if len(commit.Shares) > 1 || len(commit.Shares) == 1 && commit.Shares[0].Setting != (parcel.Setting{Menu: b.Menu, Level: b.Level}) {
 		b.Shares = commit.Shares
 	}
 	l.closeBlock(r, b)

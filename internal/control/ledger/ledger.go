@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
@@ -73,16 +74,16 @@ type Ledger struct {
 
 // head is the record of what belongs to no run, node or segment.
 type head struct {
-	ID            string `json:"id"`
-	Term          uint64 `json:"term"` // how many leaders there have been
-	OrdersVersion uint64 `json:"orders_version"`
-	OrdersSum     uint64 `json:"orders_sum"`
-	Menu          string `json:"menu"`
-	Level         int    `json:"level"`
-	Held          bool   `json:"held"`
-	Scrub         uint64 `json:"scrub"`
-
-	Plan api.PlanCopy `json:"plan,omitzero"`
+	ID            string      `json:"id"`
+	Term          uint64      `json:"term"` // how many leaders there have been
+	OrdersVersion uint64      `json:"orders_version"`
+	OrdersSum     uint64      `json:"orders_sum"`
+	Menu          string      `json:"menu"`
+	Level         int         `json:"level"`
+	Held          bool        `json:"held"`
+	Scrub         uint64      `json:"scrub"`
+	Masked        parcel.Set  `json:"masked,omitempty"`
+	Moved         []site.Node `json:"moved,omitempty"` // readouts on spare machines
 }
 
 // Open begins a new leader's term from the records that earlier Changes left.

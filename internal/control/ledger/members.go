@@ -47,11 +47,14 @@ func (l *Ledger) storeIndex(index int) (int, bool) {
 }
 
 // Join makes a farm node or store a member, or records where it has moved to.
-// Readouts and control nodes are members only by the site file.
+// Readouts and control nodes are members only by the site file, but a readout may move.
 func (l *Ledger) Join(node site.Node, now time.Time) error {
 	l.now = now
 	m := l.members[node.Name()]
 	switch {
+	case m != nil && node.Role == site.Readout:
+		l.moveReadout(m, node)
+		return nil
 	case m != nil && (m.listed || m.Node == node):
 		return nil
 	case node.Role != site.Farm && node.Role != site.Store:
@@ -112,21 +115,12 @@ func (l *Ledger) checkStanding(m *member, to api.Standing) error {
 		return api.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
 	case role == site.Readout && len(l.indexes(site.Readout, true)) == 1:
 		return api.ErrConflict.With("%s is the last readout present", name)
-	case role == site.Readout && !l.canDoWithout(m.Node.Index):
-		return api.ErrConflict.With("events are built only with more than half of the readouts, or half with readout-0; start %s again instead, on an empty disk if need be", name)
 	case role == site.Store && to == api.Absent && m.store.live && !slices.Contains(l.awaited(), name):
 		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
 	case role == site.Store && to == api.Retired && l.racksWithout(m.store) < 2:
 		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)
 	}
 	return nil
-}
-
-// canDoWithout reports whether the readouts would go on with one more absent.
-func (l *Ledger) canDoWithout(readout int) bool {
-	absent := l.indexes(site.Readout, false)
-	all := len(absent) + len(l.indexes(site.Readout, true))
-	return api.EnoughReadouts(all, len(absent)+1, slices.Min(append(absent, readout)))
 }
 
 // racksWithout counts the racks that have a store present, other than this one.
@@ -175,40 +169,7 @@ func (l *Ledger) Members() []Member {
 	return list
 }
 
-// Orders is what the nodes are to follow now.
-func (l *Ledger) Orders() *api.Orders { return l.orders }
-
 var sumTable = crc64.MakeTable(crc64.ECMA)
-
-// reviseOrders rebuilds the orders. Their version goes by their content, so it
-// also rises when a new leader has another site file, and not otherwise.
-func (l *Ledger) reviseOrders() {
-	orders := &api.Orders{
-		Menu:    l.head.Menu,
-		Level:   l.head.Level,
-		Absent:  l.indexes(site.Readout, false),
-		Retired: l.indexes(site.Farm, false),
-	}
-	if r := l.newest(); r != nil {
-		orders.Run = new(r.Run)
-	}
-	for _, st := range l.stores {
-		if st.Standing != api.Absent {
-			orders.AllStores = append(orders.AllStores, st.Node)
-		}
-		if st.Standing == api.Present {
-			orders.Stores = append(orders.Stores, st.Node)
-		}
-	}
-	if sum := crc64.Checksum(mustJSON(orders), sumTable); sum != l.head.OrdersSum {
-		l.head.OrdersSum = sum
-		l.head.OrdersVersion++
-		l.saveHead()
-	}
-	orders.Version = l.head.OrdersVersion
-	orders.MenuText = l.menu(l.head.Menu).Text
-	l.orders = orders
-}
 
 // mustJSON encodes a record. Records hold only values that JSON can express.
 func mustJSON(record any) []byte {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,8 +10,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// The readouts would ignore such an order, and the one that it names would stop dispatching.
-func TestAnAbsenceThatLeavesTooFewReadoutsIsRefused(t *testing.T) {
+func TestAnyReadoutButTheLastMayBeAbsent(t *testing.T) {
 	var nodes []site.Node
 	for i := range 4 {
 		nodes = append(nodes, site.Node{Role: site.Readout, Index: i})
@@ -22,9 +22,12 @@ func TestAnAbsenceThatLeavesTooFewReadoutsIsRefused(t *testing.T) {
 	for _, step := range []struct {
 		node string
 		want error
-	}{{"readout-3", nil}, {"readout-0", api.ErrConflict}, {"readout-2", nil}, {"readout-1", api.ErrConflict}} {
+	}{{"readout-3", nil}, {"readout-0", nil}, {"readout-2", nil}, {"readout-1", api.ErrConflict}} {
 		if err := l.SetStanding("op", api.SetStanding{Node: step.node, Standing: api.Absent}, time.Time{}); !errors.Is(err, step.want) {
 			t.Errorf("%s absent: %v", step.node, err)
 		}
+	}
+	if got := l.Orders().Succession; !slices.Equal(got, []int{1}) {
+		t.Errorf("the order of succession is %v", got)
 	}
 }

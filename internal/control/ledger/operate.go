@@ -75,6 +75,7 @@ func (l *Ledger) SwitchMenu(who, version string, now time.Time) (api.Menu, error
 	}
 	l.head.Menu = menu.Version
 	l.saveHead()
+	l.scheduleMenu()
 	l.record(who, "menu switch", menu.Name+" "+menu.Version)
 	l.setLevel(who, min(l.head.Level, l.topLevel()))
 	l.reviseOrders()

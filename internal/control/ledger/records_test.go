@@ -80,7 +80,7 @@ func checkSample(t *testing.T, r *rig) {
 	if run := r.Runs()[0]; !run.Ended || run.Totals.Rejected != 100 || run.StartedBy != "op" || len(r.History(0)) != 4 {
 		t.Errorf("the run is %+v, with history %+v", run, r.History(0))
 	}
-	if got := string(r.Orders().MenuText); got != "name: first" {
+	if got := string(r.Orders().Menus[r.Orders().Menu].Text); got != "name: first" {
 		t.Errorf("the menu is %q", got)
 	}
 	task := r.Lease("farm-7", r.clock)

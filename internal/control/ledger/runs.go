@@ -13,6 +13,7 @@ import (
 
 type run struct {
 	runRecord
+	front front
 	// claimed is every ID that some segment has won. It is kept forever, since a
 	// parcel can turn up at any time, and is one range once the run has drained.
 	claimed ids.Set
@@ -29,9 +30,10 @@ type run struct {
 
 type runRecord struct {
 	api.Run
-	Token     string `json:"token"`
-	StartedBy string `json:"started_by"`
-	Absent    []int  `json:"absent,omitempty"`
+	Token     string       `json:"token"`
+	StartedBy string       `json:"started_by"`
+	Absent    []int        `json:"absent,omitempty"`
+	Schedule  api.Schedule `json:"schedule,omitzero"`
 }
 
 func (l *Ledger) addRun(record runRecord) *run {
@@ -70,8 +72,8 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 			return r.Run, nil
 		}
 	}
-	if r := l.newest(); r != nil && !r.Ended {
-		return api.Run{}, api.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`", r.Number)
+	if err := l.checkStart(request); err != nil {
+		return api.Run{}, err
 	}
 	if _, err := l.Menu(request.Menu); err != nil {
 		return api.Run{}, err
@@ -83,11 +85,9 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 	if err != nil {
 		return api.Run{}, err
 	}
-	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: api.Run{
-		Number: uint32(len(l.runs)) + 1, Start: now.Add(l.startLead()).UTC(), Block: request.Block,
-		External: request.External, Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Level: l.head.Level,
-		Faults: request.Faults, Scenario: request.Scenario,
-	}})
+	started := l.newRun(who, request)
+	started.Number, started.Menu, started.Level = uint32(len(l.runs))+1, menu.Version, l.head.Level
+	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: started, Schedule: l.firstSchedule()})
 	l.noteAbsent(r)
 	l.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
 	l.reviseOrders()
@@ -175,7 +175,7 @@ func (l *Ledger) Runs() []api.RunInfo {
 
 func (l *Ledger) info(r *run) api.RunInfo {
 	info := api.RunInfo{
-		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent,
+		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Masks: r.Schedule.Masks,
 		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
 		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
 	}

@@ -72,11 +72,10 @@ func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-c
 	if result.Bytes = 4 * entries; result.Bytes > s.sliceBytes {
 		return nil, fetch.ErrTooLarge
 	}
-	setting := a.terms.SettingOf(a.Block)
-	heading := parcel.Sheet{Run: a.terms.Run.Number, Block: a.Block, Setting: parcel.Setting{Menu: setting.Menu, Level: setting.Level}}
+	heading := parcel.Sheet{Run: a.terms.Run, Block: a.Block, Setting: a.Setting}
 	heading.Masked = heading.Masked.Intersect(parcel.SetBelow(boards))
 	job := &fetch.Job{
-		Term: uint64(a.terms.Stamp.Term), Run: a.terms.Run.Number, Range: a.Range, Release: a.Release, Absent: a.terms.absent, Masked: heading.Masked,
+		Term: a.terms.Session, Run: a.terms.Run, Range: a.Range, Release: a.Release, Absent: a.Skip, Masked: heading.Masked,
 		Data: s.slots.arena.Bytes, From: slot.from + (4*entries+63)&^63, To: slot.to, Offsets: s.slots.arena.Offsets(slot.from, entries),
 	}
 	err = s.fetcher.Fetch(ctx, job)
@@ -120,7 +119,7 @@ func (s *shift) write(a *attempt, p *parcel.Parcel) <-chan error {
 func (s *shift) judge(ctx context.Context, a *attempt, built *slice, offsetsAt int) ([]parcel.Outcome, error) {
 	m := a.terms.menus[built.sheet.Menu]
 	if m == nil {
-		return nil, fmt.Errorf("the plan has no menu for block %d", a.Block)
+		return nil, fmt.Errorf("the dispatcher sent no menu for block %d", a.Block)
 	}
 	outcomes := make([]parcel.Outcome, a.Range.Len())
 	if len(m.Lines) == 0 {

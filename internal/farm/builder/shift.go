@@ -3,7 +3,6 @@ package builder
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -11,23 +10,22 @@ import (
 
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/plan"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
 )
 
 const (
 	// A dispatcher that has been quiet for pingAfter is asked for a sign of life, and left after leaveAfter.
-	pingAfter  = time.Second
-	leaveAfter = 2500 * time.Millisecond
+	pingAfter  = 250 * time.Millisecond
+	leaveAfter = 750 * time.Millisecond
 	// maxWriting bounds the parcels that wait for their stores.
 	maxWriting = 256
 )
 
-// terms is a plan, made ready for use.
+// terms is a Setup, made ready for use.
 type terms struct {
-	plan.Plan
-	menus  map[string]*menu.Menu
-	absent []int
+	wire.Setup
+	menus map[string]*menu.Menu
 }
 
 // shift is a builder's work for one dispatcher, over one connection.
@@ -45,10 +43,10 @@ type shift struct {
 }
 
 // workFor serves the dispatcher at the given readout, and returns the readout to try next.
-func (b *Builder) workFor(ctx context.Context, readout int, attempts *sync.WaitGroup) int {
-	next := (readout + 1) % len(b.readouts)
+func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync.WaitGroup) site.Node {
+	next := b.readouts[(readout.Index+1)%len(b.readouts)]
 	hello := wire.Hello{Purpose: wire.ForSlices, SliceBytes: b.sliceBytes}
-	conn, err := wire.Dial(ctx, b.Node, b.readouts[readout], b.Credentials.DataKey, hello)
+	conn, err := wire.Dial(ctx, b.Node, readout, b.Credentials.DataKey, hello)
 	if err != nil {
 		return next
 	}
@@ -60,7 +58,7 @@ func (b *Builder) workFor(ctx context.Context, readout int, attempts *sync.WaitG
 			return next
 		}
 		if kind == wire.KindRedirect {
-			if err := json.Unmarshal(body, &readout); err != nil || readout < 0 || readout >= len(b.readouts) {
+			if err := json.Unmarshal(body, &readout); err != nil || readout.Index < 0 {
 				return next
 			}
 			return readout
@@ -79,7 +77,7 @@ func (s *shift) receive(ctx context.Context, kind wire.Kind, body []byte, attemp
 	switch kind {
 	case wire.KindPing:
 		return nil
-	case wire.KindPlan:
+	case wire.KindSetup:
 		return s.adopt(body)
 	case wire.KindCancel:
 		var number uint64
@@ -99,17 +97,11 @@ func (s *shift) receive(ctx context.Context, kind wire.Kind, body []byte, attemp
 	return fmt.Errorf("%w: kind %d from the dispatcher", wire.ErrMalformed, kind)
 }
 
-// adopt takes a new plan. If this binary cannot run one of its menus, the builder offers no credit.
+// adopt takes a new Setup. If this binary cannot run one of its menus, the builder offers no credit.
 func (s *shift) adopt(body []byte) error {
 	t := &terms{menus: map[string]*menu.Menu{}}
-	if err := json.Unmarshal(body, &t.Plan); err != nil {
+	if err := json.Unmarshal(body, &t.Setup); err != nil {
 		return err
-	}
-	for _, a := range t.Absent {
-		if a.Readout < 0 || a.Readout >= len(s.readouts) {
-			return errors.New("the plan is for another site")
-		}
-		t.absent = append(t.absent, a.Readout)
 	}
 	if len(t.Stores) > 0 {
 		s.stores.SetStores(t.Stores)
@@ -125,6 +117,7 @@ func (s *shift) adopt(body []byte) error {
 		if err != nil {
 			s.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
 			s.terms = nil
+			s.out.Post(wire.JSON(wire.KindRefuse, version))
 			break
 		}
 		t.menus[version] = m
@@ -169,7 +162,7 @@ func (s *shift) advance(a *attempt, to stage) {
 // credit is how many attempts the builder will have open. It is none while a
 // readout cannot be reached or the stores do not answer, so that work goes to those who can do it.
 func (s *shift) credit() int {
-	if s.terms == nil || s.retired.Load() || !s.fetcher.Connected(s.terms.absent) {
+	if s.terms == nil || s.retired.Load() || !s.fetcher.Connected(s.terms.Skipped) {
 		return 0
 	}
 	waiting := 0

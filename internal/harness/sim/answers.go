@@ -76,7 +76,6 @@ func (c *checker) surveyed(s survey) {
 		case b.Range() != c.rangeOf(b.Block):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
 		case !b.Range().Empty():
-			c.sameSetting(ref, setting{b.Menu, b.Level})
 			if c.shown(b.Sources); b.State != api.Open {
 				c.closed(b)
 			}
@@ -107,7 +106,7 @@ func (c *checker) closed(b api.Block) {
 		dead    bool
 	)
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
-		shares = append(shares, api.Share{Setting: parcel.Setting{Menu: sheet.Menu, Level: sheet.Level}, Counts: sheet.Counts()})
+		shares = append(shares, api.ShareOf(&sheet))
 		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
 				decided.Add(ids.One(id))

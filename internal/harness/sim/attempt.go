@@ -9,7 +9,6 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/plan"
 )
 
 // This file mirrors farm/builder/attempt.go and farm/fetch.
@@ -27,7 +26,7 @@ const (
 type attempt struct {
 	*shift
 	wire.Assign
-	plan  *plan.Plan
+	setup *wire.Setup
 	job   fetch.Job
 	owed  int // pieces
 	stage stage
@@ -35,14 +34,14 @@ type attempt struct {
 }
 
 func (s *shift) begin(assign wire.Assign) {
-	a := &attempt{shift: s, Assign: assign, plan: s.terms}
+	a := &attempt{shift: s, Assign: assign, setup: s.terms}
 	if len(s.attempts) == 0 {
 		s.spoke = s.now
 	}
 	s.attempts = append(s.attempts, a)
-	a.job = fetch.Job{Run: a.plan.Run.Number, Range: a.Range, Offsets: slices.Repeat([]uint32{event.Absent}, int(a.Range.Len())*len(s.readouts))}
+	a.job = fetch.Job{Run: a.setup.Run, Range: a.Range, Offsets: slices.Repeat([]uint32{event.Absent}, int(a.Range.Len())*len(s.readouts))}
 	for readout := range s.readouts {
-		if a.plan.IsAbsent(readout) {
+		if slices.Contains(a.Skip, readout) {
 			a.job.Absent = append(a.job.Absent, readout)
 			continue
 		}
@@ -62,7 +61,7 @@ func (a *attempt) grant(readout int) {
 		a.end(wire.Dropped)
 		return
 	}
-	g := wire.Grant{Term: uint64(a.plan.Stamp.Term), Run: a.job.Run, Range: a.Range, Release: a.Release}
+	g := wire.Grant{Term: a.setup.Session, Run: a.job.Run, Range: a.Range, Release: a.Release}
 	serve := func(p *process, reply func(wire.Piece)) { reply(p.readout.answer(g)) }
 	call(a.process, a.readouts[readout], time.Second, serve, func(piece wire.Piece, ok bool) {
 		if !ok && !a.lost[readout] {
@@ -104,7 +103,7 @@ func (a *attempt) write() {
 	if a.stopped() {
 		return
 	}
-	setting, outcomes := a.plan.SettingOf(a.Block), make([]parcel.Outcome, a.Range.Len())
+	setting, outcomes := a.Setting, make([]parcel.Outcome, a.Range.Len())
 	reached := len(outcomes)
 	if a.Age < a.timing.Live && a.writer.machine.Fill() < 0.5 && a.oneIn(10) {
 		reached = a.random.IntN(reached)
@@ -112,10 +111,10 @@ func (a *attempt) write() {
 	for i := range reached {
 		outcomes[i] = stageOne(a.job.Run, a.Range.First+uint64(i), setting.Menu, setting.Level)
 	}
-	heading := parcel.Sheet{Run: a.job.Run, Block: a.Block, Setting: parcel.Setting{Menu: setting.Menu, Level: setting.Level}}
+	heading := parcel.Sheet{Run: a.job.Run, Block: a.Block, Setting: setting}
 	p := builder.Pack(&a.job, nodesOf(a.readouts), heading, outcomes)
 	a.logf("built %v of run %d block %d (%s, %d), weak %v, flaws %d, absent %v", a.Range, heading.Run, a.Block, heading.Menu, heading.Level, p.Sheet.Weak, len(a.job.Flaws), a.job.Absent)
-	a.checker.built(p)
+	a.checker.built(p, a.setup.Session)
 	a.stage, a.since = writing, a.now
 	a.writer.write(p, func() { a.end(wire.Durable) })
 	if len(a.attempts) >= a.offered {

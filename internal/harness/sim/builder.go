@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/plan"
 )
 
 // This file mirrors farm/builder/shift.go.
@@ -26,7 +25,7 @@ type shift struct {
 	readout, next int // the one that it works for, and the one to try afterwards
 	socket        *socket
 	link          *link // the other end, to which messages are addressed
-	terms         *plan.Plan
+	terms         *wire.Setup
 	attempts      []*attempt
 	offered       int
 
@@ -54,7 +53,7 @@ func (f *farmNode) workFor(readout int) {
 	s.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(s.next) }) }
 }
 
-func (s *shift) adopt(p *plan.Plan) {
+func (s *shift) adopt(p *wire.Setup) {
 	s.heard, s.next, s.terms = s.now, s.readout, p
 	s.writer.setStores(p.Stores)
 	s.report()
@@ -74,7 +73,7 @@ func (s *shift) credit() int {
 		return 0
 	}
 	for readout, lost := range s.lost {
-		if lost && !s.terms.IsAbsent(readout) {
+		if lost && !slices.Contains(s.terms.Skipped, readout) {
 			return 0
 		}
 	}
@@ -103,9 +102,9 @@ func (s *shift) keepInTouch() {
 		s.report()
 	}
 	switch unanswered := s.pinged > s.heard; {
-	case unanswered && s.now-s.pinged > 1500*time.Millisecond:
+	case unanswered && s.now-s.pinged > 500*time.Millisecond:
 		s.socket.close()
-	case !unanswered && s.now-s.heard > time.Second:
+	case !unanswered && s.now-s.heard > 250*time.Millisecond:
 		s.pinged = s.now
 		s.socket.send(func() { s.socket.peer.send(func() { s.heard = s.now }) })
 	}

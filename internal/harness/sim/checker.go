@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/bits"
 
 	"valmont.example/kestrel/internal/emulator/beam"
@@ -8,7 +9,6 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/readout/plan"
 )
 
 // checker remembers every sync, release and answer, across all crashes, and holds
@@ -18,21 +18,20 @@ type checker struct {
 	w        *world
 	schedule beam.Schedule
 	events   map[api.EventRef]*history
-	settings map[blockRef]setting
+	menus    map[sessionBlock]string
 	parcels  map[*parcel.Parcel]rackSet
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
-	stops    map[uint32]uint64      // by run: where a readout first ended it
-
-	readoutsWiped int
-	copied        plan.Plan // the newest that control is known to keep
-	controlMissed bool      // it lacked what a wiped readout knew, or kept one waiting for long
-	stopMissed    bool      // it lacked a wiped readout's stop, which excuses no second setting
 }
 
 type blockRef struct {
 	run   uint32
 	block uint64
+}
+
+type sessionBlock struct {
+	session uint64
+	blockRef
 }
 
 type setting struct {
@@ -84,9 +83,8 @@ type history struct {
 
 func newChecker(w *world) *checker {
 	return &checker{
-		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, settings: map[blockRef]setting{},
+		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{},
 		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{},
-		stops: map[uint32]uint64{},
 	}
 }
 
@@ -112,51 +110,14 @@ func (c *checker) rangeOf(block uint64) ids.Range {
 	return ids.Range{First: c.schedule.IDAt(int64(block) * length), End: c.schedule.IDAt(int64(block+1) * length)}
 }
 
-// planKept takes control's word that it keeps a plan.
-func (c *checker) planKept(p plan.Plan) {
-	if c.copied.Stamp.Before(p.Stamp) {
-		c.copied = p
-	}
-}
-
-// wiped takes the record that a readout has lost with its disk.
-func (c *checker) wiped(r plan.Record) {
-	c.readoutsWiped++
-	c.controlMissed = c.controlMissed || r.Promised > c.copied.Stamp.Term || r.Plan.Run.Number > c.copied.Run.Number || len(r.Plan.Settings) > len(c.copied.Settings)
-	c.stopMissed = c.stopMissed || r.Plan.Run.Number == c.copied.Run.Number && r.Plan.StopBlock != 0 && r.Plan.StopBlock != c.copied.StopBlock
-}
-
-// planAtRisk reports whether more disks were lost than the readouts' plan must outlive.
-func (c *checker) planAtRisk() bool { return c.readoutsWiped >= min(2, len(c.w.readouts)) }
-
-// ended takes a readout's end of a run. One that ends early drops fragments that the others keep.
-func (c *checker) ended(run uint32, stop uint64) {
-	if first, known := c.stops[run]; !known {
-		c.stops[run] = stop
-	} else if first != stop && (!c.planAtRisk() || !c.controlMissed && !c.stopMissed) {
-		c.w.failf("two stops: run %d ends at block %d, and at block %d", run, first, stop)
-	}
-}
-
-// sameSetting demands one setting for a block, as long as the plan must have outlived
-// the loss of disks. Beyond that, each decision must still have one, and be right under it.
-func (c *checker) sameSetting(b blockRef, s setting) {
-	first, known := c.settings[b]
-	switch {
-	case !known:
-		c.settings[b] = s
-	case first == s:
-	case c.controlMissed && c.planAtRisk():
-		c.w.seen["second setting in a block"]++
-	default:
-		c.w.failf("two settings: block %d of run %d has both %v and %v", b.block, b.run, first, s)
-	}
-}
-
-// built takes a parcel as it leaves a builder.
-func (c *checker) built(p *parcel.Parcel) {
+// built takes a parcel as it leaves a builder. Only two dispatchers can give one block two menus.
+func (c *checker) built(p *parcel.Parcel, session uint64) {
 	s := &p.Sheet
-	c.sameSetting(blockRef{s.Run, s.Block}, setting{s.Menu, s.Level})
+	at := sessionBlock{session, blockRef{s.Run, s.Block}}
+	if first := cmp.Or(c.menus[at], s.Menu); first != s.Menu {
+		c.w.failf("two menus: one dispatcher gave block %d of run %d both %s and %s", s.Block, s.Run, first, s.Menu)
+	}
+	c.menus[at] = s.Menu
 	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Run)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/succession"
 )
 
 const (
@@ -22,7 +23,7 @@ type fault struct {
 	begin func(w *world, lasts time.Duration)
 }
 
-// readoutFaults are drawn more often, since the plan is tested only by several at once.
+// readoutFaults are drawn more often, since the succession is tested only by several at once.
 var readoutFaults = []fault{
 	{"readout restart", func(w *world, lasts time.Duration) { pick(w, w.readouts...).crash(lasts/4, w.oneIn(2)) }},
 	{"readout absent", absentReadout},
@@ -44,7 +45,7 @@ var faults = append([]fault{
 	{"store retired", retireStore},
 	{"readout replaced", replaceReadout},
 	{"absent readout replaced", replaceAbsentReadout},
-	{"plan lost", losePlan},
+	{"orders lost", loseOrders},
 	{"menu switch", switchMenu},
 	{"change of leader", changeLeader},
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
@@ -213,13 +214,8 @@ func absentReadout(w *world, lasts time.Duration) {
 	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
 }
 
-// replaceReadout restarts a readout on an empty disk. That happens once at most,
-// and never to the only one, so that the plan must outlive it.
-func replaceReadout(w *world, lasts time.Duration) {
-	if m := pick(w, w.readouts...); len(w.readouts) > 1 && w.seen["readout replaced"] == 1 {
-		m.wipeReadout(lasts)
-	}
-}
+// replaceReadout restarts a readout on an empty disk.
+func replaceReadout(w *world, lasts time.Duration) { pick(w, w.readouts...).wipeReadout(lasts) }
 
 // replaceAbsentReadout brings a readout back on an empty disk before the operator makes it present.
 func replaceAbsentReadout(w *world, lasts time.Duration) {
@@ -231,18 +227,17 @@ func replaceAbsentReadout(w *world, lasts time.Duration) {
 
 func (m *machine) wipeReadout(down time.Duration) {
 	m.crash(down, true)
-	m.checker.wiped(m.readoutDisk.record)
-	m.readoutDisk = readoutDisk{}
+	m.readoutState, m.readoutDisks = succession.State{}, nil
 }
 
-// losePlan changes the menu, cuts the readouts off from control as soon as
+// loseOrders changes the menu, cuts the readouts off from control as soon as
 // they can have heard of it, and then wipes most of them or all.
-func losePlan(w *world, lasts time.Duration) {
+func loseOrders(w *world, lasts time.Duration) {
 	switchMenu(w, 0)
 	var cutOff func()
-	until, before := w.now+time.Second, len(w.readouts[0].readoutDisk.record.Plan.Settings)
+	until, before := w.now+time.Second, w.readouts[0].readoutState.Orders.Version
 	cutOff = func() {
-		if p := w.readouts[0].running; w.now < until && (p == nil || len(p.readout.edited.Settings) <= before) {
+		if p := w.readouts[0].running; w.now < until && (p == nil || p.readout.state.Orders.Version <= before) {
 			w.after(time.Millisecond, cutOff)
 			return
 		}

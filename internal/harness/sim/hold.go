@@ -9,16 +9,12 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold/book"
-	"valmont.example/kestrel/internal/readout/plan"
 )
 
 // This file mirrors readout/hold and readout/feed/generate.go.
 
-// readoutDisk is what a readout has synced.
+// readoutDisk is what a readout has synced of one run.
 type readoutDisk struct {
-	record plan.Record
-	// The rest is of one run.
-	run      uint32
 	marks    book.Marks
 	released ids.Set
 	spill    []ids.Range
@@ -28,6 +24,7 @@ type readoutDisk struct {
 type holding struct {
 	*readout
 	run       api.Run
+	disk      *readoutDisk
 	schedule  beam.Schedule
 	book      *book.Book
 	missedNs  int64 // what came before this is lost
@@ -40,10 +37,14 @@ type holding struct {
 }
 
 func (r *readout) openHolding(run api.Run) *holding {
-	h, disk := &holding{readout: r, run: run, schedule: beam.NewSchedule(run.Rate, run.Beam)}, &r.readoutDisk
-	if disk.run != run.Number {
-		*disk = readoutDisk{record: disk.record, run: run.Number, marks: book.Marks{Block: run.Block}}
+	if r.readoutDisks == nil {
+		r.readoutDisks = map[uint32]*readoutDisk{}
 	}
+	if r.readoutDisks[run.Number] == nil {
+		r.readoutDisks[run.Number] = &readoutDisk{marks: book.Marks{Block: run.Block}}
+	}
+	disk := r.readoutDisks[run.Number]
+	h := &holding{readout: r, run: run, disk: disk, schedule: beam.NewSchedule(run.Rate, run.Beam)}
 	marks := disk.marks
 	marks.Boundaries = slices.Clone(marks.Boundaries)
 	h.book = book.New(marks, disk.released.Clone(), book.Hooks{
@@ -67,10 +68,10 @@ func (r *readout) openHolding(run api.Run) *holding {
 
 func (h *holding) whileOpen(period time.Duration, do func()) {
 	h.every(period, func() bool {
-		if h.holding == h {
+		if h.holdingOf(h.run.Number) == h {
 			do()
 		}
-		return h.holding == h
+		return h.holdingOf(h.run.Number) == h
 	})
 }
 
@@ -93,17 +94,13 @@ func (h *holding) generate() {
 	for k.Head.BeamNs < h.nowNs() && !h.end() {
 		h.round()
 	}
-	if s := h.session; s != nil {
-		s.soon(s.mark)
-	}
 }
 
 func (h *holding) end() bool {
-	stop := h.view.Plan.EndBlock(h.run.Number)
+	stop := h.run.StopBlock
 	if stop == 0 || uint64(h.book.Head.BeamNs/int64(h.run.Block)) < stop {
 		return false
 	}
-	h.checker.ended(h.run.Number, stop)
 	h.book.EndAt(stop)
 	h.book.DropFrom(h.book.Head.NextID)
 	h.logf("ends run %d at block %d", h.run.Number, stop)
@@ -170,7 +167,7 @@ func (h *holding) spill() {
 	h.afterSync(func() {
 		h.spilling = false
 		for _, b := range due {
-			h.readoutDisk.spill = append(h.readoutDisk.spill, b.Range)
+			h.disk.spill = append(h.disk.spill, b.Range)
 			h.book.Spilled(b.Range, h.place(b.Range), h.nowNs())
 		}
 	})
@@ -178,7 +175,7 @@ func (h *holding) spill() {
 
 func (h *holding) afterSync(do func()) {
 	h.after(h.syncTime(), func() {
-		if h.holding == h {
+		if h.holdingOf(h.run.Number) == h {
 			do()
 		}
 	})
@@ -192,7 +189,7 @@ func (h *holding) saveJournal() {
 	h.saving = true
 	marks, released := h.book.Marks, h.book.Released.Clone()
 	h.afterSync(func() {
-		disk := &h.readoutDisk
+		disk := h.disk
 		h.saving, disk.marks, disk.released = false, marks, released
 		disk.spill = slices.DeleteFunc(disk.spill, released.Covers)
 	})

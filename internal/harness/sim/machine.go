@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -22,8 +23,9 @@ type machine struct {
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
 	destroyed                    bool
 
-	readoutDisk readoutDisk
-	storeDisk   storeDisk
+	readoutState succession.State
+	readoutDisks map[uint32]*readoutDisk // by run
+	storeDisk    storeDisk
 }
 
 // process is one start of a machine's program. Nothing scheduled in it happens once it is dead.

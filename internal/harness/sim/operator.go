@@ -150,10 +150,5 @@ func (o *operator) unfinished(s survey) string {
 	if len(s.runs) < o.runs || !s.runs[o.runs-1].Drained {
 		return "a run has not ended"
 	}
-	for _, m := range o.readouts {
-		if absent := m.readoutDisk.record.Plan.Absent; len(absent) > 0 {
-			return fmt.Sprintf("readout %d is still absent", absent[0].Readout)
-		}
-	}
 	return o.checker.untidy(s)
 }

@@ -21,8 +21,6 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a dropped slice is released", "readout/dispatch/attempts.go", "if r.Ending == wire.Durable {", "if r.Ending != wire.TooLarge {"},
 	{"a lost builder keeps its slices", "readout/dispatch/builders.go", "d.end(a)", "a.ended = true"},
 	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
-	{"dispatch past an unsettled setting", "readout/plan/keeper.go", "return settings[k.settled].FromBlock", "return math.MaxUint64"},
-	{"a setting changes in an open block", "readout/plan/edit.go", "uint64((reached+notice)/run.Block) + 1", "max(1, uint64(reached/run.Block))"},
 	{"a stale commit", "control/ledger/tasks.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
 	{"a block closes by count", "control/ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
@@ -33,19 +31,13 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a filed archive is taken for garbage", "control/ledger/sync.go", "l.looksFiled(st, id) && !l.unfile(id)", "false"},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
-	{"a takeover is put off for ever", "readout/plan/keeper.go", "(k.orderedAbsent(readout) || now", "(true || now"},
 
 	// These undo the fixes of bugs that the simulation found.
-	{"a replaced dispatcher reports blocks", "readout/plan/keeper.go", "case p.IsAbsent(i):", "case i != k.self:"},
-	{"a run ends at a stop that is not agreed", "readout/plan/plan.go", " || !p.StopAgreed {", " {"},
-	{"marks past the stop are dispatched", "readout/plan/plan.go", "return p.Run.Number == run && p.StopBlock != 0", "return false && p.StopBlock != 0"},
 	{"all weak verdicts rank alike", "format/parcel/winners.go", "case s.Weak && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
-	{"a wiped dispatcher stays silent", "readout/plan/keeper.go", "k.inquiry = k.whomToInquireOf(now)", "k.inquiry = Nobody"},
 	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
 	{"a block keeps the setting that was guessed", "control/ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
-	{"a wiped dispatcher guesses the plan", "readout/plan/copy.go", "return !k.recalling || k.givesUpOnControl(now)", "return true"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -1,249 +1,257 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/plan"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/readout/succession"
 )
 
-// This file mirrors readout/agreement.go, intake.go and grants.go.
+// leastPeriod spaces a readout's steps and calls more widely than in the product, which
+// keeps schedules short, but not so widely that the dispatcher feels held up.
+const leastPeriod = 3 * dispatch.TickEvery
 
-// view is the keeper's state at one moment, published after its record was synced.
-type view struct {
-	plan.Record
-	callees      plan.Callees
-	leading      bool
-	settledBelow uint64
-}
-
+// readout puts a succession.Node on the simulated clock, disk and network.
 type readout struct {
 	*process
-	started time.Time
-	keeper  *plan.Keeper
-	view    view
-	edited  plan.Plan
-	syncing bool     // the keeper's lock is held for an fsync
-	waiting []func() // for that lock
-	calls   []bool   // by readout: one is under way
-	nudged  []bool
-	copying bool     // a call to control is under way
-	holding *holding // nil between runs
-	session *session // nil unless it dispatches
+	started  time.Time
+	duty     *succession.Node
+	state    succession.State
+	edit     uint64
+	saving   bool
+	calls    []callState // by readout
+	links    map[*dispatch.Builder]*link
+	holdings []*holding // of state.Runs
+}
+
+type callState struct {
+	open, again bool
+	due         time.Duration
+}
+
+// link is the dispatcher's end of a builder's connection.
+type link struct {
+	readout *readout
+	socket  *socket
+	builder *dispatch.Builder
+	shift   *shift // the other end, to which messages are addressed
 }
 
 func startReadout(p *process) {
-	record, n := p.readoutDisk.record, len(p.readouts)
-	r := &readout{
-		process: p, started: p.wallClock(), view: view{Record: record, callees: plan.Nobody}, edited: record.Plan,
-		keeper: plan.NewKeeper(p.wallClock(), p.node.Index, n, p.id, record), calls: make([]bool, n), nudged: make([]bool, n),
-	}
+	n := len(p.readouts)
+	r := &readout{process: p, started: p.wallClock(), state: p.readoutState, calls: make([]callState, n), links: map[*dispatch.Builder]*link{}}
+	r.duty = succession.New(p.wallClock(), succession.Config{
+		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Boot: p.id, Buffers: r,
+		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes},
+	}, r.state)
 	p.readout = r
-	r.soon(r.followPlan)
-	r.every(100*time.Millisecond, func() bool {
-		if !r.syncing {
-			r.update(func(*plan.Keeper, time.Time) {}, func() {})
-		}
-		return true
-	})
-	r.every(200*time.Millisecond, func() bool { r.callAll(false); return true })
+	r.soon(r.takeRuns)
+	r.every(leastPeriod, func() bool { r.step(); return true })
 	r.heartbeat(0)
+	r.reportBlocks()
+}
+
+func (r *readout) step() {
+	was := r.duty.Dispatching()
+	if r.act((*succession.Node).Step); r.duty.Dispatching() && !was {
+		if r.logf("dispatches"); r.node.Index != 0 {
+			r.seen["dispatch by another readout"]++
+		}
+	}
+	for peer := range r.calls {
+		if r.now >= r.calls[peer].due {
+			r.call(peer)
+		}
+	}
+}
+
+// act calls change on the node, and then does all that has become due.
+func (r *readout) act(change func(*succession.Node, time.Time)) {
+	change(r.duty, r.wallClock())
+	if state, edit := r.duty.State(); edit != r.edit {
+		r.state, r.edit = state, edit
+		for _, run := range state.Runs {
+			r.logf("takes run %d, to block %d; ended: %v; orders %+v", run.Number, run.StopBlock, run.End != nil, state.Orders.Epoch())
+		}
+		r.soon(r.takeRuns)
+		r.save()
+	}
+	out := r.duty.Output()
+	for _, m := range out.Messages {
+		switch l := r.links[m.To]; {
+		case m.Close:
+			l.socket.hangUp()
+		case m.Setup != nil:
+			l.socket.send(func() { l.shift.adopt(m.Setup) })
+		default:
+			l.socket.send(func() { l.shift.obey(m.Assign, m.Cancel) })
+		}
+	}
+	if out.Retried > 0 {
+		r.seen["retry"]++
+	}
+	if out.CallAll {
+		for peer := range r.calls {
+			r.calls[peer].again = true
+			r.soon(func() { r.call(peer) })
+		}
+	}
+}
+
+func (r *readout) save() {
+	if r.saving {
+		return
+	}
+	r.saving = true
+	state, edit := r.state, r.edit
+	r.after(r.syncTime(), func() {
+		r.readoutState, r.saving = state, false
+		if r.duty.Saved(state, nil); edit != r.edit {
+			r.save()
+		}
+	})
 }
 
 func (r *readout) heartbeat(seen uint64) {
 	ask(r.process, func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) { return l.Orders(), nil }, func(orders *api.Orders, _ error) {
-		next := func() {
-			r.after(r.between(190*time.Millisecond, 250*time.Millisecond), func() { r.heartbeat(orders.Version) })
+		if orders.Version != seen {
+			r.act(func(n *succession.Node, now time.Time) { n.Obey(now, *orders) })
 		}
-		if orders.Version == seen {
-			next()
-			return
-		}
-		r.update(func(k *plan.Keeper, _ time.Time) { k.Obey(*orders) }, next)
+		r.after(r.between(190*time.Millisecond, 250*time.Millisecond), func() { r.heartbeat(orders.Version) })
 	})
-}
-
-func (r *readout) blockLimit(v *view) uint64 {
-	if seen := len(v.Plan.Settings); r.edited.Run.Number == v.Plan.Run.Number && len(r.edited.Settings) > seen {
-		return min(v.settledBelow, r.edited.Settings[seen].FromBlock)
-	}
-	return v.settledBelow
-}
-
-func (r *readout) locked(do func()) {
-	if r.syncing {
-		r.waiting = append(r.waiting, do)
-	} else {
-		do()
-	}
-}
-
-// update applies change to the keeper, lets it step, syncs its record and publishes the result.
-func (r *readout) update(change func(k *plan.Keeper, now time.Time), then func()) {
-	r.locked(func() {
-		k := r.keeper
-		change(k, r.wallClock())
-		k.Step(r.wallClock(), r.progress())
-		r.edited = k.Record().Plan
-		if k.ControlDue() && !r.copying {
-			r.copying = true
-			r.soon(func() { r.locked(r.callControl) })
-		}
-		v := view{Record: k.Record(), callees: k.Callees(), leading: k.Leading(), settledBelow: k.BlockLimit()}
-		if v.Promised == r.view.Promised && v.Plan.Stamp == r.view.Plan.Stamp && v.Informed == r.view.Informed {
-			if v.callees != r.view.callees || v.leading != r.view.leading || v.settledBelow != r.view.settledBelow {
-				r.publish(v)
-			}
-			then()
-			return
-		}
-		r.save(v, then)
-	})
-}
-
-func (r *readout) callControl() {
-	call, due := r.keeper.CallControl()
-	if r.copying = due; !due {
-		return
-	}
-	sent, answered := r.keeper.Record().Plan, false
-	r.after(longestFault, func() { r.checker.controlMissed = r.checker.controlMissed || !answered })
-	ask(r.process, func(l *ledger.Ledger, _ time.Time) (api.PlanCopy, error) { return l.KeepPlan(call.PlanCopy), nil }, func(kept api.PlanCopy, _ error) {
-		if answered = true; call.Plan != nil {
-			r.checker.planKept(sent)
-		}
-		r.update(func(k *plan.Keeper, _ time.Time) { r.copying = false; k.HearControl(call, kept) }, func() {})
-	})
-}
-
-func (r *readout) save(v view, then func()) {
-	r.syncing = true
-	r.after(r.syncTime(), func() {
-		r.readoutDisk.record = v.Record
-		r.soon(func() {
-			r.syncing = false
-			r.publish(v)
-			then()
-			waiting := r.waiting
-			r.waiting = nil
-			for _, do := range waiting {
-				r.locked(do)
-			}
-			r.callAll(true)
-		})
-	})
-}
-
-func (r *readout) publish(v view) {
-	r.view = v
-	r.logf("promised %x, leading %v below %d; plan %x: run %d %v, absent %v, stop %d, finished %v", v.Promised, v.leading, int64(v.settledBelow),
-		v.Plan.Stamp, v.Plan.Run.Number, v.Plan.Settings, v.Plan.Absent, v.Plan.StopBlock, v.Plan.Finished)
-	r.soon(r.followPlan)
-	r.soon(r.hostDispatcher)
-}
-
-func (r *readout) callAll(nudge bool) {
-	for i := range r.calls {
-		if r.calls[i] {
-			r.nudged[i] = r.nudged[i] || nudge
-		} else if i != r.node.Index && r.view.callees.Has(i) {
-			r.calls[i] = true
-			r.locked(func() { r.call(i) })
-		}
-	}
 }
 
 func (r *readout) call(peer int) {
-	if r.calls[peer], r.nudged[peer] = r.keeper.Callees().Has(peer), false; !r.calls[peer] {
+	c := &r.calls[peer]
+	if peer == r.node.Index || c.open {
 		return
 	}
-	sync := r.keeper.SyncFor(peer)
-	sync.Progress = r.progress()
-	serve := func(p *process, reply func(plan.Status)) { p.readout.serve(sync, reply) }
-	call(r.process, r.readouts[peer], 2*time.Second, serve, func(status plan.Status, ok bool) {
-		if !ok {
-			r.calls[peer] = false
+	message, period, due := r.duty.CallFor(r.wallClock(), peer)
+	if !due {
+		return
+	}
+	*c = callState{open: true, due: r.now + period}
+	serve := func(p *process, reply func(succession.Status)) {
+		p.readout.act(func(n *succession.Node, now time.Time) { reply(n.Answer(now, message)) })
+	}
+	call(r.process, r.readouts[peer], succession.AnswerWithin, serve, func(status succession.Status, ok bool) {
+		if c.open = false; ok {
+			r.act(func(n *succession.Node, now time.Time) { n.Hear(now, peer, status) })
+		}
+		if ok && c.again {
+			r.call(peer)
+		}
+	})
+}
+
+func (r *readout) reportBlocks() {
+	r.after(succession.ReportEvery, func() {
+		report, due := r.duty.BlockReport(r.wallClock())
+		if !due {
+			r.reportBlocks()
 			return
 		}
-		r.release(status.Progress.Run, status.Progress.Released)
-		hear := func(k *plan.Keeper, now time.Time) {
-			if k.Hear(now, peer, status); status.Blank && k.Leading() && !k.SyncFor(peer).Vouched {
-				r.seen["takeover put off"]++
-			}
+		if len(report.Blocks) > 0 || report.Ended {
+			r.logf("reports %+v", report)
 		}
-		r.update(hear, func() {
-			if r.calls[peer] = r.nudged[peer] || r.view.leading && sync.Plan == nil && status.Stamp != r.view.Plan.Stamp; r.calls[peer] {
-				r.locked(func() { r.call(peer) })
+		if len(report.Skipped) > 0 {
+			r.seen["readout skipped"]++
+		}
+		ask(r.process, func(l *ledger.Ledger, now time.Time) (uint64, error) { return l.ReportBlocks(report, now) }, func(lacking uint64, err error) {
+			if err != nil {
+				r.failf("the ledger refuses blocks: %v", err)
 			}
+			r.duty.Reported(report.Run, lacking)
+			r.reportBlocks()
 		})
 	})
 }
 
-func (r *readout) serve(sync plan.Sync, reply func(plan.Status)) {
-	r.release(sync.Progress.Run, sync.Progress.Released)
-	var status plan.Status
-	r.update(func(k *plan.Keeper, now time.Time) { status = k.Answer(now, sync) }, func() {
-		status.Progress = r.progress()
-		reply(status)
+// accept takes a builder's connection, or sends it to the dispatcher.
+func (r *readout) accept(far *socket, shift *shift) {
+	r.act(func(n *succession.Node, now time.Time) {
+		builder := n.Join(now, shift.node.Name(), shift.sliceBytes)
+		if builder == nil {
+			instead := n.Dispatcher(now)
+			far.send(func() { shift.next = instead })
+			far.close()
+			return
+		}
+		shift.link = &link{readout: r, socket: far, builder: builder, shift: shift}
+		r.links[builder] = shift.link
+		far.onClosed = func() { r.act(func(n *succession.Node, now time.Time) { n.Leave(now, builder) }) }
 	})
+}
+
+func (l *link) report(report wire.Report) {
+	l.readout.act(func(n *succession.Node, now time.Time) { n.Report(now, l.builder, report) })
+}
+
+// takeRuns holds the runs that are open, and no others.
+func (r *readout) takeRuns() {
+	var open []*holding
+	for _, run := range r.state.Runs {
+		h := r.holdingOf(run.Number)
+		if h == nil {
+			h = r.openHolding(run.Run)
+		}
+		h.run.StopBlock, open = run.StopBlock, append(open, h)
+	}
+	r.holdings = open
 }
 
 // holdingOf is the run's holding, or nil.
 func (r *readout) holdingOf(run uint32) *holding {
-	if h := r.holding; h != nil && h.run.Number == run {
-		return h
+	if i := slices.IndexFunc(r.holdings, func(h *holding) bool { return h.run.Number == run }); i >= 0 {
+		return r.holdings[i]
 	}
 	return nil
 }
 
-func (r *readout) progress() plan.Progress {
-	h := r.holding
+// Progress is part of succession.Buffers.
+func (r *readout) Progress(run uint32, fromBlock uint64, count int) succession.Progress {
+	h := r.holdingOf(run)
 	if h == nil {
-		return plan.Progress{}
+		return succession.Progress{}
 	}
-	head := h.book.Head
-	return plan.Progress{
-		Run: h.run.Number, NextID: head.NextID, BeamNs: head.BeamNs, Ended: head.Ended,
-		SpillFill: h.spillFill(), Released: h.book.Released.Clone(),
+	head, boundaries := h.book.Head, h.boundaries(fromBlock)
+	return succession.Progress{
+		NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.NextID, Ended: head.Ended,
+		FromBlock: fromBlock, Boundaries: boundaries[:min(count, len(boundaries))], Released: h.book.Released.Clone(),
+		Load: dispatch.Load{SpillFill: h.spillFill()},
 	}
 }
 
-func (r *readout) release(run uint32, durable ids.Set) {
+// Free is part of succession.Buffers.
+func (r *readout) Free(run uint32, released, _ ids.Set) {
 	if h := r.holdingOf(run); h != nil {
-		h.release(durable)
-	}
-}
-
-// followPlan holds the run that the plan names.
-func (r *readout) followPlan() {
-	if p := &r.view.Plan; !p.Active() {
-		r.holding = nil
-	} else if r.holdingOf(p.Run.Number) == nil {
-		r.holding = r.openHolding(p.Run)
+		h.release(released)
 	}
 }
 
 func (r *readout) answer(g wire.Grant) wire.Piece {
 	if g.Release.Serial != 0 {
-		durable, _, err := g.Release.Decode()
+		durable, givenUp, err := g.Release.Decode()
 		if err != nil {
 			r.failf("a release does not decode: %v", err)
 		}
-		r.release(g.Run, durable)
+		r.Free(g.Run, durable, givenUp)
 	}
-	v, h := &r.view, r.holdingOf(g.Run)
-	switch {
-	case plan.Term(g.Term) < v.Promised || g.Run < v.Plan.Run.Number || g.Run == v.Plan.Run.Number && v.Plan.Finished:
+	switch h := r.holdingOf(g.Run); {
+	case r.state.Over(g.Run):
 		r.seen["deposed grant"]++
 		return wire.Piece{Answer: wire.Deposed}
-	case h == nil || !v.Informed || !h.book.Head.Ended && h.book.Head.NextID < g.Range.End:
+	case h == nil || !r.state.Serves(g.Run, g.Range) || h.book.Head.NextID < g.Range.End:
 		return wire.Piece{Answer: wire.NotYet}
 	case h.book.Released.Overlaps(g.Range):
 		r.seen["grant of released events"]++
 		return wire.Piece{Answer: wire.Released, Released: h.book.Released.Clone()}
+	default:
+		return wire.Piece{Answer: wire.Sent, Index: h.index(g.Range)}
 	}
-	return wire.Piece{Answer: wire.Sent, Index: h.index(g.Range)}
 }

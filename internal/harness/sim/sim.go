@@ -1,7 +1,7 @@
 // Package sim runs a whole small site in one goroutine, on a simulated clock,
 // through faults that are drawn from a seed.
 //
-// Every decision is made by the product's own state machines: plan, dispatch,
+// Every decision is made by the product's own state machines: succession, dispatch,
 // book, placement, account and ledger, with the builder's and stage two's
 // functions on sheets. This package has only networks, disks and clocks, and a
 // model of each node's shell, which names the files that it mirrors and must

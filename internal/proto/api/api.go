@@ -31,7 +31,6 @@ type None struct{}
 var (
 	CallHeartbeat    = Call[Heartbeat, *Orders]{"/v1/heartbeat", ForNodes}
 	CallReportBlocks = Call[BlockReport, uint64]{"/v1/blocks/report", ForNodes}
-	CallKeepPlan     = Call[PlanCopy, PlanCopy]{"/v1/plan", ForNodes}
 	CallStoreSync    = Call[StoreSync, StoreOrders]{"/v1/stores/sync", ForNodes}
 	CallLease        = Call[LeaseRequest, *Task]{"/v1/tasks/lease", ForNodes}
 	CallRenew        = Call[Renewal, None]{"/v1/tasks/renew", ForNodes}

@@ -91,10 +91,11 @@ type RunInfo struct {
 	Complete  uint64    `json:"complete"` // of those
 	Damaged   uint64    `json:"damaged"`
 	// Drained means that the run has ended and none of its blocks is open.
-	Drained    bool      `json:"drained"`
-	LastClosed time.Time `json:"last_closed,omitzero"`
-	Totals     Totals    `json:"totals"`           // over the blocks that are not open
-	Absent     []int     `json:"absent,omitempty"` // readouts recorded absent at any time in the run
+	Drained    bool         `json:"drained"`
+	LastClosed time.Time    `json:"last_closed,omitzero"`
+	Totals     Totals       `json:"totals"`           // over the blocks that are not open
+	Absent     []int        `json:"absent,omitempty"` // readouts that some of the run was built without
+	Masks      []MaskChange `json:"masks,omitempty"`
 }
 
 // Totals are counts over blocks whose menus may differ, so streams go by name.

@@ -21,6 +21,8 @@ type StartRun struct {
 	// Partial starts without all farm nodes and stores, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
+	// Next stops the run that is being taken, and starts one like it at the same moment. Only Token counts besides.
+	Next bool `json:"next,omitempty"`
 	// Faults are for the synthetic detector.
 	Faults []scenario.BoardFault `json:"board_faults,omitempty"`
 	// Detector and Scenario are filled in by control.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -24,6 +23,8 @@ type Run struct {
 	Level    int              `json:"prescale_level"` // likewise
 	Stop     bool             `json:"stop"`           // an operator asked for the end
 	Ended    bool             `json:"ended"`          // the ledger has the range of its last block
+	// StopBlock, if set, is the block at whose start the run is to end, and the next to begin.
+	StopBlock uint64 `json:"stop_block,omitempty"`
 
 	// Faults are what the synthetic detector does to its boards.
 	Faults []scenario.BoardFault `json:"board_faults,omitempty"`
@@ -50,21 +51,21 @@ func DetectorOf(s *site.Site) (d Detector) {
 // counted from it is not moved by later steps of the wall clock.
 func (r Run) StartOn(now time.Time) time.Time { return now.Add(r.Start.Sub(now.Round(0))) }
 
-// EnoughReadouts reports whether events can be built with so many of all readouts
-// absent, of which lowest has the lowest index. Those who remain must be more than
-// half, or half with readout 0 among them, so that two groups cannot both go on.
-func EnoughReadouts(all, absent, lowest int) bool {
-	return 2*absent < all || 2*absent == all && lowest != 0
-}
-
 // Orders is all that a node has to follow. Treat it as read-only.
 type Orders struct {
-	// Version is never 0. It rises when anything below changes, and only then.
-	Version  uint64 `json:"version"`
-	Run      *Run   `json:"run,omitempty"` // the newest
-	Menu     string `json:"menu"`          // empty until a menu is put in force
-	MenuText []byte `json:"menu_text,omitempty"`
-	Level    int    `json:"prescale_level"`
+	// Version is never 0. It rises when anything below changes, and only then. See also Epoch.
+	Version uint64 `json:"version"`
+	Run     *Run   `json:"run,omitempty"` // the newest
+	// Open is the runs that have not ended, oldest first: two while one gives way to the next.
+	Open []OpenRun `json:"open,omitempty"`
+	Menu string    `json:"menu"` // empty until a menu is put in force
+	// Menus has, by version, the menu in force and those of the open runs.
+	Menus map[string]MenuText `json:"menus,omitempty"`
+	// Succession is the order in which the readouts take over as dispatcher.
+	Succession []int `json:"succession,omitempty"`
+	// Moved is the readouts that run on spare machines.
+	Moved []site.Node `json:"moved,omitempty"`
+	Level int         `json:"prescale_level"`
 	// Stores take writes. A silent store stays listed, since writers notice
 	// silence sooner than control does, and may reach what control cannot.
 	Stores []site.Node `json:"stores"`
@@ -109,6 +110,11 @@ type BlockReport struct {
 	Blocks []BlockCut `json:"blocks"`
 	Ended  bool       `json:"ended"` // the run ends once the ledger has Total blocks
 	Total  uint64     `json:"total"`
+	// Unstopped means that the dispatcher knows of no end to the run.
+	Unstopped bool  `json:"unstopped,omitempty"`
+	Front     Front `json:"front,omitzero"`
+	// Skipped is the readouts that events are being built without.
+	Skipped []int `json:"skipped,omitempty"`
 }
 
 // MaxBlockCuts is how many new blocks the ledger takes from one report.
@@ -117,21 +123,4 @@ const MaxBlockCuts = 2048
 // ReportBlocks returns the first block that the ledger lacks.
 func (c *Client) ReportBlocks(ctx context.Context, report BlockReport) (next uint64, err error) {
 	return call(ctx, c, CallReportBlocks, report, 0)
-}
-
-// PlanCopy is the readouts' plan as control keeps it. Term, and then Edit, order the copies.
-type PlanCopy struct {
-	Term uint64          `json:"term"`
-	Edit uint64          `json:"edit"`
-	Plan json.RawMessage `json:"plan,omitempty"` // without its menus; control does not read it
-	// Menus has the versions that the plan names. Only control fills in their texts.
-	Menus map[string][]byte `json:"menus,omitempty"`
-	// Ended comes with the copy in full: the newest run that has ended, which the copy may not know.
-	Ended uint32 `json:"ended,omitempty"`
-}
-
-// KeepPlan has control keep a copy unless it has a newer one, and returns the Term
-// and Edit of the one that it keeps. A copy with no Plan asks for that one in full.
-func (c *Client) KeepPlan(ctx context.Context, offered PlanCopy) (PlanCopy, error) {
-	return call(ctx, c, CallKeepPlan, offered, 0)
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // Version is the protocol's version. Both ends must have the same.
-const Version = 1
+const Version = 2
 
 // MaxFrameBytes bounds a frame's body.
 const MaxFrameBytes = 16 << 20
@@ -35,14 +35,15 @@ const (
 	KindHello    Kind = iota + 1 // first on every connection
 	KindGrant                    // builder to readout
 	KindPiece                    // readout to builder
-	KindPlan                     // dispatcher to builder
+	KindSetup                    // dispatcher to builder
 	KindAssign                   // dispatcher to builder
 	KindCancel                   // dispatcher to builder
-	KindRedirect                 // a readout that does not dispatch names the one that does
+	KindRedirect                 // a readout that does not dispatch gives the site.Node to try
 	KindPing                     // builder to dispatcher, and back
 	KindReport                   // builder to dispatcher
-	KindSync                     // dispatcher to readout
+	KindCall                     // dispatcher to readout
 	KindStatus                   // readout to dispatcher
+	KindRefuse                   // builder to dispatcher: the version of a menu that it cannot run
 )
 
 // Purpose says what a connection to a readout is for.
@@ -52,7 +53,7 @@ type Purpose string
 const (
 	ForGrants Purpose = "grants"
 	ForSlices Purpose = "slices"
-	ForPlans  Purpose = "plans"
+	ForCalls  Purpose = "calls"
 )
 
 // Hello opens a connection.

@@ -122,7 +122,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		}
 	}
 	a.Range = ids.Range{First: r.First, End: r.First + min(r.Len(), size)}
-	return a, !r.Empty() && block < d.blockLimit
+	return a, !r.Empty()
 }
 
 func (d *Dispatcher) give(now time.Duration, b *Builder, from queue, assign wire.Assign) Order {

@@ -71,7 +71,6 @@ type Dispatcher struct {
 	givenUp  ids.Set // named as dead time, and not yet released
 	// The queues: IDs that were never given out, those that were, and dead time that is still to be recorded.
 	fresh, again, dead ids.Set
-	blockLimit         uint64
 
 	attempts map[uint64]*attempt
 	order    []*attempt // by number, with ended ones until the next Tick
@@ -93,16 +92,13 @@ func New(c Config) *Dispatcher {
 		c.Stamp = func(_, _ uint64) Stamp { return Stamp{Until: math.MaxUint64} }
 	}
 	return &Dispatcher{
-		config: c, timing: c.Timing, blockLimit: math.MaxUint64,
+		config: c, timing: c.Timing,
 		sizer:    sizer{sliceBytes: SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
 		hedges:   hedges{budget: hedgeBurst},
 		memory:   memory{readouts: make([]readoutLoad, c.Readouts), stuckFrom: math.MaxUint64},
 		attempts: map[uint64]*attempt{},
 	}
 }
-
-// Allow lets the blocks below limit be given out: those whose menu and level are settled.
-func (d *Dispatcher) Allow(limit uint64) { d.blockLimit = limit }
 
 // Tick runs the timers: it takes back late slices, moves on the ladder, and appends
 // to orders the cancelling of attempts whose slices are durable already.

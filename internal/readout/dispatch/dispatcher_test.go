@@ -34,7 +34,6 @@ func newBench(builders int) *bench {
 		beam:       true, hung: map[*Builder]bool{}, stalled: map[*Builder]bool{}, takes: map[*Builder]time.Duration{},
 		drops: map[*Builder]bool{},
 	}
-	b.Allow(math.MaxUint64)
 	for range builders {
 		b.all = append(b.all, b.Join("farm", 28<<20))
 	}
@@ -91,15 +90,9 @@ func (b *bench) worstLag(d time.Duration) (worst time.Duration) {
 	return worst
 }
 
-func TestSlicesNeverCrossABlockOrAnUnsettledSetting(t *testing.T) {
+func TestSlicesNeverCrossABlock(t *testing.T) {
 	b := newBench(3)
-	b.Allow(2)
-	b.run(2500 * ms)
-	if !slices.Equal(b.released, ids.Set{{End: 2000}}) {
-		t.Fatalf("released %v with blocks 0 and 1 allowed", b.released)
-	}
-	b.Allow(math.MaxUint64)
-	b.run(time.Second)
+	b.run(3500 * ms)
 	for _, o := range b.given {
 		if o.Range.First/1000 != o.Block || (o.Range.End-1)/1000 != o.Block {
 			t.Errorf("%v was given out as part of block %d", o.Range, o.Block)

@@ -1,7 +1,6 @@
 package dispatchtest
 
 import (
-	"math"
 	"strconv"
 	"time"
 
@@ -70,7 +69,6 @@ func NewRun(c Config, beam Beam) *Run {
 		Beam: beam, records: make([]*dispatch.Builder, c.Builders), numbers: map[*dispatch.Builder]int{},
 		Dispatcher: dispatch.New(dispatch.Config{Timing: Timing, Readouts: Readouts, EventBytes: c.EventBytes}),
 	}
-	r.Dispatcher.Allow(math.MaxUint64)
 	r.Farm = &Farm{} // time zero, while the builders join
 	r.Farm = NewFarm(c, (*directLink)(r))
 	return r

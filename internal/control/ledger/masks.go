@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// MaskBoards takes boards out of a detector of so many, or puts them back. The ID from which
+// that holds is recorded here before any dispatcher hears of it, so none can choose an earlier one.
+func (l *Ledger) MaskBoards(who string, request api.MaskBoards, boards int, now time.Time) (api.Mask, error) {
+	l.now = now
+	if i := slices.IndexFunc(request.Boards, func(board int) bool { return board < 0 || board >= boards }); i >= 0 {
+		return api.Mask{}, api.ErrInvalid.With("there is no board %d; the detector has boards 0 to %d", request.Boards[i], boards-1)
+	}
+	named, action := parcel.SetOf(request.Boards...), "board mask"
+	masked := l.head.Masked.Union(named)
+	if !request.Masked {
+		masked, action = l.head.Masked.Minus(named), "board unmask"
+	}
+	switch {
+	case masked == l.head.Masked:
+		return l.mask(), nil
+	case parcel.SetBelow(boards).Minus(masked).Empty():
+		return api.Mask{}, api.ErrConflict.With("that would mask every board of the detector")
+	}
+	l.head.Masked = masked
+	l.saveHead()
+	for _, r := range l.openRuns() {
+		change := api.MaskChange{Boards: masked}
+		if beamTime, nextID := l.ahead(r, l.notice()); beamTime > 0 {
+			change.FromID = nextID
+		}
+		if len(r.Schedule.Masks) > 0 {
+			change.FromID = max(change.FromID, r.Schedule.Masks[len(r.Schedule.Masks)-1].FromID)
+		}
+		r.Schedule.Masks = append(slices.Clip(r.Schedule.Masks), change)
+		l.saveRun(r)
+	}
+	mask := l.mask()
+	l.record(who, action, fmt.Sprintf("boards %v, %s", named, mask.Since()))
+	l.reviseOrders()
+	return mask, nil
+}
+
+func (l *Ledger) mask() api.Mask {
+	mask := api.Mask{Boards: l.head.Masked}
+	if open := l.openRuns(); len(open) > 0 {
+		mask.Run = open[0].Number
+		if masks := open[0].Schedule.Masks; len(masks) > 0 {
+			mask.FromID = masks[len(masks)-1].FromID
+		}
+	}
+	return mask
+}
+
+// firstSchedule is that of a new run.
+func (l *Ledger) firstSchedule() (s api.Schedule) {
+	if !l.head.Masked.Empty() {
+		s.Masks = []api.MaskChange{{Boards: l.head.Masked}}
+	}
+	return s
+}

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// CallMaskBoards is described at Client.MaskBoards.
+var CallMaskBoards = Call[MaskBoards, Mask]{"/v1/boards/mask", ForOperators}
+
+// MaskBoards names boards to take out of the detector, or to put back.
+type MaskBoards struct {
+	Boards []int `json:"boards"`
+	Masked bool  `json:"masked"`
+}
+
+// Mask is all the boards that are masked, and since when.
+type Mask struct {
+	Boards parcel.Set `json:"masked"`
+	Run    uint32     `json:"run"` // 0 if none is being taken
+	FromID uint64     `json:"from_id"`
+}
+
+// Since says in words where the mask begins.
+func (m Mask) Since() string {
+	if m.Run == 0 {
+		return "from the next run on"
+	}
+	return fmt.Sprintf("from ID %d of run %d on", m.FromID, m.Run)
+}
+
+// MaskBoards changes the mask, from an ID that the beam is about to reach. It holds in later runs too.
+func (c *Client) MaskBoards(ctx context.Context, request MaskBoards) (Mask, error) {
+	return call(ctx, c, CallMaskBoards, request, 0)
+}

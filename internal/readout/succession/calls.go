@@ -1,0 +1,148 @@
+package succession
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/dispatch"
+)
+
+// Progress is how far one readout has got in a run.
+type Progress struct {
+	// The events before BeamNs are those below NextID. Those from Filled on have no fragment here.
+	NextID uint64 `json:"next_id"`
+	BeamNs int64  `json:"beam_ns"`
+	Filled uint64 `json:"filled"`
+	Ended  bool   `json:"ended,omitempty"`
+	// Boundaries is the first IDs of some blocks, from FromBlock on.
+	FromBlock  uint64        `json:"from_block"`
+	Boundaries []uint64      `json:"boundaries,omitempty"`
+	Released   ids.Set       `json:"released,omitempty"`
+	Load       dispatch.Load `json:"load"`
+}
+
+func (p *Progress) boundary(block uint64) (first uint64, known bool) {
+	if block < p.FromBlock || block-p.FromBlock >= uint64(len(p.Boundaries)) {
+		return 0, false
+	}
+	return p.Boundaries[block-p.FromBlock], true
+}
+
+// RunID tells a run from one that got its number from another ledger.
+type RunID struct {
+	Number  uint32 `json:"run"`
+	StartNs int64  `json:"start_ns"`
+}
+
+func (r *Run) id() RunID { return RunID{r.Number, r.Start.UnixNano()} }
+
+// Call is a dispatcher's message to a readout, sent on a timer and on any news.
+type Call struct {
+	From  int       `json:"from"`
+	Epoch api.Epoch `json:"epoch"`
+	// Orders is attached if the readout is known to have older ones.
+	Orders *api.Orders `json:"orders,omitempty"`
+	Runs   []RunCall   `json:"runs"`
+}
+
+// RunCall is the part of a Call that is about one run.
+type RunCall struct {
+	RunID
+	StopBlock uint64  `json:"stop_block,omitempty"`
+	Released  ids.Set `json:"released,omitempty"`
+	GivenUp   ids.Set `json:"given_up,omitempty"`
+	// The answer is to have at most Count boundaries, from that of FromBlock.
+	FromBlock uint64 `json:"from_block"`
+	Count     int    `json:"count"`
+}
+
+// Status answers a Call.
+type Status struct {
+	Epoch api.Epoch `json:"epoch"`
+	// Orders is attached if the caller has older ones.
+	Orders *api.Orders `json:"orders,omitempty"`
+	// Dispatcher is the one that this readout follows, which last called it Quiet ago.
+	Dispatcher int           `json:"dispatcher"`
+	Quiet      time.Duration `json:"quiet_ns"`
+	Runs       []RunStatus   `json:"runs"`
+}
+
+// RunStatus is the part of a Status that is about one run.
+type RunStatus struct {
+	RunID
+	Progress
+	StopBlock uint64 `json:"stop_block,omitempty"`
+	// Synced means that the run's end is on the readout's disk, or that the disk takes no writes.
+	Synced bool `json:"synced,omitempty"`
+}
+
+// Answer takes a dispatcher's call.
+func (n *Node) Answer(now time.Time, call Call) Status {
+	n.adopt(now, call.Orders)
+	if n.place(call.From) >= 0 && (!n.before(n.caller, call.From) || n.Dispatcher(now) != n.caller) {
+		n.caller, n.calledAt = call.From, now
+	}
+	if n.before(call.From, n.Self) {
+		n.ledAt = now
+		n.takeTurn(now)
+	}
+	status := Status{Epoch: n.state.Orders.Epoch(), Dispatcher: n.caller, Quiet: now.Sub(n.calledAt)}
+	if status.Epoch.After(call.Epoch) {
+		status.Orders = new(n.state.Orders)
+	}
+	for _, about := range call.Runs {
+		if r := n.state.run(about.Number); r != nil && r.id() == about.RunID {
+			n.Buffers.Free(r.Number, about.Released, about.GivenUp)
+			n.stopAt(r.Number, about.StopBlock)
+			status.Runs = append(status.Runs, n.statusOf(r.Number, about.FromBlock, about.Count))
+		}
+	}
+	return status
+}
+
+func (n *Node) statusOf(run uint32, fromBlock uint64, count int) RunStatus {
+	r, synced := n.state.run(run), n.synced.run(run)
+	s := RunStatus{RunID: r.id(), Progress: n.Buffers.Progress(run, fromBlock, count), StopBlock: r.StopBlock}
+	if n.unsaved { // which raises an alarm; the ledger also asks the stores where a run ends
+		synced = r
+	}
+	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
+	return s
+}
+
+// CallFor is the call to make to another readout now, and how long to wait before
+// the next, unless Output says otherwise. There is none unless this readout dispatches.
+func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duration, due bool) {
+	l := n.lead
+	if l == nil {
+		return call, 0, false
+	}
+	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch()}
+	if p := &l.peers[readout]; p.answered && call.Epoch.After(p.epoch) {
+		call.Orders = new(n.state.Orders)
+	}
+	count, next := fewBoundaries, n.slowPeriod()
+	if l.isWitness(now, readout) {
+		count, next = manyBoundaries, n.Dispatch.Timing.Gather/3
+	} else if n.place(readout) < nextInLine {
+		next = callEvery
+	}
+	for _, t := range l.runs {
+		call.Runs = append(call.Runs, RunCall{
+			RunID: t.id, StopBlock: t.run().StopBlock, Released: t.released, GivenUp: l.session.givenUp(t), FromBlock: t.vote.wanted(), Count: count,
+		})
+	}
+	return call, next, true
+}
+
+// Hear takes a readout's answer to a call.
+func (n *Node) Hear(now time.Time, readout int, status Status) {
+	n.adopt(now, status.Orders)
+	if led := now.Add(-status.Quiet); n.before(status.Dispatcher, n.Self) && led.After(n.ledAt) {
+		n.ledAt, n.caller, n.calledAt = led, status.Dispatcher, led
+	}
+	if n.takeTurn(now); n.lead != nil {
+		n.lead.hear(now, readout, status)
+	}
+}

@@ -1,0 +1,235 @@
+package succession
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// stopNotice is how far ahead of the beam a stop is set, so that all readouts hear of it in time.
+const stopNotice = 300 * time.Millisecond
+
+// lead is what a readout knows while it dispatches. None of it needs to last.
+type lead struct {
+	node    *Node
+	peers   []peer     // by readout, this one included
+	runs    []*tracker // those of the node's state
+	session *session
+}
+
+// tracker follows one run on all readouts.
+type tracker struct {
+	node     *Node
+	id       RunID
+	start    time.Time // on the monotonic clock
+	vote     vote
+	released ids.Set
+	readouts []follower
+	ballots  []*ballot // scratch
+	rate     meter
+	report   reporter
+}
+
+// follower is one readout's part in a run.
+type follower struct {
+	ballot
+	heard  bool
+	synced bool
+	moved  time.Time // when its beam time was last seen to change
+}
+
+func newLead(n *Node, now time.Time) *lead {
+	l := &lead{node: n, peers: make([]peer, len(n.Readouts))}
+	for i := range l.peers {
+		if l.peers[i].heard = now; n.before(i, n.Self) {
+			l.peers[i].heard = n.ledAt
+		}
+	}
+	l.session = newSession(l)
+	l.track(now)
+	return l
+}
+
+func (t *tracker) run() *Run { return t.node.state.run(t.id.Number) }
+
+// drained reports whether the run has ended, and all of it is released.
+func (t *tracker) drained() bool {
+	all := ids.Range{End: t.vote.nextID}
+	if t.vote.ended {
+		all.First = t.vote.boundaries[0]
+	}
+	return t.vote.ended && t.released.Covers(all)
+}
+
+// release adds IDs that are durable. The set may be in messages, so it is copied.
+func (t *tracker) release(durable ids.Set) {
+	if fresh := durable.Minus(t.released); len(fresh) > 0 {
+		t.released = t.released.Clone()
+		t.released.AddSet(fresh)
+	}
+}
+
+func (l *lead) tracker(id RunID) *tracker {
+	if i := slices.IndexFunc(l.runs, func(t *tracker) bool { return t.id == id }); i >= 0 {
+		return l.runs[i]
+	}
+	return nil
+}
+
+// track keeps a tracker for each open run.
+func (l *lead) track(now time.Time) {
+	n := l.node
+	if slices.EqualFunc(l.runs, n.state.Runs, func(t *tracker, r Run) bool { return t.id == r.id() }) {
+		return
+	}
+	var runs []*tracker
+	for _, r := range n.state.Runs {
+		t := l.tracker(r.id())
+		if t == nil {
+			t = &tracker{node: n, id: r.id(), start: r.StartOn(now), vote: vote{block: r.Block}, readouts: make([]follower, len(l.peers))}
+			for i := range t.readouts {
+				t.readouts[i].moved = now
+			}
+		}
+		runs = append(runs, t)
+	}
+	l.runs = runs
+	if s := l.session; s.run != nil && !slices.Contains(runs, s.run) {
+		l.restartSession()
+	}
+}
+
+func (l *lead) restartSession() {
+	l.session.end()
+	l.session = newSession(l)
+}
+
+func (l *lead) hear(now time.Time, readout int, status Status) {
+	p := &l.peers[readout]
+	if !p.answered && l.node.state.Orders.Epoch().After(status.Epoch) {
+		l.node.out.CallAll = true
+	}
+	p.answered, p.heard, p.epoch = true, now, status.Epoch
+	for _, t := range l.runs {
+		s := RunStatus{RunID: t.id}
+		if i := slices.IndexFunc(status.Runs, func(s RunStatus) bool { return s.RunID == t.id }); i >= 0 {
+			s = status.Runs[i]
+		}
+		l.observe(now, t, readout, s)
+	}
+	l.advance(now)
+}
+
+func (l *lead) observe(now time.Time, t *tracker, readout int, s RunStatus) {
+	f := &t.readouts[readout]
+	if s.BeamNs != f.BeamNs {
+		f.moved = now
+	}
+	f.Progress, f.heard, f.synced = s.Progress, true, s.Synced
+	t.release(s.Released)
+	l.node.stopAt(t.id.Number, s.StopBlock)
+}
+
+func (l *lead) step(now time.Time) {
+	l.judgePeers(now)
+	l.advance(now)
+	l.session.tick(now)
+	for _, t := range l.runs {
+		l.node.Buffers.Free(t.id.Number, t.released, l.session.givenUp(t))
+	}
+}
+
+// advance takes this readout's own progress, counts the votes, and passes the outcome on.
+func (l *lead) advance(now time.Time) {
+	n := l.node
+	l.peers[n.Self].answered, l.peers[n.Self].heard = true, now
+	for _, t := range l.runs {
+		l.observe(now, t, n.Self, n.statusOf(t.id.Number, t.vote.wanted(), manyBoundaries))
+		l.chooseStop(now, t)
+		if !l.count(now, t) {
+			t.vote, t.report = vote{block: t.vote.block}, reporter{}
+			if n.out.CallAll = true; t == l.session.run {
+				l.restartSession()
+			}
+		}
+		t.rate.observe(now, t.vote.nextID)
+	}
+	var due *tracker // runs are given out in turn, and the next waits in the readouts' memory
+	if i := slices.IndexFunc(l.runs, func(t *tracker) bool { return !t.drained() }); i >= 0 {
+		due = l.runs[i]
+	}
+	if l.session.run != nil && l.session.run != due {
+		n.out.CallAll = true
+		l.restartSession()
+	}
+	l.session.follow(now, due)
+}
+
+// count moves a run's vote on. It reports false if the vote has gone too far,
+// as when this readout heard late of a stop, and must be held again.
+func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
+	t.ballots = t.ballots[:0]
+	awaited, ended, stop := false, false, t.run().StopBlock
+	for i := range t.readouts {
+		f := &t.readouts[i]
+		f.live = !f.Ended && !l.skipped(i) && now.Sub(f.moved) <= l.stuckAfter()
+		awaited, ended = awaited || !f.Ended && !l.skipped(i), ended || f.Ended
+		if f.live || f.NextID > 0 || f.BeamNs > 0 {
+			t.ballots = append(t.ballots, &f.ballot)
+		}
+	}
+	if ended && !awaited {
+		return t.vote.end(slices.DeleteFunc(t.ballots, func(b *ballot) bool { return !b.Ended }))
+	}
+	t.vote.count(t.ballots, stop)
+	return t.vote.ended || stop == 0 || t.vote.beamNs <= int64(stop)*int64(t.vote.block)
+}
+
+// chooseStop turns control's order to stop into a block that no readout has reached.
+// It first hears the others, since an earlier dispatcher may have chosen one.
+func (l *lead) chooseStop(now time.Time, t *tracker) {
+	asked := l.node.ordered(t.id.Number)
+	if !asked.Stop || t.run().StopBlock != 0 {
+		return
+	}
+	var reached time.Duration
+	if !asked.External {
+		reached = max(0, now.Sub(t.start))
+	}
+	for i := range t.readouts {
+		if !t.readouts[i].heard && !l.silent(now, i) {
+			return
+		}
+		reached = max(reached, time.Duration(t.readouts[i].BeamNs))
+	}
+	if reached < time.Duration(asked.StopBlock)*asked.Block {
+		l.node.stopAt(asked.Number, asked.StopBlock)
+	} else {
+		l.node.stopAt(asked.Number, uint64((reached+stopNotice)/asked.Block)+1)
+	}
+}
+
+// ordered is control's word on an open run.
+func (n *Node) ordered(run uint32) *api.OpenRun {
+	open := n.state.Orders.Open
+	return &open[slices.IndexFunc(open, func(r api.OpenRun) bool { return r.Number == run })]
+}
+
+// meter measures how fast IDs come.
+type meter struct {
+	since  time.Time
+	nextID uint64
+	perS   float64
+}
+
+func (m *meter) observe(now time.Time, nextID uint64) {
+	const window = 500 * time.Millisecond
+	switch took := now.Sub(m.since); {
+	case m.nextID == 0 || nextID < m.nextID:
+		m.since, m.nextID = now, nextID
+	case took >= window:
+		*m = meter{now, nextID, float64(nextID-m.nextID) / took.Seconds()}
+	}
+}

@@ -1,0 +1,189 @@
+package succession
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	// A stuck readout is waited for until another's spill or memory is this full.
+	spillPressed  = 0.8
+	memoryPressed = 0.75
+	// witnesses is how many other readouts are asked for their marks as they come.
+	witnesses = 2
+)
+
+// peer is what a dispatcher knows of a readout, whatever the run.
+type peer struct {
+	answered bool
+	heard    time.Time
+	epoch    api.Epoch
+	// givenUp means that it was stuck until waiting would have lost events, and has not caught up since.
+	givenUp bool
+}
+
+// stuckAfter is how long a readout may be away at no cost.
+func (l *lead) stuckAfter() time.Duration {
+	return max(l.node.Dispatch.Timing.Buffer/2, l.node.slowPeriod()*5/2)
+}
+
+func (l *lead) silent(now time.Time, readout int) bool {
+	return now.Sub(l.peers[readout].heard) > l.stuckAfter()
+}
+
+// behind reports whether a readout's marks are far behind the run's.
+func (l *lead) behind(t *tracker, readout int) bool {
+	return time.Duration(t.vote.beamNs-t.readouts[readout].BeamNs) > l.stuckAfter()
+}
+
+// stuck reports whether a readout holds up a run. Marks go on while there is no beam.
+func (l *lead) stuck(now time.Time, t *tracker, readout int) bool {
+	f := &t.readouts[readout]
+	return l.silent(now, readout) || !f.Ended && now.Sub(f.moved) > l.stuckAfter() && f.BeamNs < t.vote.beamNs
+}
+
+// skipped reports whether a readout is not waited for.
+func (l *lead) skipped(readout int) bool {
+	return l.peers[readout].givenUp || slices.Contains(l.node.state.Orders.Absent, readout)
+}
+
+// watchAnew forgets the others' silence, which this readout may itself have caused.
+func (l *lead) watchAnew(now time.Time) {
+	for i := range l.peers {
+		l.peers[i].heard = now
+		for _, t := range l.runs {
+			t.readouts[i].moved = now
+		}
+	}
+}
+
+// rejoined is for when a builder comes to a dispatcher that had none. It may have
+// been cut off, so those later in line get time to answer. Those before it have lost that builder too.
+func (l *lead) rejoined(now time.Time) {
+	for i := range l.peers {
+		if p := &l.peers[i]; !l.node.before(i, l.node.Self) && !p.givenUp {
+			p.heard = now
+		}
+	}
+}
+
+// judgePeers gives up on stuck readouts when waiting is about to lose events, and takes back those that have caught up.
+func (l *lead) judgePeers(now time.Time) {
+	t := l.session.run
+	mustGoOn := t != nil && l.pressed(now) && !l.outnumbered(now, t)
+	for i := range l.peers {
+		switch p := &l.peers[i]; {
+		case t == nil:
+			p.givenUp = p.givenUp && l.silent(now, i)
+		case !l.stuck(now, t, i):
+			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || !p.answered)
+		case !p.givenUp && len(l.session.builders) > 0:
+			p.givenUp = mustGoOn || l.masked(t, i)
+		}
+	}
+}
+
+func (l *lead) pressed(now time.Time) bool {
+	for _, t := range l.runs {
+		for i := range t.readouts {
+			load := t.readouts[i].Load
+			if (load.SpillFill >= spillPressed || load.MemoryFill >= memoryPressed) && !l.stuck(now, t, i) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// outnumbered reports whether this readout hears fewer than half of those that count. It is then
+// likely the one that is cut off, and must not decide that events are lost: the rest may be building them.
+func (l *lead) outnumbered(now time.Time, t *tracker) bool {
+	balance := 0
+	for i := range l.peers {
+		switch {
+		case l.skipped(i) && l.silent(now, i) || l.masked(t, i):
+		case l.silent(now, i):
+			balance--
+		default:
+			balance++
+		}
+	}
+	return balance < 0
+}
+
+// masked reports whether all of a readout's boards are masked, or soon will be.
+func (l *lead) masked(t *tracker, readout int) bool {
+	return allMasked(l.node.Readouts[readout], l.node.ordered(t.id.Number).LastMask())
+}
+
+func allMasked(readout site.Node, masked parcel.Set) bool {
+	for board := range readout.Boards {
+		if !masked.Has(readout.FirstBoard + board) {
+			return false
+		}
+	}
+	return true
+}
+
+// isWitness reports whether a readout is one of the first in line whose marks are coming.
+func (l *lead) isWitness(now time.Time, readout int) bool {
+	t, found := l.session.run, 0
+	if t == nil || t.vote.ended || now.Before(t.start.Add(-2*callEvery)) {
+		return false
+	}
+	for _, i := range l.node.line {
+		if i == l.node.Self || l.skipped(i) || l.stuck(now, t, i) || t.readouts[i].Ended {
+			continue
+		}
+		if found++; i == readout || found == witnesses {
+			return i == readout
+		}
+	}
+	return false
+}
+
+// Health is what a readout has to tell control's alarms.
+type Health struct {
+	Dispatching bool
+	// Uncalled is how long no dispatcher has called, unless this readout is one.
+	Uncalled time.Duration
+	// Unsaved means that its state cannot be written, and OrdersRefused that control's are of an older run.
+	Unsaved, OrdersRefused bool
+
+	// The rest comes from a dispatcher. Events wait for the Awaited readouts, and are built without the Skipped.
+	Awaited, Skipped, OutOfStep []int
+	// Rate is the beam's, in events a second.
+	Rate float64
+}
+
+// Health tells how this readout and, if it dispatches, the others are doing.
+func (n *Node) Health(now time.Time) Health {
+	h := Health{Dispatching: n.lead != nil, Unsaved: n.unsaved, OrdersRefused: n.refused}
+	l := n.lead
+	if l == nil {
+		h.Uncalled = now.Sub(n.calledAt)
+		return h
+	}
+	t := l.session.run
+	if t == nil {
+		return h
+	}
+	h.Rate = t.rate.perS
+	for i := range l.peers {
+		switch f := &t.readouts[i]; {
+		case l.skipped(i) || f.Ended && l.behind(t, i):
+			if !l.masked(t, i) {
+				h.Skipped = append(h.Skipped, i)
+			}
+		case l.stuck(now, t, i):
+			h.Awaited = append(h.Awaited, i)
+		case f.outvoted:
+			h.OutOfStep = append(h.OutOfStep, i)
+		}
+	}
+	return h
+}
