@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 func init() { commands = append(commands, newExportCommand) }
@@ -20,8 +21,8 @@ func newExportCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export",
 		Short: "Write a run's saved events as ROOT, Parquet or raw files",
-		Long: `Write one file for each closed block. ROOT and Parquet files have reconstructed
-objects, lines fired, menu version and prescales. Raw files have the events'
+		Long: `Write a file for each closed block, or join blocks into files of a chosen size. ROOT and
+Parquet files have reconstructed objects, lines fired, menu version and weights. Raw files have the events'
 bytes, and can be replayed.
 
 A file appears only when it is whole. Run the command again to resume.`,
@@ -47,6 +48,9 @@ A file appears only when it is whole. Run the command again to resume.`,
 	flags.StringVarP(&c.Dir, "out", "o", "export", "`folder` for the files")
 	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce, "blocks to export at a time")
+	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")
+	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files")
+	flags.TextVar((*yamlfile.Bytes)(&c.FileBytes), "file-size", yamlfile.Bytes(0), "join blocks into files of about this `size` before compression, such as 2GB")
 	cobra.CheckErr(cmd.MarkFlagDirname("out"))
 	return cmd
 }
@@ -56,7 +60,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	var printed error
 	c.Progress = func(f export.File) {
 		if f.State != api.Open {
-			done++
+			done += f.Blocks
 		}
 		switch {
 		case o.json:
@@ -68,7 +72,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 		case f.Path != "":
 			notice(cmd, "[%d/%d] %s: %s, %.1f MB", done, f.Of, f.Path, english.Plural(int(f.Events), "event", ""), float64(f.Bytes)/1e6)
 			for _, path := range f.More {
-				notice(cmd, "block %d has another menu or level too; those of its events are in %s", f.Block, path)
+				notice(cmd, "block %d has another setting too; those of its events are in %s", f.Block, path)
 			}
 		}
 	}
@@ -76,7 +80,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	if err = errors.Join(err, printed); err != nil {
 		return err
 	}
-	notice(cmd, "Wrote %d events in %d files to %s; %d files were there already.", result.Events, result.Written, c.Dir, result.Resumed)
+	notice(cmd, "Wrote %d events in %d files to %s; %d blocks were there already.", result.Events, result.Written, c.Dir, result.Resumed)
 	if len(result.Damaged) > 0 {
 		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
 	}

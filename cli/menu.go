@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
@@ -64,7 +65,19 @@ func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, er
 	case found.Version != "":
 		return menu.ParseStored(found.Version, found.Text)
 	}
-	return menu.Parse(argument, found.Text)
+	return parseNewMenu(argument, found.Text)
+}
+
+// parseNewMenu also refuses names that export could not tell apart.
+func parseNewMenu(name string, text []byte) (*menu.Menu, error) {
+	m, err := menu.Parse(name, text)
+	if err != nil {
+		return nil, err
+	}
+	if err := export.CheckNames(m); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return m, nil
 }
 
 func newMenuCheckCommand(o *options) *cobra.Command {

@@ -48,7 +48,10 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			if rate > 0 && report.Unbiased {
 				report.Rate = rate
 			}
-			return o.say(cmd, report, "%s", report)
+			if err := o.say(cmd, report, "%s", report); err != nil || report.Panics == 0 {
+				return err
+			}
+			return fmt.Errorf("algorithms failed on %d of the %d events; the first: %s", report.Panics, report.Events, report.FirstPanic)
 		},
 	}
 	flags := cmd.Flags()

@@ -70,9 +70,6 @@ func (r *Reader) Close() {
 	r.Stores.Close()
 }
 
-// Boards is the number of fragments in a whole event.
-func (r *Reader) Boards() int { return r.Site.Boards() }
-
 // findStores asks control for the stores, since some may have joined that the site file lacks.
 func (r *Reader) findStores(ctx context.Context) error {
 	nodes, err := r.Ledger.Stores(ctx)

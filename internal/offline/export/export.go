@@ -1,25 +1,18 @@
-// Package export writes closed blocks as files for physicists, one file for each
-// block, or for each share of one. A file appears whole or not at all, and a closed block never changes,
+// Package export writes closed blocks as files for physicists, a file for each block or for
+// several in a row. A file appears whole or not at all, and a closed block never changes,
 // so an export resumes by skipping the files that are there.
 package export
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -46,6 +39,12 @@ type Config struct {
 	Stream string    // see archive.Share.InStream
 	Format Format
 	Dir    string
+	// Columns chooses a table's columns by patterns, as in path.Match. None means all.
+	Columns []string
+	// AlsoMenus are stored menus whose columns a table is to have besides those of the run's.
+	AlsoMenus []string
+	// FileBytes, unless 0, joins blocks into tables of about this size before compression.
+	FileBytes int64
 	// Follow waits for blocks to close, until the chosen ones or the run are done.
 	Follow  bool
 	Workers int // blocks at a time
@@ -54,13 +53,14 @@ type Config struct {
 	Progress func(File)
 }
 
-// File is the state of one block's export.
+// File is the state of one block's export, or of several in one file.
 type File struct {
 	Run     uint32         `json:"run"`
 	Block   uint64         `json:"block"`
+	Blocks  uint64         `json:"blocks"` // from Block on
 	State   api.BlockState `json:"state"`
 	Path    string         `json:"file,omitempty"`       // none while the block is open, or destroyed
-	More    []string       `json:"more_files,omitempty"` // for the block's shares after the first
+	More    []string       `json:"more_files,omitempty"` // raw files of the block's settings after the first
 	Resumed bool           `json:"resumed,omitempty"`    // the file was there already
 	Events  uint64         `json:"events"`               // written now
 	Bytes   int64          `json:"bytes"`
@@ -69,19 +69,28 @@ type File struct {
 
 // Result sums up an export. The sets hold block numbers.
 type Result struct {
-	Written, Resumed, Events uint64
+	Written, Resumed, Events uint64 // files written, blocks that were there already, events written
 	Open, Damaged, Destroyed ids.Set
 	Live                     bool // the run may yet add chosen blocks
 }
 
 // Run exports the chosen blocks that are closed.
-func Run(ctx context.Context, c Config) (Result, error) {
-	e := exporter{Config: c}
+func Run(ctx context.Context, c Config) (_ Result, err error) {
+	e := exporter{Config: c, menus: map[string]*indexedMenu{}, found: map[uint64]string{}}
 	if err := e.prepare(ctx); err != nil {
 		return Result{}, err
 	}
+	defer func() {
+		if e.joined != nil {
+			err = errors.Join(err, e.joined.discard())
+		}
+	}()
 	for {
-		if err := e.pass(ctx); err != nil || !c.Follow || !e.result.Live && len(e.result.Open) == 0 {
+		if err := e.unlessFollowing(e.pass(ctx)); err != nil {
+			return e.result, err
+		}
+		if !c.Follow || !e.result.Live && len(e.result.Open) == 0 {
+			err := e.finishJoined()
 			return e.result, err
 		}
 		if !pace.Sleep(ctx, followPeriod) {
@@ -92,23 +101,37 @@ func Run(ctx context.Context, c Config) (Result, error) {
 
 type exporter struct {
 	Config
-	menus  menu.Cache
+	boards int
+	found  map[uint64]string // files of an earlier export, by block
 	done   ids.Set
+	known  uint64 // chosen blocks that the run has so far
 	result Result
+
+	// These are for tables.
+	menus      map[string]*indexedMenu
+	ordered    []*menu.Menu
+	laidOut    uint64 // the blocks below this have their menus there
+	columns    []column
+	algorithms []string // that the columns need
+	joined     *table
 }
 
 func (e *exporter) prepare(ctx context.Context) error {
 	switch {
 	case e.Format != ROOT && e.Format != Parquet && e.Format != Raw:
 		return fmt.Errorf("unknown format %q: choose root, parquet or raw", e.Format)
-	case e.Stream == archive.QuarantineStream && e.Format != Raw:
-		return errors.New("quarantined events are incomplete, so they can be exported only as raw")
+	case e.Format == Raw && (len(e.Columns)+len(e.AlsoMenus) > 0 || e.FileBytes > 0):
+		return errors.New("a raw file is one block's bytes: only root and parquet have columns, and can be joined")
 	}
 	run, err := e.Reader.Run(ctx, e.Run)
 	if err != nil {
 		return err
 	}
-	e.Run = run.Number
+	detector, err := e.Reader.Detector(ctx, run.Number)
+	if err != nil {
+		return err
+	}
+	e.Run, e.boards = run.Number, detector.Boards
 	if !e.Follow || run.Ended {
 		if err := archive.CheckBlocks(run, e.Blocks); err != nil {
 			return err
@@ -117,41 +140,46 @@ func (e *exporter) prepare(ctx context.Context) error {
 	if err := e.Reader.CheckStream(ctx, run, e.Stream); err != nil {
 		return err
 	}
-	return claimDir(e.Dir, run.Run)
-}
-
-// claimDir notes in dir when the run started. Every cluster numbers its runs
-// from 1, so without this an export could take another's files for its own.
-func claimDir(dir string, run api.Run) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if e.Format != Raw {
+		if err := e.layOut(ctx, run); err != nil {
+			return err
+		}
+	}
+	if err := e.claimDir(run.Run); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, fmt.Sprintf(".run%06d.start", run.Number))
-	start := run.Start.UTC().Format(time.RFC3339Nano) + "\n"
-	noted, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return renameio.WriteFile(path, []byte(start), 0o644, renameio.WithTempDir(dir))
-	}
-	if err == nil && string(noted) != start {
-		return fmt.Errorf("%s holds run %d of another cluster, according to %s: choose another folder", dir, run.Number, path)
-	}
-	return err
+	return e.findFiles(run.Blocks)
+}
+
+// outcome is a block's file, or its rows if they have yet to be joined.
+type outcome struct {
+	File
+	rows *blockRows
 }
 
 // pass exports the chosen blocks that are closed by now.
 func (e *exporter) pass(ctx context.Context) error {
 	run, err := e.Reader.Run(ctx, e.Run)
+	if err == nil && e.Format != Raw {
+		err = e.layOut(ctx, run)
+	}
 	if err != nil {
-		return e.unlessFollowing(err)
+		return err
 	}
 	e.result.Live = !run.Ended && e.Blocks.End > run.Blocks
-	known := e.Blocks.Clip(ids.Range{End: run.Blocks})
-	query := archive.Query{Run: e.Run, Blocks: e.done.Missing(known).Span()}
-	return e.unlessFollowing(archive.Map(ctx, e.Reader, query, e.Workers, e.block, func(f File) error {
-		f.Of = known.Len()
-		e.record(f)
+	known, done := e.Blocks.Clip(ids.Range{End: run.Blocks}), e.done.Clone()
+	query := archive.Query{Run: e.Run, Blocks: done.Missing(known).Span()}
+	e.known = known.Len()
+	err = archive.Map(ctx, e.Reader, query, e.Workers, func(ctx context.Context, b api.Block) (*outcome, error) {
+		if done.Has(b.Block) {
+			return nil, nil
+		}
+		return e.block(ctx, b)
+	}, e.record)
+	if errors.Is(err, errWait) {
 		return nil
-	}))
+	}
+	return err
 }
 
 // unlessFollowing lets a following export outlast an outage of control.
@@ -163,105 +191,79 @@ func (e *exporter) unlessFollowing(err error) error {
 	return err
 }
 
-func (e *exporter) record(f File) {
-	r, block := &e.result, ids.One(f.Block)
-	switch {
-	case e.done.Has(f.Block), f.State == api.Open && r.Open.Has(f.Block):
-		return
-	case f.State == api.Open:
-		r.Open.Add(block)
-		e.Progress(f)
-		return
-	case f.Path == "":
-		r.Destroyed.Add(block)
-	case f.Resumed:
-		r.Resumed += 1 + uint64(len(f.More))
-	default:
-		r.Written += 1 + uint64(len(f.More))
+// errWait ends a pass at a block that the file being joined must wait for.
+var errWait = errors.New("the next block is open")
+
+func (e *exporter) record(o *outcome) error {
+	if o == nil {
+		return nil
 	}
-	if f.State == api.Damaged && f.Path != "" {
-		r.Damaged.Add(block)
+	r, block := &e.result, ids.One(o.Block)
+	if o.State == api.Open {
+		if !r.Open.Has(o.Block) {
+			r.Open.Add(block)
+			o.Of = e.known
+			e.Progress(o.File)
+		}
+		if e.Follow && e.FileBytes > 0 {
+			return errWait
+		}
+		return nil
 	}
-	r.Events += f.Events
 	r.Open.Remove(block)
 	e.done.Add(block)
-	e.Progress(f)
+	if o.Path == "" {
+		r.Destroyed.Add(block)
+	} else if o.State == api.Damaged {
+		r.Damaged.Add(block)
+	}
+	if o.rows != nil {
+		return e.join(o.rows)
+	}
+	return e.report(o.File)
 }
 
-// block makes sure that a closed block's file is there.
-func (e *exporter) block(ctx context.Context, b api.Block) (File, error) {
-	f := File{Run: b.Run, Block: b.Block, State: b.State}
+// report counts a file, and tells of it.
+func (e *exporter) report(f File) error {
+	if f.Of = e.known; f.Path != "" {
+		info, err := os.Stat(f.Path)
+		if err != nil {
+			return err
+		}
+		if f.Bytes = info.Size(); f.Resumed {
+			e.result.Resumed++
+		} else {
+			e.result.Written += 1 + uint64(len(f.More))
+		}
+	}
+	e.result.Events += f.Events
+	e.Progress(f)
+	return nil
+}
+
+// block makes sure that a closed block's file is there, or reads the rows that are to be joined.
+func (e *exporter) block(ctx context.Context, b api.Block) (*outcome, error) {
+	o := &outcome{File: File{Run: b.Run, Block: b.Block, Blocks: 1, State: b.State}}
 	// A destroyed block returns if a store that was written off does, and an empty
 	// file would then keep a resumed export from fetching it.
 	if b.State == api.Open || len(b.Gone) > 0 && b.Gone.Covers(b.Range()) {
-		return f, nil
+		return o, nil
 	}
-	name := fmt.Sprintf("run%06d-block%06d", b.Run, b.Block)
-	if e.Stream != "" {
-		name += "-" + e.Stream
+	if o.Path, o.Resumed = e.found[b.Block]; o.Resumed {
+		return o, nil
 	}
-	f.Path = filepath.Join(e.Dir, name+"."+string(e.Format))
-	for i := 1; i < len(b.Shares); i++ {
-		f.More = append(f.More, filepath.Join(e.Dir, fmt.Sprintf("%s.%d.%s", name, i, e.Format)))
+	if o.Path = e.path(ids.One(b.Block)); e.Format == Raw {
+		return o, e.writeRaw(ctx, b, &o.File)
 	}
-	info, err := os.Stat(f.Path)
-	if f.Resumed = err == nil; errors.Is(err, fs.ErrNotExist) {
-		if f.Events, err = e.write(ctx, b, append([]string{f.Path}, f.More...)); err == nil {
-			info, err = os.Stat(f.Path)
-		}
+	if slices.ContainsFunc(b.EveryShare(), func(s api.Share) bool { return e.menus[s.Menu] == nil }) {
+		o.State = api.Open // it closed after the columns were laid out
+		return o, nil
 	}
-	if err == nil {
-		f.Bytes = info.Size()
+	rows, err := e.readRows(ctx, b)
+	if err != nil || e.FileBytes > 0 {
+		o.rows = rows
+		return o, err
 	}
-	return f, err
-}
-
-// write makes a file of each share. The first comes last, since it stands for all when an export resumes.
-func (e *exporter) write(ctx context.Context, b api.Block, paths []string) (events uint64, err error) {
-	c, err := e.Reader.Read(ctx, b, b.Range())
-	if err != nil {
-		return 0, err
-	}
-	if len(c.Shares) != len(paths) {
-		return 0, fmt.Errorf("the ledger records %d shares, and the stores have %d", len(paths), len(c.Shares))
-	}
-	for i, share := range slices.Backward(c.Shares) {
-		written, err := e.writeShare(ctx, c, &share, paths[i])
-		if err != nil {
-			return 0, err
-		}
-		events += written
-	}
-	return events, nil
-}
-
-func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *archive.Share, path string) (events uint64, err error) {
-	want := share.InStream(e.Stream)
-	front := raw.Front{
-		Header: raw.Header{Summary: archive.Summarize(c.Block, share.Menu, api.ShareOf(&share.Sheet)), Stream: e.Stream, Boards: e.Reader.Boards()},
-		Menu:   share.Menu.Text,
-		Sheet:  share.Sheet.Restrict(want),
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.Dir), renameio.WithPermissions(0o644))
-	if err != nil {
-		return 0, err
-	}
-	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	if stored := e.Reader.Scan(ctx, c, want); e.Format == Raw {
-		err = writeRaw(file.File, front, stored)
-	} else {
-		err = e.writeTable(file.File, front, stored)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return want.Len(), file.CloseAtomicallyReplace()
-}
-
-func writeRaw(file *os.File, front raw.Front, events parcel.Events) error {
-	w := bufio.NewWriterSize(file, 1<<20)
-	if err := raw.Write(w, front, events); err != nil {
-		return err
-	}
-	return w.Flush()
+	o.Events = uint64(len(rows.rows))
+	return o, e.writeTable(rows, o.Path)
 }

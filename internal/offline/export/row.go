@@ -1,134 +1,141 @@
 package export
 
 import (
-	"encoding/binary"
+	"cmp"
+	"context"
 	"fmt"
-	"reflect"
-	"strings"
+	"math"
+	"slices"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/trigger"
 )
 
-// column is one branch of a ROOT tree, or one column of a Parquet file.
-type column struct {
-	name  string
-	count string // for a list, the column that gives its length
-	value any    // a pointer to the current event's value
+// indexedMenu finds a menu's lines and streams by name.
+type indexedMenu struct {
+	*menu.Menu
+	lines, streams map[string]int // one more than their numbers
 }
 
-// row holds one event at a time, in columns that depend on the block's menu.
-type row struct {
-	columns   []column
-	front     *raw.Front
-	evaluator *menu.Evaluator
-
-	id      uint64
-	beamNs  int64
-	debug   bool
-	lines   []bool
-	streams []bool
-	objects []objects
-}
-
-// objects is one algorithm's candidates, column by column.
-type objects struct {
-	algorithm string
-	count     int32
-	values    [][]float64
-}
-
-// identifier makes a menu's name usable in an expression in ROOT or Python.
-var identifier = strings.NewReplacer(".", "_", "-", "_")
-
-func newRow(front *raw.Front, m *menu.Menu) (*row, error) {
-	h := &front.Header
-	r := &row{
-		front: front, evaluator: menu.NewEvaluator(m, h.Boards),
-		lines: make([]bool, len(m.Lines)), streams: make([]bool, len(m.Streams)), objects: make([]objects, len(m.Algorithms)),
-	}
-	r.columns = []column{
-		{name: "run", value: &h.Run}, {name: "block", value: &h.Block}, {name: "event", value: &r.id}, {name: "beam_ns", value: &r.beamNs},
-		{name: "menu", value: &h.Menu}, {name: "prescale_level", value: new(int32(h.Level))}, {name: "stream_debug", value: &r.debug},
+func index(m *menu.Menu) *indexedMenu {
+	x := &indexedMenu{m, map[string]int{}, map[string]int{}}
+	for i, l := range m.Lines {
+		x.lines[l.Name] = i + 1
 	}
 	for i, s := range m.Streams {
-		r.add("stream_"+s.Name, "", &r.streams[i])
+		x.streams[s.Name] = i + 1
 	}
-	for i, l := range m.Lines {
-		r.add("line_"+l.Name, "", &r.lines[i])
-		r.add("prescale_"+l.Name, "", new(h.LinePrescales[l.Name]))
-	}
-	for i, spec := range m.Algorithms {
-		o := &r.objects[i]
-		o.algorithm, o.values = spec.Name, make([][]float64, len(spec.Columns))
-		r.add("n_"+spec.Name, "", &o.count)
-		for j, name := range spec.Columns {
-			r.add(spec.Name+"_"+name, "n_"+spec.Name, &o.values[j])
-		}
-	}
-	seen := make(map[string]bool)
-	for _, c := range r.columns {
-		if seen[c.name] {
-			return nil, fmt.Errorf("menu %s would give two columns named %s; export it as raw", m.Version, c.name)
-		}
-		seen[c.name] = true
-	}
-	return r, nil
+	return x
 }
 
-func (r *row) add(name, count string, value any) {
-	r.columns = append(r.columns, column{identifier.Replace(name), count, value})
+// line and stream are -1 for a name that the menu lacks.
+func (m *indexedMenu) line(name string) int   { return m.lines[name] - 1 }
+func (m *indexedMenu) stream(name string) int { return m.streams[name] - 1 }
+
+// row is one event's recorded outcome and its reconstruction.
+type row struct {
+	parcel.Verdict
+	sheet     *parcel.Sheet
+	menu      *indexedMenu
+	prescales map[string]uint64 // by line
+	id        uint64
+	beamNs    int64
+	weight    float64
+	tables    map[string]*trigger.Table
 }
 
-// load fills the row with an event's recorded outcome and its reconstruction.
-// A debug event is known to break an algorithm, so it gets no objects.
-func (r *row) load(stored parcel.Stored) error {
-	e, whole := event.Parse(stored.Data, r.front.Sheet.Run, stored.ID, r.front.Header.Boards)
-	if !whole {
-		return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Missing())
+var noCandidates trigger.Table
+
+func (r *row) candidates(algorithm string) *trigger.Table {
+	if t := r.tables[algorithm]; t != nil {
+		return t
 	}
-	v, _ := r.front.Sheet.Find(e.ID)
-	r.id, r.beamNs, r.debug = e.ID, beamTime(e.Fragment(0)), v.Reason == parcel.Debug
-	setBits(r.lines, v.Fired)
-	setBits(r.streams, v.Streams)
-	r.evaluator.Load(&e)
-	for i := range r.objects {
-		table := &trigger.Table{}
-		if !r.debug {
-			table = r.evaluator.Table(r.objects[i].algorithm)
+	return &noCandidates
+}
+
+// appendColumn gives NaN for a column that this version of the algorithm lacks.
+func appendColumn(dst []float64, t *trigger.Table, name string) []float64 {
+	column := t.Column(name)
+	for i := range t.Len() {
+		if dst = append(dst, math.NaN()); column >= 0 {
+			dst[len(dst)-1] = t.Row(i)[column]
 		}
-		r.objects[i].load(table)
+	}
+	return dst
+}
+
+// blockRows is what a table holds of one block.
+type blockRows struct {
+	archive.Summary
+	menus []*menu.Menu
+	rows  []*row // in ID order
+}
+
+// readRows reads a closed block's chosen events, and runs the algorithms that the columns need.
+func (e *exporter) readRows(ctx context.Context, b api.Block) (*blockRows, error) {
+	contents, err := e.Reader.Read(ctx, b, b.Range())
+	if err != nil {
+		return nil, err
+	}
+	out := &blockRows{}
+	if out.Summary, err = e.Reader.Summary(ctx, b, false); err != nil {
+		return nil, err
+	}
+	for _, share := range contents.Shares {
+		m := e.menus[share.Sheet.Menu]
+		if m == nil {
+			return nil, fmt.Errorf("the ledger does not record its menu %s", share.Sheet.Menu)
+		}
+		out.menus = append(out.menus, m.Menu)
+		evaluator := menu.NewEvaluator(m.Menu, e.boards)
+		prescales := archive.Summarize(b, m.Menu, api.Share{Setting: share.Sheet.Setting}).LinePrescales
+		err := e.Reader.Scan(ctx, contents, share.InStream(e.Stream))(func(stored parcel.Stored) error {
+			r := &row{sheet: &share.Sheet, menu: m, prescales: prescales, id: stored.ID}
+			out.rows = append(out.rows, r)
+			return r.reconstruct(stored, evaluator, e.boards, e.algorithms)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(out.rows, func(a, b *row) int { return cmp.Compare(a.id, b.id) })
+	return out, nil
+}
+
+func (r *row) reconstruct(stored parcel.Stored, evaluator *menu.Evaluator, boards int, algorithms []string) error {
+	r.Verdict, _ = r.sheet.Find(stored.ID)
+	e, _ := event.Parse(stored.Data, r.sheet.Run, stored.ID, boards)
+	if missing := r.sheet.Mask(e.Offsets); len(missing) > 0 && r.Reason != parcel.Incomplete {
+		return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
+	}
+	r.beamNs, r.weight, r.tables = e.BeamTime(), r.menu.Weight(r.Passed, r.sheet.Level), map[string]*trigger.Table{}
+	evaluator.Load(&e)
+	for _, name := range algorithms {
+		if !r.mayRun(name) {
+			continue
+		}
+		if t := evaluator.Table(name); t != nil {
+			r.tables[name] = &trigger.Table{Width: t.Width, Columns: t.Columns, Values: slices.Clone(t.Values)}
+		}
 	}
 	return nil
 }
 
-// load copies a table, which is nil if its algorithm panicked. That can happen
-// on a saved event only with an algorithm that its decision did not need.
-func (o *objects) load(t *trigger.Table) {
-	if o.count = 0; t != nil {
-		o.count = int32(t.Len())
+// mayRun is false if the algorithm might be one that the event is known to break, or if nothing has judged the event.
+// Those of a line that fired have all run without harm.
+func (r *row) mayRun(algorithm string) bool {
+	if r.Reason != parcel.Debug && r.Failed.Empty() && !r.Fired.Empty() {
+		return true
 	}
-	for j := range o.values {
-		o.values[j] = o.values[j][:0]
-		for i := range int(o.count) {
-			o.values[j] = append(o.values[j], t.Row(i)[j])
+	for i := range r.Fired.All() {
+		line := &r.menu.Lines[i]
+		if slices.ContainsFunc(slices.Concat(line.Stage1, line.Stage2), func(q menu.Requirement) bool { return q.Algorithm == algorithm }) {
+			return true
 		}
 	}
+	return false
 }
-
-// beamTime reads the word that follows the event ID in a fragment's tail.
-func beamTime(fragment []byte) int64 {
-	return int64(binary.LittleEndian.Uint64(fragment[len(fragment)-event.TailBytes+8:]))
-}
-
-func setBits(flags []bool, set parcel.Set) {
-	for i := range flags {
-		flags[i] = set.Has(i)
-	}
-}
-
-// current is the column's value for the current event.
-func (c column) current() reflect.Value { return reflect.ValueOf(c.value).Elem() }

@@ -4,104 +4,158 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"reflect"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 	"go-hep.org/x/hep/groot/rbase"
 	"go-hep.org/x/hep/groot/riofs"
 	"go-hep.org/x/hep/groot/rtree"
 
-	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // note is text that describes a whole file.
 type note struct{ name, text string }
 
-// fillFunc calls write once for each event, with the columns set to its values.
-type fillFunc func(write func() error) error
-
-// writeTable reconstructs events and writes them as ROOT or Parquet.
-func (e *exporter) writeTable(file *os.File, front raw.Front, events parcel.Events) error {
-	m, err := e.menus.ParseStored(front.Header.Menu, front.Menu)
-	if err != nil {
-		return err
-	}
-	r, err := newRow(&front, m)
-	if err != nil {
-		return err
-	}
-	header, err := json.Marshal(front.Header)
-	if err != nil {
-		return err
-	}
-	notes := []note{{"kestrel_block", string(header)}, {"kestrel_menu", string(front.Menu)}}
-	fill := func(write func() error) error {
-		return events(func(stored parcel.Stored) error {
-			if err := r.load(stored); err != nil {
-				return err
-			}
-			return write()
-		})
-	}
-	if e.Format == ROOT {
-		return writeROOT(file.Name(), r.columns, notes, fill)
-	}
-	return writeParquet(file, r.columns, notes, fill)
+// tableWriter writes the present values of some columns, again and again.
+type tableWriter struct {
+	values []any // pointers, by column
+	write  func() error
+	close  func([]note) error
 }
 
-// writeROOT does not compress. When a basket all but fails to shrink, as measured
-// values do, groot v0.32.1 writes one that cannot be read back, with no error.
-func writeROOT(path string, columns []column, notes []note, fill fillFunc) (err error) {
-	file, err := riofs.Create(path, riofs.WithoutCompression())
-	if err != nil {
-		return err
+// table is a ROOT or Parquet file of consecutive blocks, which has no name until it is finished.
+type table struct {
+	tableWriter
+	file    *os.File
+	columns []column
+	blocks  []archive.Summary
+	menus   []*menu.Menu
+	events  uint64
+	bytes   int64 // of the values, before compression
+}
+
+func newTable(dir string, format Format, columns []column) (t *table, err error) {
+	t = &table{columns: columns}
+	if t.file, err = os.CreateTemp(dir, ".partial-*"); err != nil {
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for _, n := range notes {
-		if err := file.Put(n.name, rbase.NewObjString(n.text)); err != nil {
+	if format == Parquet {
+		t.tableWriter = parquetWriter(t.file, columns)
+	} else if t.tableWriter, err = rootWriter(t.file.Name(), columns); err != nil {
+		return nil, errors.Join(err, t.discard())
+	}
+	return t, nil
+}
+
+func (t *table) add(b *blockRows) error {
+	t.blocks, t.events = append(t.blocks, b.Summary), t.events+uint64(len(b.rows))
+	for _, m := range b.menus {
+		if !slices.Contains(t.menus, m) {
+			t.menus = append(t.menus, m)
+		}
+	}
+	for _, r := range b.rows {
+		for i, c := range t.columns {
+			t.bytes += int64(c.load(t.values[i], r))
+		}
+		if err := t.write(); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// finish gives the file its name, once it is whole and synced.
+func (t *table) finish(path string, notes []note) error {
+	notes = append(notes, note{"kestrel_menu", string(t.menus[0].Text)})
+	for _, m := range t.menus[1:] {
+		notes = append(notes, note{"kestrel_menu_" + m.Version, string(m.Text)})
+	}
+	closeWriter := t.close
+	t.close = nil
+	if err := errors.Join(closeWriter(notes), t.file.Chmod(0o644), t.file.Sync()); err != nil {
+		return errors.Join(err, t.discard())
+	}
+	return errors.Join(os.Rename(t.file.Name(), path), t.file.Close())
+}
+
+func (t *table) discard() error {
+	if t.close != nil {
+		_ = t.close(nil) // only to free what it holds
+	}
+	return errors.Join(t.file.Close(), os.Remove(t.file.Name()))
+}
+
+func jsonNote[T any](name string, value T) note {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // it is plain data
+	}
+	return note{name, string(text)}
+}
+
+// rootWriter does not compress. When a basket all but fails to shrink, as measured
+// values do, groot v0.32.1 writes one that cannot be read back, with no error.
+func rootWriter(path string, columns []column) (w tableWriter, err error) {
+	file, err := riofs.Create(path, riofs.WithoutCompression())
+	if err != nil {
+		return w, err
+	}
 	var branches []rtree.WriteVar
-	for _, c := range columns {
-		branches = append(branches, rtree.WriteVar{Name: c.name, Count: c.count, Value: c.value})
+	for i, c := range columns {
+		w.values = append(w.values, reflect.New(c.kind).Interface())
+		branches = append(branches, rtree.WriteVar{Name: c.name, Count: c.count, Value: w.values[i]})
 	}
 	tree, err := rtree.NewWriter(file, "events", branches, rtree.WithTitle("Kestrel events"))
 	if err != nil {
-		return err
+		return w, errors.Join(err, file.Close())
 	}
-	err = fill(func() error {
+	w.write = func() error {
 		_, err := tree.Write()
 		return err
-	})
-	return errors.Join(err, tree.Close())
+	}
+	w.close = func(notes []note) error {
+		err := tree.Close()
+		for _, n := range notes {
+			err = errors.Join(err, file.Put(n.name, rbase.NewObjString(n.text)))
+		}
+		return errors.Join(err, file.Close())
+	}
+	return w, nil
 }
 
-// writeParquet makes a struct type of the columns, which keeps their order in the file.
-func writeParquet(file io.Writer, columns []column, notes []note, fill fillFunc) error {
+// rowGroupRows bounds the memory that a large Parquet file takes, to write and to read.
+const rowGroupRows = 4096
+
+// parquetWriter makes a struct type of the columns, which keeps their order in the file.
+func parquetWriter(file *os.File, columns []column) (w tableWriter) {
 	var fields []reflect.StructField
 	for i, c := range columns {
 		tag := c.name
 		if c.count != "" {
 			tag += ",list"
 		}
-		fields = append(fields, reflect.StructField{Name: fmt.Sprint("F", i), Type: c.current().Type(), Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", tag))})
+		fields = append(fields, reflect.StructField{Name: fmt.Sprint("F", i), Type: c.kind, Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", tag))})
 	}
 	record := reflect.New(reflect.StructOf(fields))
-	options := []parquet.WriterOption{parquet.NewSchema("events", parquet.SchemaOf(record.Interface())), parquet.Compression(&parquet.Zstd)}
-	for _, n := range notes {
-		options = append(options, parquet.KeyValueMetadata(n.name, n.text))
+	for i := range columns {
+		w.values = append(w.values, record.Elem().Field(i).Addr().Interface())
 	}
-	w := parquet.NewGenericWriter[any](file, options...)
-	err := fill(func() error {
-		for i, c := range columns {
-			record.Elem().Field(i).Set(c.current())
-		}
-		_, err := w.Write([]any{record.Interface()})
+	out := parquet.NewGenericWriter[any](file, parquet.NewSchema("events", parquet.SchemaOf(record.Interface())),
+		parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroupRows))
+	w.write = func() error {
+		_, err := out.Write([]any{record.Interface()})
 		return err
-	})
-	return errors.Join(err, w.Close())
+	}
+	w.close = func(notes []note) error {
+		for _, n := range notes {
+			out.SetKeyValueMetadata(n.name, n.text)
+		}
+		return out.Close()
+	}
+	return w
 }

@@ -22,14 +22,13 @@ func writeAndReadNoise(t *testing.T, count int) {
 	path := filepath.Join(t.TempDir(), "noise.root")
 	var value float64
 	var written, read []float64
-	err := writeROOT(path, []column{{name: "noise", value: &value}}, nil, func(write func() error) (err error) {
-		for len(written) < count && err == nil {
-			value = rng.NormFloat64()
-			written, err = append(written, value), write()
-		}
-		return err
-	})
-	if err != nil {
+	w, err := rootWriter(path, []column{scalar[float64]("noise", nil)})
+	for len(written) < count && err == nil {
+		value = rng.NormFloat64()
+		*w.values[0].(*float64) = value
+		written, err = append(written, value), w.write()
+	}
+	if err != nil || w.close(nil) != nil {
 		t.Fatal(err)
 	}
 	file, err := groot.Open(path)

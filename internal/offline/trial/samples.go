@@ -85,9 +85,9 @@ func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet
 		if v.Reason != parcel.Saved {
 			return nil
 		}
-		e, whole := event.Parse(stored.Data, sheet.Run, stored.ID, boards)
-		if !whole {
-			return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Missing())
+		e, _ := event.Parse(stored.Data, sheet.Run, stored.ID, boards)
+		if missing := sheet.Mask(e.Offsets); len(missing) > 0 {
+			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
 		}
 		r.biased = r.biased || v.Fired.Intersect(blind).Empty()
 		if r.Add(Event{Event: &e, Weight: 1, Classes: was.LineNames(v.Fired)}); r.sums.Events >= r.limit {
@@ -120,6 +120,10 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 	if err != nil {
 		return Report{}, err
 	}
+	detector, err := reader.Detector(ctx, run.Number)
+	if err != nil {
+		return Report{}, err
+	}
 	r := recording{Trial: New(m), limit: limit}
 	err = archive.Map(ctx, reader, archive.Query{Run: run.Number, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce,
 		func(ctx context.Context, b api.Block) (*archive.Contents, error) {
@@ -127,7 +131,7 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 		},
 		func(c *archive.Contents) error {
 			for _, share := range c.Shares {
-				if err := r.add(ctx, share.Menu, &share.Sheet, reader.Boards(), reader.Scan(ctx, c, share.InStream(stream))); err != nil {
+				if err := r.add(ctx, share.Menu, &share.Sheet, detector.Boards, reader.Scan(ctx, c, share.InStream(stream))); err != nil {
 					return err
 				}
 			}

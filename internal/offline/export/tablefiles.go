@@ -1,0 +1,113 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// layOut gives all files the columns of all the menus of the run so far, so that they can be read together.
+func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
+	versions := append([]string{run.Menu}, e.AlsoMenus...)
+	err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: ids.Range{First: e.laidOut, End: run.Blocks}}, func(b api.Block) error {
+		if b.State != api.Open && b.Block == e.laidOut {
+			e.laidOut++
+		}
+		for _, share := range b.EveryShare() {
+			if !slices.Contains(versions, share.Menu) {
+				versions = append(versions, share.Menu)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	before := len(e.menus)
+	for _, version := range versions {
+		if err := e.addMenu(ctx, version); err != nil {
+			return err
+		}
+	}
+	if len(e.menus) == before {
+		return nil
+	}
+	if e.columns, err = newSchema(e.ordered...).choose(e.Columns); err != nil {
+		return err
+	}
+	needed := map[string]bool{}
+	for _, c := range e.columns {
+		needed[c.algorithm] = true
+	}
+	delete(needed, "")
+	e.algorithms = slices.Sorted(maps.Keys(needed))
+	return e.finishJoined()
+}
+
+func (e *exporter) addMenu(ctx context.Context, version string) error {
+	if e.menus[version] != nil {
+		return nil
+	}
+	stored, err := e.Reader.Ledger.Menu(ctx, version)
+	if err != nil || e.menus[stored.Version] != nil {
+		return err
+	}
+	m, err := menu.ParseStored(stored.Version, stored.Text)
+	if err == nil {
+		e.menus[m.Version], e.ordered = index(m), append(e.ordered, m)
+	}
+	return err
+}
+
+// writeTable writes one block's file.
+func (e *exporter) writeTable(rows *blockRows, path string) error {
+	t, err := newTable(e.Dir, e.Format, e.columns)
+	if err != nil {
+		return err
+	}
+	if err := t.add(rows); err != nil {
+		return errors.Join(err, t.discard())
+	}
+	return t.finish(path, []note{jsonNote("kestrel_block", e.header(rows.Summary))})
+}
+
+// join adds a block to the file that is being written, which ends when it is large enough.
+func (e *exporter) join(rows *blockRows) (err error) {
+	if t := e.joined; t != nil && t.blocks[len(t.blocks)-1].Block+1 != rows.Block {
+		err = e.finishJoined()
+	}
+	if err == nil && e.joined == nil {
+		e.joined, err = newTable(e.Dir, e.Format, e.columns)
+	}
+	if err == nil {
+		err = e.joined.add(rows)
+	}
+	if err == nil && e.joined.bytes >= e.FileBytes {
+		return e.finishJoined()
+	}
+	return err
+}
+
+func (e *exporter) finishJoined() error {
+	t := e.joined
+	if t == nil {
+		return nil
+	}
+	e.joined = nil
+	first := t.blocks[0]
+	f := File{Run: e.Run, Block: first.Block, Blocks: uint64(len(t.blocks)), State: api.Complete, Events: t.events}
+	if slices.ContainsFunc(t.blocks, func(s archive.Summary) bool { return s.State == api.Damaged }) {
+		f.State = api.Damaged
+	}
+	f.Path = e.path(ids.Range{First: f.Block, End: f.Block + f.Blocks})
+	if err := t.finish(f.Path, []note{jsonNote("kestrel_blocks", t.blocks)}); err != nil {
+		return err
+	}
+	return e.report(f)
+}

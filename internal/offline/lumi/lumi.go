@@ -1,0 +1,98 @@
+// Package lumi says how much of each block's beam the lines saw, and which blocks are fit for analysis.
+package lumi
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Flaw is a reason to leave a block out of an analysis.
+type Flaw string
+
+// The flaws. Open is the one that cannot be allowed, since such a block has no counts yet.
+const (
+	Open       Flaw = "open"
+	DeadTime   Flaw = "dead_time"
+	Incomplete Flaw = "incomplete"
+	Masked     Flaw = "masked"
+)
+
+// ParseFlaws reads the names of flaws that are to be allowed.
+func ParseFlaws(names []string) (flaws []Flaw, err error) {
+	for _, name := range names {
+		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete and masked", name)
+		}
+		flaws = append(flaws, flaw)
+	}
+	return flaws, nil
+}
+
+// Block is the exposure of one block.
+type Block struct {
+	Run    uint32 `json:"run"`
+	Block  uint64 `json:"block"`
+	Events uint64 `json:"events"`
+	// Live is the events that were neither dead time nor incomplete, and LiveTime their share.
+	Live     uint64  `json:"live_events"`
+	LiveTime float64 `json:"live_time"`
+	// Prescales is N for a line that saw 1 in N of the live events, over all the block's
+	// settings. A line that saw none is left out.
+	Prescales map[string]float64 `json:"effective_prescales"`
+	Flaws     []Flaw             `json:"flaws"`
+}
+
+// Of works out a block's exposure from its summary.
+func Of(s archive.Summary) Block {
+	b := Block{Run: s.Run, Block: s.Block, Events: s.Events, Prescales: map[string]float64{}, Flaws: []Flaw{}}
+	shares := s.Shares
+	if len(shares) == 0 {
+		shares = []archive.Summary{s}
+	}
+	seen, masked := map[string]float64{}, false
+	for _, share := range shares {
+		live := share.Rejected + share.Saved - share.Incomplete
+		b.Live, masked = b.Live+live, masked || !share.Masked.Empty()
+		for line, prescale := range share.LinePrescales {
+			if live > 0 && prescale > 0 {
+				seen[line] += float64(live) / float64(prescale)
+			}
+		}
+	}
+	for line, events := range seen {
+		b.Prescales[line] = float64(b.Live) / events
+	}
+	if b.LiveTime = 1; b.Events > 0 {
+		b.LiveTime = float64(b.Live) / float64(b.Events)
+	}
+	for flaw, has := range map[Flaw]bool{Open: s.State == api.Open, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked} {
+		if has {
+			b.Flaws = append(b.Flaws, flaw)
+		}
+	}
+	slices.Sort(b.Flaws)
+	return b
+}
+
+// Good reports whether the block has no flaw but those allowed.
+func (b Block) Good(allowed []Flaw) bool {
+	return !slices.ContainsFunc(b.Flaws, func(f Flaw) bool { return !slices.Contains(allowed, f) })
+}
+
+// GoodList has each run's good blocks as inclusive ranges. As JSON it has the form of CMS's lists of luminosity sections.
+type GoodList map[uint32][][2]uint64
+
+// Add takes a block, which must come after the others of its run.
+func (l GoodList) Add(b Block) {
+	ranges := l[b.Run]
+	if n := len(ranges); n > 0 && ranges[n-1][1]+1 == b.Block {
+		ranges[n-1][1]++
+	} else {
+		l[b.Run] = append(ranges, [2]uint64{b.Block, b.Block})
+	}
+}

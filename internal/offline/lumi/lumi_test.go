@@ -1,0 +1,38 @@
+package lumi
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestExposureOverSeveralSettings(t *testing.T) {
+	b := Of(archive.Summary{State: api.Damaged, Events: 1000, DeadTime: 150, Incomplete: 50, Shares: []archive.Summary{
+		{Rejected: 440, Saved: 10, Incomplete: 50, LinePrescales: map[string]uint64{"z": 1, "d0": 1, "old": 2, "off": 0}},
+		{Rejected: 400, DeadTime: 150, Masked: parcel.SetOf(7), LinePrescales: map[string]uint64{"z": 1, "d0": 4}},
+	}})
+	if want := map[string]float64{"z": 1, "d0": 1.6, "old": 4}; b.Live != 800 || b.LiveTime != 0.8 || !maps.Equal(b.Prescales, want) {
+		t.Errorf("got %+v", b)
+	}
+	if !slices.Equal(b.Flaws, []Flaw{DeadTime, Incomplete, Masked}) || b.Good([]Flaw{DeadTime, Masked}) || !b.Good(b.Flaws) {
+		t.Errorf("the flaws are %v", b.Flaws)
+	}
+	if open := Of(archive.Summary{State: api.Open, Events: 5, Undecided: 5}); open.Good([]Flaw{DeadTime, Incomplete, Masked}) {
+		t.Error("an open block is good")
+	}
+}
+
+func TestGoodListHasTheFormThatCMSUses(t *testing.T) {
+	list := GoodList{}
+	for _, b := range []Block{{Run: 7}, {Run: 7, Block: 1}, {Run: 7, Block: 3}, {Run: 8, Block: 4}} {
+		list.Add(b)
+	}
+	if text, _ := json.Marshal(list); string(text) != `{"7":[[0,1],[3,3]],"8":[[4,4]]}` {
+		t.Errorf("got %s", text)
+	}
+}
