@@ -2,9 +2,9 @@ package readout
 
 import (
 	"context"
-	"fmt"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/readout/succession"
@@ -16,13 +16,14 @@ type buffers struct{ intake *intake }
 func (b buffers) Progress(run uint32, fromBlock uint64, count int) (p succession.Progress) {
 	b.intake.with(run, func(h *hold.Hold) {
 		head, _ := h.Head()
-		p = succession.Progress{NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.NextID, Ended: head.Ended, FromBlock: fromBlock}
+		p = succession.Progress{NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.Filled, Ended: head.Ended, FromBlock: fromBlock}
 		if count == 0 {
 			return
 		}
 		p.Boundaries, p.Released = h.Boundaries(fromBlock), h.Released()
 		p.Boundaries = p.Boundaries[:min(count, len(p.Boundaries))]
-		p.Load = dispatch.Load{Oldest: h.FirstUnreleased(), Age: h.OldestAge(), SpillFill: h.SpillFill()}
+		p.Load = dispatch.Load{SpillFill: h.SpillFill()}
+		p.Load.Oldest, p.Load.Age, p.Load.MemoryFill = h.Oldest()
 	})
 	return p
 }
@@ -33,12 +34,15 @@ func (b buffers) Free(run uint32, released, _ ids.Set) { b.intake.release(run, r
 func (r *readout) follow(ctx context.Context) error {
 	for ctx.Err() == nil {
 		state := r.duty.state.Load()
-		if len(state.Runs) == 0 {
-			r.intake.sweep(state.Orders.Epoch().Ended)
-			r.duty.takeDue.await(ctx)
-		} else if err := r.intake.take(ctx, r.duty, state.Runs[0].Run); err != nil {
-			return fmt.Errorf("run %d: %w", state.Runs[0].Number, err)
+		var runs []api.Run
+		for _, open := range state.Runs {
+			runs = append(runs, open.Run)
 		}
+		if err := r.intake.take(runs); err != nil {
+			return err
+		}
+		r.intake.sweep(state.Orders.Epoch().Ended)
+		r.duty.takeDue.await(ctx)
 	}
 	return nil
 }

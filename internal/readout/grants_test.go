@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/store/disk/disktest"
 )
 
 func TestAPieceEndsWithinItsGrant(t *testing.T) {
@@ -27,16 +28,12 @@ func TestAPieceEndsWithinItsGrant(t *testing.T) {
 // Each refusal brings another grant, which costs a readout that is behind the processor that it lacks.
 func TestAReadoutThatIsBehindKeepsGrantsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, err := hold.NewMemory(1 << 20)
+		h, err := hold.Open(hold.Config{Disk: disktest.New(), Run: 1, Start: time.Now(), Block: time.Hour, Buffer: time.Hour})
 		if err != nil {
 			t.Fatal(err)
 		}
-		h, err := hold.Open(hold.Config{Dir: t.TempDir(), Run: 1, Start: time.Now(), Block: time.Hour, Buffer: time.Hour, Memory: memory})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _, _ = h.Close(), memory.Close() }()
-		if err := h.Mark(0, 0); err != nil {
+		defer func() { _ = h.Close() }()
+		if err := h.Mark(0, 0, nil, nil); err != nil {
 			t.Fatal(err)
 		}
 		s := &sender{}
@@ -46,7 +43,7 @@ func TestAReadoutThatIsBehindKeepsGrantsWaiting(t *testing.T) {
 		if began := time.Now(); s.await(h, 20) || time.Since(began) > 0 {
 			t.Error("a grant that was queued behind a wait in vain waited again")
 		}
-		time.AfterFunc(time.Second, func() { _ = h.Mark(1, 10) })
+		time.AfterFunc(time.Second, func() { _ = h.Mark(1, 10, nil, nil) })
 		refusals := 0
 		for time.Sleep(20 * time.Millisecond); !s.await(h, 10); time.Sleep(20 * time.Millisecond) {
 			refusals++

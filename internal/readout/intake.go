@@ -6,56 +6,76 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/store/disk"
 )
 
-// spareBytes comes on top of the readout buffer, for pages that are partly filled.
-const spareBytes = 16 << 20
-
-// intake opens a hold for each run that is open, and has it fed.
+// intake has a hold for each run that is open, and the boards that feed them.
 type intake struct {
 	node.Env
-	memory *hold.Memory
-	source *beam.Source
 	boards *feed.Server
+	swept  uint32 // the files of runs up to this one are gone
 
-	taking atomic.Pointer[taking]         // nil between runs
+	taking atomic.Pointer[[]taking]       // oldest first
 	merged atomic.Pointer[wire.ReleaseID] // the last release that came with a grant
 }
 
-// taking is the run that is being taken.
+// taking is a run that is open.
 type taking struct {
-	run  uint32
+	api.Run
 	hold *hold.Hold
 }
 
-func newIntake(env node.Env) (*intake, error) {
-	in := &intake{Env: env, boards: feed.NewServer(env.Node.FirstBoard, env.Node.Boards, env.Metrics)}
+func newIntake(env node.Env) *intake {
+	in := &intake{Env: env, boards: feed.NewServer(feed.Config{
+		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Metrics: env.Metrics,
+	})}
+	in.taking.Store(new([]taking))
 	in.merged.Store(&wire.ReleaseID{})
-	var err error
-	if in.source, err = beam.NewSource(env.Site.Scenario, env.Node.FirstBoard, env.Node.Boards); err != nil {
-		return nil, err
-	}
-	sc := env.Site.Scenario
-	in.memory, err = hold.NewMemory(spareBytes + int64(in.source.MeanBytes()*sc.PeakRate()*sc.ReadoutBuffer.Seconds()))
-	return in, err
+	return in
 }
+
+// serve takes feeders, and keeps the board program running, until ctx ends.
+func (in *intake) serve(ctx context.Context) error {
+	program, err := boardProgram(in.Env)
+	if err != nil {
+		return err
+	}
+	remote, err := link.Listen(in.Node.ExtraAddr(), in.Credentials.BoardKey)
+	if err != nil {
+		return err
+	}
+	local, err := feed.ListenForRings(in.Dir)
+	if err != nil {
+		return errors.Join(err, remote.Close())
+	}
+	var keeper sync.WaitGroup
+	defer keeper.Wait()
+	keeper.Go(func() { keepBoardProgram(ctx, in.Env, program) })
+	in.boards.Serve(ctx, remote, local)
+	return nil
+}
+
+// ready reports whether the synthetic detector, if the site has one, could start a run.
+func (in *intake) ready() bool { return !in.Site.Synthetic() || in.boards.Attached() }
 
 // with calls use on the run's hold, if there is one. It may be closed meanwhile.
 func (in *intake) with(run uint32, use func(*hold.Hold)) {
-	if t := in.taking.Load(); t != nil && t.run == run {
-		use(t.hold)
+	for _, t := range *in.taking.Load() {
+		if t.Number == run {
+			use(t.hold)
+		}
 	}
 }
 
@@ -78,67 +98,65 @@ func (in *intake) releaseRiding(g *wire.Grant) error {
 	return nil
 }
 
+// take makes just these runs open, oldest first. The files of any that
+// leaves the list are deleted. Calls must not overlap.
+func (in *intake) take(orders []api.Run) error {
+	was := *in.taking.Load()
+	var open []taking
+	var holds []*hold.Hold
+	for _, o := range orders {
+		at := slices.IndexFunc(was, func(t taking) bool { return t.Number == o.Number && t.Start.Equal(o.Start) })
+		t := taking{Run: o}
+		if at >= 0 {
+			t.hold = was[at].hold
+		} else if err := in.open(&t); err != nil {
+			return fmt.Errorf("run %d: %w", o.Number, err)
+		}
+		open, holds = append(open, t), append(holds, t.hold)
+	}
+	in.taking.Store(&open)
+	in.boards.Take(orders, holds)
+	for _, t := range was {
+		if !slices.Contains(holds, t.hold) {
+			_ = t.hold.Close() // a journal that could not be saved is about to be deleted
+			if !slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == t.Number }) {
+				in.remove(t.Number)
+			}
+		}
+	}
+	return nil
+}
+
+func (in *intake) open(t *taking) (err error) {
+	in.Log.Info("taking a run", "run", t.Number)
+	t.hold, err = hold.Open(hold.Config{
+		Disk: disk.Uncached{Folder: disk.Folder(in.runDir(t.Number))}, Run: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
+		Buffer: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Metrics: in.Metrics,
+	})
+	return err
+}
+
 func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.Sprintf("run-%d", run)) }
 
-// sweep deletes the files of runs up to the given one, which are all released.
-func (in *intake) sweep(finished uint32) {
-	for run := finished; run > 0; run-- {
-		if err := os.RemoveAll(in.runDir(run)); err != nil {
-			in.Log.Warn("cannot delete a finished run's files", "error", err)
-		}
+// sweep deletes the files of runs that ended while this readout was away.
+func (in *intake) sweep(over uint32) {
+	for ; in.swept < over; in.swept++ {
+		in.remove(in.swept + 1)
 	}
 }
 
-// take holds and feeds one run until it is no longer the oldest that is open.
-func (in *intake) take(ctx context.Context, d *duty, run api.Run) error {
-	run.Start = run.StartOn(time.Now())
-	in.sweep(run.Number - 1)
-	h, err := hold.Open(hold.Config{
-		Dir: in.runDir(run.Number), Run: run.Number, Start: run.Start, Block: run.Block,
-		Buffer: in.Site.Scenario.ReadoutBuffer, SpillBytes: int64(in.Site.Scenario.SpillBytes),
-		Memory: in.memory, Metrics: in.Metrics,
-	})
-	if err != nil {
-		return err
+func (in *intake) remove(run uint32) {
+	if err := os.RemoveAll(in.runDir(run)); err != nil {
+		in.Log.Warn("cannot delete a finished run's files", "error", err)
 	}
-	in.taking.Store(&taking{run.Number, h})
-	in.Log.Info("taking a run", "run", run.Number)
+}
 
-	feeding, stop := context.WithCancelCause(ctx)
-	current := func() (open succession.Run, is bool) {
-		runs := d.state.Load().Runs
-		if len(runs) == 0 {
-			return open, false
+// close saves the open runs' journals, and leaves their events in the rings and the spill.
+func (in *intake) close() {
+	in.boards.Freeze()
+	for _, t := range *in.taking.Load() {
+		if err := t.hold.Close(); err != nil {
+			in.Log.Warn("cannot write the run's journal", "run", t.Number, "error", err)
 		}
-		return runs[0], runs[0].Number == run.Number
 	}
-	stopBlock := func() uint64 {
-		if open, is := current(); is {
-			return open.StopBlock
-		}
-		return 0
-	}
-	var generator sync.WaitGroup
-	if run.External {
-		in.boards.Attach(h, run, stopBlock)
-	} else {
-		generator.Go(func() {
-			if err := feed.Generate(feeding, h, in.source, run, stopBlock); err != nil {
-				stop(err)
-			}
-		})
-	}
-	for _, is := current(); is && d.takeDue.await(feeding); _, is = current() {
-	}
-	if ctx.Err() == nil {
-		err = context.Cause(feeding)
-	}
-	stop(nil)
-	generator.Wait()
-	in.boards.Attach(nil, api.Run{}, nil)
-	in.taking.Store(nil)
-	if err := h.Close(); err != nil {
-		in.Log.Warn("cannot write the run's journal", "error", err)
-	}
-	return err
 }

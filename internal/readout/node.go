@@ -27,31 +27,26 @@ type readout struct {
 
 // Run is one readout node, until ctx ends.
 func Run(ctx context.Context, env node.Env) error {
-	r := &readout{Env: env}
-	var err error
-	if r.intake, err = newIntake(env); err != nil {
-		return err
-	}
+	r := &readout{Env: env, intake: newIntake(env)}
+	defer r.intake.close()
 	r.duty = newDuty(env, buffers{r.intake})
 	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
 	if err != nil {
 		return err
 	}
-	boards, err := link.Listen(env.Node.ExtraAddr(), env.Credentials.BoardKey)
-	if err != nil {
-		return errors.Join(err, peers.Close())
-	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = peers.Close() })
-	group.Go(func() error { return r.intake.boards.Serve(ctx, boards) })
+	group.Go(func() error { return r.intake.serve(ctx) })
 	group.Go(func() error { return r.follow(ctx) })
 	group.Go(func() error { r.duty.step(ctx); return nil })
 	group.Go(func() error { r.duty.save(ctx); return nil })
-	group.Go(func() error { env.Heartbeats(ctx, r.duty.ready, r.duty.obey); return nil })
+	group.Go(func() error { env.Heartbeats(ctx, r.ready, r.duty.obey); return nil })
 	group.Go(func() error { r.accept(ctx, peers); return nil })
 	return group.Wait()
 }
+
+func (r *readout) ready() bool { return r.intake.ready() && r.duty.ready() }
 
 func (r *readout) accept(ctx context.Context, l net.Listener) {
 	for {

@@ -33,5 +33,11 @@ func (c *Config) RecordBytes(readout Node) (sum float64) {
 	return sum
 }
 
+// MemoryBytes is the size of a readout's ring: ReadoutBuffer at PeakRate, with each
+// event's place in its packet's index, and room for two of the largest packets.
+func (c *Config) MemoryBytes(readout Node) int64 {
+	return 17<<20 + int64((c.RecordBytes(readout)+4)*c.PeakRate*c.ReadoutBuffer.Seconds())
+}
+
 // Synthetic reports whether the boards are the synthetic detector's.
 func (c *Config) Synthetic() bool { return c.BoardProgram == nil }

@@ -74,7 +74,7 @@ func Parse(path string, text []byte) (*Site, error) {
 	if p := f.BoardProgram; p != nil && len(*p) > 0 && strings.ContainsRune((*p)[0], filepath.Separator) {
 		(*p)[0] = resolve(base, (*p)[0])
 	}
-	s := &Site{stated: f.stated, Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}
+	s := &Site{stated: f.stated, Path: filepath.Join(base, filepath.Base(path)), Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}
 	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {
 		return nil, err
 	}

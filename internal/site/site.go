@@ -89,6 +89,8 @@ type Site struct {
 	Scenario scenario.Scenario
 	stated   stated
 	cabling  []cable // by readout; nil if the file states none
+	// Path is the file that the site was read from, if any.
+	Path string
 	// Dir holds one folder for each node on this machine.
 	Dir string
 	// Credentials is the folder of certificates and keys.

@@ -113,7 +113,7 @@ func TestLocalSiteCanBeSavedAndMoved(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Dir, s.Credentials = after, filepath.Join(after, "credentials")
+	s.Dir, s.Credentials, s.Path = after, filepath.Join(after, "credentials"), filepath.Join(after, FileName)
 	if !reflect.DeepEqual(got, s) {
 		t.Errorf("the site changed: dir %s, scenario %+v", got.Dir, got.Scenario)
 	}

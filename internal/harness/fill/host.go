@@ -32,6 +32,9 @@ type host struct {
 	locked    *os.File
 	own       []site.Node
 	processes map[site.Node]*supervise.Process
+	// boards is the readouts' board programs. They end with the host, unless leaveBoards is set.
+	boards      supervise.Detached
+	leaveBoards bool
 	// stale is the metrics files of the processes that ran here before.
 	stale []string
 }
@@ -66,6 +69,9 @@ func startHost(place Place, s *site.Site, sweeper *janitor.Janitor) (_ *host, er
 	for _, n := range h.own {
 		if err := h.startNode(n); err != nil {
 			return nil, fmt.Errorf("start %s: %w", n.Name(), err)
+		}
+		if n.Role == site.Readout {
+			h.boards.Add(s.NodeDir(n))
 		}
 	}
 	return h, nil
@@ -116,6 +122,9 @@ func (h *host) close() {
 		wg.Go(func() { process.Close(stopGrace) })
 	}
 	wg.Wait()
+	if !h.leaveBoards {
+		h.boards.Kill()
+	}
 	if h.control != nil {
 		h.control.Close()
 	}

@@ -19,6 +19,11 @@ import (
 // metricsAge is a little more than the period at which nodes write their metrics.
 const metricsAge = 600 * time.Millisecond
 
+// generator stands for the board programs among the roles that use CPU time.
+const generator site.Role = "generator"
+
+var cpuRoles = append([]site.Role{generator}, site.Roles...)
+
 // cpuSeconds is CPU time by role.
 type cpuSeconds map[site.Role]float64
 
@@ -39,7 +44,7 @@ func (h *host) cpu() cpuSeconds {
 		processes[i] = h.processes[n]
 	}
 	times, _ := supervise.CPU(processes) // none without /proc
-	seconds := cpuSeconds{}
+	seconds := cpuSeconds{generator: h.boards.CPU().Seconds()}
 	for i, spent := range times {
 		seconds[h.own[i].Role] += spent.Seconds()
 	}

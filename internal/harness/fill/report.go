@@ -166,7 +166,7 @@ func (e evidence) addMeasurements(r *Report) {
 		r.Retransmits, r.RetransmitTimeouts = r.Retransmits+counts.Retransmits, r.RetransmitTimeouts+counts.Timeouts
 	}
 	r.CPUS, r.BeamCPUS = map[site.Role]float64{}, map[site.Role]float64{}
-	for _, role := range site.Roles {
+	for _, role := range cpuRoles {
 		r.CPUS[role], r.BeamCPUS[role] = round(cpu[role]), round(beamCPU[role])
 	}
 	// Readouts spill their parts of mostly the same events, so those do not add up.

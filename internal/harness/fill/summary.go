@@ -10,7 +10,6 @@ import (
 
 	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/site"
 )
 
 // shortList is how many faults, or nodes of one, the summary names.
@@ -88,7 +87,7 @@ func (s Spread) describe(unit string) string {
 
 func (r *Report) describeCPU() string {
 	var parts []string
-	for _, role := range site.Roles {
+	for _, role := range cpuRoles {
 		parts = append(parts, fmt.Sprintf("%s %.1f s", role, r.CPUS[role]))
 	}
 	return strings.Join(parts, ", ")

@@ -48,7 +48,6 @@ func (r *readout) openHolding(run api.Run) *holding {
 	marks := disk.marks
 	marks.Boundaries = slices.Clone(marks.Boundaries)
 	h.book = book.New(marks, disk.released.Clone(), book.Hooks{
-		Free:      func([]book.Span) {},
 		Unspill:   func(p book.Place) { h.spilled -= uint64(p.Bytes) },
 		Residence: func(time.Duration, uint64) {},
 	})
@@ -138,7 +137,7 @@ func (h *holding) add(r ids.Range, firstNs int64) {
 	if h.book.MemoryEvents()+r.Len() > h.memoryEvents {
 		h.overflow(r)
 	} else if !r.Empty() {
-		h.book.Add(&book.Batch{Range: r, FirstNs: firstNs, Events: make([]book.Event, r.Len())})
+		h.book.Add(&book.Batch{Range: r, FirstNs: firstNs, LastNs: firstNs})
 		h.taken.Add(r)
 	}
 }
@@ -155,7 +154,7 @@ func (h *holding) spill() {
 		return
 	}
 	room := int64(h.spillEvents) - int64(h.spilled)
-	due := h.book.Due(h.nowNs()-int64(h.timing.Live), 0, func(b *book.Batch) bool {
+	due := h.book.Due(h.nowNs()-int64(h.timing.Live), func(b *book.Batch) bool {
 		room -= int64(b.Len())
 		return room >= 0
 	})

@@ -1,150 +1,184 @@
+// Package feed takes the boards' fragments into a readout's holds: from rings in
+// shared memory, and over TCP.
 package feed
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// Once a stop has been requested, a run ends at its last mark after this long
-// without a new one: the shorter if no feeder is connected.
-const (
-	absentPatience = 5 * time.Second
-	silentPatience = 30 * time.Second
-)
+const tickPeriod = 50 * time.Millisecond
 
-// Server takes a run's fragments over the board protocol. One feeder at a time
-// serves all of the readout's boards, and a new connection replaces the last,
-// which may be dead without anyone knowing yet.
-type Server struct {
-	firstBoard, boards int
-	metrics            *telemetry.Set
-
-	// turn is held while the run or the feeder is changed, which waits for the old
-	// feeder to stop writing.
-	turn   sync.Mutex
-	run    *attached
-	feeder *session
+// Config describes a readout to its feeders.
+type Config struct {
+	FirstBoard, Boards int
+	// MemoryBytes is the room for what comes over TCP. It is taken when first needed.
+	MemoryBytes int64
+	Metrics     *telemetry.Set
 }
 
-// attached is a run that takes its fragments from outside.
-type attached struct {
-	hold      *hold.Hold
-	run       api.Run
-	stopBlock func() uint64
-	// The head, and since when it has stood still under a request to stop.
-	seen       hold.Head
-	quietSince time.Time
+// Server speaks the board protocol, for all the runs that a readout takes.
+type Server struct {
+	Config
+	began time.Time
+	// frozen keeps the rings' contents for the next process.
+	frozen atomic.Bool
+	// attached counts the feeders of version 2 that could take a run.
+	attached atomic.Int32
+	// inbox is the ring into which TCP feeders' packets are read.
+	inbox     func() (*ring.Reader, error)
+	populated chan struct{}
+
+	mu      sync.Mutex
+	runs    []*run // oldest first
+	changed chan struct{}
+	rings   map[fileID]*sharedRing
 }
 
 // NewServer returns a server with no run.
-func NewServer(firstBoard, boards int, m *telemetry.Set) *Server {
-	return &Server{firstBoard: firstBoard, boards: boards, metrics: m}
+func NewServer(c Config) *Server {
+	s := &Server{Config: c, began: time.Now(), changed: make(chan struct{}), populated: make(chan struct{}), rings: map[fileID]*sharedRing{}}
+	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {
+		memory, err := ring.Private(c.MemoryBytes)
+		if err != nil {
+			return nil, err
+		}
+		go func() {
+			defer close(s.populated)
+			if err := memory.Populate(); err != nil {
+				slog.Error("cannot take the memory for feeders on TCP", "error", err)
+			}
+		}()
+		return ring.NewReader(memory, new(atomic.Bool)), nil
+	})
+	return s
 }
 
-// Attach makes h the hold that feeders write to, or with nil leaves none. When it
-// returns, nothing writes to the previous one. stopBlock is as for Generate, but
-// a fed run never goes back: if it is past that block, it ends at the next.
-// stopBlock must not wait for a caller of Attach.
-func (s *Server) Attach(h *hold.Hold, run api.Run, stopBlock func() uint64) {
-	s.turn.Lock()
-	defer s.turn.Unlock()
-	if s.run != nil && s.run.hold == h {
-		return
+// Attached reports whether a feeder of version 2 is connected, and has its memory.
+func (s *Server) Attached() bool { return s.attached.Load() > 0 }
+
+// Take makes these the runs that feeders write to, oldest first, each with its
+// hold. When it returns, nothing writes to any other. A run ends at its StopBlock, if
+// set. An external run never goes back: if it is past that block, it ends at the next.
+func (s *Server) Take(orders []api.Run, holds []*hold.Hold) {
+	was, _ := s.current()
+	var runs []*run
+	for i, o := range orders {
+		r := s.newRun(o, holds[i])
+		if at := slices.IndexFunc(was, func(r *run) bool { return r.hold == holds[i] }); at >= 0 {
+			r = was[at]
+		}
+		r.mu.Lock()
+		r.stopBlock = o.StopBlock
+		r.mu.Unlock()
+		runs = append(runs, r)
 	}
-	s.dismiss(refuse(codeNoRun, "this readout has finished with the run"))
-	s.run = nil
-	if h != nil {
-		s.run = &attached{hold: h, run: run, stopBlock: stopBlock}
+	for _, r := range was {
+		if !slices.Contains(runs, r) {
+			r.mu.Lock()
+			r.close()
+			r.over = !s.frozen.Load()
+			r.mu.Unlock()
+		}
 	}
+	s.mu.Lock()
+	s.runs = runs
+	s.mu.Unlock()
+	s.announce()
 }
 
-// dismiss ends the present feeder's connection, telling it why.
-func (s *Server) dismiss(why error) {
-	if s.feeder != nil {
-		s.feeder.cancel(why)
-		<-s.feeder.done
-		s.feeder = nil
+func (s *Server) newRun(o api.Run, h *hold.Hold) *run {
+	head, _ := h.Head()
+	resumed, _ := h.Resumed()
+	r := &run{Run: o, hold: h, onEnd: s.announce, feeders: map[*lane]*session{}, moved: time.Now()}
+	r.merger = merger{boards: s.Boards, patience: h.Buffer() / 2, restarted: resumed || s.began.After(o.Start), head: head}
+	if o.Start.After(r.moved) {
+		r.moved = o.Start
 	}
+	return r
 }
 
-// Serve takes feeders from l until ctx ends, and then closes l and returns nil.
-// l must admit only peers that have proved the board key, as link.Listen does.
-func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+// Freeze leaves all that is in the rings there, whatever the holds give back from
+// now on. A readout calls it before it closes holds of runs that are not over.
+func (s *Server) Freeze() { s.frozen.Store(true) }
+
+// current returns the runs, and a channel that closes when feeders have news to hear.
+func (s *Server) current() ([]*run, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.runs, s.changed
+}
+
+func (s *Server) announce() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// Serve takes feeders until ctx ends, and then closes the listeners.
+// One on TCP must admit only peers that have proved the board key, as link.Listen does.
+func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = l.Close() }) // Accept reports it
-	all.Go(func() {
-		for pace.Sleep(ctx, absentPatience/10) {
-			s.endIfAbandoned(time.Now())
-		}
-	})
-	for {
-		conn, err := l.Accept()
-		if ctx.Err() != nil && err != nil {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		all.Go(func() { s.serve(ctx, conn) })
+	serving, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	for _, l := range listeners {
+		context.AfterFunc(serving, func() { _ = l.Close() })
+		all.Go(func() {
+			// Accept fails while the process is out of descriptors, and once l is closed.
+			pace.Repeat(serving, tickPeriod, func(context.Context) {
+				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+					all.Go(func() { s.serve(serving, conn) })
+				}
+			})
+		})
 	}
+	for pace.Sleep(ctx, tickPeriod) {
+		s.tick(time.Now())
+	}
+	s.Freeze()
+	cancel()
 }
 
-// admit makes a session the feeder of the attached run.
-func (s *Server) admit(feeder *session) (*attached, error) {
-	s.turn.Lock()
-	defer s.turn.Unlock()
-	if s.run == nil {
-		return nil, refuse(codeNoRun, "no run is taking fragments from outside")
+func (s *Server) tick(now time.Time) {
+	s.sweepRings()
+	var longest time.Duration
+	var boards int
+	runs, _ := s.current()
+	for _, r := range runs {
+		still, silent := r.tick(now)
+		longest, boards = max(longest, still), max(boards, silent)
 	}
-	s.dismiss(refuse(codeReplaced, "a newer connection, from %v, feeds this readout now", feeder.conn.RemoteAddr()))
-	s.feeder = feeder
-	return s.run, nil
+	s.Metrics.Gauge("unmarked_s").Set(longest.Seconds())
+	s.Metrics.Gauge("unfed_boards").Set(float64(boards))
 }
 
-// endIfAbandoned lets a stop complete when the feeder will never reach it.
-func (s *Server) endIfAbandoned(now time.Time) {
-	s.turn.Lock()
-	defer s.turn.Unlock()
-	a := s.run
-	if a == nil {
-		return
+// reserve finds room in the inbox, or none. It waits for the spill to make some: a
+// feeder that catches up can send faster than any disk writes, and meanwhile keeps the rest itself.
+func (s *Server) reserve(ctx context.Context, n int) ([]byte, *ring.Lease, error) {
+	inbox, err := s.inbox()
+	if err != nil {
+		return nil, nil, err
 	}
-	head, _ := a.hold.Head()
-	if head.Ended || a.stopBlock() == 0 {
-		return
+	for hopeful := true; ; {
+		if room, lease := inbox.Reserve(n); lease != nil || !hopeful {
+			return room, lease, nil
+		}
+		runs, _ := s.current()
+		hopeful = slices.ContainsFunc(runs, func(r *run) bool { return r.hold.Spill() })
+		if hopeful && !pace.Sleep(ctx, time.Millisecond) {
+			return nil, nil, ctx.Err()
+		}
 	}
-	if head != a.seen || a.quietSince.IsZero() {
-		a.seen, a.quietSince = head, now
-	}
-	patience := absentPatience
-	if s.feeder != nil && !s.feeder.over() {
-		patience = silentPatience
-	}
-	if now.Sub(a.quietSince) >= patience {
-		a.hold.End()
-	}
-}
-
-func (a *attached) status() status {
-	head, _ := a.hold.Head()
-	st := status{TakenNs: head.BeamNs, TakenID: head.NextID, StopBlock: a.stopBlock()}
-	if head.Ended {
-		st.Ended = 1
-	}
-	if !head.Started {
-		return st
-	}
-	st.NextBlock = uint64(head.BeamNs/int64(a.run.Block)) + 1
-	st.ReleasedBelow = a.hold.FirstUnreleased()
-	return st
 }

@@ -9,85 +9,120 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/readout/hold/book"
-	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/proto/board"
 )
 
 const (
 	helloTimeout = 10 * time.Second
-	statusPeriod = 100 * time.Millisecond
 	// farewellTimeout is how long a feeder has to read the last messages.
 	farewellTimeout = 2 * time.Second
 )
 
 // session is one feeder's connection.
 type session struct {
+	*Server
 	conn   net.Conn
+	ctx    context.Context
 	cancel context.CancelCauseFunc
-	done   chan struct{} // closed when it has stopped writing to the hold
-}
+	in     *decoder
+	hello  board.Hello
+	ring   *sharedRing // nil on TCP
 
-func (f *session) over() bool {
-	select {
-	case <-f.done:
-		return true
-	default:
-		return false
-	}
+	// mu is held while a message is taken.
+	mu      sync.Mutex
+	streams []*stream // of the runs that the feeder has been welcomed to
 }
 
 func (s *Server) serve(serving context.Context, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(serving, func() { _ = conn.Close() })()
-	ctx, cancel := context.WithCancelCause(serving)
-	f := &session{conn: conn, cancel: cancel, done: make(chan struct{})}
+	f := &session{Server: s, conn: conn}
+	f.ctx, f.cancel = context.WithCancelCause(serving)
 	// A deadline that cannot be set means a closed connection, which the next use reports.
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
-	in := newDecoder(conn)
-	err := in.hello()
+	err := f.greet()
 	_ = conn.SetReadDeadline(time.Time{})
 	interrupted := make(chan struct{})
-	context.AfterFunc(ctx, func() {
+	context.AfterFunc(f.ctx, func() {
 		_ = conn.SetReadDeadline(time.Now())
 		_ = conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
 		close(interrupted)
 	})
 
-	var a *attached
-	var reporter sync.WaitGroup
+	var helpers sync.WaitGroup
 	if err == nil {
-		a, err = s.admit(f)
+		s.Metrics.Counter("feeder_connections").Add(1)
+		// A feeder of version 1 need not wait for its welcome.
+		var first []byte
+		if first, err = f.news(); err == nil {
+			helpers.Go(func() { f.report(first) })
+			helpers.Go(f.countAttached)
+			err = f.takeAll()
+		}
 	}
-	if err == nil {
-		s.metrics.Counter("feeder_connections").Add(1)
-		first := a.status()
-		reporter.Go(func() { s.report(ctx, conn, a, first) })
-		err = a.take(ctx, in)
-	}
-	cancel(err)
-	close(f.done)
+	f.cancel(err)
 	<-interrupted
-	reporter.Wait()
-	s.farewell(conn, context.Cause(ctx))
+	helpers.Wait()
+	f.leave()
+	f.farewell(context.Cause(f.ctx))
 }
 
-// take writes what the feeder sends to the hold, until the connection fails.
-// What no mark has covered by then is dropped.
-func (a *attached) take(ctx context.Context, in *decoder) error {
-	head, _ := a.hold.Head()
-	marks := book.Marks{Block: a.run.Block, Head: head, Boundaries: a.hold.Boundaries(0)}
-	sorter := newSorter(marks, a.hold.ListeningNs() > 0)
-	w := a.hold.NewWriter()
-	defer w.Close()
-	for ended := head.Ended; ; {
-		m, err := in.next()
-		switch {
-		case err != nil || ended: // the feeder will read of the end in a status
-		case m.kind == kindFragment:
-			err = sorter.fragment(m.id, m.data)
-		default:
-			ended, err = a.mark(m, sorter, patientWriter{w, ctx, a.hold})
+// greet reads the hello, and maps the ring that comes with it.
+func (f *session) greet() error {
+	start, file, err := readStart(f.conn)
+	if file != nil {
+		defer func() { _ = file.Close() }() // the mapping stays
+	}
+	if err != nil {
+		return err
+	}
+	h := &f.hello
+	if f.in, *h, err = newDecoder(start, f.conn); err != nil {
+		return err
+	}
+	if h.Boards == 0 {
+		h.FirstBoard, h.Boards = uint16(f.FirstBoard), uint16(f.Boards)
+	}
+	switch {
+	case int(h.FirstBoard) < f.FirstBoard || int(h.FirstBoard)+int(h.Boards) > f.FirstBoard+f.Boards:
+		return board.Refuse(board.CodeLimit, "%d boards from %d: this readout has %d from %d", h.Boards, h.FirstBoard, f.Boards, f.FirstBoard)
+	case h.Lane >= h.Lanes || h.Lanes > board.MaxLanes:
+		return board.Refuse(board.CodeLimit, "lane %d of %d: lanes count from 0, and there may be from 1 to %d", h.Lane, h.Lanes, board.MaxLanes)
+	case h.Flags&^board.Synthetic != 0:
+		return board.Refuse(board.CodeMalformed, "a hello has the unknown flags %#x", h.Flags)
+	case file != nil && f.in.version == 1:
+		return board.Refuse(board.CodeVersion, "a ring needs version 2 of the board protocol")
+	case file != nil:
+		f.ring, err = f.attach(file)
+	}
+	return err
+}
+
+// countAttached counts the feeder for as long as a run could start with it.
+func (f *session) countAttached() {
+	if f.in.version == 1 {
+		return
+	}
+	if f.ring == nil {
+		if _, err := f.inbox(); err != nil {
+			f.cancel(board.Refuse(board.CodeLimit, "%v", err))
+			return
+		}
+		select {
+		case <-f.populated:
+		case <-f.ctx.Done():
+		}
+	}
+	f.attached.Add(1)
+	<-f.ctx.Done()
+	f.attached.Add(-1)
+}
+
+func (f *session) takeAll() error {
+	for {
+		m, err := f.in.next()
+		if err == nil {
+			err = f.take(m)
 		}
 		if err != nil {
 			return err
@@ -95,72 +130,38 @@ func (a *attached) take(ctx context.Context, in *decoder) error {
 	}
 }
 
-// patientWriter waits for the spill to make room. A feeder that catches up after
-// a break can send faster than any disk writes, and meanwhile keeps the rest itself.
-type patientWriter struct {
-	*hold.Writer
-	ctx  context.Context
-	hold *hold.Hold
-}
-
-func (w patientWriter) Space(n int) []byte {
-	w.hold.AwaitRoom(w.ctx, n)
-	return w.Writer.Space(n)
-}
-
-func (a *attached) mark(m message, sorter *sorter, w patientWriter) (ended bool, err error) {
-	fresh, err := sorter.mark(m, w)
-	if !fresh {
-		return false, err
+// leave ends the feeder's part in its runs. Fragments that no mark has covered are dropped.
+func (f *session) leave() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, st := range f.streams {
+		_ = st.checker.settle(board.MaxID) // the connection has its reason to end already
+		st.run.leave(st.lane, f)
 	}
-	if err := a.hold.Mark(m.beamNs, m.id, w.Writer); errors.Is(err, book.ErrEnded) {
-		return true, nil
-	} else if err != nil {
-		return false, err
-	}
-	stop, blockNs := a.stopBlock(), int64(a.run.Block)
-	if ended = m.kind == kindEnd || stop != 0 && m.beamNs%blockNs == 0 && uint64(m.beamNs/blockNs) >= stop; ended {
-		a.hold.End()
-	}
-	return ended, nil
-}
-
-// report sends the welcome, then the status when it changes, and a last one. A
-// feeder that does not read holds up nothing but this.
-func (s *Server) report(ctx context.Context, conn net.Conn, a *attached, sent status) {
-	_, err := conn.Write(encode(kindWelcome, welcome{
-		Magic: [4]byte([]byte(protocolMagic)), Version: protocolVersion, Run: a.run.Number,
-		FirstBoard: uint16(s.firstBoard), Boards: uint16(s.boards),
-		StartUnixNs: a.run.Start.UnixNano(), BlockNs: int64(a.run.Block),
-	}, sent))
-	for last := false; err == nil && !last; {
-		last = !pace.Sleep(ctx, statusPeriod)
-		if now := a.status(); now != sent {
-			sent = now
-			_, err = conn.Write(encode(kindStatus, now))
-		}
+	if f.streams = nil; f.ring != nil {
+		f.detach(f.ring)
 	}
 }
 
 // farewell tells the feeder why it is refused, if it is.
-func (s *Server) farewell(conn net.Conn, why error) {
-	var r *refusal
-	if !errors.As(why, &r) {
-		slog.Debug("a feeder's connection ended", "peer", conn.RemoteAddr(), "error", why)
+func (f *session) farewell(why error) {
+	r, refused := errors.AsType[*board.Refusal](why)
+	if !refused {
+		slog.Debug("a feeder's connection ended", "peer", f.conn.RemoteAddr(), "error", why)
 		return
 	}
-	if r.code != codeNoRun {
-		s.metrics.Counter("feeder_errors").Add(1)
-		slog.Warn("refused a feeder", "peer", conn.RemoteAddr(), "error", why)
+	if r.Code != board.CodeNoRun {
+		f.Metrics.Counter("feeder_errors").Add(1)
+		slog.Warn("refused a feeder", "peer", f.conn.RemoteAddr(), "error", why)
 	}
-	if _, err := conn.Write(encode(kindError, r.code, []byte(r.text))); err != nil {
+	if _, err := f.conn.Write(board.Encode(board.KindError, r.Code, []byte(r.Text))); err != nil {
 		return
 	}
 	// Closing with input unread would reset the connection, and the feeder might
 	// never see the error. Failures from here on change nothing.
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.CloseWrite()
+	if half, ok := f.conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite()
 	}
-	_ = conn.SetReadDeadline(time.Now().Add(farewellTimeout))
-	_, _ = io.Copy(io.Discard, conn)
+	_ = f.conn.SetReadDeadline(time.Now().Add(farewellTimeout))
+	_, _ = io.Copy(io.Discard, f.conn)
 }

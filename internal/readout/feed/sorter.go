@@ -5,25 +5,29 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 
-// sorter checks one connection's messages, and turns fragments that come in any
-// order into records in ID order. It does no I/O.
+// The limits of version 1.
+const (
+	// maxPendingBytes bounds the fragment messages that no mark has covered yet.
+	maxPendingBytes = 256 << 20
+	// maxMarkEvents bounds the events that one mark covers, lost ones aside.
+	maxMarkEvents = 1 << 22
+)
+
+// sorter turns the fragments of version 1, which come in any order, into packets. It does no I/O.
 type sorter struct {
-	// marks follows the hold's. Up to resumed, the head when the feeder connected,
-	// the feeder is repeating itself.
-	marks   book.Marks
-	resumed book.Head
 	// gap is true from a break until the first new fragment that a mark covers.
-	// The events before it may have been sent to nobody, so they are Lost, not empty.
+	// The events before it may have been sent to nobody, so they are lost, not empty.
 	gap bool
 
 	pending []piece
 	bytes   []byte // of pending
 	spare   []byte
+	ends    []uint32
 }
 
 // piece is the fragments of one message: bytes[from:to].
@@ -32,84 +36,54 @@ type piece struct {
 	from, to uint32
 }
 
-func newSorter(marks book.Marks, restarted bool) *sorter {
-	return &sorter{marks: marks, resumed: marks.Head, gap: restarted || marks.Head.Started}
-}
+// packer is given each packet, with a function that writes its data.
+type packer func(head board.PacketHead, ends []uint32, write func(data []byte)) error
 
 // fragment keeps a copy of data until a mark covers its event.
 func (s *sorter) fragment(id uint64, data []byte) error {
-	switch head := s.marks.Head; {
-	case id < s.resumed.NextID:
-		return nil
-	case !head.Started:
-		return refuse(codeOrder, "fragment of event %d before the first mark, which must be at 0 ns", id)
-	case id < head.NextID:
-		return refuse(codeOrder, "fragment of event %d after the mark (%d ns, ID %d) that covers it", id, head.BeamNs, head.NextID)
-	case id-head.NextID >= maxIDJump:
-		return refuse(codeLimit, "fragment of event %d: more than 2^32 beyond the last mark's ID, %d", id, head.NextID)
-	case len(s.bytes)+len(data)+(len(s.pending)+1)*(headerBytes+8) > maxPendingBytes:
-		return refuse(codeLimit, "more than %d bytes of fragment messages since the mark at %d ns: send marks more often", maxPendingBytes, head.BeamNs)
+	if len(s.bytes)+len(data)+(len(s.pending)+1)*(board.HeaderBytes+8) > maxPendingBytes {
+		return board.Refuse(board.CodeLimit, "more than %d bytes of fragment messages that no mark covers: send marks more often", maxPendingBytes)
 	}
 	s.pending = append(s.pending, piece{id, uint32(len(s.bytes)), uint32(len(s.bytes) + len(data))})
 	s.bytes = append(s.bytes, data...)
 	return nil
 }
 
-// mark gives sink the records that a mark covers, and reports whether the mark
-// is new. If the mark is refused, sink has been given nothing.
-func (s *sorter) mark(m message, sink beam.Sink) (fresh bool, err error) {
-	if s.resumed.Started && m.beamNs < s.resumed.BeamNs && m.kind != kindEnd {
-		return false, s.checkRepeat(m)
-	}
-	if err := s.marks.Check(m.beamNs, m.id); err != nil {
-		return false, refuse(codeOrder, "%v", err)
-	}
-	if s.marks.Head.Started {
-		if err := s.cover(m, sink); err != nil {
-			return false, err
-		}
-	}
-	s.marks.Mark(m.beamNs, m.id)
-	return true, nil
-}
-
-// checkRepeat catches a feeder that has begun its numbering afresh.
-func (s *sorter) checkRepeat(m message) error {
-	blockNs := int64(s.marks.Block)
-	block := m.beamNs / blockNs
-	if m.id > s.resumed.NextID || m.id < s.marks.Boundaries[block] || m.beamNs%blockNs == 0 && m.id != s.marks.Boundaries[block] {
-		return refuse(codeOrder, "mark (%d ns, ID %d) contradicts earlier ones: block %d begins at ID %d, and the run has reached (%d ns, ID %d)",
-			m.beamNs, m.id, block, s.marks.Boundaries[block], s.resumed.BeamNs, s.resumed.NextID)
-	}
-	return nil
-}
-
-func (s *sorter) cover(m message, sink beam.Sink) error {
+// cover packs the events between two marks. If it refuses them, it has packed none.
+func (s *sorter) cover(from book.Head, m mark, pack packer) error {
 	slices.SortFunc(s.pending, func(a, b piece) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
 	count, _ := slices.BinarySearchFunc(s.pending, m.id, func(p piece, id uint64) int { return cmp.Compare(p.id, id) })
 	covered, early := s.pending[:count], s.pending[count:]
 
-	r := ids.Range{First: s.marks.Head.NextID, End: m.id}
-	if r.Len() > maxIDJump {
-		return refuse(codeLimit, "mark's ID %d is more than 2^32 beyond the last mark's, %d", r.End, r.First)
-	}
+	r := ids.Range{First: from.NextID, End: m.id}
 	if s.gap {
 		if r.First = r.End; count > 0 {
 			r.First = covered[0].id
 		}
 	}
 	if r.Len() > maxMarkEvents {
-		return refuse(codeLimit, "one mark covers the %d events %v: the limit is %d", r.Len(), r, maxMarkEvents)
+		return board.Refuse(board.CodeLimit, "one mark covers the %d events %v: the limit is %d", r.Len(), r, maxMarkEvents)
 	}
-	if m.kind == kindEnd && len(early) > 0 {
-		return refuse(codeOrder, "the run cannot end before ID %d: event %d has a fragment", m.id, early[0].id)
+	if m.end && len(early) > 0 {
+		return board.Refuse(board.CodeOrder, "the run cannot end before ID %d: event %d has a fragment", m.id, early[0].id)
 	}
 	if err := checkSizes(covered); err != nil {
 		return err
 	}
-	s.emit(r, covered, m.beamNs, sink)
-	s.gap = s.gap && count == 0
+	for beamNs := from.BeamNs; !r.Empty(); {
+		head, pieces := s.cut(r, covered, beamNs, m.beamNs)
+		err := pack(head, s.ends, func(data []byte) {
+			for _, p := range pieces {
+				data = data[copy(data, s.bytes[p.from:p.to]):]
+			}
+		})
+		if err != nil {
+			return err
+		}
+		r.First, covered, beamNs = head.End, covered[len(pieces):], head.LastNs
+	}
 	if count > 0 {
+		s.gap = false
 		s.keep(early)
 	}
 	return nil
@@ -122,34 +96,38 @@ func checkSizes(pieces []piece) error {
 			size = 0
 		}
 		if size += p.to - p.from; size > event.MaxEventBytes {
-			return refuse(codeLimit, "event %d has more than %d bytes", p.id, event.MaxEventBytes)
+			return board.Refuse(board.CodeLimit, "event %d has more than %d bytes", p.id, event.MaxEventBytes)
 		}
 	}
 	return nil
 }
 
-// emit makes a record, perhaps empty, for each ID in r.
-func (s *sorter) emit(r ids.Range, pieces []piece, markNs int64, sink beam.Sink) {
-	beamNs := s.marks.Head.BeamNs
-	for id := r.First; id < r.End; id++ {
-		count, size := 0, 0
-		for ; count < len(pieces) && pieces[count].id == id; count++ {
-			size += int(pieces[count].to - pieces[count].from)
+// cut chooses the next packet's events, from the start of r, and fills in s.ends.
+func (s *sorter) cut(r ids.Range, pieces []piece, beamNs, markNs int64) (board.PacketHead, []piece) {
+	head := board.PacketHead{Range: ids.Range{First: r.First, End: r.First}}
+	var used int
+	var size uint32
+	for s.ends = s.ends[:0]; head.End < r.End && len(s.ends) < book.MaxBatchEvents; head.End++ {
+		next, more := used, size
+		for ; next < len(pieces) && pieces[next].id == head.End; next++ {
+			more += pieces[next].to - pieces[next].from
 		}
-		record := sink.Space(size)
-		for _, p := range pieces[:count] {
-			record = append(record, s.bytes[p.from:p.to]...)
+		if more > book.BatchBytes && len(s.ends) > 0 {
+			break
 		}
-		pieces = pieces[count:]
 		// The time in the last tail has not been verified. It only sets the event's
 		// age, and one that cannot be true is replaced by an earlier.
-		if size >= event.MinFragmentBytes {
-			if stated := int64(le.Uint64(record[size-16:])); stated >= beamNs && stated < markNs {
+		if next > used && pieces[next-1].to-pieces[next-1].from >= event.MinFragmentBytes {
+			if stated := int64(le.Uint64(s.bytes[pieces[next-1].to-16:])); stated >= beamNs && stated < markNs {
 				beamNs = stated
 			}
 		}
-		sink.Add(id, beamNs, record)
+		if len(s.ends) == 0 {
+			head.FirstNs = beamNs
+		}
+		used, size, head.LastNs, s.ends = next, more, beamNs, append(s.ends, more)
 	}
+	return head, pieces[:used]
 }
 
 // keep drops all pending pieces but the given ones.

@@ -1,24 +1,24 @@
-// Package hold keeps one run's fragments in one readout until they are released:
-// in memory at first, and on the local disk when they grow old or memory runs low.
+// Package hold is a readout's buffer: one run's fragments, until they are released.
+// They stay in their rings at first, and go to the local disk when they grow old or
+// a ring runs low.
 //
 // A record is all that the readout has of one event: its boards' fragments, end
-// to end. Writers put records in, marks make them readable, and releases free
-// them. Package book decides; this package adds the memory, the lock and the disk.
+// to end. Marks bring records in, and releases free them. Package book decides;
+// this package adds the lock and the disk.
 package hold
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -30,32 +30,31 @@ type Head = book.Head
 
 // Config describes a run as one readout sees it.
 type Config struct {
-	// Dir is the readout's folder. The hold keeps to a folder of its own inside it.
-	Dir   string
+	// Disk is where the hold makes a folder of its own.
+	Disk  disk.FS
 	Run   uint32
 	Start time.Time // of beam time 0
 	// Block is the beam time in a block. Buffer is how long memory is meant to last.
 	Block, Buffer time.Duration
 	SpillBytes    int64
-	Memory        *Memory
 	Metrics       *telemetry.Set
 }
 
 // Hold is one run's fragments in one readout. It is safe for concurrent use.
-// No disk access happens under its lock, or in a call that a writer makes.
+// No disk access happens under its lock, or in Mark.
 type Hold struct {
-	config      Config
-	dir         string
-	memory      *Memory
-	listeningNs int64
+	config Config
+	dir    string
 
-	eventsIn, bytesIn, deadTime *telemetry.Counter
+	eventsIn, bytesIn *telemetry.Counter
 
-	mu      sync.Mutex
-	book    *book.Book
-	files   spillFiles
-	changed chan struct{} // made when someone asks, closed at the next mark
-	closed  bool
+	mu   sync.Mutex
+	book *book.Book
+	// recalled is the marks that the journal had, until the head has come back to them.
+	recalled book.Marks
+	files    spillFiles
+	changed  chan struct{} // made when someone asks, closed at the next mark
+	closed   bool
 
 	wakeSpill, wakeJournal chan struct{}
 	stop                   context.CancelFunc
@@ -66,18 +65,15 @@ type Hold struct {
 // Open starts a run's hold, or resumes it from what the disk kept: the spill,
 // and the marks and releases up to the last time they were synced.
 func Open(c Config) (*Hold, error) {
-	if c.Dir == "" || c.Block <= 0 || c.Buffer <= 0 || c.Memory == nil {
-		return nil, errors.New("a hold needs a folder, a block length, a buffer time and memory")
+	if c.Disk == nil || c.Block <= 0 || c.Buffer <= 0 {
+		return nil, errors.New("a hold needs a disk, a block length and a buffer time")
 	}
 	h := &Hold{
 		config: c,
 		// The start time keeps apart two runs that got one number from different ledgers.
-		dir:         filepath.Join(c.Dir, fmt.Sprintf("run-%d-%d", c.Run, c.Start.UnixMilli())),
-		memory:      c.Memory,
-		listeningNs: int64(max(c.Memory.created.Sub(c.Start), 0)),
+		dir:         fmt.Sprintf("run-%d-%d", c.Run, c.Start.UnixMilli()),
 		eventsIn:    c.Metrics.Counter("events_in"),
 		bytesIn:     c.Metrics.Counter("bytes_in"),
-		deadTime:    c.Metrics.Counter("dead_time_events"),
 		wakeSpill:   make(chan struct{}, 1),
 		wakeJournal: make(chan struct{}, 1),
 	}
@@ -92,24 +88,23 @@ func Open(c Config) (*Hold, error) {
 }
 
 func (h *Hold) recover() error {
-	state, err := readJournal(h.dir, h.config.Run)
+	state, err := readJournal(h.config.Disk, h.dir, h.config.Run)
 	if err != nil {
 		return err
 	}
 	state.marks.Block = h.config.Block
 	residence := h.config.Metrics.Histogram("residence_us")
 	h.book = book.New(state.marks, state.released, book.Hooks{
-		Free:      h.memory.unpin,
 		Unspill:   h.files.forget,
 		Residence: func(age time.Duration, events uint64) { residence.Record(age.Microseconds(), int64(events)) },
 	})
-	spilled, err := recoverSpill(h.dir, h.config.Run, &h.files)
+	spilled, err := recoverSpill(h.config.Disk, h.dir, h.config.Run, &h.files)
 	for _, b := range spilled {
 		h.book.Add(b)
 	}
-	if state.marks.Head.Started || len(spilled) > 0 {
-		h.listeningNs = max(h.nowNs(), 1)
-	}
+	h.book.Head.Filled = h.book.Head.NextID
+	h.recalled = h.book.Marks
+	h.book.Rewind()
 	return err
 }
 
@@ -119,9 +114,20 @@ func (h *Hold) nowNs() int64 { return int64(time.Since(h.config.Start)) }
 // Buffer is how long the memory is meant to last.
 func (h *Hold) Buffer() time.Duration { return h.config.Buffer }
 
-// ListeningNs is the beam time since which this readout has been there to take
-// fragments: 0, unless it was restarted or started late.
-func (h *Hold) ListeningNs() int64 { return h.listeningNs }
+// Resumed reports whether the hold was opened from an earlier process's journal, and whether the run had ended there.
+func (h *Hold) Resumed() (resumed, ended bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.recalled.Head.Started, h.recalled.Head.Ended
+}
+
+// furthest is the marks, or those recalled while they are ahead.
+func (h *Hold) furthest() book.Marks {
+	if head := h.book.Head; !head.Ended && head.BeamNs < h.recalled.Head.BeamNs {
+		return h.recalled
+	}
+	return h.book.Marks
+}
 
 // Head returns the newest mark, and a channel that closes at the next one, or
 // when the run ends or the hold is closed.
@@ -153,63 +159,75 @@ func (h *Hold) Boundaries(fromBlock uint64) []uint64 {
 	return slices.Clone(h.book.Boundaries[min(fromBlock, uint64(len(h.book.Boundaries))):])
 }
 
-// Mark declares that the events before beamNs are exactly those below nextID,
-// and takes over what the writers, given in ID order, have added since the last
-// mark. There must be a mark at each block boundary, 0 included. If the mark is
-// refused, what the writers added is discarded.
-func (h *Hold) Mark(beamNs int64, nextID uint64, writers ...*Writer) error {
-	for _, w := range writers {
-		w.closeBatch()
-	}
+// Mark declares that the events before beamNs are exactly those below nextID, and
+// takes in those since the last mark: the records of the batches, which are in
+// order and need to stay pinned only for the call, and the overflow. The rest are
+// lost. There must be a mark at each block boundary, 0 included.
+func (h *Hold) Mark(beamNs int64, nextID uint64, batches []*book.Batch, overflow ids.Set) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	err := h.book.Check(beamNs, nextID)
 	if h.closed {
-		err = ErrClosed
+		return ErrClosed
 	}
-	for _, w := range writers {
-		if err == nil {
-			h.takeOver(w)
-		}
-		w.discard()
-	}
-	if err != nil {
+	if err := h.book.Check(beamNs, nextID); err != nil {
 		return err
+	}
+	for _, r := range overflow {
+		h.countDead(h.book.Overflowed(r))
+	}
+	for _, b := range batches {
+		h.add(b)
 	}
 	if beamNs == h.book.NextBoundaryNs() {
 		wake(h.wakeJournal)
 	}
 	h.book.Mark(beamNs, nextID)
+	if was := h.recalled.Head; was.Ended && beamNs >= was.BeamNs {
+		h.endAt(func() { h.book.Marks = h.recalled })
+	}
 	h.announce()
-	if h.memory.shortBytes() > 0 {
+	if oldest, _ := h.book.Oldest(); oldest.Fill >= book.SpillAtFill {
 		wake(h.wakeSpill)
 	}
 	return nil
 }
 
-func (h *Hold) takeOver(w *Writer) {
-	// Empty records use no page, but must not grow the book without bound.
-	maxEvents := uint64(len(h.memory.bytes)/event.MinFragmentBytes + batchEvents)
-	for _, b := range w.batches {
-		if h.book.MemoryEvents()+b.Len() > maxEvents {
-			h.memory.unpin(b.Spans)
-			w.overflow.Add(b.Range)
+// add enters records in batches of the book's size, less those that the spill has.
+func (h *Hold) add(records *book.Batch) {
+	for first := max(records.First, h.book.Floor()); first < records.End; {
+		limit := records.BytesBefore(first) + book.BatchBytes
+		events := 1 + sort.Search(int(min(records.End-first, book.MaxBatchEvents))-1, func(i int) bool {
+			return records.BytesBefore(first+uint64(i)+1) >= limit
+		})
+		b := records.Cut(ids.Range{First: first, End: first + uint64(events)})
+		first = b.End
+		if bytes := b.Bytes(); bytes > maxBatchBytes { // several feeders' parts of an event that no builder would take
+			h.countDead(h.book.Overflowed(b.Range))
 			continue
+		} else if bytes > 0 {
+			h.bytesIn.Add(int64(bytes))
+			h.book.Head.Filled = b.First + uint64(sort.Search(events, func(i int) bool { return b.BytesBefore(b.First+uint64(i)) == bytes }))
 		}
-		h.eventsIn.Add(int64(b.Len()))
-		h.bytesIn.Add(int64(b.Bytes()))
+		h.eventsIn.Add(int64(events))
+		b.Pin()
 		h.book.Add(b)
-	}
-	clear(w.batches)
-	w.batches = w.batches[:0]
-	if dead := w.overflow.Minus(h.book.Released); len(dead) > 0 {
-		h.book.Overflow.AddSet(dead)
-		h.deadTime.Add(int64(dead.Len()))
 	}
 }
 
-// End ends the run at the newest mark.
-func (h *Hold) End() { h.end(h.book.End) }
+func (h *Hold) countDead(events uint64) {
+	if events > 0 {
+		h.config.Metrics.Counter("dead_time_events").Add(int64(events))
+		h.config.Metrics.Counter(telemetry.Labelled("run_dead_time", fmt.Sprint(h.config.Run))).Add(int64(events))
+	}
+}
+
+// End ends the run at the furthest mark that the readout has had, in this process or before.
+func (h *Hold) End() {
+	h.end(func() {
+		h.book.Marks = h.furthest()
+		h.book.End()
+	})
+}
 
 // EndAt ends the run at the start of a block that has begun. If the marks have
 // gone further, the head moves back and the events since then are dropped: they
@@ -219,9 +237,12 @@ func (h *Hold) EndAt(block uint64) { h.end(func() { h.book.EndAt(block) }) }
 func (h *Hold) end(apply func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.closed {
-		return
+	if !h.closed {
+		h.endAt(apply)
 	}
+}
+
+func (h *Hold) endAt(apply func()) {
 	apply()
 	if h.book.Head.Ended {
 		h.book.DropFrom(h.book.Head.NextID)
@@ -238,6 +259,23 @@ func (h *Hold) Release(s ids.Set) {
 	if !h.closed {
 		h.book.Release(s, h.nowNs())
 	}
+}
+
+// GiveUp frees the events in s that are not released, as dead time. Like Release
+// it may repeat itself, and name events that have not arrived.
+func (h *Hold) GiveUp(s ids.Set) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.closed {
+		h.countDead(h.book.GiveUp(s, h.nowNs()))
+	}
+}
+
+// GivenUpWithin is the events of r that have been given up, released since or not.
+func (h *Hold) GivenUpWithin(r ids.Range) ids.Set {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.book.GivenUp.Within(r)
 }
 
 // Released is a copy of all that has been released. A restart can forget the
@@ -261,14 +299,21 @@ func (h *Hold) FirstUnreleased() uint64 {
 	return h.book.Head.NextID
 }
 
-// OldestAge is the age of the oldest unreleased event in memory, or 0 if there is none.
-func (h *Hold) OldestAge() time.Duration {
+// Oldest describes the first unreleased event in memory: its ID, its age, and the
+// share of the fullest ring that it keeps from the boards. With none, the ID is the head's.
+func (h *Hold) Oldest() (id uint64, age time.Duration, fill float64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if oldestNs, waiting := h.book.OldestNs(); waiting {
-		return time.Duration(max(h.nowNs()-oldestNs, 0))
+	if oldest, waiting := h.book.Oldest(); waiting {
+		return oldest.ID, time.Duration(max(h.nowNs()-oldest.BeamNs, 0)), oldest.Fill
 	}
-	return 0
+	return h.book.Head.NextID, 0, 0
+}
+
+// OldestAge is the age of the oldest unreleased event in memory, or 0 if there is none.
+func (h *Hold) OldestAge() time.Duration {
+	_, age, _ := h.Oldest()
+	return age
 }
 
 // SpillFill is the share of SpillBytes in use, from 0 to 1. It is 1 while the
@@ -296,12 +341,6 @@ func (h *Hold) Close() error {
 	defer h.mu.Unlock()
 	h.book.DropFrom(0)
 	return h.journalErr
-}
-
-// Remove closes the hold and deletes all its files.
-func (h *Hold) Remove() error {
-	_ = h.Close() // a journal that could not be saved is about to be deleted
-	return os.RemoveAll(h.dir)
 }
 
 func wake(c chan<- struct{}) {

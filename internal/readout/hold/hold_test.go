@@ -11,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"valmont.example/kestrel/internal/format/ids"
 )
 
 func TestReadWaitsForTheMarkOrTheEnd(t *testing.T) {
@@ -40,9 +38,9 @@ func TestReadWaitsForTheMarkOrTheEnd(t *testing.T) {
 	})
 }
 
-func TestAnOldEventPinsOnlyItsOwnPages(t *testing.T) {
+func TestAnOldEventHoldsUpNobodyElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 256<<10, func(c *Config) { c.SpillBytes = 0 })
+		r := newRig(t, 256<<10)
 		for range 100 { // four times the memory
 			r.beam(10 * time.Millisecond)
 			r.Release(set(3, r.next))
@@ -51,21 +49,36 @@ func TestAnOldEventPinsOnlyItsOwnPages(t *testing.T) {
 		if _, err := r.tryRead(t.Context(), span(2, 4), nil); !errors.Is(err, ErrReleased) {
 			t.Errorf("a partly released range gave %v", err)
 		}
-		if used := len(r.memory.bytes) - r.memory.freeBytes(); used > 3*r.memory.pageBytes || r.count("dead_time_events") > 0 || r.FirstUnreleased() != 0 {
-			t.Errorf("%d bytes in use, %d dead", used, r.count("dead_time_events"))
+		if r.usedBytes() > 0 || r.count("dead_time_events") > 0 || r.count("spilled_events") != 3 || r.FirstUnreleased() != 0 {
+			t.Errorf("%d bytes in use, %d dead, %d spilled", r.usedBytes(), r.count("dead_time_events"), r.count("spilled_events"))
 		}
-		time.Sleep(50 * time.Millisecond)
 		r.Release(set(0, 1000))
-		if d := r.residence(); d.Count() != 1000 || d.Max != 1050000 || d.Quantile(0.5) > 6100 || r.FirstUnreleased() != 1000 {
+		if d := r.residence(); d.Count() != 1000 || d.Max > 220000 || d.Quantile(0.5) > 6100 || r.FirstUnreleased() != 1000 {
 			t.Errorf("residence of %d events: median %d us, worst %d us", d.Count(), d.Quantile(0.5), d.Max)
 		}
 	})
 }
 
+func TestEventsThatAreGivenUpAreFreedButNeverReadAsReleased(t *testing.T) {
+	r := newRig(t, 1<<20, func(c *Config) { c.Start = c.Start.Add(time.Hour) })
+	must(t, r.write(100))
+	r.Release(set(0, 20))
+	r.GiveUp(set(10, 120))
+	r.GiveUp(set(10, 120))
+	must(t, r.write(20))
+	if r.usedBytes() > 0 || r.count("dead_time_events") != 100 || r.count("run_dead_time/9") != 100 || !slices.Equal(r.Released(), set(0, 20)) {
+		t.Errorf("%d bytes in use, %d dead, released %v", r.usedBytes(), r.count("dead_time_events"), r.Released())
+	}
+	r.Release(set(0, 120))
+	if _, err := r.tryRead(t.Context(), span(15, 25), nil); !errors.Is(err, ErrGivenUp) || !slices.Equal(r.GivenUpWithin(span(15, 25)), set(20, 25)) {
+		t.Errorf("a read gave %v", err)
+	}
+}
+
 // Field report 10: a release must get through, and free memory, when all is full.
 func TestOverflowIsExactAndEndsWithARelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 64<<10, func(c *Config) { c.SpillBytes = 128 << 10 })
+		r := newRig(t, 80<<10, func(c *Config) { c.SpillBytes = 128 << 10 })
 		r.beam(time.Second)
 		c := r.read(0, 1000)
 		if len(c.lost) > 0 || !c.held.Covers(span(0, 100)) || c.overflow.Len() < 700 || c.overflow.Len() != r.count("dead_time_events") {
@@ -80,17 +93,6 @@ func TestOverflowIsExactAndEndsWithARelease(t *testing.T) {
 	})
 }
 
-func TestEmptyRecordsAreBoundedToo(t *testing.T) {
-	r := newRig(t, 8<<10, func(c *Config) { c.SpillBytes = 0 })
-	for id := range uint64(100000) {
-		r.writer.Add(id, 0, nil)
-	}
-	must(t, r.Mark(1, 100000, r.writer))
-	if in := r.count("events_in"); in == 0 || in > 2*batchEvents || in+r.count("dead_time_events") != 100000 {
-		t.Errorf("%d events in, %d dead", in, r.count("dead_time_events"))
-	}
-}
-
 func TestARefusedMarkAndAClosedHoldGiveBackAllMemory(t *testing.T) {
 	r := newRig(t, 1<<20)
 	must(t, r.write(100))
@@ -102,8 +104,8 @@ func TestARefusedMarkAndAClosedHoldGiveBackAllMemory(t *testing.T) {
 	if _, err := r.tryRead(t.Context(), span(0, 1), nil); !errors.Is(err, ErrClosed) || !errors.Is(r.write(1), ErrClosed) {
 		t.Errorf("a closed hold gave %v", err)
 	}
-	if r.writer.Close(); r.memory.Fill() != 0 {
-		t.Errorf("memory fill %v", r.memory.Fill())
+	if r.usedBytes() != 0 {
+		t.Errorf("%d bytes in use", r.usedBytes())
 	}
 }
 
@@ -137,10 +139,9 @@ func TestSlowReadersNeverSeeAReusedPage(t *testing.T) {
 	}
 	cancel()
 	readers.Wait()
-	r.writer.Close()
 	must(t, r.Close())
-	if r.memory.Fill() != 0 {
-		t.Errorf("memory fill %v at the end", r.memory.Fill())
+	if r.usedBytes() != 0 {
+		t.Errorf("%d bytes in use at the end", r.usedBytes())
 	}
 }
 
@@ -151,36 +152,7 @@ func TestReadFromMemoryDoesNotAllocate(t *testing.T) {
 	pieces := 0
 	send := func(_ []uint32, data [][]byte) error { pieces = len(data); return nil }
 	ctx := t.Context()
-	if allocs := testing.AllocsPerRun(1000, func() { must(t, r.Read(ctx, span(10, 190), &scratch, send)) }); allocs != 0 || pieces != 1 {
+	if allocs := testing.AllocsPerRun(1000, func() { must(t, r.Read(ctx, span(10, 190), &scratch, send)) }); allocs != 0 || pieces != 90 {
 		t.Errorf("%v allocations, %d pieces", allocs, pieces)
-	}
-}
-
-// BenchmarkSlice is the bookkeeping for 64 records of 7.5 KB: written, marked,
-// read and released behind 200 open gaps. No byte is copied but at a page's edge.
-func BenchmarkSlice(b *testing.B) {
-	memory, err := NewMemory(256 << 20)
-	if err != nil {
-		b.Fatal(err)
-	}
-	h, err := Open(Config{Dir: b.TempDir(), Start: time.Now(), Block: time.Hour, Buffer: time.Hour, Memory: memory})
-	if err != nil {
-		b.Fatal(err)
-	}
-	var released ids.Set
-	for id := range uint64(200) {
-		released.Add(ids.One(2 * id))
-	}
-	w, next, scratch := h.NewWriter(), uint64(400), new(Scratch)
-	for err = h.Mark(0, 0); err == nil && b.Loop(); next += 64 {
-		for id := next; id < next+64; id++ {
-			w.Add(id, int64(id), w.Space(7500)[:7500])
-		}
-		err = errors.Join(h.Mark(int64(next+64), next+64, w), h.Read(b.Context(), span(next, next+64), scratch, func([]uint32, [][]byte) error { return nil }))
-		released.Add(span(next, next+64))
-		h.Release(released)
-	}
-	if err = errors.Join(err, h.Close(), memory.Close()); err != nil {
-		b.Fatal(err)
 	}
 }

@@ -3,12 +3,11 @@ package hold
 import (
 	"context"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/util/durable"
+	"valmont.example/kestrel/internal/store/disk"
 )
 
 const (
@@ -21,17 +20,18 @@ const (
 
 // journal writes checkpoints to one file.
 type journal struct {
-	dir      string
-	run      uint32
-	out      *os.File // nil: the next save writes a new file
-	saved    checkpoint
-	appended int
+	disk            disk.FS
+	dir             string
+	run             uint32
+	out             disk.File // nil: the next save writes a new file
+	saved           checkpoint
+	size, rewritten int64 // now, and when it was last written afresh
 }
 
 // journalLoop saves the marks and releases, and deletes spent spill files. That is
 // kept out of the spiller's goroutine because deleting a large file can be slow.
 func (h *Hold) journalLoop(ctx context.Context) {
-	j := journal{dir: h.dir, run: h.config.Run}
+	j := journal{disk: h.config.Disk, dir: h.dir, run: h.config.Run}
 	defer j.close()
 	ticker := time.NewTicker(journalPeriod)
 	defer ticker.Stop()
@@ -44,7 +44,7 @@ func (h *Hold) journalLoop(ctx context.Context) {
 		}
 		h.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
-		c := checkpoint{h.book.Marks, h.book.Released.Clone()}
+		c := checkpoint{h.furthest(), h.book.Released.Clone()}
 		spent := h.files.spent()
 		h.mu.Unlock()
 
@@ -61,7 +61,7 @@ func (h *Hold) journalLoop(ctx context.Context) {
 
 func (h *Hold) deleteSpill(spent []uint64) {
 	for _, file := range spent {
-		if err := os.Remove(spillPath(h.dir, file)); err != nil && !absent(err) {
+		if err := h.config.Disk.Remove(spillPath(h.dir, file)); err != nil && !absent(err) {
 			slog.Warn("cannot delete a spill file", "error", err)
 			continue
 		}
@@ -75,12 +75,10 @@ func (j *journal) save(c checkpoint) (err error) {
 	if c.marks.Head == j.saved.marks.Head && slices.Equal(c.released, j.saved.released) {
 		return nil
 	}
-	if j.out == nil || j.appended > journalSlackBytes {
+	if j.out == nil || j.size-j.rewritten > journalSlackBytes {
 		err = j.rewrite(c)
 	} else {
-		entry := appendEntry(nil, j.run, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries)))
-		j.appended += len(entry)
-		err = j.writeSynced(entry)
+		err = j.writeSynced(appendEntry(nil, j.run, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries))))
 	}
 	if err != nil {
 		j.close() // nothing may follow an entry that could be torn
@@ -94,21 +92,32 @@ func (j *journal) save(c checkpoint) (err error) {
 func (j *journal) rewrite(c checkpoint) (err error) {
 	j.close()
 	path := filepath.Join(j.dir, journalName)
-	if err := durable.MakeDir(j.dir, 0o700); err != nil {
+	if err := j.disk.MakeDir(j.dir); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(path, appendEntry(nil, j.run, c, 0), 0o600); err != nil {
+	_ = j.disk.Remove(path + ".new") // of an attempt that failed; if it stays, Create fails
+	if j.out, err = j.disk.Create(path + ".new"); err != nil {
 		return err
 	}
-	j.appended = 0
-	j.out, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	return err
+	j.size = 0
+	if err := j.writeSynced(appendEntry(nil, j.run, c, 0)); err != nil {
+		return err
+	}
+	j.rewritten = j.size
+	if err := j.disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return j.disk.SyncDir(j.dir)
 }
 
+// writeSynced gives the entry blocks of its own, so that a torn write harms no earlier one.
 func (j *journal) writeSynced(entry []byte) error {
-	if _, err := j.out.Write(entry); err != nil {
+	blocks := disk.Aligned(len(entry))
+	copy(blocks, entry)
+	if _, err := j.out.WriteAt(blocks, j.size); err != nil {
 		return err
 	}
+	j.size += int64(len(blocks))
 	return j.out.Sync()
 }
 

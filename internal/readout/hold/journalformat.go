@@ -1,18 +1,19 @@
 package hold
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/store/disk"
 )
 
 // The journal is a row of entries. Each has the whole state but for the block
-// boundaries that earlier entries gave. Little endian:
+// boundaries that earlier entries gave. Zeros may follow each, since version 2. Little endian:
 //
 //	| "KHLD" | version u32 | body bytes u32 | body | CRC-32C of all before it in the entry u32 |
 //	body: | run u32 | flags u32: 1 started, 2 ended | next ID u64 | beam time in ns u64 |
@@ -23,7 +24,7 @@ import (
 const (
 	journalName       = "journal"
 	journalMagic      = "KHLD"
-	journalVersion    = 1
+	journalVersion    = 2
 	journalHeadBytes  = 12
 	journalFixedBytes = 36
 
@@ -66,13 +67,13 @@ func parseJournal(data []byte, run uint32) (c checkpoint, rest []byte, err error
 		if end+4 > len(data) || le.Uint32(data[end:]) != checksum(data[:end]) {
 			break
 		}
-		if version := le.Uint32(data[4:]); version != journalVersion {
-			return c, data, fmt.Errorf("journal format %d: this program reads only %d", version, journalVersion)
+		if version := le.Uint32(data[4:]); version == 0 || version > journalVersion {
+			return c, data, fmt.Errorf("journal format %d: this program reads up to %d", version, journalVersion)
 		}
 		if err := c.apply(data[journalHeadBytes:end], run); err != nil {
 			return c, data, err
 		}
-		data = data[end+4:]
+		data = bytes.TrimLeft(data[end+4:], "\x00")
 	}
 	return c, data, nil
 }
@@ -101,10 +102,10 @@ func (c *checkpoint) apply(body []byte, run uint32) error {
 	return nil
 }
 
-func readJournal(dir string, run uint32) (checkpoint, error) {
+func readJournal(d disk.FS, dir string, run uint32) (checkpoint, error) {
 	path := filepath.Join(dir, journalName)
-	data, err := os.ReadFile(path)
-	if err != nil && !absent(err) && !gone(err) {
+	data, err := readAll(d, path)
+	if err != nil && !gone(err) {
 		return checkpoint{}, err
 	}
 	c, rest, err := parseJournal(data, run)
@@ -115,4 +116,19 @@ func readJournal(dir string, run uint32) (checkpoint, error) {
 		slog.Warn("the journal's end is torn or damaged; resuming from before it", "path", path, "bytes", len(rest))
 	}
 	return c, nil
+}
+
+// readAll returns as much of a file as can be read.
+func readAll(d disk.FS, path string) (data []byte, err error) {
+	f, err := d.Open(path, disk.Cache)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }() // only read
+	for block := disk.Aligned(disk.BlockBytes); err == nil; {
+		var n int
+		n, err = f.ReadAt(block, int64(len(data)))
+		data = append(data, block[:n]...)
+	}
+	return data, err
 }

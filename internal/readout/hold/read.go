@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/store/disk"
 )
 
 // The limits of one Read, which bound its Scratch.
@@ -17,8 +18,11 @@ const (
 	maxReadSpillBytes = 1 << 30
 )
 
-// ErrReleased means that some of a range has been released.
-var ErrReleased = errors.New("already released")
+// The reasons for which some of a range is gone.
+var (
+	ErrReleased = errors.New("already released")
+	ErrGivenUp  = errors.New("given up")
+)
 
 // Scratch is the working memory of one Read at a time. The zero value is ready.
 type Scratch struct {
@@ -34,7 +38,7 @@ func (s *Scratch) FromDisk() bool { return len(s.disk) > 0 }
 // Read waits until r has been marked or the run has ended. It then calls send
 // once, with an index entry for each event (its record's length, or Lost or
 // Overflow) and the records end to end, cut into pieces at no particular places.
-// They point into the pages, which cannot be reused until send returns, so send
+// They point into the rings, which cannot be reused until send returns, so send
 // must not block, and must not keep or change the bytes.
 func (h *Hold) Read(ctx context.Context, r ids.Range, scratch *Scratch, send func(index []uint32, data [][]byte) error) error {
 	if r.Len() > MaxReadEvents {
@@ -50,7 +54,7 @@ func (h *Hold) Read(ctx context.Context, r ids.Range, scratch *Scratch, send fun
 	}
 	defer func() {
 		for i := range scratch.batches {
-			h.memory.unpin(scratch.batches[i].Spans)
+			scratch.batches[i].Unpin()
 		}
 	}()
 	if err := h.gather(marked, scratch); err != nil {
@@ -59,7 +63,7 @@ func (h *Hold) Read(ctx context.Context, r ids.Range, scratch *Scratch, send fun
 	return send(scratch.index, scratch.data)
 }
 
-// awaitAndPin copies the batches that hold r into s, and pins their pages. It
+// awaitAndPin copies the batches that hold r into s, and pins them. It
 // returns r without what lies past the run's end.
 func (h *Hold) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Range, error) {
 	h.mu.Lock()
@@ -90,7 +94,7 @@ func (h *Hold) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Ra
 	}
 	s.batches = s.batches[:0]
 	for _, b := range h.book.Overlapping(r) {
-		h.memory.pin(b.Spans)
+		b.Pin()
 		s.batches = append(s.batches, *b)
 	}
 	return r, nil
@@ -100,6 +104,8 @@ func (h *Hold) refusal(r ids.Range) error {
 	switch {
 	case h.closed:
 		return ErrClosed
+	case h.book.GivenUp.Overlaps(r):
+		return ErrGivenUp
 	case h.book.Released.Overlaps(r):
 		return ErrReleased
 	}
@@ -108,39 +114,38 @@ func (h *Hold) refusal(r ids.Range) error {
 
 // gather fills in the index and the data from the batches, without the lock.
 func (h *Hold) gather(r ids.Range, s *Scratch) error {
-	var diskBytes int64
+	var diskBytes int
 	for i := range s.batches {
-		diskBytes += s.batches[i].Place.Bytes
+		diskBytes += spillReadBytes(&s.batches[i])
 	}
 	if diskBytes > maxReadSpillBytes {
 		return fmt.Errorf("read of %d bytes from the spill: the limit is %d", diskBytes, maxReadSpillBytes)
 	}
-	s.data, s.disk = s.data[:0], slices.Grow(s.disk[:0], int(diskBytes))[:diskBytes]
-	disk := s.disk
+	if diskBytes > cap(s.disk) {
+		s.disk = disk.Aligned(diskBytes)
+	}
+	s.data, s.disk = s.data[:0], s.disk[:diskBytes]
+	room := s.disk
 	for i := range s.batches {
 		b := &s.batches[i]
 		want := b.Clip(r)
 		index := s.index[want.First-r.First : want.End-r.First]
-		if !b.Spilled() {
-			from, to := lengths(index, b.Events, int(want.First-b.First))
-			s.data = h.memory.appendPart(s.data, b.Spans, from, to)
-			continue
+		parts := b.Parts
+		if b.Spilled() {
+			var err error
+			if parts, err = h.readSpilled(b, want, room); err != nil {
+				return err
+			}
+			room = room[spillReadBytes(b):]
 		}
-		data, err := h.readSpilled(b, want, index, disk[:b.Place.Bytes])
-		if err != nil {
-			return err
-		}
-		if disk = disk[b.Place.Bytes:]; len(data) > 0 {
-			s.data = append(s.data, data)
-		}
+		s.data = appendRecords(s.data, index, parts, int(want.First-b.First))
 	}
 	return nil
 }
 
-// readSpilled returns the records of want, a part of b, or leaves their index
-// entries Lost if the disk no longer has them intact.
-func (h *Hold) readSpilled(b *book.Batch, want ids.Range, index []uint32, buffer []byte) ([]byte, error) {
-	events, data, err := readSpillRecord(h.dir, h.config.Run, b, buffer)
+// readSpilled returns the records of b, or no part if the disk no longer has them intact.
+func (h *Hold) readSpilled(b *book.Batch, want ids.Range, buffer []byte) ([]book.Part, error) {
+	part, err := readSpillRecord(h.config.Disk, h.dir, h.config.Run, b, buffer)
 	if errors.Is(err, errDamaged) {
 		// The file is also gone when its events have just been released.
 		h.mu.Lock()
@@ -150,42 +155,37 @@ func (h *Hold) readSpilled(b *book.Batch, want ids.Range, index []uint32, buffer
 		}
 		return nil, err
 	}
-	if err != nil {
-		return nil, err
-	}
-	from, to := lengths(index, events, int(want.First-b.First))
-	return data[from:to], nil
+	return []book.Part{part}, err
 }
 
-// lengths fills index with the lengths of events[first:], and returns the bytes
-// of the batch that those events take up.
-func lengths(index []uint32, events []book.Event, first int) (from, to int) {
-	var at uint32
-	if first > 0 {
-		at = events[first-1].End
-	}
-	from = int(at)
-	for i, e := range events[first : first+len(index)] {
-		index[i], at = e.End-at, e.End
-	}
-	return from, int(at)
-}
-
-// appendPart appends the bytes from..to of spans laid end to end. Neighbours in
-// memory are joined, to keep a vectored send short.
-func (m *Memory) appendPart(data [][]byte, spans []book.Span, from, to int) [][]byte {
-	for _, s := range spans {
-		if lo, hi := max(from, 0), min(to, s.Bytes); lo < hi {
-			part := m.bytes[s.At+lo : s.At+hi]
-			if n := len(data) - 1; n >= 0 && adjoins(data[n], part) {
-				data[n] = data[n][:len(data[n])+len(part)]
-			} else {
-				data = append(data, part)
-			}
+// appendRecords appends the records of a batch's events from the first on, as many
+// as index has room for, and fills index with their lengths. With no part it leaves both alone.
+func appendRecords(data [][]byte, index []uint32, parts []book.Part, first int) [][]byte {
+	if len(parts) == 1 {
+		offsets := parts[0].Offsets[first:][:len(index)+1]
+		for i := range index {
+			index[i] = offsets[i+1] - offsets[i]
 		}
-		from, to = from-s.Bytes, to-s.Bytes
+		return appendPiece(data, parts[0].Data[offsets[0]:offsets[len(index)]])
+	}
+	for i := 0; i < len(index) && len(parts) > 0; i++ {
+		index[i] = 0
+		for _, p := range parts {
+			piece := p.Data[p.Offsets[first+i]:p.Offsets[first+i+1]]
+			data, index[i] = appendPiece(data, piece), index[i]+uint32(len(piece))
+		}
 	}
 	return data
 }
 
-func adjoins(a, b []byte) bool { return cap(a) > len(a) && &a[:len(a)+1][len(a)] == &b[0] }
+// appendPiece joins neighbours in memory, to keep a vectored send short.
+func appendPiece(data [][]byte, piece []byte) [][]byte {
+	if len(piece) == 0 {
+		return data
+	}
+	if n := len(data) - 1; n >= 0 && cap(data[n]) >= len(data[n])+len(piece) && &data[n][:len(data[n])+1][len(data[n])] == &piece[0] {
+		data[n] = data[n][:len(data[n])+len(piece)]
+		return data
+	}
+	return append(data, piece)
+}

@@ -6,11 +6,15 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -19,32 +23,32 @@ import (
 type rig struct {
 	*testing.T
 	*Hold
-	writer *Writer
-	next   uint64
+	memory  *ring.Ring
+	packets *ring.Reader
+	next    uint64
 }
 
 func newRig(t *testing.T, memoryBytes int64, change ...func(*Config)) *rig {
 	t.Helper()
-	memory, err := NewMemory(memoryBytes)
-	must(t, err)
-	t.Cleanup(func() { must(t, memory.Close()) })
-	c := Config{Dir: t.TempDir(), Run: 9, Start: time.Now(), Block: time.Second, Buffer: 2 * time.Second, SpillBytes: 64 << 20, Memory: memory, Metrics: telemetry.NewSet()}
+	c := Config{Disk: disk.Uncached{Folder: disk.Folder(t.TempDir())}, Run: 9, Start: time.Now(), Block: time.Second, Buffer: 2 * time.Second, SpillBytes: 64 << 20, Metrics: telemetry.NewSet()}
 	for _, f := range change {
 		f(&c)
 	}
-	r := openRig(t, c)
-	must(t, r.Mark(0, 0))
+	r := openRig(t, c, memoryBytes)
+	must(t, r.Mark(0, 0, nil, nil))
 	return r
 }
 
-func openRig(t *testing.T, c Config) *rig {
+func openRig(t *testing.T, c Config, memoryBytes int64) *rig {
 	t.Helper()
 	h, err := Open(c)
 	must(t, err)
-	r := &rig{T: t, Hold: h, writer: h.NewWriter()}
+	memory, err := ring.Private(memoryBytes)
+	must(t, err)
+	r := &rig{T: t, Hold: h, memory: memory, packets: ring.NewReader(memory, new(atomic.Bool))}
 	t.Cleanup(func() {
-		r.writer.Close()
 		_ = h.Close() // some tests break the disk
+		must(t, memory.Close())
 	})
 	return r
 }
@@ -56,7 +60,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// recordOf is mostly about 1 KB, but now and then empty or longer than two small pages.
+// recordOf is mostly about 1 KB, but now and then empty or much longer.
 func recordOf(id uint64) []byte {
 	size := 8 * (id * 7919 % 251)
 	if id%97 == 50 {
@@ -67,14 +71,33 @@ func recordOf(id uint64) []byte {
 	return record
 }
 
-// write adds and marks n events, which must not cross a block boundary.
+// write marks n events, which must not cross a block boundary, in packets of two.
 func (r *rig) write(n uint64) error {
-	for range n {
-		record := recordOf(r.next)
-		r.writer.Add(r.next, int64(r.next)*1e6, append(r.writer.Space(len(record)), record...))
-		r.next++
+	var packets []*book.Batch
+	var overflow ids.Set
+	for end := r.next + n; r.next < end; r.next = min(r.next+2, end) {
+		events, part := span(r.next, min(r.next+2, end)), book.Part{Offsets: []uint32{0}}
+		var data []byte
+		for id := events.First; id < events.End; id++ {
+			data = append(data, recordOf(id)...)
+			part.Offsets = append(part.Offsets, uint32(len(data)))
+		}
+		if part.Data, part.Lease = r.packets.Reserve(len(data) + 8); part.Lease == nil {
+			overflow.Add(events)
+			continue
+		}
+		defer part.Lease.Unpin()
+		copy(part.Data, data)
+		packets = append(packets, &book.Batch{Range: events, FirstNs: int64(events.First) * 1e6, LastNs: int64(events.End-1) * 1e6, Parts: []book.Part{part}})
 	}
-	return r.Mark(int64(r.next)*1e6, r.next, r.writer)
+	return r.Mark(int64(r.next)*1e6, r.next, packets, overflow)
+}
+
+func (r *rig) usedBytes() uint64 { return r.memory.Head() - r.memory.Tail() }
+
+// folder is the hold's own, if its disk is real.
+func (r *rig) folder() string {
+	return filepath.Join(string(r.config.Disk.(disk.Uncached).Folder), r.dir)
 }
 
 // beam writes events by the clock for a multiple of 10 ms.
@@ -134,7 +157,7 @@ func (r *rig) residence() telemetry.Distribution {
 }
 
 func (r *rig) spillFiles() []string {
-	names, err := filepath.Glob(filepath.Join(r.dir, "*.spill"))
+	names, err := filepath.Glob(filepath.Join(r.folder(), "*.spill"))
 	must(r.T, err)
 	return names
 }

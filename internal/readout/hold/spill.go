@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"valmont.example/kestrel/internal/readout/hold/book"
-	"valmont.example/kestrel/internal/util/durable"
-	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/store/disk"
 )
 
 const (
@@ -25,17 +21,15 @@ const (
 	groupBytes = 16 << 20
 	// writeBytes is the most that waits in the disk's queue. On a shared disk the
 	// stores' syncs, which end the need to spill, wait behind it.
-	writeBytes = 1 << 20
-	// directAlign is what O_DIRECT may ask of places and lengths.
-	directAlign       = 4096
+	writeBytes        = 1 << 20
 	maxSpillFileBytes = 64 << 20
 )
 
 // spiller is the one goroutine that writes the spill.
 type spiller struct {
 	*Hold
-	buffer []byte // mapped, and so aligned, when first needed
-	out    *os.File
+	buffer []byte // aligned, and made when first needed
+	out    disk.File
 	file   uint64
 	size   int64
 
@@ -44,7 +38,7 @@ type spiller struct {
 
 func (h *Hold) spillLoop(ctx context.Context) {
 	s := spiller{Hold: h}
-	defer s.finish()
+	defer s.closeFile()
 	ticker := time.NewTicker(max(h.config.Buffer/spillChecks, time.Millisecond))
 	defer ticker.Stop()
 	for urgent := h.wakeSpill; ctx.Err() == nil; {
@@ -66,19 +60,14 @@ func (h *Hold) spillLoop(ctx context.Context) {
 	}
 }
 
-// AwaitRoom waits until a record of n bytes fits in memory. It returns at once if
-// the spill cannot help: it is full or failing, or memory holds nothing to spill.
-func (h *Hold) AwaitRoom(ctx context.Context, n int) {
-	for h.memory.freeBytes() < n+h.memory.pageBytes {
-		h.mu.Lock()
-		_, spillable := h.book.OldestNs()
-		hopeful := spillable && !h.files.blocked && !h.closed
-		h.mu.Unlock()
-		wake(h.wakeSpill)
-		if !hopeful || !pace.Sleep(ctx, time.Millisecond) {
-			return
-		}
-	}
+// Spill asks for room in the rings, and reports whether waiting may bring any. It
+// cannot if the spill is full or failing, or memory holds nothing to spill.
+func (h *Hold) Spill() (hopeful bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	wake(h.wakeSpill)
+	_, spillable := h.book.Oldest()
+	return spillable && !h.files.blocked && !h.closed
 }
 
 var errSpillFull = errors.New("the spill is full")
@@ -111,15 +100,15 @@ func (s *spiller) spillGroup() (more bool, err error) {
 func (s *spiller) takeDue() (due []book.Batch, more bool, err error) {
 	s.mu.Lock()
 	spent := s.out != nil && (s.files.batches(s.file) == 0 || s.size >= min(maxSpillFileBytes, s.config.SpillBytes/16))
-	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / directAlign * directAlign
+	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
 	beforeNs := s.nowNs() - int64(s.config.Buffer)/100*spillAtPercent
-	due = s.book.Due(beforeNs, s.memory.shortBytes(), func(b *book.Batch) bool {
+	due = s.book.Due(beforeNs, func(b *book.Batch) bool {
 		room -= roundUp(spillRecordBytes(b.Len(), b.Bytes()), spillAlign)
 		more = room < 0
 		return !more
 	})
 	for i := range due {
-		s.memory.pin(due[i].Spans)
+		due[i].Pin()
 	}
 	s.mu.Unlock()
 	if spent {
@@ -138,51 +127,48 @@ func (s *spiller) write(due []book.Batch) (places []book.Place, err error) {
 	for i := range due {
 		if err == nil {
 			at := len(group)
-			group = appendSpillRecord(group, s.config.Run, &due[i], s.memory)
+			group = appendSpillRecord(group, s.config.Run, &due[i])
 			places = append(places, book.Place{File: s.file, At: s.size + int64(at), Bytes: int64(len(group) - at)})
 			group = pad(group, spillAlign)
 		}
-		s.memory.unpin(due[i].Spans)
+		due[i].Unpin()
 	}
 	if err != nil {
 		return nil, err
 	}
-	group = pad(group, directAlign)
+	group = pad(group, disk.BlockBytes)
+	at := s.size
 	s.size += int64(len(group))
 	s.mu.Lock()
 	s.files.grow(s.file, int64(len(group)))
 	s.mu.Unlock()
 	for part := range slices.Chunk(group, writeBytes) {
-		if _, err := s.out.Write(part); err != nil {
+		if _, err := s.out.WriteAt(part, at); err != nil {
 			return nil, err
 		}
+		at += int64(len(part))
 	}
-	return places, os.NewSyscallError("fdatasync", unix.Fdatasync(int(s.out.Fd())))
+	return places, s.out.Sync()
 }
 
 // prepare makes sure of a buffer, and of a file whose name is durable.
 func (s *spiller) prepare() (err error) {
 	if s.buffer == nil {
-		if s.buffer, err = mapHuge(groupBytes); err != nil {
-			return err
-		}
+		s.buffer = disk.Aligned(groupBytes)
 	}
 	if s.out != nil {
 		return nil
 	}
-	if err := durable.MakeDir(s.dir, 0o700); err != nil {
+	if err := s.config.Disk.MakeDir(s.dir); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	s.file, s.size = s.files.begin(), 0
 	s.mu.Unlock()
-	if s.out, err = os.OpenFile(spillPath(s.dir, s.file), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+	if s.out, err = s.config.Disk.Create(spillPath(s.dir, s.file)); err != nil {
 		return err
 	}
-	// Going round the page cache saves a copy, and the memory that the copy would
-	// take. A file system that cannot do it refuses here, and gets ordinary writes.
-	_, _ = unix.FcntlInt(s.out.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return durable.SyncDir(s.dir)
+	return s.config.Disk.SyncDir(s.dir)
 }
 
 func (s *spiller) closeFile() {
@@ -193,13 +179,6 @@ func (s *spiller) closeFile() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.files.writing = 0
-}
-
-func (s *spiller) finish() {
-	s.closeFile()
-	if s.buffer != nil {
-		_ = unix.Munmap(s.buffer) // fails only for memory that is not mapped
-	}
 }
 
 func (s *spiller) noteBlocked(err error) {
@@ -214,11 +193,11 @@ func (s *spiller) noteBlocked(err error) {
 
 func (s *spiller) updateGauges() {
 	s.mu.Lock()
-	oldestNs, waiting := s.book.OldestNs()
+	oldest, waiting := s.book.Oldest()
 	ended := s.book.Head.Ended
 	s.mu.Unlock()
 	if !waiting {
-		oldestNs = s.nowNs()
+		oldest.BeamNs = s.nowNs()
 	}
 	// A finished run sets the gauges to rest once, and then leaves them to the next.
 	idle := ended && !waiting && s.SpillFill() == 0
@@ -226,7 +205,7 @@ func (s *spiller) updateGauges() {
 		return
 	}
 	s.gaugesAtRest = idle
-	s.config.Metrics.Gauge("oldest_age_ms").Set(float64(max(s.nowNs()-oldestNs, 0) / 1e6))
-	s.config.Metrics.Gauge("memory_fill").Set(s.memory.Fill())
+	s.config.Metrics.Gauge("oldest_age_ms").Set(float64(max(s.nowNs()-oldest.BeamNs, 0) / 1e6))
+	s.config.Metrics.Gauge("memory_fill").Set(oldest.Fill)
 	s.config.Metrics.Gauge("spill_fill").Set(s.SpillFill())
 }

@@ -8,12 +8,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/store/disk/disktest"
 )
 
 var update = flag.Bool("update", false, "write the golden files of a new format version")
@@ -53,14 +57,14 @@ func TestLowMemorySpillsEarly(t *testing.T) {
 
 func TestAFailingDiskEndsInOverflowAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		obstacle := filepath.Join(t.TempDir(), "a file")
-		must(t, os.WriteFile(obstacle, nil, 0o600))
-		r := newRig(t, 256<<10, func(c *Config) { c.Dir = obstacle })
+		broken := disktest.New()
+		broken.SetHook(func(disktest.Op) error { return syscall.ENOSPC })
+		r := newRig(t, 256<<10, func(c *Config) { c.Disk = broken })
 		r.beam(time.Second)
 		if c := r.read(0, 1000); len(c.lost) > 0 || !c.held.Covers(span(0, 200)) || c.overflow.Len() != r.count("dead_time_events") || c.overflow.Len() < 700 || r.SpillFill() != 1 {
 			t.Fatalf("spill fill %v: %+v", r.SpillFill(), c)
 		}
-		must(t, os.Remove(obstacle))
+		broken.SetHook(nil)
 		r.beam(time.Second)
 		r.wantHeld(0, 200)
 		r.wantHeld(1100, 2000)
@@ -68,14 +72,44 @@ func TestAFailingDiskEndsInOverflowAndRecovers(t *testing.T) {
 	})
 }
 
+// Whatever fails, and whenever the power goes, an event that has left memory is on the disk.
+func TestWhatWasSpilledSurvivesAFailingDiskAndAPowerCut(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			random, flaky := rand.New(rand.NewPCG(seed, 0)), disktest.New()
+			flaky.SetHook(func(disktest.Op) error {
+				mu.Lock()
+				defer mu.Unlock()
+				return map[bool]error{true: syscall.EIO}[random.IntN(8) == 0]
+			})
+			old := newRig(t, 4<<20, func(c *Config) { c.Disk = flaky })
+			old.beam(time.Duration(150+7*seed) * 10 * time.Millisecond)
+			synctest.Wait()
+			spilled, _, _ := old.Oldest()
+			c := old.config
+			c.Disk = flaky.PowerCut(rand.New(rand.NewPCG(seed, 1)))
+			r := openRig(t, c, 4<<20)
+			head, _ := r.Head()
+			for block := int64(len(r.Boundaries(0))); block <= 3; block++ {
+				must(t, r.Mark(block*1e9, uint64(block)*1000, nil, nil))
+			}
+			if r.wantHeld(0, spilled); spilled == 0 || head.NextID > old.next {
+				t.Errorf("seed %d: %d events spilled, head %+v", seed, spilled, head)
+			}
+		})
+	}
+}
+
 // crash starts a second hold on a copy of the files as they are now, after harm.
 func (r *rig) crash(harm func(dir string)) *rig {
 	synctest.Wait()
 	c := r.config
-	c.Dir = r.TempDir()
-	must(r.T, os.CopyFS(c.Dir, os.DirFS(r.config.Dir)))
-	harm(filepath.Join(c.Dir, filepath.Base(r.dir)))
-	return openRig(r.T, c)
+	dir := r.TempDir()
+	c.Disk = disk.Uncached{Folder: disk.Folder(dir)}
+	must(r.T, os.CopyFS(dir, os.DirFS(filepath.Dir(r.folder()))))
+	harm(filepath.Join(dir, r.dir))
+	return openRig(r.T, c, int64(r.memory.Size()))
 }
 
 func edit(t *testing.T, path string, change func([]byte) []byte) {
@@ -91,12 +125,15 @@ func TestARestartKeepsSpillMarksAndReleases(t *testing.T) {
 		old.Release(set(0, 500))
 		old.beam(1200 * time.Millisecond)
 		r := old.crash(func(string) {})
-		if head, _ := r.Head(); head.NextID != 3000 || !slices.Equal(r.Boundaries(0), []uint64{0, 1000, 2000, 3000}) || r.ListeningNs() != 3200e6 {
+		// The head waits before the first event that died with the memory, for a feeder to send it again.
+		if head, _ := r.Head(); head.NextID != 2000 || !slices.Equal(r.Boundaries(0), []uint64{0, 1000, 2000}) {
 			t.Fatalf("head %+v, boundaries %v", head, r.Boundaries(0))
 		}
+		r.next = 2900
+		must(t, r.write(100))
 		r.next = 3300
 		must(t, r.write(100))
-		if c := r.read(500, 3400); !c.held.Covers(span(500, 2040)) || !c.lost.Covers(span(2120, 3300)) || !c.held.Covers(span(3300, 3400)) {
+		if c := r.read(500, 3400); !c.held.Covers(span(500, 2040)) || !c.lost.Covers(span(2120, 2900)) || !c.held.Covers(span(2900, 3000)) || !c.lost.Covers(span(3000, 3300)) || !c.held.Covers(span(3300, 3400)) {
 			t.Errorf("after the restart: %+v", c)
 		}
 		if _, err := r.tryRead(t.Context(), span(499, 500), nil); !errors.Is(err, ErrReleased) {
@@ -104,12 +141,12 @@ func TestARestartKeepsSpillMarksAndReleases(t *testing.T) {
 		}
 		r.End()
 		again := r.crash(func(string) {})
+		if _, ended := again.Resumed(); !ended {
+			t.Error("the end was forgotten")
+		}
+		again.End() // with no feeder, it ends where it had
 		if head, _ := again.Head(); !head.Ended || !slices.Equal(again.Boundaries(3), []uint64{3000, 3400}) {
 			t.Errorf("head %+v after the end", head)
-		}
-		must(t, again.Remove())
-		if left, _ := os.ReadDir(again.config.Dir); len(left) > 0 {
-			t.Errorf("%v is left", left)
 		}
 	})
 }
@@ -119,7 +156,7 @@ func TestASpillAheadOfTheJournalIsKept(t *testing.T) {
 		old := newRig(t, 4<<20)
 		old.beam(2 * time.Second)
 		r := old.crash(func(dir string) { must(t, os.Remove(filepath.Join(dir, journalName))) })
-		must(t, r.Mark(0, 0))
+		must(t, r.Mark(0, 0, nil, nil))
 		must(t, r.write(1000)) // some of these again
 		r.wantHeld(0, 1000)
 		if in := r.count("events_in"); in > 2000+200 {
@@ -139,7 +176,8 @@ func TestDamageCostsOnlyItsSpillRecords(t *testing.T) {
 			old.beam(time.Second)
 			time.Sleep(2 * time.Second)
 			restarted := old.crash(func(dir string) { edit(t, spillPath(dir, 1), harm) })
-			edit(t, spillPath(old.dir, 1), harm)
+			edit(t, spillPath(old.folder(), 1), harm)
+			restarted.End()
 			for _, r := range []*rig{old, restarted} {
 				if c := r.read(0, 1000); len(c.lost) != 1 || c.lost.Len() > 20 || len(c.overflow) > 0 {
 					t.Errorf("%s: %+v", name, c)
@@ -150,7 +188,8 @@ func TestDamageCostsOnlyItsSpillRecords(t *testing.T) {
 }
 
 func TestATornJournalGivesAnEarlierState(t *testing.T) {
-	j := journal{dir: t.TempDir(), run: 9}
+	dir := t.TempDir()
+	j := journal{disk: disk.Folder(dir), dir: ".", run: 9}
 	defer j.close()
 	c := checkpoint{marks: book.Marks{Block: 10}}
 	var sizes []int
@@ -158,11 +197,9 @@ func TestATornJournalGivesAnEarlierState(t *testing.T) {
 		c.marks.Mark(int64(10*i), 100*i)
 		c.released = set(0, i+1)
 		must(t, j.save(c))
-		info, err := j.out.Stat()
-		must(t, err)
-		sizes = append(sizes, int(info.Size()))
+		sizes = append(sizes, int(j.size)-disk.BlockBytes+len(appendEntry(nil, 9, c, int(i))))
 	}
-	data, err := os.ReadFile(filepath.Join(j.dir, journalName))
+	data, err := os.ReadFile(filepath.Join(dir, journalName))
 	must(t, err)
 	for cut := range len(data) + 1 {
 		whole, _ := slices.BinarySearch(sizes, cut+1)
@@ -171,17 +208,17 @@ func TestATornJournalGivesAnEarlierState(t *testing.T) {
 			t.Fatalf("cut at %d: %+v, %v", cut, got, err)
 		}
 	}
-	j.appended = journalSlackBytes + 1
+	j.rewritten = -journalSlackBytes
 	c.marks.EndAt(2)
 	must(t, j.save(c))
-	data, err = os.ReadFile(filepath.Join(j.dir, journalName))
+	data, err = os.ReadFile(filepath.Join(dir, journalName))
 	must(t, err)
-	if !bytes.Equal(data, appendEntry(nil, 9, c, 0)) {
+	if !bytes.Equal(data, pad(appendEntry(nil, 9, c, 0), disk.BlockBytes)) {
 		t.Error("a long journal was not written afresh")
 	}
 }
 
-const golden = "testdata/v1"
+const golden = "testdata/v2"
 
 func TestGoldenFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -192,15 +229,17 @@ func TestGoldenFiles(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			r.End()
 			synctest.Wait()
-			must(t, os.CopyFS(golden, os.DirFS(r.dir)))
+			must(t, os.CopyFS(golden, os.DirFS(r.folder())))
 		}
-		r = r.crash(func(dir string) {
-			must(t, os.RemoveAll(dir))
-			must(t, os.CopyFS(dir, os.DirFS(golden)))
-		})
-		r.wantHeld(1, 4)
-		if head, _ := r.Head(); head != (Head{NextID: 4, BeamNs: 4e6, Started: true, Ended: true}) || !slices.Equal(r.Released(), set(0, 1)) {
-			t.Errorf("head %+v, released %v", head, r.Released())
+		for _, version := range []string{"testdata/v1", golden} {
+			r := r.crash(func(dir string) {
+				must(t, os.RemoveAll(dir))
+				must(t, os.CopyFS(dir, os.DirFS(version)))
+			})
+			r.wantHeld(1, 4)
+			if head, _ := r.Head(); head != (Head{NextID: 4, BeamNs: 4e6, Filled: 4, Started: true, Ended: true}) || !slices.Equal(r.Released(), set(0, 1)) {
+				t.Errorf("%s: head %+v, released %v", version, head, r.Released())
+			}
 		}
 	})
 }
@@ -222,14 +261,18 @@ func FuzzSpill(f *testing.F) {
 			le.PutUint32(data[28:], checksum(data[spillHeaderBytes:end]))
 			le.PutUint32(data[32:], checksum(data[:32]))
 		}
-		batches, _ := scanSpill(bytes.NewReader(data), int64(len(data)), 9, 1)
+		file, err := disktest.New().Create("spill")
+		must(t, err)
+		_, err = file.WriteAt(append(disk.Aligned(len(data) + 1)[:0], pad(data, disk.BlockBytes)...), 0)
+		must(t, err)
+		batches, _ := scanSpill(file, int64(len(data)), 9, 1)
 		for _, b := range batches {
-			events, records, err := parseSpillRecord(data[b.Place.At:][:b.Place.Bytes], 9, b.Range)
+			part, err := parseSpillRecord(data[b.Place.At:][:b.Place.Bytes], 9, b.Range)
 			if err != nil {
 				continue
 			}
-			if from, to := lengths(make([]uint32, b.Len()), events, 0); from != 0 || to > len(records) {
-				t.Errorf("records from %d to %d of %d bytes", from, to, len(records))
+			if end := part.Offsets[b.Len()]; !slices.IsSorted(part.Offsets) || int(end) > len(part.Data) {
+				t.Errorf("records up to %d of %d bytes", end, len(part.Data))
 			}
 		}
 	})
@@ -246,32 +289,4 @@ func FuzzJournal(f *testing.F) {
 			t.Errorf("%+v came back as %+v, %v", c, again, err)
 		}
 	})
-}
-
-// BenchmarkSpill writes groups of 7.5 KB records to the disk, each with its sync.
-func BenchmarkSpill(b *testing.B) {
-	const events, recordBytes = 2000, 7500
-	memory, err := NewMemory(256 << 20)
-	if err != nil {
-		b.Fatal(err)
-	}
-	h, err := Open(Config{Dir: b.TempDir(), Start: time.Now().Add(-time.Hour), Block: time.Hour, Buffer: 40 * time.Millisecond, SpillBytes: 1 << 40, Memory: memory})
-	if err != nil {
-		b.Fatal(err)
-	}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(memory.bytes)
-	b.SetBytes(events * recordBytes)
-	w, next := h.NewWriter(), uint64(0)
-	for err = h.Mark(0, 0); err == nil && b.Loop(); next += events {
-		for id := next; id < next+events; id++ {
-			w.Add(id, int64(id), w.Space(recordBytes)[:recordBytes])
-		}
-		err = h.Mark(int64(next+events), next+events, w)
-		for memory.Fill() > 0.1 && h.SpillFill() < 1 {
-			time.Sleep(100 * time.Microsecond)
-		}
-	}
-	if err = errors.Join(err, h.Remove(), memory.Close()); err != nil {
-		b.Fatal(err)
-	}
 }

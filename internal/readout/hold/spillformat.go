@@ -7,16 +7,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/store/disk"
 )
 
 // A spill file is a row of spill records, one for each batch. Each starts at a
@@ -33,7 +31,7 @@ const (
 	spillAlign       = 512
 	spillName        = "%d.spill"
 	// maxBatchBytes is a batch that was almost full before it took the largest record.
-	maxBatchBytes = batchBytes + event.MaxEventBytes
+	maxBatchBytes = book.BatchBytes + event.MaxEventBytes
 )
 
 var (
@@ -59,16 +57,16 @@ func pad(dst []byte, to int) []byte {
 	return append(dst, make([]byte, roundUp(len(dst), to)-len(dst))...)
 }
 
-func appendSpillRecord(dst []byte, run uint32, b *book.Batch, m *Memory) []byte {
+func appendSpillRecord(dst []byte, run uint32, b *book.Batch) []byte {
 	start := len(dst)
 	dst = le.AppendUint32(le.AppendUint32(append(dst, spillMagic...), spillVersion), run)
 	dst = le.AppendUint64(le.AppendUint32(dst, uint32(b.Len())), b.First)
 	dst = le.AppendUint64(le.AppendUint32(dst, uint32(b.Bytes())), 0)
-	for _, e := range b.Events {
-		dst = le.AppendUint32(dst, e.End)
+	for id := b.First; id < b.End; id++ {
+		dst = le.AppendUint32(dst, uint32(b.BytesBefore(id+1)))
 	}
-	for _, s := range b.Spans {
-		dst = append(dst, m.slice(s)...)
+	for _, piece := range appendRecords(nil, make([]uint32, b.Len()), b.Parts, 0) {
+		dst = append(dst, piece...)
 	}
 	record := dst[start:]
 	le.PutUint32(record[28:], checksum(record[spillHeaderBytes:]))
@@ -86,60 +84,67 @@ func parseSpillHeader(header []byte, run uint32) (ids.Range, int, error) {
 	}
 	first, dataBytes := le.Uint64(header[16:]), le.Uint32(header[24:])
 	r := ids.Range{First: first, End: first + uint64(le.Uint32(header[12:]))}
-	if le.Uint32(header[8:]) != run || r.Empty() || r.Len() > batchEvents || dataBytes > maxBatchBytes {
+	if le.Uint32(header[8:]) != run || r.Empty() || r.Len() > book.MaxBatchEvents || dataBytes > maxBatchBytes {
 		return ids.Range{}, 0, errDamaged
 	}
 	return r, spillRecordBytes(r.Len(), int(dataBytes)), nil
 }
 
 // parseSpillRecord verifies that record is exactly the spill record of want.
-func parseSpillRecord(record []byte, run uint32, want ids.Range) ([]book.Event, []byte, error) {
+func parseSpillRecord(record []byte, run uint32, want ids.Range) (book.Part, error) {
 	r, bytes, err := parseSpillHeader(record, run)
 	if err != nil || r != want || bytes != len(record) || le.Uint32(record[28:]) != checksum(record[spillHeaderBytes:]) {
-		return nil, nil, errDamaged
+		return book.Part{}, errDamaged
 	}
-	events, data := make([]book.Event, r.Len()), record[spillRecordBytes(r.Len(), 0):]
-	var at uint32
-	for i := range events {
+	p := book.Part{Offsets: make([]uint32, r.Len()+1), Data: record[spillRecordBytes(r.Len(), 0):]}
+	for i := range int(r.Len()) {
 		end := le.Uint32(record[spillHeaderBytes+4*i:])
-		if end < at || int(end) > len(data) {
-			return nil, nil, errDamaged
+		if end < p.Offsets[i] || int(end) > len(p.Data) {
+			return book.Part{}, errDamaged
 		}
-		events[i].End, at = end, end
+		p.Offsets[i+1] = end
 	}
-	return events, data, nil
+	return p, nil
+}
+
+// spillReadBytes is the aligned memory that reading a batch takes.
+func spillReadBytes(b *book.Batch) int {
+	if !b.Spilled() {
+		return 0
+	}
+	return disk.RoundUp(int(b.Place.At%disk.BlockBytes + b.Place.Bytes))
 }
 
 // readSpillRecord returns errDamaged if the bytes are gone for good. Other
 // errors, such as a lack of descriptors, say nothing about them.
-func readSpillRecord(dir string, run uint32, b *book.Batch, buffer []byte) ([]book.Event, []byte, error) {
-	f, err := os.Open(spillPath(dir, b.Place.File))
+func readSpillRecord(d disk.FS, dir string, run uint32, b *book.Batch, buffer []byte) (book.Part, error) {
+	f, err := d.Open(spillPath(dir, b.Place.File), disk.Cache)
 	if err == nil {
-		_, err = f.ReadAt(buffer, b.Place.At)
+		buffer, err = disk.ReadSpan(f, buffer, b.Place.At, int(b.Place.Bytes))
 		_ = f.Close() // only read
 	}
 	switch {
 	case gone(err):
-		return nil, nil, errDamaged
+		return book.Part{}, errDamaged
 	case err != nil:
-		return nil, nil, err
+		return book.Part{}, err
 	}
 	return parseSpillRecord(buffer, run, b.Range)
 }
 
 func gone(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return absent(err) || errors.Is(err, io.EOF) || disk.Damaged(err)
 }
 
 // scanSpill lists the batches in one file by their headers. Bodies are checked
 // when they are read, so a restart does not wait for gigabytes.
-func scanSpill(f io.ReaderAt, size int64, run uint32, file uint64) ([]*book.Batch, error) {
+func scanSpill(f disk.File, size int64, run uint32, file uint64) ([]*book.Batch, error) {
 	var found []*book.Batch
-	header := make([]byte, spillHeaderBytes)
+	memory := disk.Aligned(disk.BlockBytes)
 	for at := int64(0); at+spillHeaderBytes <= size; {
 		var r ids.Range
 		var bytes int
-		_, err := f.ReadAt(header, at)
+		header, err := disk.ReadSpan(f, memory, at, spillHeaderBytes)
 		if err == nil {
 			r, bytes, err = parseSpillHeader(header, run)
 		}
@@ -158,22 +163,22 @@ func scanSpill(f io.ReaderAt, size int64, run uint32, file uint64) ([]*book.Batc
 
 // recoverSpill enters the spill files of dir in files, and returns their batches
 // sorted and disjoint.
-func recoverSpill(dir string, run uint32, files *spillFiles) ([]*book.Batch, error) {
-	entries, err := os.ReadDir(dir)
+func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*book.Batch, error) {
+	entries, err := d.List(dir)
 	if err != nil && !absent(err) {
 		return nil, err
 	}
 	var found []*book.Batch
 	for _, entry := range entries {
 		var file uint64
-		if _, err := fmt.Sscanf(entry.Name(), spillName, &file); err != nil || file == 0 || spillPath("", file) != entry.Name() {
+		if _, err := fmt.Sscanf(entry.Name, spillName, &file); err != nil || file == 0 || spillPath("", file) != entry.Name {
 			continue
 		}
-		batches, size, err := scanSpillFile(spillPath(dir, file), run, file)
+		batches, err := scanSpillFile(d, spillPath(dir, file), entry.Bytes, run, file)
 		if err != nil {
 			return nil, err
 		}
-		files.grow(file, size)
+		files.grow(file, entry.Bytes)
 		found = append(found, batches...)
 	}
 	// A batch is written again after a failed write, so its last copy is the good one.
@@ -193,19 +198,18 @@ func recoverSpill(dir string, run uint32, files *spillFiles) ([]*book.Batch, err
 	return kept, nil
 }
 
-func scanSpillFile(path string, run uint32, file uint64) ([]*book.Batch, int64, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, 0, err
+func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) ([]*book.Batch, error) {
+	f, err := d.Open(path, disk.Cache)
+	if gone(err) {
+		slog.Error("a spill file is damaged, and its events are lost unless they are sent again", "error", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer func() { _ = f.Close() }() // only read
-	info, err := f.Stat()
-	if err != nil {
-		return nil, 0, err
-	}
-	batches, err := scanSpill(f, info.Size(), run, file)
+	batches, err := scanSpill(f, size, run, file)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
-	return batches, info.Size(), err
+	return batches, err
 }

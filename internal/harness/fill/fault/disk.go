@@ -24,7 +24,7 @@ const (
 // observed reports whether a file in a node's folder is the fill's record of the
 // node and none of its state. Faults leave such files alone.
 func observed(name string) bool {
-	return name == LogName || strings.HasPrefix(name, "metrics")
+	return strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "metrics")
 }
 
 // wipe empties the disk of a node that is down.

@@ -53,7 +53,7 @@ func discard(copies map[site.Node]*snapshot) {
 
 func (s *snapshot) take(dir string) error {
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || observed(name) {
+		if err != nil || observed(name) || entry.Type() == fs.ModeSocket {
 			return err
 		}
 		info, err := entry.Info()

@@ -103,6 +103,10 @@ func (p *Process) limitFiles() error {
 // clockTick is the unit of CPU times in /proc, the same on all Linux ports of Go.
 const clockTick = 10 * time.Millisecond
 
+func cpuOf(s procfs.ProcStat) time.Duration {
+	return time.Duration(int(s.UTime+s.STime)+s.CUTime+s.CSTime) * clockTick
+}
+
 // CPU returns the CPU time that each process has used since Start, with its
 // children and its earlier lives.
 func CPU(processes []*Process) ([]time.Duration, error) {
@@ -119,7 +123,7 @@ func CPU(processes []*Process) ([]time.Duration, error) {
 	living := map[int]time.Duration{}
 	for _, proc := range all {
 		if s, err := proc.Stat(); err == nil && s.PGRP != 0 {
-			living[s.PGRP] += time.Duration(int(s.UTime+s.STime)+s.CUTime+s.CSTime) * clockTick
+			living[s.PGRP] += cpuOf(s)
 		}
 	}
 	for i, p := range processes {

@@ -1,31 +1,37 @@
 package book
 
 import (
-	"sort"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 )
 
-// Batch is the records of consecutive events, written together. It is the unit
-// that is freed and spilled. Events and Spans are never changed in place, so a
-// copy of a Batch stays readable while the book moves on.
+// A batch has at most MaxBatchEvents, and less than BatchBytes before its last
+// event. That bounds what is read from the spill for one event's sake.
+const (
+	BatchBytes     = 256 << 10
+	MaxBatchEvents = 4096
+)
+
+// Batch is the records of consecutive events. It is the unit that is freed and
+// spilled. Parts are never changed in place, so a copy of a Batch stays readable
+// while the book moves on.
 type Batch struct {
 	ids.Range
-	FirstNs int64   // beam time of the first event
-	Events  []Event // nil once spilled
-	Spans   []Span  // the records end to end in memory; nil once spilled
-	Place   Place   // set once spilled
+	// The events' beam times are taken to be evenly spaced from FirstNs to LastNs.
+	FirstNs, LastNs int64
+	Parts           []Part // nil once spilled
+	Place           Place  // set once spilled
 }
 
-// Event locates one record in its batch, and in time.
-type Event struct {
-	End     uint32 // bytes in the batch up to the end of this record
-	AfterNs uint32 // since FirstNs; never decreases
+// Part is what one feeder has of each of a batch's events. An event's record is its parts end to end.
+type Part struct {
+	// The batch's event i is Data[Offsets[i]:Offsets[i+1]].
+	Offsets []uint32
+	Data    []byte
+	Lease   *ring.Lease // of Data
 }
-
-// Span is some bytes of one page of memory.
-type Span struct{ At, Bytes int }
 
 // Place is where a batch lies in the spill. Files are numbered from 1.
 type Place struct {
@@ -37,9 +43,51 @@ type Place struct {
 func (b *Batch) Spilled() bool { return b.Place.File != 0 }
 
 // Bytes is the length of the records of a batch that is in memory.
-func (b *Batch) Bytes() int { return int(b.Events[len(b.Events)-1].End) }
+func (b *Batch) Bytes() int { return b.BytesBefore(b.End) }
 
-func (b *Batch) timeOf(id uint64) int64 { return b.FirstNs + int64(b.Events[id-b.First].AfterNs) }
+// BytesBefore is the length of the records before that of id.
+func (b *Batch) BytesBefore(id uint64) (bytes int) {
+	for i := range b.Parts {
+		offsets := b.Parts[i].Offsets
+		bytes += int(offsets[id-b.First] - offsets[0])
+	}
+	return bytes
+}
+
+// Cut is the events r of a batch that is in memory. It pins nothing.
+func (b *Batch) Cut(r ids.Range) *Batch {
+	cut := &Batch{Range: r, FirstNs: b.timeOf(r.First), LastNs: b.timeOf(r.End - 1), Parts: make([]Part, len(b.Parts))}
+	for i, p := range b.Parts {
+		cut.Parts[i] = Part{p.Offsets[r.First-b.First : r.End-b.First+1], p.Data, p.Lease}
+	}
+	return cut
+}
+
+// Pin keeps the batch's memory until Unpin.
+func (b *Batch) Pin() {
+	for i := range b.Parts {
+		b.Parts[i].Lease.Pin()
+	}
+}
+
+// Unpin undoes Pin.
+func (b *Batch) Unpin() {
+	for i := range b.Parts {
+		b.Parts[i].Lease.Unpin()
+	}
+}
+
+// Fill is the share that the batch keeps from its writer, of the ring in which that is most.
+func (b *Batch) Fill() (fill float64) {
+	for i := range b.Parts {
+		fill = max(fill, b.Parts[i].Lease.Fill())
+	}
+	return fill
+}
+
+func (b *Batch) spacingNs() float64 { return float64(b.LastNs-b.FirstNs) / float64(max(b.Len()-1, 1)) }
+
+func (b *Batch) timeOf(id uint64) int64 { return b.FirstNs + int64(b.spacingNs()*float64(id-b.First)) }
 
 // residenceStep is the most by which one event's residence is overstated.
 const residenceStep = 500 * time.Microsecond
@@ -47,12 +95,8 @@ const residenceStep = 500 * time.Microsecond
 // leave reports the residence of the events r of the batch, which stop needing
 // memory now. Close events are reported together, with the age of the oldest.
 func (b *Batch) leave(r ids.Range, nowNs int64, report func(time.Duration, uint64)) {
-	for !r.Empty() {
-		oldest := b.timeOf(r.First)
-		n := uint64(sort.Search(int(r.Len()), func(i int) bool {
-			return b.timeOf(r.First+uint64(i)) > oldest+int64(residenceStep)
-		}))
-		report(time.Duration(max(nowNs-oldest, 0)), n)
-		r.First += n
+	together := 1 + uint64(float64(residenceStep)/max(b.spacingNs(), 1))
+	for ; !r.Empty(); r.First += together {
+		report(time.Duration(max(nowNs-b.timeOf(r.First), 0)), min(together, r.Len()))
 	}
 }

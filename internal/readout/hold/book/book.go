@@ -13,8 +13,6 @@ import (
 
 // Hooks tell the book's owner what to do. All must be set.
 type Hooks struct {
-	// Free is called once for each batch that no longer needs its memory.
-	Free func([]Span)
 	// Unspill is called once for each spilled batch that is no longer needed.
 	Unspill func(Place)
 	// Residence is called for events as they are released or spilled, whichever is first.
@@ -22,14 +20,17 @@ type Hooks struct {
 }
 
 // Book knows the state of every ID below the head. In order of precedence, an
-// ID is released, in a batch, overflowed, or else lost.
+// ID is given up, released, in a batch, overflowed, or else lost.
 type Book struct {
 	Marks
 	Released ids.Set
 	// Overflow is the events that found no room, until they are released.
 	Overflow ids.Set
+	// GivenUp is the events that the dispatcher has made dead time.
+	GivenUp ids.Set
 
 	hooks   Hooks
+	gone    ids.Set  // released or given up
 	batches []*Batch // sorted and disjoint; each has an unreleased event
 	// Batches spill in order, so all below this ID are spilled and none above.
 	spilledTo    uint64
@@ -38,18 +39,29 @@ type Book struct {
 
 // New starts a book from what a journal kept, or from nothing but a block length.
 func New(marks Marks, released ids.Set, hooks Hooks) *Book {
-	return &Book{Marks: marks, Released: released, hooks: hooks}
+	return &Book{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks}
 }
 
 // Floor is the lowest ID that a new batch may have. After a restart it can lie
-// beyond the head, because the spill is synced before the marks are.
+// beyond the head, where the spill has events that are marked anew.
 func (k *Book) Floor() uint64 { return max(k.Head.NextID, k.spilledTo) }
+
+// Rewind moves a restarted readout's head back to the last boundary before the
+// first event that died with its memory, so that its feeders send it again.
+func (k *Book) Rewind() {
+	if !k.Head.Started {
+		return
+	}
+	if missing := k.Released.Missing(ids.Range{First: max(k.Boundaries[0], k.spilledTo), End: k.Head.NextID}); len(missing) > 0 {
+		k.rewind(missing[0].First)
+	}
+}
 
 // MemoryEvents is the number of events in batches that are in memory.
 func (k *Book) MemoryEvents() uint64 { return k.memoryEvents }
 
-// Add enters a batch that comes after all others. Batches found in the spill
-// are entered first.
+// Add enters a batch that comes after all others, and is to unpin it. Batches
+// found in the spill are entered first.
 func (k *Book) Add(b *Batch) {
 	if n := len(k.batches); n > 0 && b.First < k.batches[n-1].End {
 		panic("book: batch out of order")
@@ -59,7 +71,7 @@ func (k *Book) Add(b *Batch) {
 	} else {
 		k.memoryEvents += b.Len()
 	}
-	if k.Released.Covers(b.Range) {
+	if k.gone.Covers(b.Range) {
 		k.drop(b)
 		return
 	}
@@ -83,16 +95,42 @@ func (k *Book) search(r ids.Range) (from, to int) {
 // Release forgets the events in s, which may be released already or not here yet.
 func (k *Book) Release(s ids.Set, nowNs int64) {
 	for _, r := range s {
-		for _, fresh := range k.Released.Missing(r) {
-			k.Released.Add(fresh)
-			k.Overflow.Remove(fresh)
-			for _, b := range k.Overlapping(fresh) {
-				if !b.Spilled() {
-					b.leave(b.Clip(fresh), nowNs, k.hooks.Residence)
-				}
-			}
-			k.dropCovered(fresh, k.Released.Covers)
+		if !k.Released.Covers(r) {
+			k.Released.Add(r)
+			k.forget(r, nowNs)
 		}
+	}
+}
+
+// GiveUp forgets the events in s that have no result, without releasing them. It
+// returns how many of them were not dead time already.
+func (k *Book) GiveUp(s ids.Set, nowNs int64) uint64 {
+	fresh := s.Minus(k.gone)
+	dead := fresh.Minus(k.Overflow).Len()
+	for _, r := range fresh {
+		k.GivenUp.Add(r)
+		k.forget(r, nowNs)
+	}
+	return dead
+}
+
+// Overflowed notes events that found no room, and returns how many of them were still wanted.
+func (k *Book) Overflowed(r ids.Range) uint64 {
+	dead := k.gone.Missing(ids.Range{First: max(r.First, k.Floor()), End: r.End})
+	k.Overflow.AddSet(dead)
+	return dead.Len()
+}
+
+func (k *Book) forget(r ids.Range, nowNs int64) {
+	for _, fresh := range k.gone.Missing(r) {
+		k.gone.Add(fresh)
+		k.Overflow.Remove(fresh)
+		for _, b := range k.Overlapping(fresh) {
+			if !b.Spilled() {
+				b.leave(b.Clip(fresh), nowNs, k.hooks.Residence)
+			}
+		}
+		k.dropCovered(fresh, k.gone.Covers)
 	}
 }
 
@@ -129,34 +167,45 @@ func (k *Book) drop(b *Batch) {
 		return
 	}
 	k.memoryEvents -= b.Len()
-	k.hooks.Free(b.Spans)
+	b.Unpin()
 }
 
 func (k *Book) inMemory() []*Batch {
 	return k.Overlapping(ids.Range{First: k.spilledTo, End: ^uint64(0)})
 }
 
-func (k *Book) oldestNs(b *Batch) int64 { return b.timeOf(k.Released.Missing(b.Range)[0].First) }
+func (k *Book) firstWanted(b *Batch) uint64 { return k.gone.Missing(b.Range)[0].First }
 
-// OldestNs is the beam time of the oldest unreleased event in memory, if any.
-func (k *Book) OldestNs() (beamNs int64, ok bool) {
-	batches := k.inMemory()
-	if len(batches) == 0 {
-		return 0, false
-	}
-	return k.oldestNs(batches[0]), true
+// Oldest is the first unreleased event in memory.
+type Oldest struct {
+	ID     uint64
+	BeamNs int64
+	Fill   float64 // of the ring that it holds up
 }
 
+// Oldest returns the first unreleased event in memory, if any.
+func (k *Book) Oldest() (Oldest, bool) {
+	batches := k.inMemory()
+	if len(batches) == 0 {
+		return Oldest{}, false
+	}
+	b := batches[0]
+	id := k.firstWanted(b)
+	return Oldest{id, b.timeOf(id), b.Fill()}, true
+}
+
+// SpillAtFill leaves the beam a quarter of its ring while the spill is written.
+const SpillAtFill = 0.75
+
 // Due returns copies of the oldest batches in memory: those with an unreleased
-// event from before beforeNs, and as many more as make up shortBytes. It stops
+// event from before beforeNs, or that hold up SpillAtFill of a ring. It stops
 // at the first for which fits says no.
-func (k *Book) Due(beforeNs int64, shortBytes int, fits func(*Batch) bool) []Batch {
+func (k *Book) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
 	var due []Batch
 	for _, b := range k.inMemory() {
-		if shortBytes <= 0 && k.oldestNs(b) >= beforeNs || !fits(b) {
+		if b.Fill() < SpillAtFill && b.timeOf(k.firstWanted(b)) >= beforeNs || !fits(b) {
 			break
 		}
-		shortBytes -= b.Bytes()
 		due = append(due, *b)
 	}
 	return due
@@ -172,11 +221,11 @@ func (k *Book) Spilled(r ids.Range, place Place, nowNs int64) uint64 {
 		k.hooks.Unspill(place)
 		return 0
 	}
-	b, waiting := found[0], k.Released.Missing(r)
+	b, waiting := found[0], k.gone.Missing(r)
 	for _, part := range waiting {
 		b.leave(part, nowNs, k.hooks.Residence)
 	}
 	k.drop(b)
-	b.Events, b.Spans, b.Place = nil, nil, place
+	b.Parts, b.Place = nil, place
 	return waiting.Len()
 }

@@ -3,31 +3,41 @@ package book
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 )
 
 // model follows a book event by event. Event id comes at id milliseconds.
 type model struct {
 	*testing.T
-	book     *Book
-	random   *rand.Rand
-	nowNs    int64
-	next     uint64
-	batches  []ids.Range
-	left     map[uint64]bool // released or spilled since it arrived
-	writing  []Batch
-	inMemory map[int]bool // by first ID, as are the next
-	onDisk   map[int]bool
+	book    *Book
+	random  *rand.Rand
+	nowNs   int64
+	next    uint64
+	batches []ids.Range
+	left    map[uint64]bool // released or spilled since it arrived
+	writing []Batch
+	ring    *ring.Reader
+	memory  *ring.Ring
+	onDisk  map[int]bool   // by first ID
+	ends    map[int]uint64 // where each batch ends in the ring
 
 	wantEvents, gotEvents uint64
 	wantAge, gotAge       time.Duration // summed over events
 }
 
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), left: map[uint64]bool{}, inMemory: map[int]bool{}, onDisk: map[int]bool{}}
+	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), left: map[uint64]bool{}, ends: map[int]uint64{}, onDisk: map[int]bool{}}
+	var err error
+	if m.memory, err = ring.Private(1 << 20); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = m.memory.Close() })
+	m.ring = ring.NewReader(m.memory, new(atomic.Bool))
 	take := func(from map[int]bool, key int) {
 		if !from[key] {
 			t.Fatalf("seed %d: batch %d freed twice", seed, key)
@@ -35,7 +45,6 @@ func newModel(t *testing.T, seed uint64) *model {
 		delete(from, key)
 	}
 	m.book = New(Marks{Block: time.Second}, nil, Hooks{
-		Free:    func(s []Span) { take(m.inMemory, s[0].At) },
 		Unspill: func(p Place) { take(m.onDisk, int(p.At)) },
 		Residence: func(age time.Duration, n uint64) {
 			m.gotEvents, m.gotAge = m.gotEvents+n, m.gotAge+age*time.Duration(n)
@@ -46,13 +55,14 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func (m *model) add() {
 	m.next += m.random.Uint64N(3) / 2
-	b := &Batch{Range: ids.Range{First: m.next, End: m.next + 1 + m.random.Uint64N(9)}, FirstNs: int64(m.next) * 1e6, Spans: []Span{{At: int(m.next)}}}
+	b := &Batch{Range: ids.Range{First: m.next, End: m.next + 1 + m.random.Uint64N(9)}, FirstNs: int64(m.next) * 1e6}
+	_, lease := m.ring.Reserve(8)
+	b.LastNs, b.Parts = int64(b.End-1)*1e6, []Part{{Offsets: make([]uint32, b.Len()+1), Lease: lease}}
 	for i := range uint32(b.Len()) {
-		b.Events = append(b.Events, Event{End: 8 * (i + 1), AfterNs: i * 1e6})
 		m.left[b.First+uint64(i)] = m.book.Released.Has(b.First + uint64(i))
 	}
 	m.next, m.nowNs = b.End, max(m.nowNs, int64(b.End)*1e6)
-	m.batches, m.inMemory[int(b.First)] = append(m.batches, b.Range), true
+	m.batches, m.ends[int(b.First)] = append(m.batches, b.Range), m.memory.Head()
 	m.book.Add(b)
 }
 
@@ -76,7 +86,7 @@ func (m *model) spill() {
 		m.onDisk[int(b.First)] = true
 		m.book.Spilled(b.Range, Place{File: 1, At: int64(b.First)}, m.nowNs)
 	}
-	m.writing = m.book.Due(m.nowNs-60e6, 0, func(*Batch) bool { return m.random.IntN(8) > 0 })
+	m.writing = m.book.Due(m.nowNs-60e6, func(*Batch) bool { return m.random.IntN(8) > 0 })
 }
 
 func TestAgainstAModel(t *testing.T) {
@@ -91,15 +101,22 @@ func TestAgainstAModel(t *testing.T) {
 			default:
 				m.spill()
 			}
-			for _, r := range m.batches {
+			tail := m.memory.Head()
+			for _, r := range slices.Backward(m.batches) {
 				needed, key := !m.book.Released.Covers(r), int(r.First)
-				if needed != (m.inMemory[key] != m.onDisk[key]) || needed != (len(m.book.Overlapping(r)) == 1) {
-					t.Fatalf("seed %d: batch %v: needed %v, in memory %v, on disk %v", seed, r, needed, m.inMemory[key], m.onDisk[key])
+				if m.onDisk[key] && !needed || needed != (len(m.book.Overlapping(r)) == 1) {
+					t.Fatalf("seed %d: batch %v: needed %v, on disk %v", seed, r, needed, m.onDisk[key])
 				}
+				if needed && !m.onDisk[key] {
+					tail = m.ends[key] - 8
+				}
+			}
+			if m.memory.Tail() != tail {
+				t.Fatalf("seed %d: the ring's tail is at %d, and the first batch that is needed at %d", seed, m.memory.Tail(), tail)
 			}
 		}
 		m.release(ids.Range{End: m.next})
-		if m.gotEvents != m.wantEvents || m.gotAge != m.wantAge || len(m.inMemory)+len(m.onDisk) > 0 || m.book.MemoryEvents() != 0 {
+		if m.gotEvents != m.wantEvents || m.gotAge != m.wantAge || m.memory.Tail() != m.memory.Head() || len(m.onDisk) > 0 || m.book.MemoryEvents() != 0 {
 			t.Fatalf("seed %d: residence of %d events sums to %v, want %d and %v", seed, m.gotEvents, m.gotAge, m.wantEvents, m.wantAge)
 		}
 	}

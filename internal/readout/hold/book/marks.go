@@ -13,8 +13,10 @@ var ErrEnded = errors.New("the run has ended")
 // Head is the newest mark: the events before BeamNs are exactly those below
 // NextID, and nothing more will arrive for them.
 type Head struct {
-	NextID  uint64
-	BeamNs  int64
+	NextID uint64
+	BeamNs int64
+	// Filled is the ID after the last event for which a feeder has sent anything.
+	Filled  uint64
 	Started bool // there has been a mark
 	Ended   bool // there will be no other
 }
@@ -51,7 +53,7 @@ func (m *Marks) Mark(beamNs int64, nextID uint64) {
 	if beamNs == m.NextBoundaryNs() {
 		m.Boundaries = append(m.Boundaries, nextID)
 	}
-	m.Head = Head{NextID: nextID, BeamNs: beamNs, Started: true}
+	m.Head = Head{NextID: nextID, BeamNs: beamNs, Filled: m.Head.Filled, Started: true}
 }
 
 // End ends the run at the head. A block that has begun counts, however short.
@@ -70,6 +72,18 @@ func (m *Marks) EndAt(block uint64) {
 	if m.Head.Ended || block >= uint64(len(m.Boundaries)) {
 		return
 	}
+	m.backTo(int(block))
+	m.Head.Ended = true
+}
+
+// rewind moves the head back to the start of the block that has id.
+func (m *Marks) rewind(id uint64) {
+	after, _ := slices.BinarySearch(m.Boundaries, id+1)
+	m.backTo(after - 1)
+}
+
+func (m *Marks) backTo(block int) {
+	id := m.Boundaries[block]
 	m.Boundaries = slices.Clip(m.Boundaries[:block+1])
-	m.Head = Head{NextID: m.Boundaries[block], BeamNs: int64(block) * int64(m.Block), Started: true, Ended: true}
+	m.Head = Head{NextID: id, BeamNs: int64(block) * int64(m.Block), Filled: min(m.Head.Filled, id), Started: true}
 }

@@ -1,0 +1,186 @@
+package frontend
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/board"
+)
+
+const (
+	// A tick is as long as it takes to bring tickBytes, within these bounds. Short
+	// ticks keep residence low, and long ones spare small machines their wake-ups.
+	minTick   = 3 * time.Millisecond
+	maxTick   = 10 * time.Millisecond
+	tickBytes = 64 << 10
+
+	// A round is shared out so that each goroutine has about shareNs of work, by a
+	// rough model. If the model is too hopeful the rounds grow, and so do the shares.
+	shareNs = 3e6
+	eventNs = 50
+	byteNs  = 0.1
+
+	// A packet ends at the first of these limits.
+	packetBytes  = 256 << 10
+	packetEvents = 4096
+)
+
+// packet is one message in the ring.
+type packet struct {
+	ids.Range
+	run    *run
+	serial uint64
+	room   []byte // the whole message
+	data   []byte
+	next   uint64 // the position after it
+}
+
+// generator writes runs in rounds, each of which ends in a mark.
+type generator struct {
+	*frontend
+	serial  uint64
+	packets []packet // of this round
+	ends    []uint32
+}
+
+// generate writes each run's collisions as their times come, and never waits for room.
+func (f *frontend) generate(ctx context.Context) {
+	g := generator{frontend: f}
+	for ctx.Err() == nil {
+		f.mu.Lock()
+		at, changed := slices.IndexFunc(f.runs, func(r *run) bool { return !r.written() }), f.changed
+		var r *run
+		var fromNs, lengthNs int64
+		if at >= 0 {
+			r = f.runs[at]
+			fromNs, lengthNs = r.markNs, r.lengthNs
+		}
+		f.mu.Unlock()
+
+		var due <-chan time.Time
+		switch {
+		case r == nil:
+		case time.Now().Before(r.Start):
+			due = time.After(time.Until(r.Start))
+		default:
+			due, changed = time.After(g.round(r, max(fromNs, 0), lengthNs)), nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-due:
+		}
+	}
+}
+
+// round moves the mark towards the present, but not past a block boundary, and
+// returns the time until the next is due. After being held up it catches up as far
+// as the buffer reaches. It skips older events, and those from before this process.
+func (g *generator) round(r *run, fromNs, lengthNs int64) time.Duration {
+	nowNs, blockNs := int64(time.Since(r.Start)), int64(r.Block)
+	toNs := max(min(nowNs, (fromNs/blockNs+1)*blockNs, lengthNs), fromNs)
+	g.packets = g.packets[:0]
+	// The slack lets a generator that starts at the buffer's edge get away from it.
+	switch missedNs, staleNs := int64(g.began.Sub(r.Start)), nowNs-int64(g.Buffer); {
+	case fromNs < missedNs:
+		toNs = min(missedNs, lengthNs)
+	case fromNs < staleNs-int64(maxTick):
+		toNs = min(staleNs, lengthNs)
+	default:
+		toNs = min(toNs, fromNs+2*int64(maxTick))
+		g.write(r, ids.Range{First: r.schedule.IDAt(fromNs), End: r.schedule.IDAt(toNs)})
+	}
+	g.update(func() {
+		if r.markNs = toNs; toNs > r.lengthNs { // the run was cut short meanwhile
+			r.lengthNs = toNs
+		}
+		if g.Lanes > 0 {
+			g.kept = append(g.kept, g.packets...)
+			g.free()
+		}
+	})
+	if toNs < nowNs {
+		return 0
+	}
+	comingBytes := float64(r.schedule.IDAt(toNs+int64(maxTick))-r.schedule.IDAt(toNs)) * r.source.MeanBytes()
+	tick := max(time.Duration(float64(maxTick)*tickBytes/max(comingBytes, tickBytes)), minTick)
+	return time.Until(r.Start.Add(time.Duration(toNs) + tick))
+}
+
+// write puts the events into the ring, less the packets that it has no room for.
+func (g *generator) write(r *run, events ids.Range) {
+	position := g.ring.Head()
+	for first := events.First; first < events.End; first += uint64(len(g.ends)) {
+		size := g.measure(r, ids.Range{First: first, End: events.End})
+		p := packet{Range: ids.Range{First: first, End: first + uint64(len(g.ends))}, run: r, serial: g.serial}
+		if p.room, position = g.ring.Reserve(position, board.PacketBytes(len(g.ends), size)); p.room == nil {
+			continue
+		}
+		head := board.PacketHead{Range: p.Range, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: r.schedule.TimeOf(p.First), LastNs: r.schedule.TimeOf(p.End - 1)}
+		p.data, p.next = head.Lay(p.room, g.ends), position
+		g.packets, g.serial = append(g.packets, p), g.serial+1
+	}
+	workNs := float64(events.Len()) * (eventNs + byteNs*r.source.MeanBytes())
+	shares := min(1+int(workNs/shareNs), runtime.GOMAXPROCS(0))
+	share := func(i int) {
+		for _, p := range g.packets[len(g.packets)*i/shares : len(g.packets)*(i+1)/shares] {
+			r.source.Emit(&sink{p.data}, r.schedule, r.Number, p.First, p.End)
+		}
+	}
+	var others sync.WaitGroup
+	for i := range shares - 1 {
+		others.Go(func() { share(i + 1) })
+	}
+	share(0)
+	others.Wait()
+	g.ring.Publish(position)
+}
+
+// measure fills g.ends for a packet of the first events, and returns the length of its data.
+func (g *generator) measure(r *run, events ids.Range) (size int) {
+	g.ends = g.ends[:0]
+	for id := events.First; id < min(events.End, events.First+packetEvents); id++ {
+		more := size + r.source.Size(r.schedule, id)
+		if more > packetBytes && id > events.First {
+			break
+		}
+		size, g.ends = more, append(g.ends, uint32(more))
+	}
+	return size
+}
+
+// sink is the rest of a packet's data.
+type sink struct{ rest []byte }
+
+// Space is in the packet unless the record, before it is spoiled, is too long for it.
+func (s *sink) Space(n int) []byte {
+	if n > len(s.rest) {
+		return make([]byte, 0, n)
+	}
+	return s.rest[:0:len(s.rest)]
+}
+
+func (s *sink) Add(_ uint64, _ int64, record []byte) {
+	if len(record) > 0 && &record[0] != &s.rest[0] {
+		copy(s.rest, record)
+	}
+	s.rest = s.rest[len(record):]
+}
+
+// free moves the tail of a ring that feeds TCP. Packets are kept to be sent again
+// until they are released, unless the readout has them and room runs low.
+func (f *frontend) free() {
+	for len(f.kept) > 0 {
+		p := f.kept[0]
+		low := f.ring.Head()-f.ring.Tail() > f.ring.Size()/4*3
+		if st := p.run.status; slices.Contains(f.runs, p.run) && p.End > st.ReleasedBelow && (!low || p.End > st.TakenID && st.Ended == 0) {
+			return
+		}
+		f.ring.Free(p.next)
+		f.kept = f.kept[1:]
+	}
+}

@@ -1,0 +1,94 @@
+package ring
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Reader lends out a ring's messages, which come back in any order, and moves the
+// tail past those that have. It is safe for concurrent use.
+type Reader struct {
+	ring   *Ring
+	frozen *atomic.Bool
+
+	mu     sync.Mutex
+	leases []*Lease // oldest first
+	next   uint64   // the position after the newest
+}
+
+// Lease keeps one message from being overwritten while it has users. It starts with one.
+type Lease struct {
+	reader   *Reader
+	at, next uint64
+	users    atomic.Int32
+}
+
+// NewReader starts at the ring's tail, and takes the ring over. Once frozen is set
+// the tail stays, so that the next process finds all that this one had.
+func NewReader(r *Ring, frozen *atomic.Bool) *Reader {
+	return &Reader{ring: r, frozen: frozen, next: r.Tail()}
+}
+
+// Next lends the next packet's message, if there is one and want accepts it.
+func (r *Reader) Next(want func(message []byte) bool) ([]byte, *Lease, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	message, next, err := r.ring.Packet(r.next)
+	if message == nil || err != nil || !want(message) {
+		return nil, nil, err
+	}
+	return message, r.lend(next), nil
+}
+
+// Reserve lends room for n bytes of a ring that has no other writer, or nothing if it is full.
+func (r *Reader) Reserve(n int) ([]byte, *Lease) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	room, next := r.ring.Reserve(r.next, n)
+	if room == nil {
+		return nil, nil
+	}
+	r.ring.Publish(next)
+	return room, r.lend(next)
+}
+
+func (r *Reader) lend(next uint64) *Lease {
+	l := &Lease{reader: r, at: r.next, next: next}
+	l.users.Store(1)
+	r.leases, r.next = append(r.leases, l), next
+	return l
+}
+
+// CloseIfIdle unmaps the ring, unless some of it is lent.
+func (r *Reader) CloseIfIdle() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.leases) == 0 && r.ring.Close() == nil
+}
+
+func (r *Reader) sweep() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.leases) > 0 && r.leases[0].users.Load() == 0 {
+		if !r.frozen.Load() {
+			r.ring.Free(r.leases[0].next)
+		}
+		r.leases[0], r.leases = nil, r.leases[1:]
+	}
+}
+
+// Pin adds a user. The lease must have one already.
+func (l *Lease) Pin() { l.users.Add(1) }
+
+// Unpin takes a user away.
+func (l *Lease) Unpin() {
+	if l.users.Add(-1) == 0 {
+		l.reader.sweep()
+	}
+}
+
+// Fill is the share of its ring that the lease keeps from the writer: all from it to the head.
+func (l *Lease) Fill() float64 {
+	r := l.reader.ring
+	return min(float64(r.Head()-l.at)/float64(r.Size()), 1)
+}

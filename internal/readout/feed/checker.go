@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/readout/hold/book"
+)
+
+// maxIDJump bounds how far any ID may lie beyond the last mark.
+const maxIDJump = 1 << 32
+
+// checker checks the order of what one connection sends of a run. It does no I/O.
+//
+// A mark that lies beyond all the events sent is in doubt until the next one: a
+// glitch in its ID would otherwise put the rest of the run below the head.
+type checker struct {
+	// marks follows the feeder's. Up to resumed, the head when the feeder was
+	// welcomed, the feeder is repeating itself.
+	marks   book.Marks
+	resumed book.Head
+	// trusting is for a feeder that sends only some of the events, and whose marks others check.
+	trusting bool
+	filled   uint64 // the ID after the highest sent
+
+	doubted     *mark
+	filledThen  uint64
+	accept      func(from book.Head, m mark) error
+	onWrongMark func()
+}
+
+// events checks events from first up to end, and reports whether any is new.
+func (c *checker) events(first, end uint64) (fresh bool, err error) {
+	if end <= c.resumed.NextID {
+		return false, nil
+	}
+	first = max(first, c.resumed.NextID)
+	if c.doubted != nil && first < c.doubted.id {
+		if err := c.settle(first); err != nil {
+			return false, err
+		}
+	}
+	switch head := c.marks.Head; {
+	case !head.Started:
+		return false, board.Refuse(board.CodeOrder, "fragment of event %d before the first mark, which must be at 0 ns", first)
+	case first < head.NextID:
+		return false, board.Refuse(board.CodeOrder, "fragment of event %d after the mark (%d ns, ID %d) that covers it", first, head.BeamNs, head.NextID)
+	case first-head.NextID >= maxIDJump:
+		return false, board.Refuse(board.CodeLimit, "fragment of event %d: more than 2^32 beyond the last mark's ID, %d", first, head.NextID)
+	}
+	c.filled = max(c.filled, end)
+	return true, nil
+}
+
+// mark checks a mark, and has it accepted now or later.
+func (c *checker) mark(m mark) error {
+	if c.resumed.Started && m.beamNs < c.resumed.BeamNs && !m.end {
+		return c.checkRepeat(m)
+	}
+	if err := c.settle(m.id); err != nil {
+		return err
+	}
+	head := c.marks.Head
+	if err := c.marks.Check(m.beamNs, m.id); err != nil {
+		return board.Refuse(board.CodeOrder, "%v", err)
+	}
+	if head.Started && !m.end && !c.trusting && m.id > max(c.filled, head.NextID) {
+		c.doubted, c.filledThen = &m, max(c.filled, head.NextID)
+		return nil
+	}
+	return c.pass(m)
+}
+
+// settle accepts the mark in doubt, given an ID that came after it. If that shows it
+// to be wrong, it stands for the events that had been sent before it.
+func (c *checker) settle(laterID uint64) error {
+	m := c.doubted
+	if m == nil {
+		return nil
+	}
+	if c.doubted = nil; laterID < m.id {
+		m.id = max(min(c.filledThen, laterID), c.marks.Head.NextID)
+		c.onWrongMark()
+	}
+	return c.pass(*m)
+}
+
+func (c *checker) pass(m mark) error {
+	head := c.marks.Head
+	if head.Started && m.id-head.NextID > maxIDJump {
+		return board.Refuse(board.CodeLimit, "mark's ID %d is more than 2^32 beyond the last mark's, %d", m.id, head.NextID)
+	}
+	if err := c.accept(head, m); err != nil {
+		return err
+	}
+	c.marks.Mark(m.beamNs, m.id)
+	return nil
+}
+
+// checkRepeat catches a feeder that has begun its numbering afresh.
+func (c *checker) checkRepeat(m mark) error {
+	blockNs := int64(c.marks.Block)
+	block := m.beamNs / blockNs
+	if m.id > c.resumed.NextID || m.id < c.marks.Boundaries[block] || m.beamNs%blockNs == 0 && m.id != c.marks.Boundaries[block] {
+		return board.Refuse(board.CodeOrder, "mark (%d ns, ID %d) contradicts earlier ones: block %d begins at ID %d, and the run has reached (%d ns, ID %d)",
+			m.beamNs, m.id, block, c.marks.Boundaries[block], c.resumed.BeamNs, c.resumed.NextID)
+	}
+	return nil
+}

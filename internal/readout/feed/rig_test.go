@@ -1,0 +1,237 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+var boardKey = []byte("the key of these tests")
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fed is a readout of boards 4 and 5 with blocks of 1000 ns. Its run starts in an
+// hour, so that nothing grows old.
+type fed struct {
+	testing.TB
+	*hold.Hold
+	server    *Server
+	run       api.Run
+	metrics   *telemetry.Set
+	addr, dir string
+	kill      func()
+}
+
+func startFed(t testing.TB) *fed {
+	f := &fed{TB: t, dir: t.TempDir(), run: api.Run{Number: 3, Start: time.Now().Add(time.Hour), Block: 1000, External: true}, kill: func() {}}
+	f.restart()
+	t.Cleanup(func() { f.kill() })
+	return f
+}
+
+func (f *fed) open(run api.Run) *hold.Hold {
+	h, err := hold.Open(hold.Config{Disk: disk.Folder(f.dir), Run: run.Number, Start: run.Start, Block: run.Block, Buffer: time.Hour, SpillBytes: 1 << 30, Metrics: f.metrics})
+	must(f, err)
+	return h
+}
+
+// restart keeps nothing of the readout but its folder.
+func (f *fed) restart() {
+	f.kill()
+	f.metrics = telemetry.NewSet()
+	f.Hold, f.server = f.open(f.run), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics})
+	f.stopAt(0)
+	remote, err := link.Listen("127.0.0.1:0", boardKey)
+	must(f, err)
+	local, err := ListenForRings(f.dir)
+	must(f, err)
+	f.addr = remote.Addr().String()
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { f.server.Serve(ctx, remote, local) })
+	f.kill = func() {
+		cancel()
+		serving.Wait()
+		must(f, f.Close())
+	}
+}
+
+func (f *fed) stopAt(block uint64) {
+	f.run.StopBlock = block
+	f.server.Take([]api.Run{f.run}, []*hold.Hold{f.Hold})
+}
+
+// read gives each record of a range to each, and returns the IDs that found no room.
+func (f *fed) read(first, end uint64, each func(id uint64, record []byte)) (overflow ids.Set) {
+	f.Helper()
+	must(f, f.Read(f.Context(), ids.Range{First: first, End: end}, new(hold.Scratch), func(index []uint32, data [][]byte) error {
+		rest := bytes.Join(data, nil)
+		for i, n := range index {
+			if id := first + uint64(i); n == wire.Overflow {
+				overflow.Add(ids.One(id))
+			} else if n != wire.Lost {
+				each(id, rest[:n])
+				rest = rest[n:]
+			}
+		}
+		return nil
+	}))
+	return overflow
+}
+
+func hello2(firstBoard, boards, lane, lanes uint16) []byte {
+	return board.Encode(board.KindHello, []byte(board.Magic), uint32(2), board.Hello{FirstBoard: firstBoard, Boards: boards, Lane: lane, Lanes: lanes})
+}
+
+func mark2(run uint64, beamNs int64, id uint64) []byte {
+	return board.Encode(board.KindMark, board.Mark{BeamNs: beamNs, NextID: id, Run: run})
+}
+
+func packet(run uint32, startUnixNs int64, first, end uint64, boards ...uint16) []byte {
+	var data []byte
+	var ends []uint32
+	for id := first; id < end; id++ {
+		for _, b := range boards {
+			data = append(data, fragmentOf(id, b)...)
+		}
+		ends = append(ends, uint32(len(data)))
+	}
+	head := board.PacketHead{Range: ids.Range{First: first, End: end}, Run: run, StartUnixNs: startUnixNs}
+	message := make([]byte, board.PacketBytes(len(ends), len(data)))
+	copy(head.Lay(message, ends), data)
+	return message
+}
+
+func (f *fed) packet(first, end uint64, boards ...uint16) []byte {
+	return packet(f.run.Number, f.run.Start.UnixNano(), first, end, boards...)
+}
+
+type feeder struct {
+	testing.TB
+	conn    net.Conn
+	welcome board.Welcome
+	status  board.Status
+}
+
+var hello = board.Encode(board.KindHello, []byte(board.Magic), uint32(1))
+
+func markAt(beamNs, id uint64) []byte { return board.Encode(board.KindMark, beamNs, id) }
+func endAt(beamNs, id uint64) []byte  { return board.Encode(board.KindEnd, beamNs, id) }
+
+func fragmentOf(id uint64, board uint16) []byte {
+	return event.AppendFragment(nil, board, 3, id, 0, []byte{byte(id), byte(board)})
+}
+
+func fragment(id uint64, of uint16) []byte {
+	return board.Encode(board.KindFragment, id, fragmentOf(id, of))
+}
+func whole(id uint64) []byte {
+	return board.Encode(board.KindFragment, id, fragmentOf(id, 4), fragmentOf(id, 5))
+}
+
+func (f *fed) dial(messages ...[]byte) *feeder {
+	conn, err := link.Dial(f.Context(), site.Node{}, f.addr, boardKey)
+	must(f, err)
+	f.Cleanup(func() { _ = conn.Close() })
+	must(f, conn.SetDeadline(time.Now().Add(time.Minute)))
+	c := &feeder{TB: f, conn: conn}
+	c.send(messages...)
+	return c
+}
+
+func (c *feeder) send(messages ...[]byte) {
+	_, err := c.conn.Write(slices.Concat(messages...))
+	must(c, err)
+}
+
+// receive reads one message, and returns it if it is an error.
+func (c *feeder) receive() *board.Refusal {
+	header := make([]byte, board.HeaderBytes)
+	_, err := io.ReadFull(c.conn, header)
+	must(c, err)
+	body := make([]byte, le.Uint32(header[4:]))
+	_, err = io.ReadFull(c.conn, body)
+	must(c, err)
+	switch le.Uint32(header) {
+	case board.KindError:
+		return &board.Refusal{Code: board.Code(le.Uint32(body)), Text: string(body[4:])}
+	case board.KindWelcome:
+		_, err = binary.Decode(body, le, &c.welcome)
+		must(c, err)
+		body = body[32:]
+	}
+	if n, err := binary.Decode(body, le, &c.status); err != nil || n != 48 || len(body) != n && c.welcome.Version == 1 {
+		c.Fatalf("a status of %d bytes: %v", len(body), err)
+	}
+	return nil
+}
+
+func (c *feeder) await(want board.Status) {
+	c.Helper()
+	for c.welcome.Run == 0 || c.status != want {
+		if r := c.receive(); r != nil {
+			c.Fatalf("refused at %+v: %v", c.status, r)
+		}
+	}
+}
+
+func (c *feeder) awaitRefusal(code board.Code, text string) {
+	c.Helper()
+	r := c.receive()
+	for r == nil {
+		r = c.receive()
+	}
+	if r.Code != code || !strings.Contains(r.Text, text) {
+		c.Errorf("refused with code %d, %q; want %d, %q", r.Code, r.Text, code, text)
+	}
+}
+
+// boardsIn spells a range's events: for each, its intact boards, or "-" if it is lost, or "x" if it found no room.
+func (f *fed) boardsIn(first, end uint64) string {
+	events := slices.Repeat([]string{"-"}, int(end-first))
+	overflow := f.read(first, end, func(id uint64, record []byte) {
+		e, _ := event.Parse(record, 3, id, 6)
+		events[id-first] = ""
+		for board := range 6 {
+			if bytes.Equal(e.Fragment(board), fragmentOf(id, uint16(board))) {
+				events[id-first] += string(rune('0' + board))
+			}
+		}
+	})
+	for i := range events {
+		if overflow.Has(first + uint64(i)) {
+			events[i] = "x"
+		}
+	}
+	return strings.Join(events, ",")
+}
+
+func (f *fed) want(first, end uint64, boards string, boundaries ...uint64) {
+	f.Helper()
+	if got := f.boardsIn(first, end); got != boards || !slices.Equal(f.Boundaries(0), boundaries) {
+		f.Errorf("events %q, boundaries %v; want %q, %v", got, f.Boundaries(0), boards, boundaries)
+	}
+}

@@ -1,0 +1,167 @@
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/hold/book"
+)
+
+// Once a stop has been requested, a run ends at its last mark after this long
+// without a new one: the shorter if no feeder is connected.
+const (
+	absentPatience = 5 * time.Second
+	silentPatience = 30 * time.Second
+)
+
+// run is one run's way from its feeders to its hold.
+type run struct {
+	api.Run
+	hold *hold.Hold
+	// onEnd tells the feeders that the run has ended.
+	onEnd func()
+
+	mu        sync.Mutex
+	merger    merger
+	feeders   map[*lane]*session
+	stopBlock uint64
+	moved     time.Time // when the head last did
+	stopAsked time.Time
+	closed    bool // it takes no more
+	over      bool // and nothing of it will be asked for
+}
+
+// join makes a session the feeder of its lane, and returns the marks that it is to go on from.
+func (r *run) join(f *session) (l *lane, marks book.Marks, gap bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l, displaced := r.merger.join(f.hello)
+	for _, old := range append(displaced, l) {
+		if other := r.feeders[old]; other != nil {
+			other.cancel(board.Refuse(board.CodeReplaced, "a newer connection, from %v, feeds these boards now", f.conn.RemoteAddr()))
+		}
+		delete(r.feeders, old)
+	}
+	r.feeders[l] = f
+	marks.Block, marks.Boundaries = r.Block, r.hold.Boundaries(0)
+	marks.Head, _ = r.hold.Head()
+	return l, marks, l.from > 0
+}
+
+func (r *run) leave(l *lane, f *session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.feeders[l] == f {
+		delete(r.feeders, l)
+	}
+}
+
+// add takes over a packet's pin.
+func (r *run) add(l *lane, f *session, packet *book.Batch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed || r.feeders[l] != f {
+		packet.Unpin()
+		return
+	}
+	l.add(packet)
+}
+
+func (r *run) mark(l *lane, f *session, m mark) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.closed && r.feeders[l] == f {
+		r.merger.mark(l, m)
+		r.advance(time.Now())
+	}
+}
+
+// ahead reports whether a lane waits for the others with half of its ring.
+func (r *run) ahead(l *lane) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(l.marks) > 0 && len(l.packets) > 0 && l.packets[0].Fill() > 0.5
+}
+
+func (r *run) advance(now time.Time) {
+	r.merger.advance(now, func(s step) {
+		r.moved = now
+		// The marks have been checked, so the hold refuses one only once it has ended.
+		_ = r.hold.Mark(s.beamNs, s.id, s.batches, s.overflow)
+		r.stop(s.beamNs%int64(r.Block) == 0)
+	})
+	if r.merger.ended() {
+		r.hold.End()
+	}
+	if head, _ := r.hold.Head(); head.Ended && !r.closed {
+		r.close()
+		r.onEnd()
+	}
+}
+
+// stop ends the run if it has reached its stop. The synthetic detector's goes back
+// to a stop that it hears of too late, so that all readouts end at the same ID.
+func (r *run) stop(onBoundary bool) {
+	switch reached := r.stopBlock != 0 && uint64(r.merger.head.BeamNs/int64(r.Block)) >= r.stopBlock; {
+	case reached && !r.External:
+		r.hold.EndAt(r.stopBlock)
+	case reached && onBoundary:
+		r.hold.EndAt(uint64(r.merger.head.BeamNs / int64(r.Block)))
+	}
+}
+
+func (r *run) close() {
+	r.closed = true
+	for _, l := range r.merger.lanes {
+		l.dropBelow(board.MaxID)
+		l.marks = nil
+	}
+}
+
+// tick goes on without late feeders, and lets a stop complete when the feeders will
+// never reach it. It returns how long the head has stood still, and the boards that are not waited for.
+func (r *run) tick(now time.Time) (still time.Duration, silentBoards int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return 0, 0
+	}
+	if _, hadEnded := r.hold.Resumed(); r.stopAsked.IsZero() && (hadEnded || r.stopBlock != 0) {
+		r.stopAsked = now
+	}
+	patience := absentPatience
+	if len(r.feeders) > 0 {
+		patience = silentPatience
+	}
+	if !r.stopAsked.IsZero() && min(now.Sub(r.stopAsked), now.Sub(r.moved)) >= patience {
+		r.hold.End()
+	}
+	r.stop(false)
+	r.advance(now)
+	return now.Sub(r.moved), r.merger.silentBoards()
+}
+
+func (r *run) status() board.Status {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	head, _ := r.hold.Head()
+	st := board.Status{TakenNs: head.BeamNs, TakenID: head.NextID, StopBlock: r.stopBlock}
+	if r.over {
+		st.Ended = board.Over
+	} else if head.Ended {
+		st.Ended = board.Ended
+	}
+	if head.Started {
+		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(r.Block))+1, r.hold.FirstUnreleased()
+	}
+	return st
+}
+
+func (r *run) isClosed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.closed
+}

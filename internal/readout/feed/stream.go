@@ -1,0 +1,187 @@
+package feed
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// doubtPeriod is how long a mark beyond the events sent waits for another to confirm it.
+const doubtPeriod = 250 * time.Millisecond
+
+// stream is one connection's part in one run.
+type stream struct {
+	run     *run
+	lane    *lane
+	checker checker
+	sorter  sorter // for version 1
+	told    board.Status
+}
+
+func (f *session) newStream(r *run) *stream {
+	st := &stream{run: r}
+	st.lane, st.checker.marks, st.sorter.gap = r.join(f)
+	st.told, st.checker.resumed, st.checker.trusting = r.status(), st.checker.marks.Head, f.hello.Lanes > 1
+	// The welcome must say where the checker starts, whatever other feeders have done since.
+	if head := st.checker.resumed; st.told.Ended == 0 {
+		st.told.TakenNs, st.told.TakenID, st.told.NextBlock = head.BeamNs, head.NextID, uint64(len(st.checker.marks.Boundaries))
+	}
+	st.checker.onWrongMark = func() { f.Metrics.Counter("wrong_marks").Add(1) }
+	st.checker.accept = func(from book.Head, m mark) error {
+		if f.in.version == 1 && from.Started {
+			if err := st.sorter.cover(from, m, f.packer(st)); err != nil {
+				return err
+			}
+		}
+		r.mark(st.lane, f, m)
+		return nil
+	}
+	return st
+}
+
+// streamOf is nil for a run that takes no more. The feeder will read of that in a status.
+func (f *session) streamOf(run uint64) *stream {
+	for _, st := range f.streams {
+		if (f.in.version == 1 || uint64(st.run.Number) == run) && !st.run.isClosed() {
+			return st
+		}
+	}
+	return nil
+}
+
+func (f *session) streamOfPacket(h *board.PacketHead) *stream {
+	if st := f.streamOf(uint64(h.Run)); st != nil && st.run.Start.UnixNano() == h.StartUnixNs {
+		return st
+	}
+	return nil
+}
+
+func (f *session) take(m message) error {
+	if m.kind == board.KindPacket {
+		return f.readPacket(m)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	st := f.streamOf(m.run)
+	if st == nil {
+		return nil
+	}
+	if m.kind == board.KindFragment {
+		fresh, err := st.checker.events(m.id, m.id+1)
+		if !fresh {
+			return err
+		}
+		return st.sorter.fragment(m.id, m.data)
+	}
+	if err := errors.Join(f.readRing(st, m.id), f.ctx.Err()); err != nil {
+		return err
+	}
+	err := st.checker.mark(mark{beamNs: m.beamNs, id: m.id, end: m.kind == board.KindEnd, arrived: time.Now()})
+	if doubted := st.checker.doubted; doubted != nil {
+		time.AfterFunc(doubtPeriod, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if st.checker.doubted != doubted {
+				return
+			}
+			if err := st.checker.settle(board.MaxID); err != nil {
+				f.cancel(err)
+			}
+		})
+	}
+	return err
+}
+
+// readRing takes the ring's packets up to an ID of a run, and so all of earlier runs.
+func (f *session) readRing(st *stream, below uint64) error {
+	for start := st.run.Start.UnixNano(); f.ring != nil && f.ctx.Err() == nil; {
+		message, lease, err := f.ring.Next(func(message []byte) bool {
+			h, err := board.ParsePacketHead(message)
+			return err != nil || h.StartUnixNs < start || h.StartUnixNs == start && h.First < below
+		})
+		if message == nil {
+			return err
+		}
+		if err := f.addPacket(message, lease); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addPacket takes over the lease.
+func (f *session) addPacket(message []byte, lease *ring.Lease) error {
+	p, err := board.ParsePacket(message)
+	st, fresh := f.streamOfPacket(&p.PacketHead), false
+	if err == nil && st != nil {
+		fresh, err = st.checker.events(p.First, p.End)
+	}
+	if fresh {
+		st.run.add(st.lane, f, batchOf(p, lease))
+	} else {
+		lease.Unpin()
+	}
+	return err
+}
+
+func batchOf(p board.Packet, lease *ring.Lease) *book.Batch {
+	return &book.Batch{Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []book.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}}}
+}
+
+// readPacket reads the rest of a packet from the connection, straight to its place.
+func (f *session) readPacket(m message) error {
+	head, err := board.ParsePacketHead(m.data)
+	if err != nil {
+		return err
+	}
+	if f.ring != nil {
+		return board.Refuse(board.CodeMalformed, "a feeder with a ring must put its packets there")
+	}
+	f.mu.Lock()
+	st := f.streamOfPacket(&head)
+	f.mu.Unlock()
+	var room []byte
+	var lease *ring.Lease
+	if st != nil && head.End > st.checker.resumed.NextID {
+		// A lane that catches up faster than the others must leave them room to.
+		for st.run.ahead(st.lane) && pace.Sleep(f.ctx, time.Millisecond) {
+		}
+		if room, lease, err = f.reserve(f.ctx, m.bytes); err != nil {
+			return err
+		}
+	}
+	if room == nil {
+		_, err := f.in.in.Discard(m.bytes - len(m.data))
+		return err
+	}
+	// Half a packet holds up the whole inbox.
+	stuck := time.AfterFunc(st.run.hold.Buffer()/2, func() {
+		f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", st.run.hold.Buffer()/2))
+	})
+	_, err = io.ReadFull(f.in.in, room[copy(room, m.data):])
+	if stuck.Stop(); err != nil {
+		lease.Unpin()
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.addPacket(room, lease)
+}
+
+// packer puts the sorter's packets into the inbox. One that finds no room is skipped.
+func (f *session) packer(st *stream) packer {
+	return func(head board.PacketHead, ends []uint32, write func([]byte)) error {
+		room, lease, err := f.reserve(f.ctx, board.PacketBytes(len(ends), int(ends[len(ends)-1])))
+		if room != nil {
+			data := head.Lay(room, ends)
+			write(data)
+			st.run.add(st.lane, f, batchOf(board.Packet{PacketHead: head, Offsets: append([]uint32{0}, ends...), Data: data}, lease))
+		}
+		return err
+	}
+}
