@@ -1,151 +1,213 @@
 package builder
 
 import (
-	"context"
 	"errors"
-	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/farm/judge"
-	"valmont.example/kestrel/internal/farm/tally"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/site"
 )
 
-type stage uint8
+// Ended is the stage of an attempt that has its result.
+const Ended = wire.Stages
 
-const (
-	fetching stage = iota
-	judging
-	writing
-	ended
-)
+// Limits is what all of a builder's attempts share.
+type Limits struct {
+	Timing dispatch.Timing
+	// SliceBytes is the largest slice that it asks for. No store could take a parcel of more than MostBytes.
+	SliceBytes int
+	MostBytes  int64
 
-// attempt is this builder's try at one slice.
-type attempt struct {
+	samples sampleBudget
+}
+
+// Room is the memory in which a slice is built.
+type Room struct {
+	// Data[From:To] is free. Table views the given number of offsets at From.
+	Data     []byte
+	From, To int
+	Table    func(entries int) []uint32
+	// Held is where the parcel's events are gathered.
+	Held *[]byte
+}
+
+// Attempt is this builder's try at one slice: fetch and judge, perhaps twice, and write. It is a state
+// machine with no I/O and no clock. Begin and Next return the stage that its user is to carry out:
+//
+//   - Fetching: run the Job's step.
+//   - Judging: set the Outcomes that Skip does not mark, for at most JudgeFor if that is not 0, and leave the others Unjudged.
+//   - Writing: make the Parcel durable. The Room is free once that has been copied.
+//   - Ended: report the Result.
+type Attempt struct {
 	wire.Assign
-	terms    *terms
-	collided time.Time // the slice's first event
-	cancel   context.CancelFunc
-	trace    trace
+	Job      fetch.Job
+	Outcomes []parcel.Outcome
+	Skip     []bool
+	// Partly means that the events have only the boards that their lines start from.
+	Partly   bool
+	JudgeFor time.Duration
+	// Judged must rise while stage one works for the slice.
+	Judged atomic.Uint64
+	Parcel *parcel.Parcel
+	Result wire.Result
 
-	// The shift's lock guards these.
-	stage stage
-	since time.Time
+	limits   *Limits
+	heading  parcel.Sheet
+	room     Room
+	built    *slice // once nothing more is to be fetched
+	twoSteps bool
+	stage    wire.Stage
+	since    time.Duration
+	took     [wire.Stages]time.Duration
 }
 
-// try takes an attempt to its end. Cancelling building stops it until its parcel
-// is handed to the writer; after that only the end of the shift does.
-func (s *shift) try(shift, building context.Context, a *attempt) wire.Result {
-	result := wire.Result{Attempt: a.Attempt, Ending: wire.Dropped}
-	durable, err := s.build(building, a, &result)
+// NewAttempt prepares an attempt under a setup, whose readouts have the given boards.
+func (l *Limits) NewAttempt(now time.Duration, assign wire.Assign, setup *wire.Setup, readouts []site.Node) *Attempt {
+	last := readouts[len(readouts)-1]
+	a := &Attempt{Assign: assign, limits: l, since: now, Result: wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped}}
+	a.Setting.Masked = a.Setting.Masked.Intersect(parcel.SetBelow(last.FirstBoard + last.Boards))
+	a.heading = parcel.Sheet{Run: setup.Run, Block: a.Block, Setting: a.Setting}
+	a.Job = fetch.Job{
+		Term: setup.Session, Run: setup.Run, Range: a.Range, Release: a.Release, Readouts: readouts, Absent: assign.Skip, Masked: a.Setting.Masked,
+	}
+	return a
+}
+
+// Boards is the size of the detector.
+func (a *Attempt) Boards() int {
+	last := a.Job.Readouts[len(a.Job.Readouts)-1]
+	return last.FirstBoard + last.Boards
+}
+
+// Begin starts the attempt. start is the boards that the menu's lines start from; with none, events are built
+// whole at once. A slice that is given up needs no room.
+func (a *Attempt) Begin(now time.Duration, room Room, start parcel.Set) wire.Stage {
+	entries := int(a.Range.Len()) * a.Boards()
 	switch {
-	case err == nil:
-		select {
-		case err := <-durable:
-			if err == nil {
-				result.Ending = wire.Durable
-			}
-		case <-shift.Done():
+	case a.Dead:
+		a.Parcel = deadParcel(a.heading, a.Range)
+		return a.enter(now, wire.Writing)
+	case 4*entries > a.limits.SliceBytes:
+		return a.enter(now, a.tooLarge())
+	}
+	j := &a.Job
+	a.room, j.Data, j.From, j.To, j.Offsets = room, room.Data, room.From+(4*entries+63)&^63, room.To, room.Table(entries)
+	a.Outcomes, a.Skip = make([]parcel.Outcome, a.Range.Len()), make([]bool, a.Range.Len())
+	if a.Setting.Early && !start.Empty() {
+		a.Partly = j.AskFor(start)
+		a.twoSteps = a.Partly
+	} else {
+		j.AskAll()
+	}
+	return a.enter(now, wire.Fetching)
+}
+
+// Next takes the end of the present stage.
+func (a *Attempt) Next(now time.Duration, err error) wire.Stage {
+	took := now - a.since
+	a.enter(now, a.stage)
+	switch {
+	case errors.Is(err, fetch.ErrTooLarge), a.stage == wire.Fetching && int64(a.Job.Bytes) > a.limits.MostBytes:
+		return a.enter(now, a.tooLarge())
+	case err != nil:
+		return a.enter(now, Ended)
+	case a.stage == wire.Fetching:
+		return a.enter(now, a.fetched())
+	case a.stage == wire.Judging:
+		return a.enter(now, a.judged(took))
+	}
+	a.Result.Ending = wire.Durable
+	return a.enter(now, Ended)
+}
+
+func (a *Attempt) enter(now time.Duration, next wire.Stage) wire.Stage {
+	a.took[a.stage] += now - a.since
+	a.stage, a.since = next, now
+	r := &a.Result
+	r.Bytes, r.Released, r.GivenUp = 4*int(a.Range.Len())*a.Boards()+a.Job.Bytes, a.Job.Released, a.Job.GivenUp
+	r.Fetching, r.Judging = a.took[wire.Fetching], a.took[wire.Judging]
+	return next
+}
+
+// tooLarge has the slice cut smaller. A single event that does not fit is dead time.
+func (a *Attempt) tooLarge() wire.Stage {
+	if a.Range.Len() > 1 {
+		a.Result.Ending = wire.TooLarge
+		return Ended
+	}
+	a.Parcel = deadParcel(a.heading, a.Range)
+	return wire.Writing
+}
+
+func (a *Attempt) fetched() wire.Stage {
+	j := &a.Job
+	if a.Partly { // only the whole event can show what is wrong with it
+		for i := range a.Skip {
+			a.Skip[i] = !j.Clocks[i].Agrees()
 		}
-	case errors.Is(err, fetch.ErrTooLarge):
-		result.Ending = wire.TooLarge
-	case errors.Is(err, fetch.ErrDeposed):
-		s.out.Close()
-	case building.Err() == nil && !errors.Is(err, fetch.ErrReleased) && !errors.Is(err, fetch.ErrSourceLost):
-		s.Log.Error("dropped a slice", "ids", a.Range, "error", err)
-	}
-	return result
-}
-
-// build fetches and judges the slice, and hands its parcel to the writer.
-func (s *shift) build(ctx context.Context, a *attempt, result *wire.Result) (<-chan error, error) {
-	slot, err := s.slots.take(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer s.slots.give(slot)
-
-	boards := s.Site.Scenario.Detector.Boards
-	entries := int(a.Range.Len()) * boards
-	if result.Bytes = 4 * entries; result.Bytes > s.sliceBytes {
-		return nil, fetch.ErrTooLarge
-	}
-	heading := parcel.Sheet{Run: a.terms.Run, Block: a.Block, Setting: a.Setting}
-	heading.Masked = heading.Masked.Intersect(parcel.SetBelow(boards))
-	job := &fetch.Job{
-		Term: a.terms.Session, Run: a.terms.Run, Range: a.Range, Release: a.Release, Absent: a.Skip, Masked: heading.Masked,
-		Data: s.slots.arena.Bytes, From: slot.from + (4*entries+63)&^63, To: slot.to, Offsets: s.slots.arena.Offsets(slot.from, entries),
-	}
-	err = s.fetcher.Fetch(ctx, job)
-	a.trace.slowest, a.trace.waited = job.Slowest, job.Waited
-	result.Bytes, result.Released = result.Bytes+job.Bytes, job.Released
-	if err == nil && int64(job.Bytes) > int64(s.Site.Scenario.BufferBytes/2) {
-		err = fetch.ErrTooLarge // no store could ever take its parcel, were all its events parked
-	}
-	if errors.Is(err, fetch.ErrTooLarge) && a.Range.Len() == 1 {
-		s.Log.Error("an event is too large to build, and is dead time", "id", a.Range.First, "bytes", job.Bytes)
-		p := deadParcel(heading, a.Range)
-		tally.StageOne(s.Metrics, nil, &p.Sheet)
-		return s.write(a, p), nil
-	} else if err != nil {
-		return nil, err
-	}
-
-	built := newSlice(job, s.readouts, heading)
-	s.advance(a, judging)
-	began := time.Now()
-	outcomes, err := s.judge(ctx, a, built, slot.from)
-	if err != nil {
-		return nil, err
-	}
-	result.Judging = time.Since(began)
-	p := built.pack(outcomes, &slot.held, &s.samples)
-	built.faults.report(s.Metrics)
-	s.count(job, outcomes, p)
-	tally.StageOne(s.Metrics, a.terms.menus[p.Sheet.Menu], &p.Sheet)
-	return s.write(a, p), nil
-}
-
-// write hands the parcel over. That waits while the stores take nothing, and the
-// dispatcher must not hear meanwhile that the slice is making progress in stage one.
-func (s *shift) write(a *attempt, p *parcel.Parcel) <-chan error {
-	s.advance(a, writing)
-	return s.writer.Write(p)
-}
-
-// judge runs stage one. What it has not reached by the slice's deadline stays Unjudged.
-func (s *shift) judge(ctx context.Context, a *attempt, built *slice, offsetsAt int) ([]parcel.Outcome, error) {
-	m := a.terms.menus[built.sheet.Menu]
-	if m == nil {
-		return nil, fmt.Errorf("the dispatcher sent no menu for block %d", a.Block)
-	}
-	outcomes := make([]parcel.Outcome, a.Range.Len())
-	if len(m.Lines) == 0 {
-		for i := range outcomes {
-			outcomes[i].Reason = parcel.NoMenu
+		for _, f := range j.Flaws {
+			a.Skip[f.ID-a.Range.First] = true
 		}
-		return outcomes, nil
+	} else {
+		a.built = newSlice(j, j.Readouts, a.heading)
+		for i, lost := range a.built.unjudgeable() {
+			a.Skip[i] = lost || a.Outcomes[i].Reason.Final()
+		}
 	}
-	batch := judge.Batch{Menu: m, Level: built.sheet.Level, Run: built.Run, OffsetsAt: offsetsAt, Skip: built.unjudgeable()}
-	batch.IDs = make([]uint64, len(outcomes))
-	for i := range batch.IDs {
-		batch.IDs[i] = a.Range.First + uint64(i)
+	if a.JudgeFor = a.ParkAfter; a.ParkAfter > 0 {
+		if a.twoSteps {
+			a.JudgeFor = (a.ParkAfter + 1) / 2
+		}
+		// Parking writes the whole slice twice, which is no quicker than fetching it twice.
+		a.JudgeFor = max(a.JudgeFor, min(2*a.took[wire.Fetching], a.limits.Timing.Park))
 	}
-	return outcomes, s.untilParking(ctx, a, batch.Skip, outcomes, func(ctx context.Context) error {
-		_, err := s.pool.Judge(ctx, batch, outcomes)
-		return err
-	})
+	if !slices.Contains(a.Skip, false) {
+		return a.judged(0)
+	}
+	return wire.Judging
 }
 
-func (b *Builder) count(job *fetch.Job, outcomes []parcel.Outcome, p *parcel.Parcel) {
-	b.built.Add(int64(len(outcomes)))
-	b.builtBytes.Add(int64(job.Bytes))
-	b.parked.Add(int64(len(p.Events)))
-	for _, v := range p.Sheet.Verdicts {
+func (a *Attempt) judged(took time.Duration) wire.Stage {
+	// If this process was itself stopped when the time ran out, stage one has not had it, and gets it again.
+	if a.JudgeFor > 0 && took > a.JudgeFor+a.limits.Timing.Patience/2 {
+		for i, outcome := range a.Outcomes {
+			a.Skip[i] = a.Skip[i] || outcome.Reason != parcel.Unjudged
+		}
+		if slices.Contains(a.Skip, false) {
+			return wire.Judging
+		}
+	}
+	if a.Partly {
+		return a.fetchRest()
+	}
+	a.Parcel = a.built.pack(a.Outcomes, a.room.Held, &a.limits.samples)
+	for _, v := range a.Parcel.Sheet.Verdicts {
 		if v.Reason == parcel.Unjudged {
-			b.unjudged.Add(int64(v.Len()))
+			a.Result.Unjudged += int(v.Len())
 		}
 	}
+	return wire.Writing
+}
+
+// fetchRest makes whole every event that the first boards did not reject, to be judged afresh.
+// So whatever is kept was judged just as it would have been in one step.
+func (a *Attempt) fetchRest() wire.Stage {
+	var wanted ids.Set
+	for i, outcome := range a.Outcomes {
+		if !outcome.Reason.Final() {
+			a.Outcomes[i] = parcel.Outcome{}
+			wanted.Add(ids.One(a.Range.First + uint64(i)))
+		}
+	}
+	a.Partly = false
+	if a.Job.AskRest(wanted); len(wanted) == 0 {
+		return a.fetched()
+	}
+	return wire.Fetching
 }

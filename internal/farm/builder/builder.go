@@ -1,6 +1,8 @@
 // Package builder takes slices from the dispatcher, builds their events, has
 // stage one judge them, and writes each slice's parcel to two stores. It keeps
 // nothing of its own, and needs no control node.
+//
+// Session and Attempt are the protocol, as state machines; connection and work put them on sockets and processes.
 package builder
 
 import (
@@ -8,9 +10,11 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
@@ -22,37 +26,38 @@ import (
 // Builder is the building half of a farm node.
 type Builder struct {
 	node.Env
-	readouts   []site.Node
-	timing     dispatch.Timing
-	sliceBytes int
-	fetcher    *fetch.Fetcher
-	slots      *slots
-	pool       *judge.Pool
-	stores     *storeclient.Client
-	writer     *storeclient.Writer
-	samples    sampleBudget
+	readouts []site.Node
+	limits   Limits
+	start    time.Time
+	fetcher  *fetch.Fetcher
+	slots    *slots
+	pool     *judge.Pool
+	stores   *storeclient.Client
+	writer   *storeclient.Writer
+	samples  sampleBudget
 
 	ready, retired atomic.Bool
 
-	built, builtBytes, parked, unjudged *telemetry.Counter
-	stageUs                             [ended]*telemetry.Histogram
+	events, bytes, parked, unjudged *telemetry.Counter
+	stageUs                         [wire.Stages]*telemetry.Histogram
 }
 
 // New makes a builder with so many stage-one workers, and starts their processes.
 func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
 		Env: env, readouts: env.Site.Of(site.Readout), fetcher: fetcher, stores: stores,
-		sliceBytes: min(dispatch.BuilderSliceBytes(workers), int(env.Site.Scenario.BufferBytes/4)),
-		built:      env.Metrics.Counter("events_built"), builtBytes: env.Metrics.Counter("bytes_built"),
+		start:  time.Now(),
+		events: env.Metrics.Counter("events_built"), bytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),
-		stageUs: [ended]*telemetry.Histogram{
+		stageUs: [wire.Stages]*telemetry.Histogram{
 			env.Metrics.Histogram("slice_fetch_us"), env.Metrics.Histogram("slice_judge_us"), env.Metrics.Histogram("slice_write_us"),
 		},
 	}
 	sc := env.Site.Scenario
-	b.timing = dispatch.TimingFor(len(b.readouts), sc.ReadoutBuffer)
+	b.limits.Timing = dispatch.TimingFor(len(b.readouts), env.Site.ReadoutBuffer)
+	b.limits.SliceBytes, b.limits.MostBytes = min(dispatch.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
 	var err error
-	if b.slots, err = newSlots(b.sliceBytes, min(b.sliceBytes, dispatch.SliceBytes(len(b.readouts)))); err != nil {
+	if b.slots, err = newSlots(b.limits.SliceBytes, min(b.limits.SliceBytes, dispatch.SliceBytes(len(b.readouts)))); err != nil {
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{
@@ -65,6 +70,8 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 	return b, nil
 }
 
+func (b *Builder) now() time.Duration { return time.Since(b.start) }
+
 // Ready reports whether the builder is offering credit to a dispatcher.
 func (b *Builder) Ready() bool { return b.ready.Load() }
 
@@ -74,8 +81,8 @@ func (b *Builder) Retire(retired bool) { b.retired.Store(retired) }
 // Run builds until ctx ends, and then stops the builder's processes.
 func (b *Builder) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
-	next := b.readouts[0]
-	pace.Repeat(ctx, b.timing.Gather, func(ctx context.Context) { next = b.workFor(ctx, next, &attempts) })
+	next := 0
+	pace.Repeat(ctx, b.limits.Timing.Gather, func(ctx context.Context) { next = b.workFor(ctx, next, &attempts) })
 	b.writer.Close()
 	attempts.Wait()
 	return errors.Join(b.pool.Close(), b.slots.arena.Close())

@@ -175,9 +175,3 @@ func (b *sampleBudget) spend(e *event.Event) bool {
 	b.bytes.Add(-int64(e.Size()))
 	return true
 }
-
-// Pack makes the parcel of a fetched slice from stage one's outcomes. heading
-// gives its run, block and setting. It does no I/O, so a simulation can call it.
-func Pack(job *fetch.Job, readouts []site.Node, heading parcel.Sheet, outcomes []parcel.Outcome) *parcel.Parcel {
-	return newSlice(job, readouts, heading).pack(outcomes, new([]byte), new(sampleBudget))
-}

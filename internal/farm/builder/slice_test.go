@@ -95,7 +95,7 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 
 func TestAnEventThatEveryReadoutForgotIsDeadTime(t *testing.T) {
 	job := &fetch.Job{Run: 1, Range: ids.One(5), Offsets: []uint32{event.Absent}, Flaws: []fetch.Flaw{{ID: 5, Entry: wire.Lost}}}
-	p := Pack(job, []site.Node{{Boards: 1}}, parcel.Sheet{Run: 1}, make([]parcel.Outcome, 1))
+	p := newSlice(job, []site.Node{{Boards: 1}}, parcel.Sheet{Run: 1}).pack(make([]parcel.Outcome, 1), new([]byte), new(sampleBudget))
 	if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime || v.Held || !p.Sheet.Weak {
 		t.Errorf("verdict %+v, weak %v", v, p.Sheet.Weak)
 	}
@@ -109,7 +109,7 @@ func TestAnOversizedEventGetsOneVerdictWhetherOrNotItIsJudgedInTime(t *testing.T
 	}
 	job.Bytes = len(job.Data)
 	for _, stageOne := range []parcel.Reason{parcel.Stage1, parcel.Unjudged} {
-		p := Pack(job, nil, parcel.Sheet{Run: 1}, []parcel.Outcome{{Reason: stageOne}})
+		p := newSlice(job, nil, parcel.Sheet{Run: 1}).pack([]parcel.Outcome{{Reason: stageOne}}, new([]byte), new(sampleBudget))
 		if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime {
 			t.Errorf("after %v, the verdict is %v", stageOne, v.Reason)
 		}

@@ -53,6 +53,11 @@ func (s *slots) take(ctx context.Context) (*slot, error) {
 	return taken, nil
 }
 
+func (s *slots) room(in *slot) Room {
+	table := func(entries int) []uint32 { return s.arena.Offsets(in.from, entries) }
+	return Room{Data: s.arena.Bytes, From: in.from, To: in.to, Table: table, Held: &in.held}
+}
+
 func (s *slots) give(taken *slot) {
 	s.mu.Lock()
 	s.free = append(s.free, taken)

@@ -42,7 +42,7 @@ func play(l net.Listener, answers []answer) {
 		if bad != nil || len(answers) == 0 {
 			return
 		}
-		a, piece := answers[0], wire.Piece{Answer: wire.Released, Released: ids.Of(ids.Range{End: 9})}
+		a, piece := answers[0], wire.Piece{Answer: wire.Released, Gone: ids.Of(ids.Range{End: 9})}
 		if a.held != nil {
 			piece = wire.Piece{Bytes: len(a.held), Index: []uint32{uint32(len(a.held))}}
 		}
@@ -73,7 +73,8 @@ func fetchFrom(t *testing.T, answers ...answer) (*Job, error) {
 	for ctx.Err() == nil && !f.Connected(nil) {
 		time.Sleep(time.Millisecond)
 	}
-	job := &Job{Run: 1, Range: ids.One(5), Data: make([]byte, 1024), To: 1024, Offsets: make([]uint32, 1)}
+	job := &Job{Readouts: []site.Node{readout}, Run: 1, Range: ids.One(5), Data: make([]byte, 1024), To: 1024, Offsets: make([]uint32, 1)}
+	job.AskAll()
 	return job, f.Fetch(ctx, job)
 }
 

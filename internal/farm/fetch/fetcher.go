@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/util/pace"
@@ -29,7 +27,6 @@ const (
 // Fetcher has a connection to every readout. It is safe for concurrent use.
 type Fetcher struct {
 	env     node.Env
-	boards  int
 	sources []*source
 	dialing chan struct{} // bounds the handshakes under way
 	start   time.Time     // of the window's clock
@@ -48,16 +45,11 @@ type Fetcher struct {
 // New makes a fetcher, which connects once Run is called.
 func New(env node.Env) *Fetcher {
 	f := &Fetcher{
-		env: env, boards: env.Site.Scenario.Detector.Boards, dialing: make(chan struct{}, 32), start: time.Now(),
+		env: env, dialing: make(chan struct{}, 32), start: time.Now(),
 		windowBytes: env.Metrics.Gauge("window_bytes"), pieces: env.Metrics.Counter("pieces"), lossy: env.Metrics.Counter("lossy_pieces"),
 	}
-	boardBytes := env.Site.Scenario.BoardBytes()
 	for _, n := range env.Site.Of(site.Readout) {
-		s := &source{Node: n}
-		for _, b := range boardBytes[n.FirstBoard:][:n.Boards] {
-			s.eventBytes += b
-		}
-		f.sources = append(f.sources, s)
+		f.sources = append(f.sources, &source{Node: n, eventBytes: env.Site.RecordBytes(n)})
 	}
 	f.turn = rand.N(len(f.sources))
 	return f
@@ -90,46 +82,29 @@ func (f *Fetcher) Connected(absent []int) bool {
 	return !slices.ContainsFunc(f.sources, func(s *source) bool { return s.conn == nil && !slices.Contains(absent, s.Index) })
 }
 
-// Fetch builds the job's slice. Jobs are served oldest first.
+// Fetch carries out the step that the job has begun. Jobs are served oldest first.
 func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
-	j.done, j.Clocks = make(chan struct{}), make([]event.Clock, j.Range.Len())
-	for _, readout := range j.Absent {
-		for id := j.Range.First; id < j.Range.End; id++ {
-			markAbsent(f.row(j, f.sources[readout], id))
-		}
-	}
 	f.change(func() {
-		j.waiting = make([]request, 0, len(f.sources))
-		for i := range f.sources {
-			if s := f.sources[(f.turn+i)%len(f.sources)]; !slices.Contains(j.Absent, s.Index) {
-				j.waiting = append(j.waiting, request{job: j, source: s, ids: j.Range})
-				j.left += j.Range.Len()
-			}
+		if n := len(j.waiting); n > 0 {
+			f.turn++
+			j.waiting = slices.Concat(j.waiting[f.turn%n:], j.waiting[:f.turn%n])
 		}
-		f.turn++
-		f.jobs = append(f.jobs, j)
+		at := len(f.jobs)
+		if len(j.partly) > 0 && j.Bytes > 0 { // a second step is older than any first
+			at = 0
+		}
+		f.jobs = slices.Insert(f.jobs, at, j)
 	})
 	select {
-	case <-j.done:
+	case <-j.step.done:
 	case <-ctx.Done():
 	}
 	f.change(func() {
-		j.finish(ctx.Err())
+		j.Finish(ctx.Err())
 		f.jobs = slices.DeleteFunc(f.jobs, func(other *Job) bool { return other == j })
 	})
 	j.filling.Wait()
-	return j.err
-}
-
-// row is the part of the job's offsets for one event and one readout's boards.
-func (f *Fetcher) row(j *Job, s *source, id uint64) []uint32 {
-	return j.Offsets[int(id-j.Range.First)*f.boards+s.FirstBoard:][:s.Boards]
-}
-
-func markAbsent(row []uint32) {
-	for i := range row {
-		row[i] = event.Absent
-	}
+	return j.step.err
 }
 
 // change calls fn under the lock, then sends every grant that there is now room for.
@@ -161,25 +136,22 @@ func (f *Fetcher) change(fn func()) {
 // The rest of the request goes to the back, so that a hot readout takes turns with the others.
 func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 	r := j.waiting[0]
-	s := r.source
+	s := f.sources[r.Readout]
 	if s.conn == nil {
-		j.finish(ErrSourceLost)
+		j.Finish(ErrSourceLost)
 		return nil, false
 	}
-	eventBytes := s.eventBytes*j.weight() + indexEntryBytes
-	most := max(1, uint64(float64(f.window.pieceBytes())/eventBytes))
-	pieces := (r.ids.Len() + most - 1) / most
-	rest := ids.Range{First: r.ids.First + (r.ids.Len()+pieces-1)/pieces, End: r.ids.End}
-	r.ids.End = rest.First
-	expected, segment := int(float64(r.ids.Len())*eventBytes), f.window.segmentBytes()
+	eventBytes := s.bytesOf(&r)*j.weight() + indexEntryBytes
+	events, most := r.Events.Len(), max(1, uint64(float64(f.window.pieceBytes())/eventBytes))
+	pieces := (events + most - 1) / most
+	events = (events + pieces - 1) / pieces
+	expected, segment := int(float64(events)*eventBytes), f.window.segmentBytes()
 	r.bytes = max(expected, segment) // the smallest message is a packet too
 	if !f.window.take(r.bytes) {
 		return nil, false
 	}
 	j.waiting = j.waiting[1:]
-	if !rest.Empty() {
-		j.waiting = append(j.waiting, request{job: j, source: s, ids: rest, vouch: r.vouch})
-	}
+	j.askAgain(r.split(events))
 	r.at = time.Since(f.start)
 	// Some leeway saves a second message for events that are a little larger than usual.
 	s.grant(r, expected+max(expected/4, segment))

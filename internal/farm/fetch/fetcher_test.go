@@ -18,7 +18,7 @@ func TestDamageInTransitIsFetchedAgain(t *testing.T) {
 	// The second and third tries are vouched for, and are damaged after their hash is taken.
 	var tries atomic.Int32
 	r := startRig(t, 3, noneBusy, func(e *exchange) {
-		if e.readout == 1 && e.grant.Range.Has(40) && tries.Add(1) <= 3 {
+		if e.readout == 1 && e.grant.Events.Has(40) && tries.Add(1) <= 3 {
 			e.damage(40)
 		}
 	})
@@ -81,7 +81,7 @@ func TestWhatEndsAnAttempt(t *testing.T) {
 		tamper func(*exchange)
 		want   error
 	}{
-		"already released":    {func(e *exchange) { e.refuse(wire.Piece{Answer: wire.Released, Released: released}) }, ErrReleased},
+		"already released":    {func(e *exchange) { e.refuse(wire.Piece{Answer: wire.Released, Gone: released}) }, ErrReleased},
 		"deposed":             {func(e *exchange) { e.refuse(wire.Piece{Answer: wire.Deposed}) }, ErrDeposed},
 		"a hang-up":           {func(e *exchange) { e.midway = func() bool { return false } }, ErrSourceLost},
 		"a wrong length":      {func(e *exchange) { e.piece.Bytes++ }, ErrSourceLost},
@@ -90,12 +90,12 @@ func TestWhatEndsAnAttempt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startRig(t, 3, noneBusy, func(e *exchange) {
-				if e.readout == 1 && e.grant.Range.Has(0) {
+				if e.readout == 1 && e.grant.Events.Has(0) {
 					c.tamper(e)
 				}
 			})
 			j := r.job(0, 100)
-			if err := r.Fetch(t.Context(), j); !errors.Is(err, c.want) || len(j.Flaws) > 0 {
+			if err := r.fetchWhole(t.Context(), j); !errors.Is(err, c.want) || len(j.Flaws) > 0 {
 				t.Errorf("got %v with %d flaws, want %v", err, len(j.Flaws), c.want)
 			}
 			if errors.Is(c.want, ErrReleased) && !slices.Equal(j.Released, released) {
@@ -110,7 +110,7 @@ func TestASliceMustFitItsMemory(t *testing.T) {
 	r := startRig(t, 3, noneBusy, nil)
 	j := r.job(0, 100)
 	j.To = 50_000
-	if err := r.Fetch(t.Context(), j); !errors.Is(err, ErrTooLarge) {
+	if err := r.fetchWhole(t.Context(), j); !errors.Is(err, ErrTooLarge) {
 		t.Error(err)
 	}
 	r.recovers()
@@ -123,7 +123,7 @@ func TestNotYetIsAskedAgainAndHoldsUpNoOtherSlice(t *testing.T) {
 	var arrived atomic.Bool
 	var refusals atomic.Int32
 	r := startRig(t, 3, noneBusy, func(e *exchange) {
-		if e.readout == 1 && e.grant.Range.First >= 500 && !arrived.Load() {
+		if e.readout == 1 && e.grant.Events.Span().First >= 500 && !arrived.Load() {
 			refusals.Add(1)
 			e.refuse(wire.Piece{Answer: wire.NotYet})
 		}
@@ -138,12 +138,12 @@ func TestNotYetIsAskedAgainAndHoldsUpNoOtherSlice(t *testing.T) {
 
 func TestAStalledReadoutIsDialledAgain(t *testing.T) {
 	r := startRig(t, 3, noneBusy, func(e *exchange) {
-		if e.readout == 1 && e.grant.Range.Has(0) {
+		if e.readout == 1 && e.grant.Events.Has(0) {
 			e.midway = func() bool { <-t.Context().Done(); return false }
 		}
 	})
 	j := r.job(0, 100)
-	if err := r.Fetch(t.Context(), j); !errors.Is(err, ErrSourceLost) || len(j.Flaws) > 0 {
+	if err := r.fetchWhole(t.Context(), j); !errors.Is(err, ErrSourceLost) || len(j.Flaws) > 0 {
 		t.Errorf("got %v with %d flaws", err, len(j.Flaws))
 	}
 	r.recovers()
@@ -162,7 +162,7 @@ func TestCancelWhileReceiving(t *testing.T) {
 		}
 	}
 	r = startRig(t, 1, noneBusy, func(e *exchange) {
-		if ready.Wait(); e.grant.Range.Has(0) {
+		if ready.Wait(); e.grant.Events.Has(0) {
 			e.midway = func() bool {
 				jobsHold(func(jobs []*Job) bool { return jobs[0].From > 0 }) // the piece has its place
 				cancel()
@@ -173,7 +173,7 @@ func TestCancelWhileReceiving(t *testing.T) {
 	})
 	ready.Done()
 	j := r.job(0, 400)
-	if err := r.Fetch(ctx, j); !errors.Is(err, context.Canceled) {
+	if err := r.fetchWhole(ctx, j); !errors.Is(err, context.Canceled) {
 		t.Error(err)
 	}
 	// The memory is the caller's again.
@@ -203,7 +203,7 @@ func TestBytesUnderWayStayWithinTheWindow(t *testing.T) {
 	}
 	ready.Add(1)
 	r = startRig(t, 24, ids.Range{First: 100, End: 130}, func(e *exchange) {
-		if uint64(len(e.piece.Index)) < e.grant.Range.Len() {
+		if uint64(len(e.piece.Index)) < e.grant.Events.Len() {
 			cutShort.Add(1)
 		}
 		hold(len(e.data))

@@ -2,18 +2,23 @@ package fetch
 
 import (
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // The reasons for which a slice cannot be built.
 var (
-	ErrReleased   = errors.New("some of the slice is released already")
+	ErrReleased   = errors.New("some of the slice is released or given up already")
 	ErrTooLarge   = errors.New("the slice does not fit its buffer")
 	ErrDeposed    = errors.New("the slice's dispatcher or run has been replaced")
 	ErrSourceLost = errors.New("a readout's connection broke")
@@ -29,14 +34,16 @@ type Flaw struct {
 	Record []byte
 }
 
-// Job is the building of one slice. Its memory is the fetcher's until Fetch returns.
+// Job is the fetching of one slice, in one step or two. It says what to ask of the readouts
+// and what their answers mean, with no I/O. Its memory is the fetcher's until Fetch returns.
 type Job struct {
 	Term    uint64
 	Run     uint32
 	Range   ids.Range
 	Release wire.Release
-	// Absent lists the readouts that are not asked.
-	Absent []int
+	// Readouts says which boards each has, and Absent lists those that are not asked.
+	Readouts []site.Node
+	Absent   []int
 	// Masked is the boards that a record may lack and still be whole.
 	Masked parcel.Set
 	// Records are put into Data[From:To]. Offsets has a row for each event and a
@@ -49,38 +56,218 @@ type Job struct {
 	Clocks []event.Clock
 	// Flaws is every record that is not whole, in no order.
 	Flaws []Flaw
-	// Bytes is how much the readouts sent, or wanted to.
-	Bytes int
+	// Bytes is how much the readouts sent, or wanted to. Progress follows it, and may be read at any time.
+	Bytes    int
+	Progress atomic.Uint64
 	// Spread is the part of Bytes that is beside each piece's largest record, so
 	// no event has more than Bytes-Spread.
 	Spread int
-	// Released comes with ErrReleased.
-	Released ids.Set
+	// Released and GivenUp come with ErrReleased.
+	Released, GivenUp ids.Set
 	// Slowest is the readout that took longest from a grant to its answer, and Waited is how long.
 	Slowest int
 	Waited  time.Duration
 
-	// The fetcher's lock guards the rest, and the results above until the job is over.
-	waiting []request
+	// The fetcher's lock guards the rest, and the results above until the step is over.
+	step    *step
+	waiting []Request
+	partly  []int // the readouts that the first step did not ask for all their boards
 	// What its pieces have brought, and what as many average events would have.
 	brought, average float64
-	left             uint64 // records not yet in place
-	over             bool
-	err              error
-	done             chan struct{}
 	filling          sync.WaitGroup // readers that are writing to Data and Offsets
 }
 
-// request is a part of a job that one readout is to send.
-type request struct {
-	job    *Job
-	source *source
-	ids    ids.Range
-	vouch  bool
+// step is one round of requests.
+type step struct {
+	left uint64 // records not yet in place
+	over bool
+	err  error
+	done chan struct{}
+}
 
+// Request is a part of a job that one readout is to send.
+type Request struct {
+	Readout int
+	Events  ids.Set
+
+	job                *Job
+	firstBoard, boards int
+	vouch              bool
 	// These are set when it is granted.
 	bytes int // as expected, and counted against the window
 	at    time.Duration
+}
+
+// AskAll begins the only step of a job that builds every event whole.
+func (j *Job) AskAll() { j.askFirst(func(r site.Node) (int, int) { return r.FirstBoard, r.Boards }) }
+
+// AskFor begins a first step, which brings at least the given boards. It reports
+// whether that leaves out any, which are then Unfetched.
+func (j *Job) AskFor(boards parcel.Set) (partly bool) {
+	j.askFirst(func(r site.Node) (first, count int) {
+		first, end := r.FirstBoard, r.FirstBoard+r.Boards
+		for first < end && !boards.Has(first) {
+			first++
+		}
+		for first < end && !boards.Has(end-1) {
+			end--
+		}
+		if 4*(end-first) > 3*r.Boards { // cutting records would cost the readout more than it saves
+			return r.FirstBoard, r.Boards
+		}
+		return first, end - first
+	})
+	return len(j.partly) > 0
+}
+
+func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
+	j.begin()
+	j.Clocks = make([]event.Clock, j.Range.Len())
+	all, blank := ids.Set{j.Range}, slices.Repeat([]uint32{unfetched}, len(j.Offsets)/int(j.Range.Len()))
+	for _, r := range j.Readouts {
+		if slices.Contains(j.Absent, r.Index) {
+			for i := range r.Boards {
+				blank[r.FirstBoard+i] = event.Absent
+			}
+			continue
+		}
+		first, count := boardsOf(r)
+		if j.ask(r.Index, all, first, count); count < r.Boards {
+			j.partly = append(j.partly, r.Index)
+		}
+	}
+	for at := 0; at < len(j.Offsets) && len(j.partly)+len(j.Absent) > 0; at += len(blank) {
+		copy(j.Offsets[at:], blank)
+	}
+	j.finishIfWhole()
+}
+
+// AskRest begins the second step, which makes some events whole. They must include every one with a flaw.
+func (j *Job) AskRest(events ids.Set) {
+	j.begin()
+	j.Flaws = slices.DeleteFunc(j.Flaws, func(f Flaw) bool { return slices.Contains(j.partly, f.Readout) })
+	for _, readout := range j.partly {
+		j.ask(readout, events, j.Readouts[readout].FirstBoard, j.Readouts[readout].Boards)
+	}
+	j.finishIfWhole()
+}
+
+func (j *Job) begin() {
+	j.step, j.waiting, j.brought, j.average = &step{done: make(chan struct{})}, make([]Request, 0, len(j.Readouts)), 0, 0
+}
+
+func (j *Job) ask(readout int, events ids.Set, firstBoard, boards int) {
+	if boards > 0 && len(events) > 0 {
+		j.waiting = append(j.waiting, Request{Readout: readout, Events: events, job: j, firstBoard: firstBoard, boards: boards})
+		j.step.left += events.Len()
+	}
+}
+
+// Take removes and returns the requests that wait to be granted.
+func (j *Job) Take() []Request {
+	waiting := j.waiting
+	j.waiting = nil
+	return waiting
+}
+
+// Grant is the message that makes a request.
+func (r *Request) Grant() wire.Grant {
+	g := wire.Grant{Term: r.job.Term, Run: r.job.Run, Events: r.Events, Vouch: r.vouch, Release: r.job.Release}
+	if r.boards < r.job.Readouts[r.Readout].Boards {
+		g.FirstBoard, g.Boards = r.firstBoard, r.boards
+	}
+	return g
+}
+
+// split leaves r its first events, and returns a request for the others.
+func (r *Request) split(events uint64) (rest Request) {
+	rest = *r
+	for i, part := range r.Events {
+		if events < part.Len() {
+			cut := part.First + events
+			r.Events, rest.Events = r.Events.Within(ids.Range{End: cut}), r.Events[i:].Clone()
+			rest.Events[0].First = cut
+			return rest
+		}
+		events -= part.Len()
+	}
+	rest.Events = nil
+	return rest
+}
+
+func (j *Job) askAgain(r Request) {
+	if !j.step.over && len(r.Events) > 0 {
+		j.waiting = append(j.waiting, r)
+	}
+}
+
+// Place finds room for the bytes of a piece that matches its request. It cuts the request down to what the piece
+// answers, and asks again for the rest. If the piece is not to be kept, the place is negative and the step may be over.
+func (j *Job) Place(r *Request, p *wire.Piece) (at int) {
+	switch {
+	case j.step.over || p.Answer == wire.NotYet:
+		return -1
+	case p.Answer == wire.Released:
+		j.Released = p.Gone
+		j.Finish(ErrReleased)
+		return -1
+	case p.Answer == wire.GivenUp:
+		j.GivenUp = p.Gone
+		j.Finish(ErrReleased)
+		return -1
+	case p.Answer == wire.Deposed:
+		j.Finish(ErrDeposed)
+		return -1
+	}
+	j.askAgain(r.split(uint64(len(p.Index))))
+	largest := 0
+	for _, entry := range p.Index {
+		largest = max(largest, wire.RecordBytes(entry))
+	}
+	j.Bytes, j.Spread = j.Bytes+p.Bytes, j.Spread+p.Bytes-largest
+	j.Progress.Store(uint64(j.Bytes))
+	if j.From+p.Bytes > j.To {
+		j.Finish(ErrTooLarge)
+		return -1
+	}
+	at = j.From
+	j.From += (p.Bytes + 63) &^ 63
+	return at
+}
+
+// Verify indexes the records of a piece that is in its place, and needs no lock. It returns their flaws, and
+// the events that must be fetched again. A bad record counts as a flaw only on the readout's word: the
+// index is in a checksummed frame, and a hash vouches for the bytes.
+func (j *Job) Verify(r *Request, p *wire.Piece, at int) (flaws []Flaw, doubtful ids.Set) {
+	vouched := r.vouch && xxh3.Hash(j.Data[at:][:p.Bytes]) == p.Hash
+	index, boards := p.Index, len(j.Offsets)/int(j.Range.Len())
+	for _, events := range r.Events {
+		for id := events.First; id < events.End; id++ {
+			i, end := int(id-j.Range.First), at+wire.RecordBytes(index[0])
+			part := event.Event{Data: j.Data, Offsets: j.Offsets[i*boards+r.firstBoard:][:r.boards]}
+			switch whole := j.Clocks[i].Index(j.Data, at, end, j.Run, id, r.firstBoard, part.Offsets); {
+			case whole || j.onlyMasked(part.Offsets, r.firstBoard):
+			case vouched || part.Size() == end-at: // all its bytes are intact, so none was damaged on the way
+				flaws = append(flaws, Flaw{ID: id, Readout: r.Readout, Entry: index[0], Record: j.Data[at:end]})
+			default:
+				doubtful.Add(ids.One(id))
+			}
+			at, index = end, index[1:]
+		}
+	}
+	return flaws, doubtful
+}
+
+// Land takes what Verify found.
+func (j *Job) Land(r Request, flaws []Flaw, doubtful ids.Set) {
+	if j.step.over {
+		return
+	}
+	j.Flaws = append(j.Flaws, flaws...)
+	j.step.left -= r.Events.Len() - doubtful.Len()
+	r.Events, r.vouch = doubtful, true
+	j.askAgain(r)
+	j.finishIfWhole()
 }
 
 // weight is the size of the job's events against the average. A busy event is
@@ -102,10 +289,21 @@ func (j *Job) onlyMasked(row []uint32, firstBoard int) bool {
 	return true
 }
 
-// finish ends the job, unless it is over already.
-func (j *Job) finish(err error) {
-	if !j.over {
-		j.over, j.err, j.waiting = true, err, nil
-		close(j.done)
+func (j *Job) finishIfWhole() {
+	if j.step.left == 0 {
+		j.Finish(nil)
 	}
 }
+
+// Finish ends the step, unless it is over already.
+func (j *Job) Finish(err error) {
+	if s := j.step; !s.over {
+		s.over, s.err, j.waiting = true, err, nil
+		close(s.done)
+	}
+}
+
+// Over reports whether the step has ended, and how.
+func (j *Job) Over() (bool, error) { return j.step.over, j.step.err }
+
+const unfetched = event.Absent - 2

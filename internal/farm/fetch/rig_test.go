@@ -50,7 +50,7 @@ func (e *exchange) vouch() {
 func (e *exchange) damage(id uint64) bool {
 	at := 0
 	for i, entry := range e.piece.Index {
-		if e.grant.Range.First+uint64(i) == id {
+		if e.grant.Events.Span().First+uint64(i) == id {
 			e.data[at+event.HeadBytes] ^= 1
 			return true
 		}
@@ -125,7 +125,7 @@ func (r *rig) serve(readout int, conn net.Conn) {
 			r.t.Error(err)
 			return
 		}
-		if e.grant.Range.Empty() {
+		if len(e.grant.Events) == 0 {
 			e.piece, e.data = wire.Piece{Answer: wire.NotYet, Bytes: e.grant.MaxBytes}, make([]byte, e.grant.MaxBytes)
 			r.padded.Add(int64(e.grant.MaxBytes))
 		} else if r.answer(&e); r.tamper != nil {
@@ -141,7 +141,7 @@ func (r *rig) serve(readout int, conn net.Conn) {
 }
 
 func (r *rig) answer(e *exchange) {
-	for id := e.grant.Range.First; id < e.grant.Range.End; id++ {
+	for id := e.grant.Events.Span().First; id < e.grant.Events.Span().End; id++ {
 		var record []byte
 		for board := range boardsEach {
 			record = append(record, r.fragment(e.readout*boardsEach+board, id)...)
@@ -175,21 +175,26 @@ func (r *rig) windowNow() window {
 
 // job has ample memory for the events.
 func (r *rig) job(first, end uint64) *Job {
-	entries := int(end-first) * r.boards
-	data := make([]byte, 2*(entries+20*int(r.busy.Len())*r.boards)*fragmentBytes+4096)
-	return &Job{Run: testRun, Range: ids.Range{First: first, End: end}, Data: data, To: len(data), Offsets: make([]uint32, entries)}
+	entries := int(end-first) * len(r.sources) * boardsEach
+	data := make([]byte, 2*(entries+20*int(r.busy.Len())*len(r.sources)*boardsEach)*fragmentBytes+4096)
+	return &Job{Readouts: r.env.Site.Nodes, Run: testRun, Range: ids.Range{First: first, End: end}, Data: data, To: len(data), Offsets: make([]uint32, entries)}
+}
+
+func (r *rig) fetchWhole(ctx context.Context, j *Job) error {
+	j.AskAll()
+	return r.Fetch(ctx, j)
 }
 
 // build fetches j, and checks that every fragment is in place but for those that missing names.
 func (r *rig) build(j *Job, missing func(board int, id uint64) bool) {
 	r.t.Helper()
-	if err := r.Fetch(r.t.Context(), j); err != nil {
+	if err := r.fetchWhole(r.t.Context(), j); err != nil {
 		r.t.Error(err)
 		return
 	}
 	for id := j.Range.First; id < j.Range.End; id++ {
-		e := event.Event{Data: j.Data, Offsets: j.Offsets[int(id-j.Range.First)*r.boards:][:r.boards]}
-		for board := range r.boards {
+		e := event.Event{Data: j.Data, Offsets: j.Offsets[int(id-j.Range.First)*len(r.sources)*boardsEach:][:len(r.sources)*boardsEach]}
+		for board := range len(r.sources) * boardsEach {
 			want := r.fragment(board, id)
 			if missing != nil && missing(board, id) {
 				want = nil

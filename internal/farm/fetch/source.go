@@ -23,24 +23,30 @@ type source struct {
 
 	// The fetcher's lock guards the rest.
 	conn       *link.Socket // nil while there is none
-	granted    []request    // in the order of their answers
+	granted    []Request    // in the order of their answers
 	owingSince time.Time
 	unsent     []byte
 	eventBytes float64        // the mean record
 	told       wire.ReleaseID // the last release sent on conn
 }
 
-func (s *source) grant(r request, maxBytes int) {
-	j := r.job
-	g := wire.Grant{Term: j.Term, Run: j.Run, Range: r.ids, Vouch: r.vouch, MaxBytes: maxBytes}
-	if id := (wire.ReleaseID{Run: j.Run, Term: j.Term, Serial: j.Release.Serial}); id != s.told {
-		g.Release, s.told = j.Release, id
+func (s *source) grant(r Request, maxBytes int) {
+	g := r.Grant()
+	id := wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial}
+	if id == s.told {
+		g.Release = wire.Release{}
 	}
+	g.MaxBytes, s.told = maxBytes, id
 	if len(s.granted) == 0 {
 		s.owingSince = time.Now()
 	}
 	s.granted = append(s.granted, r)
 	s.unsent = g.Append(s.unsent)
+}
+
+// bytesOf is the mean size of what a request asks for of each event.
+func (s *source) bytesOf(r *Request) float64 {
+	return s.eventBytes * float64(r.boards) / float64(r.job.Readouts[r.Readout].Boards)
 }
 
 // weigh moves the mean record towards a piece's, further the more events it has.
@@ -105,7 +111,7 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	f.change(func() {
 		for _, r := range s.granted {
 			f.window.give(r.bytes)
-			r.job.finish(ErrSourceLost)
+			r.job.Finish(ErrSourceLost)
 		}
 		s.conn, s.granted, s.unsent = nil, nil, nil
 	})

@@ -1,129 +1,161 @@
 package sim
 
 import (
-	"slices"
+	"context"
+	"errors"
 	"time"
 
-	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// This file mirrors farm/builder/attempt.go and farm/fetch.
-
-type stage uint8
-
-const (
-	fetching stage = iota
-	judging
-	writing
-	ended
-)
-
-// attempt is a builder's try at one slice.
-type attempt struct {
-	*shift
-	wire.Assign
-	setup *wire.Setup
-	job   fetch.Job
-	owed  int // pieces
-	stage stage
-	since time.Duration
+// work carries out the stages of the product's builder.Attempt.
+type work struct {
+	*connection
+	*builder.Attempt
+	stage wire.Stage
+	turn  int // counts stages, so that what is left of an earlier one does nothing
 }
 
-func (s *shift) begin(assign wire.Assign) {
-	a := &attempt{shift: s, Assign: assign, setup: s.terms}
-	if len(s.attempts) == 0 {
-		s.spoke = s.now
-	}
-	s.attempts = append(s.attempts, a)
-	a.job = fetch.Job{Run: a.setup.Run, Range: a.Range, Offsets: slices.Repeat([]uint32{event.Absent}, int(a.Range.Len())*len(s.readouts))}
-	for readout := range s.readouts {
-		if slices.Contains(a.Skip, readout) {
-			a.job.Absent = append(a.job.Absent, readout)
-			continue
-		}
-		a.owed++
-		// A grant can wait long for its turn in the window.
-		s.after(pick(s.world, 0, 0, 0, s.between(0, 20*time.Millisecond)), func() { a.grant(readout) })
+func (c *connection) begin(assign wire.Assign) {
+	w := &work{connection: c, Attempt: c.limits.NewAttempt(c.now, assign, c.setup, nodesOf(c.readouts))}
+	c.works = append(c.works, w)
+	c.session.Open(c.now, w.Attempt)
+	data := make([]byte, int(assign.Range.Len())*len(c.readouts)*256)
+	room := builder.Room{Data: data, To: len(data), Table: func(entries int) []uint32 { return make([]uint32, entries) }, Held: new([]byte)}
+	w.enter(w.Begin(c.now, room, startBoards))
+}
+
+func (w *work) next(err error) { w.enter(w.Next(w.now, err)) }
+
+func (w *work) enter(stage wire.Stage) {
+	w.stage, w.turn = stage, w.turn+1
+	w.session.Enter(w.now, w.Attempt, stage)
+	switch stage {
+	case wire.Fetching:
+		w.fetch()
+	case wire.Judging:
+		w.judge()
+	case wire.Writing:
+		w.write()
+	default:
+		w.forget(w)
 	}
 }
 
-func (a *attempt) stopped() bool { return a.stage == ended || a.socket.closed }
-
-func (a *attempt) grant(readout int) {
-	if a.stopped() {
-		return
-	}
-	if a.lost[readout] {
-		a.end(wire.Dropped)
-		return
-	}
-	g := wire.Grant{Term: a.setup.Session, Run: a.job.Run, Range: a.Range, Release: a.Release}
-	serve := func(p *process, reply func(wire.Piece)) { reply(p.readout.answer(g)) }
-	call(a.process, a.readouts[readout], time.Second, serve, func(piece wire.Piece, ok bool) {
-		if !ok && !a.lost[readout] {
-			a.lost[readout] = true
-			a.reconnect(readout)
-		}
-		switch {
-		case a.stopped():
-		case !ok || piece.Answer == wire.Released:
-			a.job.Released = piece.Released
-			a.end(wire.Dropped)
-		case piece.Answer == wire.Deposed:
-			a.socket.close()
-		case piece.Answer == wire.NotYet:
-			a.after(70*time.Millisecond, func() { a.grant(readout) })
-		default:
-			a.land(readout, piece.Index)
+// later does something after a wait, if the attempt is still in the same stage.
+func (w *work) later(wait time.Duration, do func()) {
+	turn := w.turn
+	w.after(wait, func() {
+		if w.turn == turn && !w.socket.closed {
+			do()
 		}
 	})
 }
 
-func (a *attempt) land(readout int, index []uint32) {
-	j := &a.job
-	for i, entry := range index {
-		if id := j.Range.First + uint64(i); entry == fragmentBytes {
-			j.Offsets[i*len(a.readouts)+readout] = uint32(len(j.Data))
-			j.Data = appendFragment(j.Data, readout, j.Run, id)
-		} else {
-			j.Flaws = append(j.Flaws, fetch.Flaw{ID: id, Readout: readout, Entry: entry})
-		}
-	}
-	if a.owed--; a.owed == 0 {
-		a.stage = judging
-		a.after(a.between(time.Millisecond, pick[time.Duration](a.world, 20, 20, 20, 300)*time.Millisecond), a.write)
+func (w *work) cancel() {
+	if w.stage != wire.Writing {
+		w.next(context.Canceled)
 	}
 }
 
-func (a *attempt) write() {
-	if a.stopped() {
+// fetch grants the job's requests, or ends the stage if its step is over.
+func (w *work) fetch() {
+	if over, err := w.Job.Over(); over {
+		if w.next(err); errors.Is(err, fetch.ErrDeposed) {
+			w.socket.close()
+		}
 		return
 	}
-	setting, outcomes := a.Setting, make([]parcel.Outcome, a.Range.Len())
-	reached := len(outcomes)
-	if a.Age < a.timing.Live && a.writer.machine.Fill() < 0.5 && a.oneIn(10) {
-		reached = a.random.IntN(reached)
-	}
-	for i := range reached {
-		outcomes[i] = stageOne(a.job.Run, a.Range.First+uint64(i), setting.Menu, setting.Level)
-	}
-	heading := parcel.Sheet{Run: a.job.Run, Block: a.Block, Setting: setting}
-	p := builder.Pack(&a.job, nodesOf(a.readouts), heading, outcomes)
-	a.logf("built %v of run %d block %d (%s, %d), weak %v, flaws %d, absent %v", a.Range, heading.Run, a.Block, heading.Menu, heading.Level, p.Sheet.Weak, len(a.job.Flaws), a.job.Absent)
-	a.checker.built(p, a.setup.Session)
-	a.stage, a.since = writing, a.now
-	a.writer.write(p, func() { a.end(wire.Durable) })
-	if len(a.attempts) >= a.offered {
-		a.report()
+	for _, request := range w.Job.Take() {
+		// A grant can wait long for its turn in the window.
+		w.later(pick(w.world, 0, 0, 0, w.between(0, 20*time.Millisecond)), func() { w.grant(request) })
 	}
 }
 
-func (a *attempt) end(ending wire.Ending) {
-	a.stage = ended
-	a.attempts = slices.DeleteFunc(a.attempts, func(other *attempt) bool { return other == a })
-	a.report(wire.Result{Attempt: a.Attempt, Ending: ending, Bytes: len(a.job.Data), Released: a.job.Released})
+func (w *work) grant(r fetch.Request) {
+	if w.lost[r.Readout] {
+		w.next(fetch.ErrSourceLost)
+		return
+	}
+	g, turn := r.Grant(), w.turn
+	serve := func(p *process, reply func(wire.Piece)) { reply(p.readout.answer(g)) }
+	call(w.process, w.readouts[r.Readout], time.Second, serve, func(piece wire.Piece, ok bool) {
+		if !ok && !w.lost[r.Readout] {
+			w.lost[r.Readout] = true
+			w.reconnect(r.Readout)
+		}
+		switch {
+		case w.turn != turn || w.socket.closed:
+		case !ok:
+			w.next(fetch.ErrSourceLost)
+		case piece.Answer == wire.NotYet:
+			w.later(70*time.Millisecond, func() { w.grant(r) })
+		default:
+			w.land(r, &piece)
+			w.fetch()
+		}
+	})
 }
+
+func (w *work) land(r fetch.Request, piece *wire.Piece) {
+	var data []byte
+	index := piece.Index
+	for _, events := range r.Events {
+		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
+			if index[0] == fragmentBytes {
+				data = appendFragment(data, r.Readout, w.Job.Run, id)
+			}
+		}
+	}
+	piece.Bytes = len(data)
+	if at := w.Job.Place(&r, piece); at >= 0 {
+		copy(w.Job.Data[at:], data)
+		flaws, doubtful := w.Job.Verify(&r, piece, at)
+		w.Job.Land(r, flaws, doubtful)
+	}
+}
+
+// judge is stage one, on the node's one worker.
+func (w *work) judge() {
+	if w.JudgeFor > 0 {
+		w.later(w.JudgeFor, func() { w.next(nil) })
+	}
+	w.judgeFrom(0)
+}
+
+func (w *work) judgeFrom(i int) {
+	for i < len(w.Skip) && w.Skip[i] {
+		i++
+	}
+	if i == len(w.Skip) {
+		w.next(nil)
+		return
+	}
+	id := w.Range.First + uint64(i)
+	cost := w.stageOneCost(w.Job.Run, id, w.Setting)
+	w.workerFreeAt = max(w.workerFreeAt, w.hungUntil, w.now) + cost
+	w.later(w.workerFreeAt-w.now, func() {
+		w.Outcomes[i] = stageOne(w.Job.Run, id, w.Setting, w.Partly)
+		w.Judged.Add(1)
+		w.judgeFrom(i + 1)
+	})
+}
+
+func (w *work) write() {
+	p := w.Parcel
+	w.logf("built %v of run %d block %d (%s), weak %v, flaws %d, absent %v, unjudged %d, given up %v",
+		w.Range, p.Sheet.Run, w.Block, w.Setting.Describe(), p.Sheet.Weak, len(w.Job.Flaws), w.Job.Absent, w.Result.Unjudged, w.Dead)
+	for what, taken := range map[string]bool{"given up": w.Dead, "parked unjudged": w.Result.Unjudged > 0, "built in two steps": p.Sheet.Counts().PartlyBuilt > 0} {
+		if taken {
+			w.seen[what]++
+		}
+	}
+	w.checker.built(p)
+	w.writer.write(p, func() { w.next(nil) })
+}
+
+// startBoards is what the lines start from.
+var startBoards = parcel.SetOf(0)

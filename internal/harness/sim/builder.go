@@ -4,110 +4,124 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/farm/builder"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/readout/plan"
 )
-
-// This file mirrors farm/builder/shift.go.
 
 // farmNode is a farm node's process.
 type farmNode struct {
 	*process
-	writer     *writer
-	sliceBytes int
-	lost       []bool // by readout: it has no connection to it
-	current    *shift
+	writer  *writer
+	limits  *builder.Limits
+	lost    []bool // by readout: it has no connection to it
+	current *connection
+
+	// Stage one is sometimes slow or hung.
+	workerFreeAt, hungUntil, slowUntil time.Duration
+	slowCost                           time.Duration
 }
 
-// shift is a builder's work for one dispatcher, over one connection.
-type shift struct {
+// connection puts the product's builder.Session on a socket.
+type connection struct {
 	*farmNode
 	readout, next int // the one that it works for, and the one to try afterwards
 	socket        *socket
 	link          *link // the other end, to which messages are addressed
-	terms         *wire.Setup
-	attempts      []*attempt
-	offered       int
-
-	spoke, heard, pinged time.Duration
+	session       *builder.Session
+	setup         *wire.Setup
+	plan          *plan.Plan
+	works         []*work
 }
 
 func startFarm(p *process) {
 	f := &farmNode{
 		process: p, writer: newWriter(p), lost: make([]bool, len(p.readouts)),
-		sliceBytes: pick(p.world, 2, 5, 20) * fragmentBytes * len(p.readouts),
+		limits: &builder.Limits{Timing: p.timing, SliceBytes: pick(p.world, 2, 5, 20) * fragmentBytes * len(p.readouts), MostBytes: p.bufferBytes / 2},
 	}
 	f.workFor(0)
 	f.every(30*time.Millisecond, func() bool {
 		f.writer.tick()
-		f.current.keepInTouch()
+		f.current.session.Tick(f.now)
 		return true
+	})
+	f.every(time.Second, func() bool {
+		f.troubleStageOne()
+		return f.now < f.calmAt
 	})
 	f.leaseTask()
 }
 
+// troubleStageOne now and then hangs stage one, or makes it too slow for the beam.
+func (f *farmNode) troubleStageOne() {
+	switch until := f.now + f.between(200*time.Millisecond, 5*time.Second); {
+	case f.oneIn(25):
+		f.hungUntil = until
+		f.seen["hung stage one"]++
+	case f.oneIn(8):
+		f.slowUntil, f.slowCost = until, time.Duration(pick(f.world, 1.5, 3, 10)*float64(len(f.farm))/f.rate*float64(time.Second))
+	}
+}
+
+// stageOneCost is the time to judge an event. Most of it is the low-priority line's.
+func (f *farmNode) stageOneCost(run uint32, id uint64, s parcel.Setting) time.Duration {
+	cost := f.between(100*time.Microsecond, 2*time.Millisecond)
+	if f.now < f.slowUntil {
+		cost = f.slowCost
+	}
+	if !examinesLow(run, id, s) {
+		cost /= 5
+	}
+	return cost
+}
+
 func (f *farmNode) workFor(readout int) {
-	s := &shift{farmNode: f, readout: readout, next: (readout + 1) % len(f.readouts), heard: f.now}
-	f.current = s
-	s.socket = f.connect(f.readouts[readout], func(far *socket) { far.owner.readout.accept(far, s) })
-	s.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(s.next) }) }
+	c := &connection{farmNode: f, readout: readout, next: (readout + 1) % len(f.readouts)}
+	f.current = c
+	c.socket = f.connect(f.readouts[readout], func(far *socket) { far.owner.readout.accept(far, c) })
+	c.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(c.next) }) }
+	c.session = builder.NewSession(f.now, f.timing, builder.Link{
+		Able: c.able, BufferFill: f.writer.machine.Fill, Close: c.socket.close,
+		Send: func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
+		Ping: func() { c.socket.send(func() { c.socket.peer.send(func() { c.session.Heard(c.now) }) }) },
+	})
 }
 
-func (s *shift) adopt(p *wire.Setup) {
-	s.heard, s.next, s.terms = s.now, s.readout, p
-	s.writer.setStores(p.Stores)
-	s.report()
+func (c *connection) able() bool {
+	for readout, lost := range c.lost {
+		if lost && c.setup != nil && !slices.Contains(c.setup.Skipped, readout) {
+			return false
+		}
+	}
+	return c.setup != nil
 }
 
-func (s *shift) obey(assign wire.Assign, cancel bool) {
-	s.heard = s.now
+func (c *connection) adopt(p *plan.Plan) {
+	setup := &wire.Setup{Session: uint64(p.Stamp.Term), Run: p.Run.Number, Stores: p.Stores}
+	for _, a := range p.Absent {
+		setup.Skipped = append(setup.Skipped, a.Readout)
+	}
+	c.plan = p
+	c.next, c.setup = c.readout, setup
+	c.writer.setStores(setup.Stores)
+	c.session.Heard(c.now)
+	c.session.Report(c.now)
+}
+
+func (c *connection) obey(assign wire.Assign, cancel bool) {
+	c.session.Heard(c.now)
 	if !cancel {
-		s.begin(assign)
-	} else if i := slices.IndexFunc(s.attempts, func(a *attempt) bool { return a.Attempt == assign.Attempt }); i >= 0 && s.attempts[i].stage != writing {
-		s.attempts[i].end(wire.Dropped)
+		setting := c.plan.SettingOf(assign.Block)
+		assign.Setting, assign.Skip = parcel.Setting{Menu: setting.Menu, Level: setting.Level}, c.setup.Skipped
+		c.begin(assign)
+	} else if i := slices.IndexFunc(c.works, func(w *work) bool { return w.Assign.Attempt == assign.Attempt }); i >= 0 {
+		c.works[i].cancel()
 	}
 }
 
-func (s *shift) credit() int {
-	if s.terms == nil {
-		return 0
-	}
-	for readout, lost := range s.lost {
-		if lost && !slices.Contains(s.terms.Skipped, readout) {
-			return 0
-		}
-	}
-	waiting := 0
-	for _, a := range s.attempts {
-		if a.stage == writing {
-			if waiting++; s.now-a.since > 2*s.timing.Patience {
-				return 0
-			}
-		}
-	}
-	return dispatch.Depth + waiting
-}
-
-func (s *shift) report(results ...wire.Result) {
-	r := wire.Report{Credit: s.credit(), Results: results}
-	for _, a := range s.attempts {
-		r.Progress = append(r.Progress, wire.Progress{Attempt: a.Attempt, Stage: wire.Stage(a.stage)})
-	}
-	s.offered, s.spoke = r.Credit, s.now
-	s.socket.send(func() { s.link.report(r) })
-}
-
-func (s *shift) keepInTouch() {
-	if len(s.attempts) > 0 && s.now-s.spoke > s.timing.NoteEvery() || (s.credit() == 0) != (s.offered == 0) {
-		s.report()
-	}
-	switch unanswered := s.pinged > s.heard; {
-	case unanswered && s.now-s.pinged > 500*time.Millisecond:
-		s.socket.close()
-	case !unanswered && s.now-s.heard > 250*time.Millisecond:
-		s.pinged = s.now
-		s.socket.send(func() { s.socket.peer.send(func() { s.heard = s.now }) })
-	}
+func (c *connection) forget(ended *work) {
+	c.works = slices.DeleteFunc(c.works, func(w *work) bool { return w == ended })
 }
 
 // reconnect dials a readout until it answers.

@@ -51,9 +51,12 @@ const MaxExerciseBytes = 1 << 20
 // One for no events exercises the link: its answer is NotYet, with MaxBytes of padding.
 type Grant struct {
 	// Term is that of the dispatcher that gave the slice out.
-	Term  uint64
-	Run   uint32
-	Range ids.Range
+	Term uint64
+	Run  uint32
+	// Events all lie within MaxSliceEvents of the first.
+	Events ids.Set
+	// Boards, if set, asks only for so many from FirstBoard on. The readout may send more.
+	FirstBoard, Boards int
 	// Vouch asks for a hash of the bytes as the readout holds them, which tells
 	// damage at the source from damage in transit.
 	Vouch bool
@@ -64,13 +67,9 @@ type Grant struct {
 
 // Append frames the grant onto dst.
 func (g *Grant) Append(dst []byte) []byte {
-	var vouch uint64
-	if g.Vouch {
-		vouch = 1
-	}
 	return appendFrame(dst, KindGrant, func(b []byte) []byte {
-		b = appendNumbers(b, g.Term, uint64(g.Run), g.Range.First, g.Range.Len(), vouch, uint64(g.MaxBytes))
-		return g.Release.append(b)
+		b = appendNumbers(b, g.Term, uint64(g.Run), uint64(g.FirstBoard), uint64(g.Boards), bit(g.Vouch), uint64(g.MaxBytes))
+		return g.Release.append(g.Events.Append(b))
 	})
 }
 
@@ -78,9 +77,10 @@ func (g *Grant) Append(dst []byte) []byte {
 func DecodeGrant(body []byte) (Grant, error) {
 	f := fieldsOf(body)
 	g := Grant{
-		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), Range: f.slice(), Vouch: f.UpTo(1) == 1,
-		MaxBytes: int(f.UpTo(1 << 40)), Release: f.release(),
+		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), Vouch: f.flag(),
+		MaxBytes: int(f.UpTo(1 << 40)), Events: f.set(), Release: f.release(),
 	}
+	f.Bad = f.Bad || g.Events.Span().Len() > MaxSliceEvents
 	return g, f.err()
 }
 
@@ -91,6 +91,7 @@ type Answer uint8
 const (
 	Sent     Answer = iota // the records follow
 	Released               // some of the range is durable already, and gone from the readout
+	GivenUp                // some of it is dead time, which the dispatcher has named
 	NotYet                 // the readout has not got that far, or is blank: ask again
 	Deposed                // a newer dispatcher has taken over, or a newer run
 )
@@ -104,17 +105,17 @@ type Piece struct {
 	Hash uint64
 	// LostPackets is how many the readout knows to have been lost on this connection so far.
 	LostPackets uint32
-	// Released is all that the readout knows to be released, if that is the answer.
-	Released ids.Set
+	// Gone is all that the readout knows to be released, or those of the events that are given up, if that is the answer.
+	Gone ids.Set
 	// Index has each event's record length, or Lost or Overflow.
-	// It begins at the grant's first event, and may end early.
+	// It goes through the events from the grant's first, and may end early.
 	Index []uint32
 }
 
 // Append frames the piece onto dst.
 func (p *Piece) Append(dst []byte) []byte {
 	return appendFrame(dst, KindPiece, func(b []byte) []byte {
-		b = p.Released.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash, uint64(p.LostPackets)))
+		b = p.Gone.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash, uint64(p.LostPackets)))
 		for _, entry := range p.Index {
 			b = binary.LittleEndian.AppendUint32(b, entry)
 		}
@@ -127,7 +128,7 @@ func (p *Piece) Decode(body []byte) error {
 	f := fieldsOf(body)
 	*p = Piece{
 		Answer: Answer(f.UpTo(uint64(Deposed))), Bytes: int(f.UpTo(1 << 40)), Hash: f.Number(),
-		LostPackets: uint32(f.UpTo(1<<32 - 1)), Released: f.set(), Index: p.Index[:0],
+		LostPackets: uint32(f.UpTo(1<<32 - 1)), Gone: f.set(), Index: p.Index[:0],
 	}
 	if len(f.Rest)%4 != 0 || len(f.Rest)/4 > MaxSliceEvents {
 		return ErrMalformed

@@ -13,8 +13,8 @@ import (
 var (
 	slice   = ids.Range{First: 1 << 40, End: 1<<40 + 200}
 	release = NewRelease(9, ids.Of(slice), ids.Of(ids.One(3)))
-	grant   = Grant{Term: 1 << 41, Run: 3, Range: slice, Vouch: true, Release: release}
-	piece   = Piece{Answer: Released, Bytes: 64, Hash: 1<<64 - 1, Released: ids.Of(slice), Index: []uint32{64, 0, 1<<32 - 1}}
+	grant   = Grant{Term: 1 << 41, Run: 3, Events: ids.Of(slice), FirstBoard: 4, Boards: 2, Vouch: true, Release: release}
+	piece   = Piece{Answer: Released, Bytes: 64, Hash: 1<<64 - 1, Gone: ids.Of(slice), Index: []uint32{64, 0, 1<<32 - 1}}
 	setting = parcel.Setting{Menu: "version", Level: 3, Early: true, Masked: parcel.SetOf(2, 400)}
 	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Setting: setting, Skip: []int{0, 9}, Dead: true, Age: time.Second, ParkAfter: 5, Release: release}
 	result  = Result{Attempt: 7, Ending: TooLarge, Bytes: 5, Fetching: 2, Judging: 6, Unjudged: 4, Released: ids.Of(slice), GivenUp: ids.Of(ids.One(3))}
@@ -57,7 +57,7 @@ func FuzzBodies(f *testing.F) {
 		if _, body, err := NewReader(bytes.NewReader(data)).Next(); err == nil && len(body) > len(data) {
 			t.Error("a body is longer than its frame")
 		}
-		if g, err := DecodeGrant(data); err == nil && g.Range.Len() > MaxSliceEvents {
+		if g, err := DecodeGrant(data); err == nil && g.Events.Len() > MaxSliceEvents {
 			t.Errorf("a grant passes its limits: %+v", g)
 		}
 		if a, err := DecodeAssign(data); err == nil && (a.Range.Empty() || a.Range.Len() > MaxSliceEvents) {

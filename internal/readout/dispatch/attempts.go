@@ -101,10 +101,10 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	case a.from == fromDead:
 	case r.Ending == wire.Durable:
 		f := &d.flow
-		f.typical, f.newest, f.last = smooth(cmp.Or(f.typical, took), took), max(f.newest, a.given), now
-		f.done += float64(a.slice.Len())
+		f.newest, f.last, f.done = max(f.newest, a.given), now, f.done+float64(a.slice.Len())
 		d.hedges.earn()
 		if !a.silenced {
+			f.typical = smooth(cmp.Or(f.typical, took), took)
 			d.weigh(now, a, took)
 		}
 	case a.takenBack && !a.silenced && took > b.pace && b.pace > 0: // it needs at least so long

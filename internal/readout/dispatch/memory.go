@@ -14,7 +14,7 @@ const (
 	// spillFull is the fill at which a spill is not counted on.
 	spillFull = 0.95
 	// windowSteps is in how many steps the live window moves by its own length. Each leaves one range to the spill.
-	windowSteps = 8
+	windowSteps = 10
 )
 
 // Load is a readout's word on its buffer.
@@ -32,7 +32,7 @@ type readoutLoad struct {
 	heard, since time.Duration
 }
 
-// memory is what the dispatcher knows of the readouts' buffers. Each field but the first is the worst of them.
+// memory is what the dispatcher knows of the readouts' buffers. It keeps the worst of each figure.
 type memory struct {
 	readouts  []readoutLoad
 	age       time.Duration
@@ -43,6 +43,7 @@ type memory struct {
 	room, oldest uint64
 
 	gaveUpUntil time.Duration // the site counts as past the ladder until then
+	liveFrom    uint64
 }
 
 // Load takes a readout's word on its buffer, which must come several times in a quarter of Timing.Buffer.
@@ -57,7 +58,7 @@ func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
 // survey finds the worst of the loads. A readout that has just come back is given time
 // to spill first: what the others have kept for it must not be given up for its sake.
 func (m *memory) survey(now time.Duration, t Timing) {
-	*m = memory{readouts: m.readouts, gaveUpUntil: m.gaveUpUntil, stuckFrom: math.MaxUint64}
+	*m = memory{readouts: m.readouts, gaveUpUntil: m.gaveUpUntil, liveFrom: m.liveFrom, stuckFrom: math.MaxUint64}
 	fullest := 0.5 // below this the fill says too little of the room
 	for i := range m.readouts {
 		r := &m.readouts[i]
@@ -115,14 +116,17 @@ func (d *Dispatcher) GivenUp() ids.Set { return d.givenUp.Clone() }
 func (d *Dispatcher) liveFrom(now time.Duration) uint64 {
 	m, t := &d.memory, d.timing
 	lead := min(d.flow.typical*5/4+2*t.Gather, t.Live*2/3)
+	var from uint64
 	switch losing := now < m.gaveUpUntil; {
 	case m.spillFill < spillFull && (losing || m.stuckFrom == math.MaxUint64):
-		step := t.Live / windowSteps
-		if edge := now - t.Live + lead; edge > 0 {
-			return d.beam.idAt((edge + step - 1) / step * step)
-		}
+		from = d.beam.idAt(now - t.Live + lead)
 	case losing && m.room > 0:
-		return d.filledFrom(giveUpTo) + d.beam.since(now-lead)
+		from = d.filledFrom(giveUpTo) + d.beam.since(now-lead)
+	default:
+		return min(d.beam.idAt(now-t.Live), m.stuckFrom)
 	}
-	return min(d.beam.idAt(now-t.Live), m.stuckFrom)
+	if step := d.beam.since(now - t.Live/windowSteps); from > d.beam.all().First && (m.liveFrom < from || m.liveFrom > from+2*step) {
+		m.liveFrom = from + step
+	}
+	return m.liveFrom
 }

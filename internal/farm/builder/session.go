@@ -1,0 +1,114 @@
+package builder
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
+)
+
+const (
+	// A dispatcher that has been quiet for pingAfter is asked for a sign of life, and left after leaveAfter.
+	pingAfter  = time.Second
+	leaveAfter = 2500 * time.Millisecond
+	// maxWriting bounds the parcels that wait for their stores.
+	maxWriting = 256
+)
+
+// Session is what a builder tells one dispatcher, and when. It is a state machine with no I/O and no clock.
+type Session struct {
+	timing dispatch.Timing
+	link   Link
+
+	open                 []openAttempt // oldest first
+	offered              int           // the last credit sent
+	spoke, heard, pinged time.Duration
+}
+
+// Link is a session's view of its node and its connection.
+type Link struct {
+	// Able reports whether the node can run the menus and reach the readouts.
+	Able       func() bool
+	BufferFill func() float64
+	Send       func(wire.Report)
+	Ping       func()
+	Close      func()
+}
+
+type openAttempt struct {
+	*Attempt
+	stage wire.Stage
+	since time.Duration
+}
+
+// NewSession starts a session. Tick must be called three times in each Timing.NoteEvery.
+func NewSession(now time.Duration, timing dispatch.Timing, link Link) *Session {
+	return &Session{timing: timing, link: link, heard: now}
+}
+
+// Heard records a word from the dispatcher.
+func (s *Session) Heard(now time.Duration) { s.heard = now }
+
+// Open adds an attempt.
+func (s *Session) Open(now time.Duration, a *Attempt) {
+	if len(s.open) == 0 {
+		s.spoke = now
+	}
+	s.open = append(s.open, openAttempt{Attempt: a, since: now})
+}
+
+// Enter records an attempt's next stage. The dispatcher is told if that is the end, or frees credit that it is short of.
+func (s *Session) Enter(now time.Duration, a *Attempt, stage wire.Stage) {
+	i := slices.IndexFunc(s.open, func(o openAttempt) bool { return o.Attempt == a })
+	s.open[i].stage, s.open[i].since = stage, now
+	switch {
+	case stage == Ended:
+		s.open = slices.Delete(s.open, i, i+1)
+		s.Report(now, a.Result)
+	case stage == wire.Writing && len(s.open) >= s.offered:
+		s.Report(now)
+	}
+}
+
+// credit is how many attempts the builder will have open. It is none while a
+// readout cannot be reached or the stores do not answer, so that work goes to those who can do it.
+func (s *Session) credit(now time.Duration) int {
+	if !s.link.Able() {
+		return 0
+	}
+	waiting := 0
+	for _, o := range s.open {
+		if o.stage == wire.Writing {
+			if waiting++; now-o.since > 2*s.timing.Patience {
+				return 0
+			}
+		}
+	}
+	return dispatch.Depth + min(waiting, maxWriting)
+}
+
+// Report sends the credit, the attempts' progress and any results.
+func (s *Session) Report(now time.Duration, results ...wire.Result) {
+	r := wire.Report{Credit: s.credit(now), BufferFill: s.link.BufferFill(), Results: results}
+	for _, o := range s.open {
+		r.Progress = append(r.Progress, wire.Progress{Attempt: o.Assign.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})
+	}
+	s.offered, s.spoke = r.Credit, now
+	s.link.Send(r)
+}
+
+// Tick speaks when silence would be taken for a hang, or when the builder
+// becomes able or unable to work, and leaves a dispatcher that is gone.
+func (s *Session) Tick(now time.Duration) {
+	if len(s.open) > 0 && now-s.spoke > s.timing.NoteEvery() || (s.credit(now) == 0) != (s.offered == 0) {
+		s.Report(now)
+	}
+	switch unanswered := s.pinged > s.heard; {
+	case unanswered && now-s.pinged > leaveAfter-pingAfter:
+		s.link.Close()
+	case !unanswered && now-s.heard > pingAfter:
+		s.pinged = now
+		s.link.Ping()
+	}
+}

@@ -1,0 +1,121 @@
+package builder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+
+	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/farm/tally"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// work carries out the stages of an Attempt, with the node's fetcher, pool and writer.
+type work struct {
+	*Builder
+	*Attempt
+	menu *menu.Menu
+	slot *slot // while it has one
+}
+
+// run takes the attempt to its end, and tells of each stage. Cancelling building stops it
+// until its parcel is handed to the writer; after that only the end of the connection does.
+func (w *work) run(connected, building context.Context, entered func(wire.Stage)) (err error) {
+	defer w.freeSlot()
+	var room Room
+	if !w.Dead {
+		if w.slot, err = w.slots.take(building); err != nil {
+			entered(w.Next(w.now(), err))
+			return err
+		}
+		room = w.slots.room(w.slot)
+	}
+	for stage := w.Begin(w.now(), room, w.startBoards()); ; stage = w.Next(w.now(), err) {
+		switch entered(stage); stage {
+		case wire.Fetching:
+			err = w.fetcher.Fetch(building, &w.Job)
+		case wire.Judging:
+			err = w.judge(building)
+		case wire.Writing:
+			err = w.write(connected)
+		default:
+			return err
+		}
+	}
+}
+
+func (w *work) startBoards() parcel.Set {
+	return ""
+}
+
+func (w *work) freeSlot() {
+	if w.slot != nil {
+		w.slots.give(w.slot)
+		w.slot = nil
+	}
+}
+
+func (w *work) judge(ctx context.Context) error {
+	inTime, cancel := ctx, func() {}
+	if w.JudgeFor > 0 {
+		inTime, cancel = context.WithTimeout(ctx, w.JudgeFor)
+	}
+	defer cancel()
+	batch := judge.Batch{Menu: w.menu, Level: w.Setting.Level, Run: w.Job.Run, OffsetsAt: w.slot.from, Skip: w.Skip}
+	batch.IDs = make([]uint64, len(w.Outcomes))
+	for i := range batch.IDs {
+		batch.IDs[i] = w.Range.First + uint64(i)
+	}
+	_, err := w.pool.Judge(inTime, batch, w.Outcomes)
+	return cmp.Or(err, ctx.Err())
+}
+
+func (w *work) write(ctx context.Context) error {
+	durable := w.writer.Write(w.Parcel)
+	w.freeSlot()
+	select {
+	case err := <-durable:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// record counts and logs an attempt that has ended.
+func (w *work) record(err error) {
+	switch {
+	case w.Result.Ending == wire.Durable:
+		w.count()
+	case !errors.Is(err, context.Canceled) && !errors.Is(err, fetch.ErrReleased) && !errors.Is(err, fetch.ErrSourceLost) &&
+		!errors.Is(err, fetch.ErrDeposed) && w.Result.Ending != wire.TooLarge:
+		w.Log.Error("dropped a slice", "ids", w.Range, "error", err)
+	}
+	if w.Log.Enabled(context.Background(), slog.LevelDebug) {
+		w.Log.Debug("slice", "first", w.Range.First, "events", w.Range.Len(), "durable", w.Result.Ending == wire.Durable, "age_ms", w.Age.Milliseconds(),
+			"fetch_ms", w.took[wire.Fetching].Milliseconds(), "judge_ms", w.took[wire.Judging].Milliseconds(), "write_ms", w.took[wire.Writing].Milliseconds(),
+			"slowest", w.Job.Slowest, "waited_ms", w.Job.Waited.Milliseconds(), "level", w.Setting.Level, "early", w.Setting.Early,
+			"bytes", w.Job.Bytes, "unjudged", w.Result.Unjudged, "given_up", w.Dead)
+	}
+}
+
+func (w *work) count() {
+	tally.StageOne(w.Metrics, w.menu, &w.Parcel.Sheet)
+	if w.built == nil {
+		if !w.Dead {
+			w.Log.Error("an event is too large to build, and is dead time", "id", w.Range.First, "bytes", w.Job.Bytes)
+		}
+		return
+	}
+	w.built.faults.report(w.Metrics)
+	w.events.Add(int64(w.Range.Len()))
+	w.bytes.Add(int64(w.Job.Bytes))
+	w.parked.Add(int64(len(w.Parcel.Events)))
+	w.unjudged.Add(int64(w.Result.Unjudged))
+	for stage, took := range w.took {
+		w.stageUs[stage].Record(took.Microseconds(), 1)
+	}
+}

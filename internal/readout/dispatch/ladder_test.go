@@ -1,0 +1,161 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+const s = time.Second
+
+func (m *model) String() string {
+	return fmt.Sprintf("built %.1f s, dead %.2f in %d ranges, early %.1f, dropped %.1f, unjudged %.1f, spilled %.1f, overflow %v, fill %.2f (peak %.2f), %+v",
+		m.built, m.dead, len(m.deadRanges), m.early, m.dropped, m.unjudged, float64(m.spilled.Len())/modelRate, m.overflow, m.fill, m.peakFill, m.Ladder())
+}
+
+// shrunk takes 3 s of beam with ample farm, and then 40 s with the given one.
+func shrunk(builders, levels int, farm, spill float64) *model {
+	m := newModel(builders, levels, 2, spill)
+	m.run(3 * s)
+	m.farm = farm
+	m.run(40 * s)
+	return m
+}
+
+func (m *model) recovers(t *testing.T) {
+	t.Helper()
+	m.farm, m.readout = 2, 100
+	m.run(s)
+	dead := m.dead + float64(m.givenUp.Len())/modelRate
+	if m.run(2 * s); m.Ladder() != (Rung{}) || m.dead > dead+1e-6 {
+		t.Errorf("3 s after the overload, with %.2f s dead after the first: %v", dead, m)
+	}
+}
+
+func TestAShortFarmShedsWhatItMustAndLosesNothing(t *testing.T) {
+	for _, farm := range []float64{0.95, 0.5, 0.3, 0.2, 0.14} {
+		for _, spill := range []float64{0, 0.17, 3} {
+			m := shrunk(2, len(charmPrescales), farm, spill)
+			t.Logf("farm %v, spill %v: %v", farm, spill, m)
+			// The low-priority line gets what the first step leaves of the farm.
+			if needed := 40 * max(0, 1-(farm-0.12)/0.2); m.dead > 0 || m.overflow || m.dropped > needed+2 {
+				t.Errorf("farm %v, spill %v s: %.1f s had to be dropped; %v", farm, spill, needed, m)
+			}
+			m.recovers(t)
+		}
+	}
+}
+
+func TestNothingIsShedWhileTheSpillLasts(t *testing.T) {
+	if m := shrunk(2, len(charmPrescales), 0.5, 100); m.early+m.dead > 0 || m.overflow {
+		t.Error(m)
+	}
+}
+
+func TestAFarmThatWasAwayShedsNothingToCatchUp(t *testing.T) {
+	for away, spill := range map[time.Duration]float64{1300 * ms: 0, 3500 * ms: 3} {
+		m := newModel(4, len(charmPrescales), 1.3, spill)
+		m.run(3 * s)
+		m.farm = 0
+		m.run(away)
+		m.farm = 1.3
+		if m.run(20 * s); m.early+m.dead > 0 || m.overflow || m.built < m.now.Seconds()-0.1 {
+			t.Errorf("away for %v: %v", away, m)
+		}
+	}
+}
+
+func TestAnOutageCostsOnlyWhatMemoryCannotHold(t *testing.T) {
+	m := newModel(4, 0, 2, 0)
+	m.run(3 * s)
+	m.farm = 0
+	m.run(2500 * ms)
+	m.farm = 2
+	if m.run(5 * s); m.dead > 0.9 || m.overflow || m.built+m.dead < m.now.Seconds()-0.1 {
+		t.Error(m)
+	}
+}
+
+func TestPastTheLadderTheLossIsTheShortfall(t *testing.T) {
+	for _, speed := range []float64{0.91, 0.77, 0.5} {
+		for name, c := range map[string]struct{ farm, readout, spill, disk float64 }{
+			"farm, no spill": {speed, 100, 0, 100}, "farm, small spill": {speed, 100, 0.17, 100}, "farm, slow disk": {speed, 100, 100, 0.05},
+			"readout, small spill": {3, speed, 0.17, 100}, "readout, large spill": {3, speed, 3, 100}, "readout, slow disk": {3, speed, 100, 0.05},
+		} {
+			t.Run(fmt.Sprint(name, " at ", speed), func(t *testing.T) {
+				t.Parallel()
+				m := newModel(24, 0, 3, c.spill)
+				if c.farm < 1 {
+					m = newModel(2, 0, 3, c.spill)
+				}
+				m.run(3 * s)
+				m.farm, m.readout, m.disk = c.farm, c.readout, c.disk
+				m.run(40 * s)
+				m.recovers(t)
+				if t.Log(m); m.dead > 40*(1-speed+0.05) || m.overflow || len(m.deadRanges) > 40*20 {
+					t.Error("more was lost than the shortfall, or not in whole slices")
+				}
+			})
+		}
+	}
+}
+
+func TestAFarmShortOfStageOneParksUpToHalfTheBufferBeforeItSheds(t *testing.T) {
+	m := newModel(2, len(charmPrescales), 2, 0)
+	m.judging, m.fillIn = 0.9, 0.005
+	m.run(3 * s)
+	m.farm = 0.8
+	if m.run(8 * s); m.unjudged == 0 || m.early > 0 || m.memory.age > m.timing.Park*5/4 {
+		t.Errorf("with room in the buffer: %v", m)
+	}
+	for m.early == 0 && m.now < 60*s {
+		m.run(10 * ms)
+	}
+	if m.fill < ParkAllBelow || m.fill > ShedAbove || m.dead > 0 {
+		t.Errorf("at the first shedding: %v", m)
+	}
+}
+
+func TestAStragglerMayBeParkedInABufferThatIsOverHalfFull(t *testing.T) {
+	for fill, parks := range map[float64]bool{0.3: true, 0.7: true, 0.9: false} {
+		m := newModel(2, len(charmPrescales), 2, 0)
+		m.fill = fill
+		for m.run(3 * s); len(m.jobs) == 0; {
+			m.run(ms)
+		}
+		if got := m.jobs[0].ParkAfter; (got >= leastJudging) != parks || !parks && got != 0 {
+			t.Errorf("with the buffer %v full, stage one has %v", fill, got)
+		}
+	}
+}
+
+func TestTheBuffersLevelRisesInTimeAndFallsToZero(t *testing.T) {
+	m := newModel(2, len(charmPrescales), 2, 0)
+	m.fillIn = 0.025
+	for m.now < 60*s {
+		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= ShedAbove || m.Ladder().Cause != BufferFull) {
+			t.Fatalf("the level rose without cause: %v", m)
+		}
+	}
+	m.fillOut = 0.05
+	if m.run(30 * s); m.peakFill > 0.86 || m.Ladder().Level != 0 || m.early > 0 {
+		t.Error(m)
+	}
+}
+
+// Stage two keeps up once 45% of the low-priority stream is dropped.
+func TestTheBuffersLevelRisesNoFurtherThanNeeded(t *testing.T) {
+	m := newModel(1, len(charmPrescales), 2, 0)
+	m.fillIn, m.fillOut = 0.025, 0.016
+	if m.run(600 * s); m.peakFill > 0.70 || m.dropped > 0.45*600 {
+		t.Error(m)
+	}
+}
+
+func TestAFullButSteadyBufferShedsNothing(t *testing.T) {
+	m := newModel(2, len(charmPrescales), 2, 0)
+	m.fill = 0.9
+	if m.run(10 * s); m.dropped > 0 {
+		t.Error(m)
+	}
+}
