@@ -30,6 +30,7 @@ type sender struct {
 	*readout
 	socket  *link.Socket
 	scratch hold.Scratch
+	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
 	frame   []byte
 	vectors [][]byte
@@ -58,7 +59,7 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 }
 
 func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
-	if g.Range.Empty() {
+	if len(g.Events) == 0 {
 		bytes := min(g.MaxBytes, len(padding))
 		return s.send(&wire.Piece{Answer: wire.NotYet, Bytes: bytes}, [][]byte{padding[:bytes]}, false)
 	}
@@ -67,13 +68,13 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 	}
 	refusal, err := wire.Piece{Answer: wire.NotYet}, error(nil)
 	s.intake.with(g.Run, func(h *hold.Hold) {
-		if !s.await(h, g.Range.End) || !s.duty.state.Load().Serves(g.Run, g.Range) {
+		if !s.await(h, g.Events.Span().End) || !s.duty.state.Load().Serves(g.Run, g.Events.Span()) {
 			return
 		}
 		refusal.Answer = wire.Sent
-		err = h.Read(ctx, g.Range, &s.scratch, func(index []uint32, data [][]byte) error { return s.sendRecords(g, index, data) })
+		err = s.read(ctx, h, g)
 		if errors.Is(err, hold.ErrReleased) {
-			refusal, err = wire.Piece{Answer: wire.Released, Released: h.Released()}, nil
+			refusal, err = wire.Piece{Answer: wire.Released, Gone: h.Released()}, nil
 		} else if errors.Is(err, hold.ErrClosed) {
 			refusal.Answer, err = wire.NotYet, nil
 		}
@@ -85,6 +86,26 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 		refusal = wire.Piece{Answer: wire.Deposed}
 	}
 	return s.send(&refusal, nil, false)
+}
+
+// read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.
+func (s *sender) read(ctx context.Context, h *hold.Hold, g *wire.Grant) error {
+	if len(g.Events) == 1 && g.Boards == 0 {
+		return h.Read(ctx, g.Events[0], &s.scratch, func(index []uint32, data [][]byte) error {
+			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
+		})
+	}
+	p := &s.partial
+	p.index, p.data = p.index[:0], p.data[:0]
+	for _, r := range g.Events {
+		if err := h.Read(ctx, r, &s.scratch, func(index []uint32, data [][]byte) error { p.add(g, index, data); return nil }); err != nil {
+			return err
+		}
+		if g.MaxBytes > 0 && len(p.data) >= g.MaxBytes {
+			break
+		}
+	}
+	return s.sendRecords(g, p.index, [][]byte{p.data}, false)
 }
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
@@ -113,7 +134,7 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 	}
 }
 
-func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error {
+func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {
 	piece := wire.Piece{LostPackets: s.socket.Path().Lost}
 	piece.Index, piece.Bytes = within(index, g.MaxBytes)
 	data = firstBytes(data, piece.Bytes)
@@ -126,7 +147,7 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte) error
 	}
 	// Lent pages that are released or spilled in flight may arrive overwritten. They
 	// then fail their checks and are asked for again with a hash, which is never lent.
-	return s.send(&piece, data, piece.Bytes >= leastLentBytes && !g.Vouch && !s.scratch.FromDisk())
+	return s.send(&piece, data, piece.Bytes >= leastLentBytes && !g.Vouch && lendable)
 }
 
 // within is the leading records that fit in maxBytes, at least one, and their size.

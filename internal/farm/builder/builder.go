@@ -81,7 +81,7 @@ func (b *Builder) Retire(retired bool) { b.retired.Store(retired) }
 // Run builds until ctx ends, and then stops the builder's processes.
 func (b *Builder) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
-	next := 0
+	next := b.readouts[0]
 	pace.Repeat(ctx, b.limits.Timing.Gather, func(ctx context.Context) { next = b.workFor(ctx, next, &attempts) })
 	b.writer.Close()
 	attempts.Wait()

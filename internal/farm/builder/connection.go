@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // connection puts a Session on a socket.
@@ -25,10 +26,10 @@ type connection struct {
 }
 
 // workFor serves the dispatcher at the given readout, and returns the readout to try next.
-func (b *Builder) workFor(ctx context.Context, readout int, attempts *sync.WaitGroup) int {
-	next := (readout + 1) % len(b.readouts)
+func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync.WaitGroup) site.Node {
+	next := b.fetcher.Address((readout.Index + 1) % len(b.readouts))
 	hello := wire.Hello{Purpose: wire.ForSlices, SliceBytes: b.limits.SliceBytes}
-	conn, err := wire.Dial(ctx, b.Node, b.readouts[readout], b.Credentials.DataKey, hello)
+	conn, err := wire.Dial(ctx, b.Node, readout, b.Credentials.DataKey, hello)
 	if err != nil {
 		return next
 	}
@@ -48,7 +49,7 @@ func (b *Builder) workFor(ctx context.Context, readout int, attempts *sync.WaitG
 			return next
 		}
 		if kind == wire.KindRedirect {
-			if err := json.Unmarshal(body, &readout); err != nil || readout < 0 || readout >= len(b.readouts) {
+			if err := json.Unmarshal(body, &readout); err != nil || readout.Index < 0 {
 				return next
 			}
 			return readout
@@ -75,8 +76,8 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 	switch kind {
 	case wire.KindPing:
 		return nil
-	case wire.KindPlan:
-		s, err := c.prepare(ctx, body, c.setup)
+	case wire.KindSetup:
+		s, err := c.prepare(ctx, body)
 		c.locked(func(now time.Duration) {
 			c.setup = s
 			c.session.Report(now)
@@ -103,14 +104,11 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 }
 
 func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.Assign, attempts *sync.WaitGroup) {
-	if c.setup != nil {
-		c.setup.stamp(&assign)
-	}
 	if c.setup == nil || c.setup.menus[assign.Setting.Menu] == nil {
 		c.session.Report(now, wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped})
 		return
 	}
-	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menu: c.setup.menus[assign.Setting.Menu]}
+	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.readouts), menu: c.setup.menus[assign.Setting.Menu]}
 	building, cancel := context.WithCancel(ctx)
 	c.cancels[assign.Attempt] = cancel
 	c.session.Open(now, w.Attempt)

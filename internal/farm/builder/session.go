@@ -10,8 +10,8 @@ import (
 
 const (
 	// A dispatcher that has been quiet for pingAfter is asked for a sign of life, and left after leaveAfter.
-	pingAfter  = time.Second
-	leaveAfter = 2500 * time.Millisecond
+	pingAfter  = 250 * time.Millisecond
+	leaveAfter = 750 * time.Millisecond
 	// maxWriting bounds the parcels that wait for their stores.
 	maxWriting = 256
 )

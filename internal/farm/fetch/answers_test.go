@@ -63,7 +63,7 @@ func fetchFrom(t *testing.T, answers ...answer) (*Job, error) {
 	sc := scenario.Default()
 	sc.Detector.Boards = 1
 	readout := site.Node{Role: site.Readout, Host: "127.0.0.1", Port: l.Addr().(*net.TCPAddr).Port, Boards: 1}
-	f := New(node.Env{Site: &site.Site{Nodes: []site.Node{readout}, Scenario: sc}, Credentials: &credentials.Set{DataKey: key}, Log: slog.Default()})
+	f := New(node.Env{Site: &site.Site{Nodes: []site.Node{readout}, Config: site.ConfigOf(sc)}, Credentials: &credentials.Set{DataKey: key}, Log: slog.Default()})
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup

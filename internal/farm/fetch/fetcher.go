@@ -49,7 +49,7 @@ func New(env node.Env) *Fetcher {
 		windowBytes: env.Metrics.Gauge("window_bytes"), pieces: env.Metrics.Counter("pieces"), lossy: env.Metrics.Counter("lossy_pieces"),
 	}
 	for _, n := range env.Site.Of(site.Readout) {
-		f.sources = append(f.sources, &source{Node: n, eventBytes: env.Site.RecordBytes(n)})
+		f.sources = append(f.sources, &source{Node: n, address: n, eventBytes: env.Site.RecordBytes(n)})
 	}
 	f.turn = rand.N(len(f.sources))
 	return f

@@ -75,8 +75,9 @@ type rig struct {
 func startRig(t *testing.T, readouts int, busy ids.Range, tamper func(*exchange)) *rig {
 	t.Helper()
 	r := &rig{t: t, tamper: tamper, busy: busy}
-	s := &site.Site{Scenario: scenario.Default()}
-	s.Scenario.Detector = scenario.Detector{Boards: readouts * boardsEach, EventBytes: readouts * boardsEach * fragmentBytes}
+	sc := scenario.Default()
+	sc.Detector = scenario.Detector{Boards: readouts * boardsEach, EventBytes: readouts * boardsEach * fragmentBytes}
+	s := &site.Site{Config: site.ConfigOf(sc)}
 	key := bytes.Repeat([]byte{1}, 32)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

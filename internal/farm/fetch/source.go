@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type source struct {
 	spare   []byte
 
 	// The fetcher's lock guards the rest.
+	address    site.Node    // Node, or the spare that stands in for it
 	conn       *link.Socket // nil while there is none
 	granted    []Request    // in the order of their answers
 	owingSince time.Time
@@ -70,6 +72,29 @@ func (f *Fetcher) flush(s *source) {
 	}
 }
 
+// Address is where a readout is now.
+func (f *Fetcher) Address(readout int) site.Node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.sources[readout].address
+}
+
+// Move takes the list of the readouts that are not where the site file has them.
+func (f *Fetcher) Move(moved []site.Node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range f.sources {
+		address := s.Node
+		if i := slices.IndexFunc(moved, func(n site.Node) bool { return n.Index == s.Index }); i >= 0 {
+			address = moved[i]
+		}
+		if address.DataAddr() != s.address.DataAddr() && s.conn != nil {
+			_ = s.conn.Close()
+		}
+		s.address = address
+	}
+}
+
 // keepConnected dials s again whenever its connection fails, less often the more readouts there are.
 func (f *Fetcher) keepConnected(ctx context.Context, s *source) {
 	const least = 20 * time.Millisecond
@@ -89,7 +114,8 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	f.dialing <- struct{}{}
-	conn, err := wire.Dial(ctx, f.env.Node, s.Node, f.env.Credentials.DataKey, wire.Hello{Purpose: wire.ForGrants})
+	address := f.Address(s.Index)
+	conn, err := wire.Dial(ctx, f.env.Node, address, f.env.Credentials.DataKey, wire.Hello{Purpose: wire.ForGrants})
 	<-f.dialing
 	if err != nil {
 		return false
@@ -101,7 +127,11 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 		return false
 	}
 	s.exercised = true
-	f.change(func() { s.conn, s.told = conn, wire.ReleaseID{} })
+	f.change(func() {
+		if s.conn, s.told = conn, (wire.ReleaseID{}); s.address != address {
+			_ = conn.Close()
+		}
+	})
 	for err == nil {
 		err = r.receive()
 	}

@@ -153,7 +153,7 @@ func (w *work) write() {
 			w.seen[what]++
 		}
 	}
-	w.checker.built(p)
+	w.checker.built(p, w.Job.Term)
 	w.writer.write(p, func() { w.next(nil) })
 }
 

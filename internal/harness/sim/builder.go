@@ -7,7 +7,6 @@ import (
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/plan"
 )
 
 // farmNode is a farm node's process.
@@ -31,7 +30,6 @@ type connection struct {
 	link          *link // the other end, to which messages are addressed
 	session       *builder.Session
 	setup         *wire.Setup
-	plan          *plan.Plan
 	works         []*work
 }
 
@@ -97,12 +95,7 @@ func (c *connection) able() bool {
 	return c.setup != nil
 }
 
-func (c *connection) adopt(p *plan.Plan) {
-	setup := &wire.Setup{Session: uint64(p.Stamp.Term), Run: p.Run.Number, Stores: p.Stores}
-	for _, a := range p.Absent {
-		setup.Skipped = append(setup.Skipped, a.Readout)
-	}
-	c.plan = p
+func (c *connection) adopt(setup *wire.Setup) {
 	c.next, c.setup = c.readout, setup
 	c.writer.setStores(setup.Stores)
 	c.session.Heard(c.now)
@@ -112,8 +105,6 @@ func (c *connection) adopt(p *plan.Plan) {
 func (c *connection) obey(assign wire.Assign, cancel bool) {
 	c.session.Heard(c.now)
 	if !cancel {
-		setting := c.plan.SettingOf(assign.Block)
-		assign.Setting, assign.Skip = parcel.Setting{Menu: setting.Menu, Level: setting.Level}, c.setup.Skipped
 		c.begin(assign)
 	} else if i := slices.IndexFunc(c.works, func(w *work) bool { return w.Assign.Attempt == assign.Attempt }); i >= 0 {
 		c.works[i].cancel()

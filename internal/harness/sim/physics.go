@@ -25,9 +25,13 @@ func appendFragment(dst []byte, board int, run uint32, id uint64) []byte {
 	return event.AppendFragment(dst, uint16(board), run, id, 0, payload[:])
 }
 
+func hashOf(run uint32, id uint64, menu string) uint64 {
+	return rand.NewPCG(id, uint64(run)<<8|uint64(menu[0])).Uint64()
+}
+
 // decision is an event's one right outcome under a menu and level.
 func decision(run uint32, id uint64, menu string, level int) parcel.Outcome {
-	hash := rand.NewPCG(id, uint64(run)<<8|uint64(menu[0])).Uint64()
+	hash := hashOf(run, id, menu)
 	switch kind := hash % 8; {
 	case kind == 0:
 		return parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(1), Fired: parcel.SetOfWord(1), Streams: parcel.SetOfWord(1)}
@@ -41,9 +45,18 @@ func decision(run uint32, id uint64, menu string, level int) parcel.Outcome {
 	return parcel.Outcome{Reason: parcel.Stage1}
 }
 
-func stageOne(run uint32, id uint64, menu string, level int) parcel.Outcome {
-	full := decision(run, id, menu, level)
-	if full.Reason == parcel.Saved || full.Reason == parcel.Stage2 {
+// examinesLow reports whether the low-priority line runs.
+func examinesLow(run uint32, id uint64, s parcel.Setting) bool {
+	return !s.Early || hashOf(run, id, s.Menu)>>8%(1<<s.Level) == 0
+}
+
+// stageOne leaves Unjudged what it cannot reject on a part of the event.
+func stageOne(run uint32, id uint64, s parcel.Setting, partly bool) parcel.Outcome {
+	full := decision(run, id, s.Menu, s.Level)
+	switch kept := full.Reason == parcel.Saved || full.Reason == parcel.Stage2; {
+	case partly && (kept || hashOf(run, id, s.Menu)%8 == 3):
+		return parcel.Outcome{}
+	case kept:
 		return parcel.Outcome{Reason: parcel.Parked, Passed: full.Passed}
 	}
 	return full

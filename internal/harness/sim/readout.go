@@ -39,7 +39,7 @@ type link struct {
 	readout *readout
 	socket  *socket
 	builder *dispatch.Builder
-	shift   *shift // the other end, to which messages are addressed
+	far     *connection // the other end, to which messages are addressed
 }
 
 func startReadout(p *process) {
@@ -87,9 +87,9 @@ func (r *readout) act(change func(*succession.Node, time.Time)) {
 		case m.Close:
 			l.socket.hangUp()
 		case m.Setup != nil:
-			l.socket.send(func() { l.shift.adopt(m.Setup) })
+			l.socket.send(func() { l.far.adopt(m.Setup) })
 		default:
-			l.socket.send(func() { l.shift.obey(m.Assign, m.Cancel) })
+			l.socket.send(func() { l.far.obey(m.Assign, m.Cancel) })
 		}
 	}
 	if out.Retried > 0 {
@@ -173,17 +173,17 @@ func (r *readout) reportBlocks() {
 }
 
 // accept takes a builder's connection, or sends it to the dispatcher.
-func (r *readout) accept(far *socket, shift *shift) {
+func (r *readout) accept(far *socket, c *connection) {
 	r.act(func(n *succession.Node, now time.Time) {
-		builder := n.Join(now, shift.node.Name(), shift.sliceBytes)
+		builder := n.Join(now, c.node.Name(), c.limits.SliceBytes)
 		if builder == nil {
 			instead := n.Dispatcher(now)
-			far.send(func() { shift.next = instead })
+			far.send(func() { c.next = instead })
 			far.close()
 			return
 		}
-		shift.link = &link{readout: r, socket: far, builder: builder, shift: shift}
-		r.links[builder] = shift.link
+		c.link = &link{readout: r, socket: far, builder: builder, far: c}
+		r.links[builder] = c.link
 		far.onClosed = func() { r.act(func(n *succession.Node, now time.Time) { n.Leave(now, builder) }) }
 	})
 }
@@ -246,12 +246,16 @@ func (r *readout) answer(g wire.Grant) wire.Piece {
 	case r.state.Over(g.Run):
 		r.seen["deposed grant"]++
 		return wire.Piece{Answer: wire.Deposed}
-	case h == nil || !r.state.Serves(g.Run, g.Range) || h.book.Head.NextID < g.Range.End:
+	case h == nil || !r.state.Serves(g.Run, g.Events.Span()) || h.book.Head.NextID < g.Events.Span().End:
 		return wire.Piece{Answer: wire.NotYet}
-	case h.book.Released.Overlaps(g.Range):
+	case h.book.Released.Overlaps(g.Events.Span()):
 		r.seen["grant of released events"]++
-		return wire.Piece{Answer: wire.Released, Released: h.book.Released.Clone()}
+		return wire.Piece{Answer: wire.Released, Gone: h.book.Released.Clone()}
 	default:
-		return wire.Piece{Answer: wire.Sent, Index: h.index(g.Range)}
+		var piece wire.Piece
+		for _, events := range g.Events {
+			piece.Index = append(piece.Index, h.index(events)...)
+		}
+		return piece
 	}
 }

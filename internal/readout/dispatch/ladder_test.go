@@ -65,13 +65,14 @@ func TestAFarmThatWasAwayShedsNothingToCatchUp(t *testing.T) {
 	}
 }
 
+// A quarter of the memory is the margin within which the readouts hear of dead time, and slices are fetched.
 func TestAnOutageCostsOnlyWhatMemoryCannotHold(t *testing.T) {
 	m := newModel(4, 0, 2, 0)
 	m.run(3 * s)
 	m.farm = 0
 	m.run(2500 * ms)
 	m.farm = 2
-	if m.run(5 * s); m.dead > 0.9 || m.overflow || m.built+m.dead < m.now.Seconds()-0.1 {
+	if m.run(5 * s); m.dead > 0.5+0.5 || m.overflow || m.built+m.dead < m.now.Seconds()-0.1 {
 		t.Error(m)
 	}
 }

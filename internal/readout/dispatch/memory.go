@@ -47,12 +47,15 @@ type memory struct {
 }
 
 // Load takes a readout's word on its buffer, which must come several times in a quarter of Timing.Buffer.
+// It may be repeated. The zero Load stands for one that is silent, or is not waited for.
 func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
 	r := &d.memory.readouts[readout]
-	if now-r.heard > d.timing.Park {
+	if now-r.heard > d.timing.Park || r.Load == (Load{}) {
 		r.since = now
 	}
-	r.Load, r.heard, r.events = l, now, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
+	if r.heard = now; l != r.Load {
+		r.Load, r.events = l, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
+	}
 }
 
 // survey finds the worst of the loads. A readout that has just come back is given time
