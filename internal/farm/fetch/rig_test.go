@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -39,6 +40,15 @@ type exchange struct {
 	midway func() bool
 }
 
+func (e *exchange) events() (all []uint64) {
+	for _, r := range e.grant.Events {
+		for id := r.First; id < r.End; id++ {
+			all = append(all, id)
+		}
+	}
+	return all
+}
+
 // vouch makes data as it now is what the readout holds.
 func (e *exchange) vouch() {
 	if e.grant.Vouch {
@@ -50,7 +60,7 @@ func (e *exchange) vouch() {
 func (e *exchange) damage(id uint64) bool {
 	at := 0
 	for i, entry := range e.piece.Index {
-		if e.grant.Events.Span().First+uint64(i) == id {
+		if e.events()[i] == id {
 			e.data[at+event.HeadBytes] ^= 1
 			return true
 		}
@@ -142,10 +152,10 @@ func (r *rig) serve(readout int, conn net.Conn) {
 }
 
 func (r *rig) answer(e *exchange) {
-	for id := e.grant.Events.Span().First; id < e.grant.Events.Span().End; id++ {
+	for _, id := range e.events() {
 		var record []byte
-		for board := range boardsEach {
-			record = append(record, r.fragment(e.readout*boardsEach+board, id)...)
+		for board := range cmp.Or(e.grant.Boards, boardsEach) {
+			record = append(record, r.fragment(max(e.grant.FirstBoard, e.readout*boardsEach)+board, id)...)
 		}
 		if len(e.data) > 0 && len(e.data)+len(record) > e.grant.MaxBytes {
 			break
