@@ -35,7 +35,7 @@ func newSiteInitCommand(o *options) *cobra.Command {
 		Use:   "init FILE",
 		Short: "Write an example site file or, once it exists, make its credentials",
 		Long: "If FILE does not exist, write an example there for you to edit.\n" +
-			"If it does, make the site's credentials. Existing credentials are never replaced.",
+			"If it does, make the site's credentials. If they exist, renew only the control room's certificate.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[0]
@@ -56,8 +56,13 @@ func newSiteInitCommand(o *options) *cobra.Command {
 			if err := credentials.Create(s.Credentials, hosts...); err != nil {
 				return err
 			}
+			if err := credentials.Renew(s.Credentials, hosts...); errors.Is(err, fs.ErrNotExist) {
+				cmd.PrintErrln("warning: web.pem was not renewed:", err)
+			} else if err != nil {
+				return err
+			}
 			return o.say(cmd, map[string]string{"site": path, "credentials": s.Credentials},
-				"the credentials are in %s; each machine needs %s and, from that folder, authority.pem, node.pem, data.key and board.key", s.Credentials, path)
+				"the credentials are in %s; each machine needs %s and, from that folder, authority.pem, node.pem, data.key and board.key, and control's need web.pem too", s.Credentials, path)
 		},
 	}
 }

@@ -1,5 +1,6 @@
 # A Prometheus configuration for a site. Make its credentials with
 #   kestrel site user prometheus --site site.yaml --out /etc/prometheus/kestrel
+# They last a year. The alarm credentials_expiring asks for new ones a month ahead.
 # For a cluster on loopback, leave out scheme and tls_config.
 global:
   scrape_interval: 5s

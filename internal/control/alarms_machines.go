@@ -11,12 +11,13 @@ import (
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // outsideFor is how long a control node may take to join the quorum.
 const outsideFor = 3 * time.Second
 
-func init() { rules = append(rules, diskAlarms, quorumAlarms, nameAlarms) }
+func init() { rules = append(rules, diskAlarms, quorumAlarms, nameAlarms, certificateAlarms) }
 
 // flagged is the nodes of these roles that have set a gauge, and their heartbeats.
 // Those written off or retired are nobody's concern.
@@ -110,5 +111,23 @@ func nameAlarms(o *observation) {
 	o.blame(names, api.Alarm{
 		Name: "names_unresolved", Severity: api.Warning, Message: "DNS gives no address for some of the site's hosts, as seen from",
 		Action: "Running nodes keep the addresses that they have, but a restarted one needs DNS. Their logs name the hosts.",
+	})
+}
+
+func certificateAlarms(o *observation) {
+	var nodes, due []string
+	for _, role := range site.Roles {
+		for n, p := range o.live(role) {
+			for holder, at := range telemetry.Family(p.last.Metrics.Gauges, "certificate_ends_at") {
+				if at > 0 {
+					nodes, due = append(nodes, n.Name), append(due, holder+" on "+time.Unix(int64(at), 0).UTC().Format(time.DateOnly))
+				}
+			}
+		}
+	}
+	slices.Sort(due)
+	o.blame(slices.Compact(nodes), api.Alarm{
+		Name: "credentials_expiring", Severity: api.Warning, Message: "Certificates end (" + someOf(slices.Compact(due)) + "), as seen from",
+		Action: "Renew a user's with `kestrel site user`, and web.pem with `kestrel site init`. For node.pem, make new credentials between runs.",
 	})
 }

@@ -40,16 +40,20 @@ func TestDiskAlarmsNameTheStore(t *testing.T) {
 	}
 }
 
-func TestQuorumAndNameAlarms(t *testing.T) {
+func TestQuorumNameAndCertificateAlarms(t *testing.T) {
 	for want, gauges := range map[string]levels{
 		"": {"outside_quorum_s": 1, "ledger_bytes": 1 << 30},
-		"warning control_outside_quorum [control-1] Running, but no part of control's quorum: control-1":                  {"outside_quorum_s": 4},
+		"warning control_outside_quorum [control-1] Running, but no part of control's quorum: control-1": {"outside_quorum_s": 4},
+		"warning credentials_expiring [control-1] Certificates end (prometheus on 2033-05-18), as seen from: control-1": {
+			"certificate_ends_at/prometheus": 2e9, "certificate_ends_at/web.pem": 0,
+		},
 		"warning ledger_large [the control nodes] Control's database has 5.0 GiB, and etcd is made for 8.0 GiB":           {"ledger_bytes": 5 << 30},
 		"warning names_unresolved [control-1] DNS gives no address for some of the site's hosts, as seen from: control-1": {"names_unresolved": 1},
 	} {
 		o := observeMachines(site.Control, nil, gauges, nil)
 		quorumAlarms(o)
 		nameAlarms(o)
+		certificateAlarms(o)
 		if got := describeRaised(o); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}

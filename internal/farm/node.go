@@ -20,7 +20,7 @@ import (
 
 // Run is one farm node, until ctx ends.
 func Run(ctx context.Context, env node.Env) error {
-	workers := cmp.Or(env.Node.Workers, runtime.NumCPU())
+	workers := cmp.Or(env.Node.Workers, runtime.GOMAXPROCS(0)) // which heeds a CPU quota
 	fetcher := fetch.New(env)
 	config := storeclient.ForNode(env)
 	config.Admit, config.PieceBytes = fetcher.Admit, fetcher.PieceBytes

@@ -58,12 +58,12 @@ func listen(c Config) (net.Listener, error) {
 	if c.Node.Loopback() {
 		return link.ListenTCP(c.Node.WebAddr())
 	}
-	return link.ListenTLS(c.Node.WebAddr(), c.Credentials.ServerTLS())
+	return link.ListenTLS(c.Node.WebAddr(), c.Credentials.WebTLS())
 }
 
 func serve(ctx context.Context, c Config, listener net.Listener) error {
 	server := &http.Server{
-		Handler:        newHandler(&source{ctx: ctx, ask: c.Status}),
+		Handler:        watchScrapers(c.Credentials, newHandler(&source{ctx: ctx, ask: c.Status})),
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   30 * time.Second,
 		IdleTimeout:    2 * time.Minute,
@@ -130,4 +130,14 @@ func (s *source) serveReady(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	_, _ = fmt.Fprintln(w, "ok")
+}
+
+// watchScrapers has the site warn before a scraper's certificate ends, and all its alerts with it.
+func watchScrapers(own *credentials.Set, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/metrics" {
+			own.Watch(r.TLS)
+		}
+		next.ServeHTTP(w, r)
+	})
 }

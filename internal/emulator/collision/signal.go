@@ -32,13 +32,11 @@ func visible(collision []particles.Particle) []Particle {
 	var seen []Particle
 	for _, p := range collision {
 		momentum := exact.Vector{X: p.Px, Y: p.Py, Z: p.Pz}
-		if momentum.Pt() < trackerPt {
+		if momentum.Pt() < trackerPt || p.Invisible() {
 			continue
 		}
 		species := Hadron
 		switch max(p.PDG, -p.PDG) {
-		case 12, 14, 16, 1000022: // neutrinos and the neutralino
-			continue
 		case 11, 22, 111:
 			species = Electromagnetic
 		case 13:

@@ -31,7 +31,7 @@ type table struct {
 	mark string
 }
 
-func readCSV(text []byte, each func([]Particle) error) error {
+func readCSV(text []byte, each func(collision) error) error {
 	at := csvHeader.FindSubmatchIndex(text)
 	if at == nil {
 		return errors.New("this is not HepMC or LHE text, nor a CSV file whose header has px1, py1, pz1 and Q1 between commas, semicolons or tabs")
@@ -56,7 +56,7 @@ func readCSV(text []byte, each func([]Particle) error) error {
 	}
 }
 
-func (t *table) add(row []string, each func([]Particle) error) error {
+func (t *table) add(row []string, each func(collision) error) error {
 	for i := range row {
 		row[i] = strings.ToLower(strings.TrimSpace(row[i]))
 	}
@@ -72,14 +72,14 @@ func (t *table) add(row []string, each func([]Particle) error) error {
 		return fmt.Errorf("the row has %d fields and the header %d: is a comma both delimiter and decimal mark?", len(row), len(t.names))
 	}
 	t.row = row
-	collision := make([]Particle, len(t.suffixes))
+	particles := make([]Particle, len(t.suffixes))
 	for i, suffix := range t.suffixes {
 		var err error
-		if collision[i], err = t.particle(suffix); err != nil {
+		if particles[i], err = t.particle(suffix); err != nil {
 			return err
 		}
 	}
-	return each(collision)
+	return each(collision{particles, 1})
 }
 
 var momentumColumn = regexp.MustCompile(`^(?:px|py|pz|pt|eta|phi|q|pid)(\d*)$`)

@@ -37,16 +37,20 @@ func eachRecord(text []byte, f func(fields []string) error) error {
 }
 
 // readHepMC3 reads the Asciiv3 format, which go-hep cannot.
-func readHepMC3(text []byte, each func([]Particle) error) error {
-	var collision []Particle
+func readHepMC3(text []byte, each func(collision) error) error {
+	var c collision
 	open, perGeV := false, 1.0
 	return eachRecord(text, func(fields []string) (err error) {
 		switch {
 		case fields[0] == "E" || strings.HasPrefix(fields[0], "HepMC::"):
 			if open {
-				err = each(collision)
+				err = each(c)
 			}
-			collision, open = nil, fields[0] == "E"
+			c, open = collision{weight: 1}, fields[0] == "E"
+		case fields[0] == "W" && open && len(fields) > 1: // before the first event it gives names
+			if weight, err := strconv.ParseFloat(fields[1], 64); err == nil {
+				c.weight = weight
+			}
 		case fields[0] == "U":
 			if len(fields) < 2 || fields[1] != "GEV" && fields[1] != "MEV" {
 				return errors.New("the unit of momentum must be GEV or MEV")
@@ -61,14 +65,14 @@ func readHepMC3(text []byte, each func([]Particle) error) error {
 				return fmt.Errorf("a particle is `P id parent pdg px py pz energy mass status`: %w", err)
 			}
 			if status == finalState {
-				collision = append(collision, Particle{p.PDG, p.Px / perGeV, p.Py / perGeV, p.Pz / perGeV})
+				c.particles = append(c.particles, Particle{p.PDG, p.Px / perGeV, p.Py / perGeV, p.Pz / perGeV})
 			}
 		}
 		return err
 	})
 }
 
-func readHepMC2(text []byte, each func([]Particle) error) error {
+func readHepMC2(text []byte, each func(collision) error) error {
 	// go-hep trusts counts, splits on single spaces, and takes a file that
 	// stops short for a whole one. So it is given only checked, tidy records.
 	var tidy bytes.Buffer
@@ -77,8 +81,9 @@ func readHepMC2(text []byte, each func([]Particle) error) error {
 		if fields[0] == "E" {
 			events++
 		}
-		// It also fails on a space in a weight's name, and names are of no use here.
-		if fields[0] != "N" && (events == 0 || !strings.HasPrefix(fields[0], "HepMC::")) {
+		// It also fails on some forms of the weights' names, parton densities, heavy-ion
+		// and cross-section records, which are of no use here.
+		if !slices.Contains([]string{"N", "F", "H", "C"}, fields[0]) && (events == 0 || !strings.HasPrefix(fields[0], "HepMC::")) {
 			tidy.WriteString(strings.Join(fields, " ") + "\n")
 		}
 		if fields[0] == "E" {
@@ -123,17 +128,20 @@ func checkCounts(fields []string) error {
 	return nil
 }
 
-func finalParticles(e *hepmc.Event) (collision []Particle) {
-	perGeV := 1.0
+func finalParticles(e *hepmc.Event) collision {
+	c, perGeV := collision{weight: 1}, 1.0
+	if len(e.Weights.Slice) > 0 {
+		c.weight = e.Weights.Slice[0]
+	}
 	if e.MomentumUnit == hepmc.MEV {
 		perGeV = 1000
 	}
 	for _, barcode := range slices.Sorted(maps.Keys(e.Particles)) {
 		if p := e.Particles[barcode]; p.Status == finalState {
-			collision = append(collision, Particle{int(p.PdgID), p.Momentum.Px() / perGeV, p.Momentum.Py() / perGeV, p.Momentum.Pz() / perGeV})
+			c.particles = append(c.particles, Particle{int(p.PdgID), p.Momentum.Px() / perGeV, p.Momentum.Py() / perGeV, p.Momentum.Pz() / perGeV})
 		}
 	}
-	return collision
+	return c
 }
 
 // guarded turns the panics that go-hep's decoders have on malformed input into errors.

@@ -5,15 +5,14 @@ package particles
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"os"
 
-	"go-hep.org/x/hep/heppdt"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -24,8 +23,28 @@ type Particle struct {
 	Px, Py, Pz float64
 }
 
-// ChargeSign is -1, 0 or 1.
-func (p Particle) ChargeSign() int { return cmp.Compare(heppdt.PID(p.PDG).Charge(), 0) }
+// collision is one entry of a file. Its weight is 1 if the file gives none.
+type collision struct {
+	particles []Particle
+	weight    float64
+}
+
+// Weights sums up a file's event weights, which the emulator does not apply: a
+// beam has no way to show a collision a negative number of times.
+type Weights struct {
+	Collisions, Negative int
+	Least, Most          float64
+}
+
+func (w *Weights) add(weight float64) {
+	if w.Collisions++; w.Collisions == 1 {
+		w.Least, w.Most = weight, weight
+	}
+	if weight < 0 {
+		w.Negative++
+	}
+	w.Least, w.Most = min(w.Least, weight), max(w.Most, weight)
+}
 
 const (
 	maxTextBytes = 1 << 30
@@ -37,29 +56,34 @@ const (
 )
 
 // ReadFile calls each with the particles of every collision in a file. The
-// format is told from the content, which may be compressed with gzip.
+// format is told from the content, which may be compressed with gzip. It warns of unequal weights.
 func ReadFile(path string, each func([]Particle) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }() // only read
-	if err := Read(file, each); err != nil {
+	w, err := Read(file, each)
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if w.Least != w.Most {
+		slog.Warn("the file's events are weighted, and each is used equally often, so rates and spectra will not be the generator's",
+			"file", path, "collisions", w.Collisions, "negative", w.Negative, "least", w.Least, "most", w.Most)
 	}
 	return nil
 }
 
 // Read is ReadFile for a stream. It is an error if there is no collision.
-func Read(r io.Reader, each func([]Particle) error) error {
+func Read(r io.Reader, each func([]Particle) error) (w Weights, err error) {
 	text, err := readText(r)
 	if err != nil {
-		return err
+		return w, err
 	}
 	read := readCSV
 	switch head := text[:min(len(text), 4096)]; {
 	case len(head) == 0:
-		return errors.New("the file is empty")
+		return w, errors.New("the file is empty")
 	case bytes.Contains(head, []byte("HepMC::Asciiv3")):
 		read = readHepMC3
 	case bytes.Contains(head, []byte("HepMC::")):
@@ -67,20 +91,19 @@ func Read(r io.Reader, each func([]Particle) error) error {
 	case bytes.Contains(head, []byte("<LesHouchesEvents")):
 		read = readLHE
 	}
-	count := 0
-	err = read(text, func(collision []Particle) error {
-		count++
-		for _, p := range collision {
+	err = read(text, func(c collision) error {
+		w.add(c.weight)
+		for _, p := range c.particles {
 			if !(max(math.Abs(p.Px), math.Abs(p.Py), math.Abs(p.Pz)) < maxMomentum) {
-				return fmt.Errorf("collision %d has the impossible momentum (%g, %g, %g) GeV", count, p.Px, p.Py, p.Pz)
+				return fmt.Errorf("collision %d has the impossible momentum (%g, %g, %g) GeV", w.Collisions, p.Px, p.Py, p.Pz)
 			}
 		}
-		return each(collision)
+		return each(c.particles)
 	})
-	if err == nil && count == 0 {
-		return errors.New("the file holds no collisions")
+	if err == nil && w.Collisions == 0 {
+		return w, errors.New("the file holds no collisions")
 	}
-	return err
+	return w, err
 }
 
 // readText returns UTF-8 with a line feed at the end of each line.

@@ -30,7 +30,7 @@ func must[T any](value T, err error) T {
 func fixture(format string) string { return string(must(os.ReadFile("testdata/pair." + format))) }
 
 func readAll(text string) (all []Particle, err error) {
-	err = Read(strings.NewReader(text), func(collision []Particle) error {
+	_, err = Read(strings.NewReader(text), func(collision []Particle) error {
 		all = append(all, collision...)
 		return nil
 	})
@@ -108,9 +108,59 @@ func TestErrorsNameTheCause(t *testing.T) {
 }
 
 func TestChargeSign(t *testing.T) {
-	for code, want := range map[int]int{13: -1, -13: 1, 11: -1, 22: 0, 211: 1, -321: -1, 130: 0, 2212: 1, 2112: 0, 21: 0} {
+	for code, want := range map[int]int{
+		13: -1, -13: 1, 11: -1, 22: 0, 211: 1, -321: -1, 130: 0, 2212: 1, 2112: 0, 21: 0,
+		1000039: 0, 1000012: 0, 9900012: 0, 52: 0, -53: 0, 54: 0, 1000024: 1, -1000024: -1, 1000015: -1, -2000013: 1, 9900041: 1,
+		1000612: 1, 1000993: 0, -1009213: -1, 1000010020: 1, -1000020040: -1, 1000000010: 0, 0: 0, 101: 0,
+	} {
 		if got := (Particle{PDG: code}).ChargeSign(); got != want {
 			t.Errorf("particle %d has charge %d, want %d", code, got, want)
+		}
+	}
+}
+
+func TestEveryCodeHasACharge(t *testing.T) {
+	for _, prefix := range []int{0, 10_000, 1_000_000, 1_090_000, 2_000_000, 4_000_000, 4_110_000, 4_900_000, 9_900_000, 10_000_000, 1_000_020_000} {
+		for code := prefix; code < prefix+10_000; code++ {
+			if a, b := (Particle{PDG: code}).ChargeSign(), (Particle{PDG: -code}).ChargeSign(); a != -b {
+				t.Fatalf("%d has charge %d, and its antiparticle %d", code, a, b)
+			}
+		}
+	}
+}
+
+func TestWhatLeavesUnseen(t *testing.T) {
+	for want, codes := range map[bool][]int{
+		true:  {12, -14, 16, 39, 52, -53, 54, 1000022, 1000039, -1000012, 9900012, 5000039},
+		false: {11, 13, 21, 22, 23, 111, 130, 2112, 1000021, 1000015, 1000024, 1000993, 1000010020},
+	} {
+		for _, code := range codes {
+			if (Particle{PDG: code}).Invisible() != want {
+				t.Errorf("particle %d: invisible should be %v", code, want)
+			}
+		}
+	}
+}
+
+func TestFormsThatGeneratorsWrite(t *testing.T) {
+	for name, c := range map[string]struct{ format, old, new string }{
+		"cards in the header":  {"lhe", "<init>", "<header>\n 0 < ptj & mjj > 5 <event> \xe9 <MGRunCard>\n</header>\n<init>"},
+		"an event in comments": {"lhe", "<event>", "<!-- <event>\n1 --> <event npLO=\" -1 \">"},
+		"text after particles": {"lhe", "</event>", "#aMCatNLO 1 & 2\n<rwgt><wgt id=1> 2 </rwgt>\n</event>"},
+		"Fortran's exponents":  {"lhe", " 45.5", " 0.455D+02"},
+		"HepMC 2.01":           {"hepmc2", "U GEV MM", "H 0 0 0\nF 1 2 0.1 0.2 91 0.5 0.6"},
+	} {
+		wantPair(t, name, strings.Replace(fixture(c.format), c.old, c.new, 1))
+	}
+}
+
+func TestWeightsAreReported(t *testing.T) {
+	for _, c := range []struct{ format, old, new string }{
+		{"lhe", "3 1 1.0", "3 1 -2.5"}, {"hepmc2", "0 1 1.0\n", "0 1 -2.5\n"}, {"hepmc3", "U MEV", "W -2.5 3\nU MEV"},
+	} {
+		got, err := Read(strings.NewReader(strings.Replace(fixture(c.format), c.old, c.new, 1)), func([]Particle) error { return nil })
+		if err != nil || got != (Weights{Collisions: 1, Negative: 1, Least: -2.5, Most: -2.5}) {
+			t.Errorf("%s: %+v, %v", c.format, got, err)
 		}
 	}
 }

@@ -10,9 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"time"
 )
 
 // Role says what the holder of a certificate may do.
@@ -61,6 +64,7 @@ type Set struct {
 	dir         string
 	certificate tls.Certificate
 	authority   *x509.CertPool
+	watched     sync.Map // certificates by name
 }
 
 // Load reads the credentials of a role from dir. It refuses secrets that every
@@ -92,12 +96,14 @@ func load(dir string, role Role) (*Set, error) {
 		return nil, fmt.Errorf("%s holds no certificate", filepath.Join(dir, authorityFile))
 	}
 	path := filepath.Join(dir, role.file())
-	pair, err := readSecret(path)
-	if err != nil {
+	if s.certificate, err = loadPair(path); err != nil {
 		return nil, err
 	}
-	if s.certificate, err = tls.X509KeyPair(pair, pair); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	switch e := expiryOf(path, s.certificate.Leaf, time.Now()); {
+	case time.Now().After(e.At):
+		return nil, fmt.Errorf("%s expired on %s: have new credentials issued", path, e.At.Format(time.DateOnly))
+	case e.Due:
+		slog.Warn("these credentials end soon: have new ones issued", "file", path, "on", e.At.Format(time.DateOnly))
 	}
 	s.Identity = identityOf(s.certificate.Leaf)
 	if role != Node {

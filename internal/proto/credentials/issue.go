@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/util/durable"
@@ -26,7 +27,7 @@ const clusterLife = 20 * 365 * 24 * time.Hour
 var userName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]*$`)
 
 // Create makes a new cluster's credentials in dir: an authority, a certificate for
-// each role, and the two shared keys. webHosts are the names under which browsers
+// each role and for the control room, and the two shared keys. webHosts are the names under which browsers
 // will reach the control room. If dir already has credentials they are kept.
 func Create(dir string, webHosts ...string) error {
 	if _, err := os.Stat(filepath.Join(dir, authorityFile)); err == nil {
@@ -54,7 +55,10 @@ func Create(dir string, webHosts ...string) error {
 		}
 		files[role.file()] = append(certificate, key...)
 	}
-	return writeFolder(dir, files)
+	if err := writeFolder(dir, files); err != nil {
+		return err
+	}
+	return Renew(dir, webHosts...)
 }
 
 // Issue makes the folder out, with all that one named operator or reader needs
@@ -68,15 +72,7 @@ func Issue(dir string, user Identity, life time.Duration, out string) error {
 	case life <= 0:
 		return errors.New("credentials must be valid for some time")
 	}
-	rootPEM, err := os.ReadFile(filepath.Join(dir, authorityFile))
-	if err != nil {
-		return err
-	}
-	rootKey, err := readSecret(filepath.Join(dir, authorityKeyFile))
-	if err != nil {
-		return fmt.Errorf("issuing needs the authority's key: %w", err)
-	}
-	authority, err := tls.X509KeyPair(rootPEM, rootKey)
+	authority, rootPEM, err := loadAuthority(dir)
 	if err != nil {
 		return err
 	}
@@ -94,7 +90,7 @@ func template(id Identity, life time.Duration) *x509.Certificate {
 	}
 	return &x509.Certificate{
 		Subject:               subject,
-		NotBefore:             time.Now().Add(-24 * time.Hour), // for machines whose clocks lag
+		NotBefore:             time.Now().Add(-backdating),
 		NotAfter:              time.Now().Add(life),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -109,7 +105,7 @@ func allowServing(c *x509.Certificate, hosts []string) {
 		if ip := net.ParseIP(host); ip != nil {
 			c.IPAddresses = append(c.IPAddresses, ip)
 		} else {
-			c.DNSNames = append(c.DNSNames, host)
+			c.DNSNames = append(c.DNSNames, strings.TrimSuffix(host, "."))
 		}
 	}
 }
@@ -124,14 +120,19 @@ func sign(c *x509.Certificate, authority *tls.Certificate) (certificate, key []b
 	if authority == nil {
 		authority = &tls.Certificate{Leaf: c, PrivateKey: private}
 	}
-	if certificate, err = x509.CreateCertificate(rand.Reader, c, authority.Leaf, private.Public(), authority.PrivateKey); err != nil {
+	if certificate, err = certify(c, private.Public(), authority); err != nil {
 		return nil, nil, err
 	}
 	if key, err = x509.MarshalPKCS8PrivateKey(private); err != nil {
 		return nil, nil, err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil
+	return certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil
+}
+
+// certify makes the certificate of a public key, in PEM.
+func certify(c *x509.Certificate, public any, authority *tls.Certificate) ([]byte, error) {
+	der, err := x509.CreateCertificate(rand.Reader, c, authority.Leaf, public, authority.PrivateKey)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), err
 }
 
 func newKey() []byte {

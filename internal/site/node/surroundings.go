@@ -1,8 +1,20 @@
 package node
 
-import "valmont.example/kestrel/internal/proto/link"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
 
 // checkSurroundings sets the gauges about what every node relies on and does not own.
 func (e Env) checkSurroundings() {
 	e.Metrics.Gauge("names_unresolved").SetFlag(link.LookupsFailing())
+	for _, expiry := range e.Credentials.Expiries(time.Now()) {
+		var endsAt int64 // or 0, until it is due
+		if expiry.Due {
+			endsAt = expiry.At.Unix()
+		}
+		e.Metrics.Gauge(telemetry.Labelled("certificate_ends_at", expiry.Holder)).Set(float64(endsAt))
+	}
 }
