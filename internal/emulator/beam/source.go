@@ -2,6 +2,7 @@ package beam
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 
 	"valmont.example/kestrel/detector"
@@ -34,6 +35,7 @@ func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
 		return nil, fmt.Errorf("scenario %q: %w", sc.Name, err)
 	}
 	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.Picker(), blanks: blanks, spoiler: newSpoiler(sc)}
+	debug.FreeOSMemory() // the library's payloads, which are as large as their copy in blanks
 	const sample = 1 << 16
 	for id := range uint64(sample) {
 		s.meanBytes += float64(len(blanks.record(s.pick(id)))) / sample

@@ -14,6 +14,9 @@ func modest(name string, cores int, memory uint64) scenario.Scenario {
 	sc := scenario.Default()
 	sc.Name = name
 	sc.Cluster = scenario.Cluster{Readout: max(2, cores/8), Farm: max(3, cores/4), Store: 3, Control: 3, Racks: 3}
+	if memory < 4<<30 { // too little for the full detector's simulated collisions
+		sc.Detector.Boards, sc.Detector.EventBytes = sc.Detector.Boards/10, sc.Detector.EventBytes/10
+	}
 	// The readout buffers take at most a quarter of the memory.
 	fits := float64(memory/4) / float64(sc.Detector.EventBytes) / sc.ReadoutBuffer.Seconds()
 	sc.Rate = float64(max(10, int(min(float64(cores*eventsPerCore), fits))/10*10))

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
 	"strings"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
 
+	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -41,15 +42,21 @@ func checkMemory(s *site.Site, nodes []site.Node, available uint64) error {
 		}
 	}
 	buffers := uint64(eventBytes * sc.PeakRate() * sc.ReadoutBuffer.Seconds())
-	if need := buffers + uint64(len(nodes))*processBytes; need > available {
-		return fmt.Errorf("%w: this machine has %s free and needs %s, of which %s hold %v of beam at %s events/s; lower the rate or readout_buffer",
-			ErrMemory, humanize.IBytes(available), humanize.IBytes(need), humanize.IBytes(buffers), sc.ReadoutBuffer, humanize.Commaf(round(sc.PeakRate())))
+	// The generator has a library of this machine's boards, and the audit one of all.
+	// Each is held twice while it is laid out as fragments.
+	var libraries uint64
+	if eventBytes > 0 {
+		libraries = uint64(2 * (eventBytes + float64(sc.Detector.EventBytes)) * float64(collision.Generated()))
+	}
+	if need := buffers + libraries + uint64(len(nodes))*processBytes; need > available {
+		return fmt.Errorf("%w: this machine has %s free and needs %s, of which %s hold %v of beam at %s events/s and %s the simulated collisions; lower the rate, readout_buffer or event_bytes",
+			ErrMemory, humanize.IBytes(available), humanize.IBytes(need), humanize.IBytes(buffers), sc.ReadoutBuffer, humanize.Commaf(round(sc.PeakRate())), humanize.IBytes(libraries))
 	}
 	return nil
 }
 
-// availableMemory is what the machine has free, or the container's limit if that
-// is less. It is unbounded if neither can be read.
+// availableMemory is what the machine has free, or the limit of this process's
+// control groups if that is less. It is unbounded if neither can be read.
 func availableMemory() uint64 {
 	available := ^uint64(0)
 	if proc, err := procfs.NewDefaultFS(); err == nil {
@@ -57,8 +64,7 @@ func availableMemory() uint64 {
 			available = *info.MemAvailableBytes
 		}
 	}
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // absent, or "max", if there is no limit
-	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+	if limit, err := memlimit.FromCgroup(); err == nil {
 		available = min(available, limit)
 	}
 	return available
