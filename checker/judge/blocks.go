@@ -95,7 +95,7 @@ func (j *judge) checkBlocks() {
 
 func (j *judge) tally(b record.Block) record.Block {
 	t := record.Block{
-		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level,
+		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level, Shares: b.Shares,
 		Events: b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
 	}
 	for _, d := range j.decisionsOn(b.First, b.End()) {
@@ -133,7 +133,7 @@ func withoutZeros(b record.Block) record.Block {
 	return b
 }
 
-// checkBlockHistory checks that a block's IDs and menu never changed, and that closing was final.
+// checkBlockHistory checks that a block's IDs never changed, and that closing was final.
 func (j *judge) checkBlockHistory() {
 	closed := make([]bool, len(j.blocks))
 	for _, p := range j.polls("blocks") {
@@ -143,7 +143,7 @@ func (j *judge) checkBlockHistory() {
 				break
 			}
 			switch final := j.blocks[i]; {
-			case b.Menu != final.Menu || b.Level != final.Level:
+			case b.State != "open" && (b.Menu != final.Menu || b.Level != final.Level):
 				j.broke(OneMenu, "%s shows %+v, which ended as %+v", j.name(p), b, final)
 			case b.First != final.First || b.Last != final.Last,
 				b.State != "open" && !reflect.DeepEqual(b, final),

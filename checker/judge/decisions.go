@@ -27,8 +27,8 @@ func (j *judge) checkDecisions() {
 			j.broke(Decided, "left undecided: %+v", d)
 			continue
 		}
-		if b := j.blocks[d.Block]; d.Menu != b.Menu || d.Level != b.Level {
-			j.broke(OneMenu, "%+v is in a block with menu %s and level %d", d, b.Menu, b.Level)
+		if b := j.blocks[d.Block]; !b.Records(d.First, d.Last, d.Menu, d.Level) {
+			j.broke(OneMenu, "%+v is in a block that does not give it that setting: %+v", d, b)
 		}
 		if isSaved(d) != (d.Reason == "selected") {
 			j.broke(Right, "decision and reason disagree: %+v", d)
@@ -48,14 +48,20 @@ func (j *judge) checkDecisions() {
 
 // checkJudged checks an event that Kestrel took for whole.
 func (j *judge) checkJudged(id uint64, d record.Decision) {
-	if absent := j.Beam.Absent(id); len(absent) > 0 {
+	if absent := j.Beam.Absent(id); len(absent) > 0 && !d.Partly {
 		flaw, _ := j.Beam.Flaw(id)
 		j.broke(Whole, "event %d had flaw %d on boards %v, and got %+v", id, flaw, absent, d)
 		return
 	}
 	reason, streams := j.menus[d.Menu].Outcome(j.Beam.Energy(id))
+	low := []string{beam.LowStream}
+	if len(d.Unexamined) > 0 && (d.Level == 0 || !slices.Equal(d.Unexamined, low)) || d.Partly && isSaved(d) {
+		j.broke(Prescales, "no declared prescale explains %+v", d)
+	}
+	if len(d.Unexamined) > 0 && slices.Equal(streams, low) {
+		reason, streams = "stage1", nil
+	}
 	if d.Reason == "prescaled" {
-		low := []string{beam.LowStream}
 		if d.Level == 0 || !slices.Equal(streams, low) || !slices.Equal(d.DroppedFrom, low) {
 			j.broke(Prescales, "event %d belongs in %v, and got %+v", id, streams, d)
 		}
@@ -89,7 +95,6 @@ func (j *judge) checkDeadTime(id uint64) {
 func (j *judge) checkIncomplete(id uint64, d record.Decision) {
 	spoiled := j.Beam.Absent(id)
 	var want []int
-	absence := false
 	for _, n := range j.readouts {
 		all, named := boardsOf(n), within(d.MissingBoards, n)
 		e := j.excuse(n, id)
@@ -97,7 +102,6 @@ func (j *judge) checkIncomplete(id uint64, d record.Decision) {
 			if !e.lost {
 				j.blame(Incomplete, e, n, id)
 			}
-			absence = absence || e.absent
 			want = append(want, all...)
 		} else {
 			want = append(want, within(spoiled, n)...)
@@ -106,15 +110,16 @@ func (j *judge) checkIncomplete(id uint64, d record.Decision) {
 	if len(want) == 0 || !slices.Equal(d.MissingBoards, want) {
 		j.broke(Incomplete, "event %d should lack boards %v, and got %+v", id, want, d)
 	}
-	if !d.Quarantined && len(want) < j.Beam.Boards && (!absence || j.wouldKeep(id, d)) {
+	if !d.Quarantined && j.wouldKeep(id, d) {
 		j.broke(Quarantine, "what arrived of event %d (%d GeV, spoiled boards %v) is not kept: %+v", id, j.Beam.Energy(id), spoiled, d)
 	}
 }
 
 // wouldKeep reports whether the menu surely selects what is left of an event.
 func (j *judge) wouldKeep(id uint64, d record.Decision) bool {
-	reason, _ := j.menus[d.Menu].Outcome(j.Beam.Energy(id))
-	return reason == "selected" && d.Level == 0 && !slices.Contains(d.MissingBoards, j.Beam.SignalBoard())
+	reason, streams := j.menus[d.Menu].Outcome(j.Beam.Energy(id))
+	droppable := d.Level > 0 && slices.Equal(streams, []string{beam.LowStream})
+	return reason == "selected" && !droppable && !slices.Contains(d.MissingBoards, j.Beam.SignalBoard())
 }
 
 func boardsOf(n record.Node) (boards []int) {

@@ -114,47 +114,51 @@ func (j *judge) racksDue(p record.Poll) int {
 	return 2
 }
 
-// checkExports wants a file for each closed block, with exactly its saved events, byte for byte.
+// checkExports wants files for each closed block, with exactly its saved events, byte for byte.
 func (j *judge) checkExports() {
 	j.settled("export")
 	for _, p := range j.polls("export") {
-		exported := map[int]bool{}
+		ids := map[int][]uint64{} // by block
 		for _, f := range p.Files {
 			j.Tested["files"]++
-			exported[f.Header.Block] = true
-			j.checkFile(p, f)
+			ids[f.Header.Block] = append(ids[f.Header.Block], j.checkFile(p, f)...)
+		}
+		for block, got := range ids {
+			if want := j.heldIn(block, block, isSaved); !p.Failed && !slices.Equal(slices.Sorted(slices.Values(got)), want) {
+				j.broke(Kept, "%s has %d events in block %d, which are not its %d saved ones", j.name(p), len(got), block, len(want))
+			}
 		}
 		for block, closed := range j.closedBefore(p) {
-			if closed && !p.Failed && block >= p.FirstBlock && block <= p.LastBlock && !exported[block] {
+			if _, exported := ids[block]; closed && !p.Failed && block >= p.FirstBlock && block <= p.LastBlock && !exported {
 				j.broke(Kept, "%s has no file for block %d", j.name(p), block)
 			}
 		}
 	}
 }
 
-func (j *judge) checkFile(p record.Poll, f record.File) {
-	block := f.Header.Block
+// checkFile returns the IDs in the file. A block with several settings has one for each.
+func (j *judge) checkFile(p record.Poll, f record.File) (ids []uint64) {
+	h := f.Header
 	if f.Error != "" {
 		j.broke(Whole, "%s: %s", j.name(p), f.Error)
-		return
+		return nil
 	}
-	if block < 0 || block >= len(j.blocks) || !reflect.DeepEqual(f.Header, j.blocks[block]) {
-		j.broke(Blocks, "%s has a file of %+v, which is no settled block", j.name(p), f.Header)
-		return
-	}
-	var ids []uint64
-	for _, e := range f.Events {
-		ids = append(ids, e.ID)
-	}
-	if want := j.heldIn(block, block, isSaved); !slices.Equal(ids, want) {
-		j.broke(Kept, "%s has %d events in block %d, which are not its %d saved ones in order", j.name(p), len(ids), block, len(want))
-		return
+	if h.Block < 0 || h.Block >= len(j.blocks) || j.blocks[h.Block].Shares == nil && !reflect.DeepEqual(h, j.blocks[h.Block]) {
+		j.broke(Blocks, "%s has a file of %+v, which is no settled block", j.name(p), h)
+		return nil
 	}
 	for _, e := range f.Events {
-		if e.SHA256 != j.Beam.WholeSum(e.ID) {
+		if ids = append(ids, e.ID); e.SHA256 != j.Beam.WholeSum(e.ID) {
 			j.broke(Whole, "%s has other bytes for event %d than were sent", j.name(p), e.ID)
 		}
+		if !j.blocks[h.Block].Records(e.ID, e.ID, h.Menu, h.Level) {
+			j.broke(OneMenu, "%s has event %d in the file of menu %s and level %d", j.name(p), e.ID, h.Menu, h.Level)
+		}
 	}
+	if !slices.IsSorted(ids) {
+		j.broke(Kept, "%s has the events of block %d out of order", j.name(p), h.Block)
+	}
+	return ids
 }
 
 // checkReplays wants no difference ever, and every saved event replayed once the run has settled.

@@ -78,7 +78,7 @@ var doctorings = []struct {
 		p.Events = append(p.Events, p.Events[0])
 	}},
 	{"a block has two menus", OneMenu, func(r *record.Record) { decision(r, settled, "stage1").Menu = r.Menus[1].Version }},
-	{"a block changed its menu", OneMenu, func(r *record.Record) { poll(r, "blocks", during).Blocks[0].Menu = r.Menus[1].Version }},
+	{"a block changed its menu", OneMenu, func(r *record.Record) { poll(r, "blocks", rackDown).Blocks[0].Menu = r.Menus[1].Version }},
 	{"an old menu returns", OneMenu, func(r *record.Record) {
 		blocks := poll(r, "blocks", settled).Blocks
 		blocks[len(blocks)-1].Menu = r.Menus[0].Version
@@ -112,7 +112,11 @@ var doctorings = []struct {
 			r.Sessions[i].Welcome.TakenID = max(r.Sessions[i].Welcome.TakenID, r.Sessions[i].ResumeID)
 		}
 	}},
-	{"nothing is quarantined", Quarantine, func(r *record.Record) { decision(r, settled, "incomplete").Quarantined = false }},
+	{"nothing is quarantined", Quarantine, func(r *record.Record) {
+		for all, i := poll(r, "decisions", settled).Decisions, 0; i < len(all); i++ {
+			all[i].Quarantined = false
+		}
+	}},
 	{"quarantined bytes differ", Quarantine, func(r *record.Record) { poll(r, "quarantine", settled).Events[0].SHA256 = "00" }},
 	{"dead time without cause", DeadTime, func(r *record.Record) {
 		r.Faults, decision(r, settled, "stage1").Decision = nil, "dead_time"

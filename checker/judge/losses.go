@@ -13,7 +13,6 @@ import (
 type loss struct {
 	readout          string
 	first, safe, end uint64
-	absent           bool
 }
 
 // findLosses works out from the record alone where docs/formats/board-protocol.md allows a loss.
@@ -46,7 +45,7 @@ func (j *judge) findLosses() {
 	}
 	for _, f := range j.Faults {
 		if f.Do == record.Absent {
-			j.losses = append(j.losses, loss{readout: f.Nodes[0], safe: j.releasedBy(f.From), end: j.endOfAbsence(f), absent: true})
+			j.losses = append(j.losses, loss{readout: f.Nodes[0], safe: j.releasedBy(f.From), end: j.endOfAbsence(f)})
 		}
 	}
 }
@@ -94,8 +93,8 @@ func (j *judge) endOfAbsence(f record.Fault) uint64 {
 
 // An excuse is what may have happened to one readout's part of an event.
 type excuse struct {
-	lost, absent bool
-	released     bool // the readout went down, but only after the event's release
+	lost     bool
+	released bool // the readout went down, but only after the event's release
 }
 
 func (j *judge) excuse(n record.Node, id uint64) (e excuse) {
@@ -104,7 +103,6 @@ func (j *judge) excuse(n record.Node, id uint64) (e excuse) {
 		if id >= l.first && id < l.end && l.readout == name {
 			e.released = e.released || id < l.safe
 			e.lost = e.lost || id >= l.safe
-			e.absent = e.absent || id >= l.safe && l.absent
 		}
 	}
 	return e

@@ -137,6 +137,26 @@ type Block struct {
 	Incomplete uint64            `json:"incomplete"`
 	Streams    map[string]uint64 `json:"streams"`
 	Prescaled  map[string]uint64 `json:"prescaled"`
+	Shares     []Share           `json:"shares,omitempty"`
+}
+
+// A Share is the IDs that were judged under one setting, in a block that has several.
+type Share struct {
+	Menu  string                         `json:"menu"`
+	Level int                            `json:"prescale_level"`
+	IDs   []struct{ First, Last uint64 } `json:"ids"`
+}
+
+// Records reports whether a closed block gives the IDs from first to last that menu and level.
+func (b Block) Records(first, last uint64, menu string, level int) bool {
+	for _, s := range b.Shares {
+		for _, r := range s.IDs {
+			if r.First <= first && last <= r.Last {
+				return s.Menu == menu && s.Level == level
+			}
+		}
+	}
+	return b.Shares == nil && b.Menu == menu && b.Level == level
 }
 
 // End is the ID after the block's last.
@@ -153,6 +173,8 @@ type Decision struct {
 	Level         int      `json:"prescale_level"`
 	Streams       []string `json:"streams,omitempty"`
 	DroppedFrom   []string `json:"dropped_from,omitempty"`
+	Unexamined    []string `json:"unexamined,omitempty"`
+	Partly        bool     `json:"partly_built,omitempty"`
 	MissingBoards []int    `json:"missing_boards,omitempty"`
 	Quarantined   bool     `json:"quarantined,omitempty"`
 }

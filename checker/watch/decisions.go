@@ -24,7 +24,7 @@ func (j *judge) seeDecisions(b *block, rows []decision) {
 			continue
 		}
 		made = append(made, d)
-		if d.kind() != "dead_time" && (d.Menu != b.line.Menu || d.Level != b.line.Level) {
+		if d.kind() != "dead_time" && b.closed() && !b.line.Records(d.First, d.Last, d.Menu, d.Level) {
 			j.broke("one-menu", "%+v is in %+v", d, b.line)
 		}
 		for id := d.First; id <= d.Last && d.kind() == "saved"; id++ {
@@ -128,10 +128,10 @@ func (j *judge) checkEvent(b *block, e event) {
 			j.broke("kept", "%+v became %+v", was, e)
 		}
 	}
-	if e.Menu != b.line.Menu {
-		j.broke("one-menu", "%+v is in %+v", e, b.line)
-	}
 	d, saved := b.saved[e.ID]
+	if saved && e.Menu != d.Menu {
+		j.broke("one-menu", "%+v has the decision %+v", e, d)
+	}
 	if saved && !slices.Equal(d.Streams, e.Streams) || !saved && b.decided || e.ID < b.line.First || e.ID >= b.line.End() {
 		j.broke("same-ids", "%+v has no such decision in block %d", e, b.line.Block)
 	}

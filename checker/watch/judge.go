@@ -113,8 +113,7 @@ func (j *judge) seeBlocks(p poll) {
 		}
 		b := j.blocks[n]
 		was := b.line
-		if was.First != line.First || was.Last != line.Last || was.Menu != line.Menu || was.Level != line.Level ||
-			b.closed() && !reflect.DeepEqual(was, line) {
+		if was.First != line.First || was.Last != line.Last || b.closed() && !reflect.DeepEqual(was, line) {
 			j.broke("blocks", "%+v became %+v", was, line)
 		}
 		if b.line = line; j.run.Drained && !b.closed() {

@@ -128,7 +128,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"blocks leave a gap", "tiling", func(p []poll) { p[firstBlocks].Blocks[1].First++ }},
 		{"blocks end before the run", "tiling", func(p []poll) { p[lastRun].Runs[0].IDs.End++ }},
 		{"a range changes", "blocks", func(p []poll) { p[firstBlocks].Blocks[1].Last++ }},
-		{"a block's menu changes", "blocks", func(p []poll) { p[firstBlocks].Blocks[1].Menu = "n" }},
+		{"a closed block's menu changes", "blocks", func(p []poll) { p[firstBlocks].Blocks[0].Menu = "n" }},
 		{"completion is undone", "blocks", func(p []poll) { p[lastBlocks].Blocks[0].State = "damaged" }},
 		{"a block vanishes", "blocks", func(p []poll) { p[lastBlocks].Blocks = p[lastBlocks].Blocks[:1] }},
 		{"the run vanishes", "blocks", func(p []poll) { p[lastRun].Runs = nil }},
