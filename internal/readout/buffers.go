@@ -28,7 +28,9 @@ func (b buffers) Progress(run uint32, fromBlock uint64, count int) (p succession
 	return p
 }
 
-func (b buffers) Free(run uint32, released, _ ids.Set) { b.intake.release(run, released) }
+func (b buffers) Free(run uint32, released, givenUp ids.Set) {
+	b.intake.release(run, released, givenUp)
+}
 
 // follow takes the runs that are open, until ctx ends.
 func (r *readout) follow(ctx context.Context) error {

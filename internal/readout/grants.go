@@ -73,9 +73,12 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 		}
 		refusal.Answer = wire.Sent
 		err = s.read(ctx, h, g)
-		if errors.Is(err, hold.ErrReleased) {
+		switch {
+		case errors.Is(err, hold.ErrGivenUp):
+			refusal, err = wire.Piece{Answer: wire.GivenUp, Gone: h.GivenUpWithin(g.Events.Span())}, nil
+		case errors.Is(err, hold.ErrReleased):
 			refusal, err = wire.Piece{Answer: wire.Released, Gone: h.Released()}, nil
-		} else if errors.Is(err, hold.ErrClosed) {
+		case errors.Is(err, hold.ErrClosed):
 			refusal.Answer, err = wire.NotYet, nil
 		}
 	})

@@ -79,8 +79,11 @@ func (in *intake) with(run uint32, use func(*hold.Hold)) {
 	}
 }
 
-func (in *intake) release(run uint32, durable ids.Set) {
-	in.with(run, func(h *hold.Hold) { h.Release(durable) })
+func (in *intake) release(run uint32, durable, givenUp ids.Set) {
+	in.with(run, func(h *hold.Hold) {
+		h.GiveUp(givenUp)
+		h.Release(durable)
+	})
 }
 
 // releaseRiding takes the release on a grant, unless another grant has brought it or a newer one.
@@ -90,11 +93,11 @@ func (in *intake) releaseRiding(g *wire.Grant) error {
 		return nil
 	}
 	in.merged.Store(&wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial})
-	durable, _, err := g.Release.Decode()
+	durable, givenUp, err := g.Release.Decode()
 	if err != nil {
 		return errors.Join(wire.ErrMalformed, err)
 	}
-	in.release(g.Run, durable)
+	in.release(g.Run, durable, givenUp)
 	return nil
 }
 

@@ -2,11 +2,13 @@ package fill
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
@@ -32,22 +34,28 @@ func goodFill(t *testing.T) evidence {
 }
 
 func TestEachExpectationCanFail(t *testing.T) {
-	shed := func(e *evidence, move api.LevelChange) {
+	// shed raises the level in block 10, with the buffer so full throughout, and at its peak.
+	shed := func(e *evidence, fill, peak float64) {
 		e.site.Scenario.Expect.Shed = scenario.Required
-		e.run.Totals.Prescaled = map[string]uint64{"charm": 5}
-		e.moves, e.blocks = []api.LevelChange{move}, []api.Block{{}, {BlockCut: api.BlockCut{Block: 1, Level: 1}}}
+		e.run.Totals.Prescaled, e.run.Block = map[string]uint64{"charm": 5}, time.Second
+		e.blocks = []api.Block{{}, {BlockCut: api.BlockCut{Block: 10, Level: 1}}}
+		seen := e.seen[localHost]
+		seen.Metrics.Gauges = map[string]float64{"buffer_fill_peak": peak}
+		e.seen[localHost] = seen
+		for at := range 30 {
+			e.fills = append(e.fills, fillSample{time.Duration(at) * time.Second, fill})
+		}
 	}
 	incomplete := func(e *evidence, expected uint64) {
 		e.site.Scenario.Expect.Incomplete, e.run.Totals.Incomplete = expected, 10
 		e.audited, e.audit.Totals, e.audit.Spoiled = true, e.run.Totals, 7
 	}
-	rise := api.LevelChange{To: 1, Fill: 0.7, FillPerS: 0.01}
 	for _, c := range []struct {
 		want   string // the only violation, or "" for none
 		change func(*evidence)
 	}{
 		{"", func(*evidence) {}},
-		{"", func(e *evidence) { shed(e, rise) }},
+		{"", func(e *evidence) { shed(e, 0.7, 0.7) }},
 		{"", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 15, 299_985 }},
 		{"1 events have no decision", func(e *evidence) { e.run.Totals.Rejected-- }},
 		{"300001 outcomes", func(e *evidence) { e.run.Totals.Rejected++ }},
@@ -64,10 +72,15 @@ func TestEachExpectationCanFail(t *testing.T) {
 		{"max_drain:", func(e *evidence) { e.site.Scenario.Expect.MaxDrain = time.Second }},
 		{"spill: 1 events", func(e *evidence) { e.run.Totals.Late = 1 }},
 		{"shed: prescales dropped nothing", func(e *evidence) { e.site.Scenario.Expect.Shed = scenario.Required }},
-		{"shed: prescales dropped 5", func(e *evidence) { shed(e, rise); e.site.Scenario.Expect.Shed = scenario.None }},
-		{"50% full", func(e *evidence) { shed(e, api.LevelChange{To: 1, Fill: 0.5, FillPerS: 0.01}) }},
-		{"by -1.00%", func(e *evidence) { shed(e, api.LevelChange{To: 1, Fill: 0.7, FillPerS: -0.01}) }},
-		{"did not order", func(e *evidence) { shed(e, rise); e.moves = nil }},
+		{"shed: prescales dropped 5", func(e *evidence) { shed(e, 0.7, 0.7); e.site.Scenario.Expect.Shed = scenario.None }},
+		{"never passed 55%", func(e *evidence) { shed(e, 0.55, 0.55) }},
+		{"at most 30% full", func(e *evidence) { shed(e, 0.3, 0.7) }},
+		{"", func(e *evidence) { shed(e, 0.3, 0.7); e.fills = slices.Delete(e.fills, 5, 15) }},
+		{"never raised", func(e *evidence) { shed(e, 0.7, 0.7); e.blocks = nil }},
+		{"waited more than 40 ms", func(e *evidence) {
+			shed(e, 0.7, 0.7)
+			e.blocks[1].Shares = []api.Share{{Setting: parcel.Setting{Level: 1, Early: true}}}
+		}},
 		{"menu.stage1_pass:", func(e *evidence) { e.run.Totals.Stage1Passed = 7000 }},
 		{"menu.saved:", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 100, 299_900 }},
 		{"never took effect", func(e *evidence) { e.plan = fault.Plan{{Step: scenario.Step{Do: scenario.SwitchMenu}}} }},

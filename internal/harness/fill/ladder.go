@@ -1,29 +1,61 @@
 package fill
 
-import "slices"
+import (
+	"sort"
+	"time"
+)
 
-// shedAbove is the fill of the buffer below which prescales must not rise. It
-// is not taken from the ledger, which it is there to check.
-const shedAbove = 0.6
+// These are not taken from the dispatcher, which they are there to check.
+const (
+	// shedAbove is the fill of the buffer below which prescales must not rise for its sake.
+	shedAbove = 0.6
+	// They must be down at shedBelow. That leaves room for stores that are fuller than the mean, which is what control gives.
+	shedBelow = 0.45
+	// earlyAbove is the share of the readout buffer that events must have used before prescales act early.
+	earlyAbove = 0.4
+	// A level may lag behind the buffer by levelLag, and control must have answered at least that often.
+	levelLag = 4 * time.Second
+)
 
-// checkPrescales holds each move of the level against the buffer's fill at the
-// time, and each block's level against the moves. That the level is back at 0
-// after the drain has been waited for.
+// fillSample is the buffer's fill as control gave it, at a beam time.
+type fillSample struct {
+	at   time.Duration
+	fill float64
+}
+
+// checkPrescales holds the settings that the blocks record against what the stores and
+// readouts measured. That the level is back at 0 after the drain has been waited for.
 func (e evidence) checkPrescales(f *findings, r *Report) {
-	levels := []int{e.run.Level}
-	for _, move := range e.moves {
-		if move.To > move.From {
-			f.unless(move.Fill > shedAbove && move.FillPerS > 0, "prescales rose to level %d with the buffer %.0f%% full and changing by %+.2f%% a second",
-				move.To, 100*move.Fill, 100*move.FillPerS)
-		}
-		levels = append(levels, move.To)
-	}
+	var early, late bool
 	for _, b := range e.blocks {
-		at := slices.Index(levels, b.Level)
-		if f.unless(at >= 0, "block %d has prescale level %d, which control did not order at that point", b.Block, b.Level); at < 0 {
+		raised := false
+		for _, share := range b.EveryShare() {
+			early, raised = early || share.Early, raised || share.Level > 0 && !share.Early
+		}
+		// Spilled events are judged long after their block, under the setting of that time.
+		if late = late || raised; raised && r.SpilledEvents == 0 {
+			began := time.Duration(b.Block) * e.run.Block
+			most, known := e.mostFill(began-levelLag, began+e.run.Block+e.site.ReadoutBuffer)
+			f.unless(!known || most > shedBelow, "block %d has raised prescales, with the buffer at most %.0f%% full", b.Block, 100*most)
+		}
+	}
+	f.unless(!late || r.BufferPeak > shedAbove || len(r.HostsLost) > 0, "prescales rose, though the buffer never passed %.0f%%", 100*r.BufferPeak)
+	f.unless(!early || r.ResidenceMs.Max > earlyAbove*e.site.ReadoutBuffer.Seconds()*1000,
+		"prescales acted early, though no event waited more than %.0f ms", r.ResidenceMs.Max)
+	f.unless(early || r.PartlyBuilt == 0 || len(e.blocks) == 0, "%d events were partly built, under no setting that allows it", r.PartlyBuilt)
+	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
+}
+
+// mostFill is the buffer's highest fill between two times, if control answered throughout.
+func (e evidence) mostFill(from, to time.Duration) (most float64, known bool) {
+	last := from
+	for _, s := range e.fills[sort.Search(len(e.fills), func(i int) bool { return e.fills[i].at >= from }):] {
+		if s.at-last > levelLag {
 			break
 		}
-		levels = levels[at:]
+		if most, last = max(most, s.fill), s.at; last >= to {
+			return most, true
+		}
 	}
-	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
+	return 0, false
 }

@@ -24,6 +24,7 @@ const scrubPerSegment = 50 * time.Millisecond
 type lead struct {
 	*fill
 	last       api.Status // the newest that control gave
+	fills      []fillSample
 	absent     []site.Node
 	violations []string
 
@@ -117,18 +118,13 @@ func (l *lead) readoutLost(e evidence) bool {
 	return lost
 }
 
-// readLedger fetches the levels and menus of the blocks, and why levels moved.
+// readLedger fetches the blocks, with their settings.
 func (l *lead) readLedger(ctx context.Context, e *evidence) error {
-	history, err := l.control.History(ctx)
-	for _, change := range history {
-		if change.Level != nil && change.Run == l.run.Number {
-			e.moves = append(e.moves, *change.Level)
-		}
-	}
-	return errors.Join(err, l.control.EachBlock(ctx, api.BlockQuery{Run: l.run.Number}, func(b api.Block) error {
+	e.fills = l.fills
+	return l.control.EachBlock(ctx, api.BlockQuery{Run: l.run.Number}, func(b api.Block) error {
 		e.blocks = append(e.blocks, b)
 		return nil
-	}))
+	})
 }
 
 // keep leaves the run's scenario and report beside the nodes' folders, since the

@@ -102,7 +102,7 @@ type evidence struct {
 	plan   fault.Plan
 	run    api.RunInfo
 	blocks []api.Block
-	moves  []api.LevelChange
+	fills  []fillSample
 	hosts  []string
 	seen   map[string]measurements // by host
 

@@ -50,6 +50,7 @@ func (l *lead) await(ctx context.Context, phase string, patience time.Duration, 
 		beamOn, lacking := time.Now().Before(l.beamEnd()), "control does not answer"
 		if err == nil {
 			l.last, lacking = status, missing(status)
+			l.fills = append(l.fills, fillSample{time.Since(l.run.Start), status.Buffer.Fill})
 			if lacking == "" {
 				return true
 			}

@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 
@@ -201,6 +202,15 @@ func (h *holding) release(durable ids.Set) {
 
 func (h *holding) boundaries(from uint64) []uint64 {
 	return slices.Clone(h.book.Boundaries[min(from, uint64(len(h.book.Boundaries))):])
+}
+
+func (h *holding) load() dispatch.Load {
+	l := dispatch.Load{Oldest: h.book.Head.NextID, SpillFill: h.spillFill()}
+	if oldest, waiting := h.book.Oldest(); waiting {
+		l.Oldest, l.Age = oldest.ID, time.Duration(max(0, h.nowNs()-oldest.BeamNs))
+		l.MemoryFill = min(1, float64(h.book.Head.NextID-oldest.ID)/float64(h.memoryEvents))
+	}
+	return l
 }
 
 func (h *holding) spillFill() float64 {

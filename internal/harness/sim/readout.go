@@ -223,13 +223,14 @@ func (r *readout) Progress(run uint32, fromBlock uint64, count int) succession.P
 	return succession.Progress{
 		NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.NextID, Ended: head.Ended,
 		FromBlock: fromBlock, Boundaries: boundaries[:min(count, len(boundaries))], Released: h.book.Released.Clone(),
-		Load: dispatch.Load{SpillFill: h.spillFill()},
+		Load: h.load(),
 	}
 }
 
 // Free is part of succession.Buffers.
-func (r *readout) Free(run uint32, released, _ ids.Set) {
+func (r *readout) Free(run uint32, released, givenUp ids.Set) {
 	if h := r.holdingOf(run); h != nil {
+		h.book.GiveUp(givenUp, h.nowNs())
 		h.release(released)
 	}
 }
@@ -248,6 +249,9 @@ func (r *readout) answer(g wire.Grant) wire.Piece {
 		return wire.Piece{Answer: wire.Deposed}
 	case h == nil || !r.state.Serves(g.Run, g.Events.Span()) || h.book.Head.NextID < g.Events.Span().End:
 		return wire.Piece{Answer: wire.NotYet}
+	case h.book.GivenUp.Overlaps(g.Events.Span()):
+		r.seen["grant of events given up"]++
+		return wire.Piece{Answer: wire.GivenUp, Gone: h.book.GivenUp.Within(g.Events.Span())}
 	case h.book.Released.Overlaps(g.Events.Span()):
 		r.seen["grant of released events"]++
 		return wire.Piece{Answer: wire.Released, Gone: h.book.Released.Clone()}

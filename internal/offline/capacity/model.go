@@ -5,7 +5,6 @@ import (
 	"math"
 	"sort"
 
-	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
@@ -160,7 +159,7 @@ func (m model) addBacklog(p *Plan) {
 	p.BufferBytesPerS = 2 * m.parkedBytes
 	p.SegmentsPerS = max(float64(p.Farm.Nodes)/sealS, m.parkedBytes/float64(placement.SegmentBytes(sealAfter)))
 	p.WaitingSegments = p.SegmentsPerS * lagS
-	p.BufferBytes = p.BufferBytesPerS * (lagS + 3*sealS) / ledger.ShedAbove / float64(p.Store.Nodes)
+	p.BufferBytes = p.BufferBytesPerS * (lagS + 3*sealS) / dispatch.ShedAbove / float64(p.Store.Nodes)
 	if m.Given {
 		p.BufferBytes = float64(m.Scenario.BufferBytes)
 	}
@@ -168,7 +167,7 @@ func (m model) addBacklog(p *Plan) {
 		return
 	}
 	p.FullAfterS = p.BufferBytes * float64(p.Store.Nodes) / p.BufferBytesPerS
-	p.ShedAfterS = ledger.ShedAbove * p.FullAfterS
+	p.ShedAfterS = dispatch.ShedAbove * p.FullAfterS
 	judging := m.rate * m.stage2S / float64(p.Farm.Nodes*m.Farm.Cores)
 	reading := m.parkedBytes / float64(p.Farm.Nodes) / (m.Farm.LinkGbitS * bytesPerGbit)
 	p.DrainS = lagS * max(judging, reading, p.Store.busiest()/2)
