@@ -32,7 +32,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { return s.serve(ctx, listener) })
 	group.Go(func() error { return member.Run(ctx, s.lead) })
 	group.Go(func() error {
-		return web.Serve(ctx, web.Config{Node: env.Node, Credentials: env.Credentials, Log: env.Log, Status: env.Control.Status})
+		return web.Serve(ctx, env.Node, web.Config{Site: env.Site, Credentials: env.Credentials, Control: env.Control, Log: env.Log})
 	})
 	group.Go(func() error {
 		insideAt := time.Now()

@@ -65,6 +65,7 @@ func (l *leader) look() (status api.Status, committed <-chan struct{}) {
 	var inForce api.Menu
 	l.apply(func(book *ledger.Ledger, now time.Time) {
 		status, members = book.Status(now), book.Members()
+		status.Masked = book.Masked()
 		inForce, _ = book.Menu("") // zero if there is none
 	})
 	o := &observation{Status: &status, pulses: l.roster.pulses(members, status.Time)}

@@ -46,6 +46,9 @@ func (l *Ledger) MaskBoards(who string, request api.MaskBoards, boards int, now 
 	return mask, nil
 }
 
+// Masked is the boards that are out of the detector.
+func (l *Ledger) Masked() parcel.Set { return l.head.Masked }
+
 func (l *Ledger) mask() api.Mask {
 	mask := api.Mask{Boards: l.head.Masked}
 	if open := l.openRuns(); len(open) > 0 {

@@ -14,14 +14,12 @@ import (
 const (
 	// window is half of the longest time over which the present share is taken.
 	window = 4 * time.Second
-	// A line is hot at hotFactor times its usual share, if that is hotSigmas from
-	// chance, and at hotShare of all events in any case.
-	hotFactor, hotSigmas, hotShare = 3, 5, 0.1
-	// unlikelyGap is how many mean gaps may go by without a pass: e^-15 is rare
-	// enough for thousands of lines.
-	unlikelyGap = 15
+	// A line is hot at hotFactor times its usual share, and at hotShare of all events in any case.
+	hotFactor, hotShare = 3, 0.1
+	// unlikely is minus the logarithm of a chance that is small enough for thousands of lines.
+	unlikely = 15
 	// A line that has never passed is dead once the average line has passed this many.
-	averageOfDead = 100
+	averageOfDead = 1000
 )
 
 // Meter is not safe for concurrent use. The zero value follows no menu.
@@ -51,7 +49,15 @@ func (g *gaps) add(events, hits int64) {
 	}
 }
 
-func (g gaps) overdue() bool { return g.hits > 0 && g.since > unlikelyGap*g.events/g.hits*(1+3/g.hits) }
+// overdue reports whether the present gap is too long to be chance, whatever the true rate.
+func (g gaps) overdue() bool { return g.hits*math.Log1p(g.since/max(g.events, 1)) > unlikely }
+
+// exceeds reports whether hits are too many to be chance, if each is one with probability p
+// and a miss otherwise. It takes the Chernoff bound.
+func exceeds(hits, misses, p float64) bool {
+	n := hits + misses
+	return hits > n*p && hits*math.Log(hits/(n*p))+misses*math.Log(max(misses, 1)/(n*(1-p))) > unlikely
+}
 
 type line struct {
 	passed, fired counts
@@ -120,11 +126,7 @@ func (m *Meter) Tick(now time.Time, allExamined bool) {
 // risen reports whether the line passes far more than it used to.
 func (l *line) risen(judged float64) bool {
 	before := l.usual.events + l.usual.since
-	if before == 0 {
-		return false
-	}
-	expected := judged * (l.usual.hits + 1) / before
-	return l.passed.sum() > hotFactor*expected+hotSigmas*math.Sqrt(expected)+hotSigmas
+	return before > 0 && exceeds(l.passed.sum(), l.usual.hits, hotFactor*judged/(hotFactor*judged+before))
 }
 
 // Rates gives each line's part of the events a second that are judged and saved.
@@ -140,7 +142,7 @@ func (m *Meter) Rates(judgedPerS, savedPerS float64, allExamined bool) []api.Lin
 		quiet := l.usual
 		quiet.since += judged
 		switch passed := l.passed.sum(); {
-		case l.risen(judged), passed > hotShare*judged+hotSigmas*math.Sqrt(passed):
+		case l.risen(judged), exceeds(passed, judged-passed, hotShare):
 			rates[i].State = api.LineHot
 		case passed > 0 || judged == 0 || !allExamined:
 		case quiet.overdue(), quiet.hits == 0 && m.anyPass.hits > averageOfDead*float64(len(m.names)):
@@ -160,5 +162,5 @@ func (m *Meter) Barren() (stageOne, stageTwo int64) {
 		}
 		return 0
 	}
-	return barren(m.anyPass, unlikelyGap*100), barren(m.anySave, unlikelyGap*300)
+	return barren(m.anyPass, unlikely*100), barren(m.anySave, unlikely*300)
 }

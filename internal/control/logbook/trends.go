@@ -40,11 +40,14 @@ func widen(figures map[string]api.Extent, name string, by api.Extent) {
 // Trends returns the points of the last span, and the time that each covers.
 // Joining points keeps their extremes, so that a short loss shows on a long plot.
 func (b *Logbook) Trends(span time.Duration, now time.Time) (joined []api.TrendPoint, step time.Duration) {
-	step = trendStep * (1 + (span-1)/(mostPoints*trendStep))
 	recent := b.points.where(func(p api.TrendPoint) bool { return now.Sub(p.Time) <= span })
 	if len(b.point.Figures) > 0 {
 		recent = append(recent, b.point)
 	}
+	if len(recent) == 0 {
+		return nil, trendStep
+	}
+	step = trendStep * (1 + max(now.Sub(recent[0].Time)-1, 0)/(mostPoints*trendStep))
 	for _, p := range recent {
 		start, last := p.Time.Truncate(step), len(joined)-1
 		if last < 0 || !joined[last].Time.Equal(start) {

@@ -18,6 +18,7 @@ type Figure struct {
 	Limit  float64 `json:"limit,omitempty"` // the most that it may reach, if there is such a thing
 
 	value   float64
+	write   func(float64) string
 	unknown bool
 }
 
@@ -32,10 +33,11 @@ func Trends(s api.Status) map[string]float64 {
 	return values
 }
 
-// onlyIf leaves out a number that is not current.
-func (f Figure) onlyIf(known bool) Figure {
-	if !known {
-		f.Text, f.unknown = noFigure, true
+// showing fills in the number, or says that there is none that is current.
+func (f Figure) showing(value float64, write func(float64) string, known bool) Figure {
+	f.value, f.write, f.unknown, f.Text = value, write, !known, noFigure
+	if known {
+		f.Text = write(value)
 	}
 	return f
 }
@@ -48,7 +50,7 @@ func flow(s api.Status) []Figure {
 		if !r.Known {
 			detail = ""
 		}
-		return Figure{Key: key, Label: label, Text: Rate(perS), Detail: detail, Tone: Good, value: perS}.onlyIf(r.Known)
+		return Figure{Key: key, Label: label, Detail: detail, Tone: Good}.showing(perS, Rate, r.Known)
 	}
 	cost := func(histogram string) string {
 		return "median " + Span(time.Duration(s.Metrics.Histograms[histogram].Quantile(0.5)).Seconds()) + " an event"
@@ -75,31 +77,29 @@ func health(s api.Status) []Figure {
 	res, taking := s.Residence, s.Rates.Known && s.Rates.Input+s.Rates.Built+s.Rates.DeadTime > 0
 	return []Figure{
 		Figure{
-			Key: "live", Label: "Live time", Text: Percent(s.LiveTime.Now), value: s.LiveTime.Now, Limit: 1, Tone: toneOf("dead_time", "incomplete"),
+			Key: "live", Label: "Live time", Limit: 1, Tone: toneOf("dead_time", "incomplete"),
 			Detail: fmt.Sprintf("%s in this run: %s dead, %s incomplete", Percent(s.LiveTime.Run), Count(s.DeadTimeEvents), Count(s.IncompleteEvents)),
-		}.onlyIf(taking),
+		}.showing(s.LiveTime.Now, Percent, taking),
 		Figure{
-			Key: "residence", Label: "Residence, p99", Text: Span(res.P99 / 1000), value: res.P99, Limit: res.Limit, Tone: toneOf("spilling", "spill_full"),
+			Key: "residence", Label: "Residence, p99", Limit: res.Limit / 1000, Tone: toneOf("spilling", "spill_full"),
 			Detail: fmt.Sprintf("oldest %s, worst %s, limit %s", Span(res.Oldest/1000), Span(res.Max/1000), Span(res.Limit/1000)),
-		}.onlyIf(s.Rates.Known && res.P99 > 0),
+		}.showing(res.P99/1000, Span, s.Rates.Known && res.P99 > 0),
 		Figure{
-			Key: "buffer", Label: "Buffer", Text: fmt.Sprintf("%.1f%%", 100*s.Buffer.Fill), value: s.Buffer.Fill, Limit: 1, Tone: toneOf("buffer_full", "buffer_high"),
-			Detail: fmt.Sprintf("of %s, %s", scaled(float64(s.Buffer.Bytes), "B"), bufferOutlook(s.Buffer)),
-		}.onlyIf(s.Buffer.Bytes > 0),
-		{
-			Key: "backlog", Label: "Oldest open block", Text: Span(s.Backlog.OldestOpenS), value: s.Backlog.OldestOpenS,
-			Tone:   toneOf("block_stalled", "stage2_held", "stage2_stalled", "task_failing"),
+			Key: "buffer", Label: "Buffer", Limit: 1, Tone: toneOf("buffer_full", "buffer_high"),
+			Detail: fmt.Sprintf("of %s, %s", bytes(float64(s.Buffer.Bytes)), bufferOutlook(s.Buffer)),
+		}.showing(s.Buffer.Fill, func(fill float64) string { return fmt.Sprintf("%.1f%%", 100*fill) }, s.Buffer.Bytes > 0),
+		Figure{
+			Key: "backlog", Label: "Oldest open block", Tone: toneOf("block_stalled", "stage2_held", "stage2_stalled", "task_failing"),
 			Detail: fmt.Sprintf("%s open, %s segments to judge", Count(s.Backlog.OpenBlocks), Count(s.Backlog.Segments)),
-		},
+		}.showing(s.Backlog.OldestOpenS, Span, true),
 		Figure{
-			Key: "free", Label: "Free on the stores", Text: scaled(float64(s.Space.FreeBytes), "B"), value: float64(s.Space.FreeBytes),
-			Limit: float64(s.Space.Bytes), Tone: toneOf("store_full", "store_filling"),
-			Detail: fmt.Sprintf("of %s, %s", scaled(float64(s.Space.Bytes), "B"), spaceOutlook(s.Space)),
-		}.onlyIf(s.Space.Bytes > 0),
-		{
-			Key: "short", Label: "Short of two copies", Text: Count(s.Storage.UnderReplicated), value: float64(s.Storage.UnderReplicated),
-			Tone: toneOf("data_destroyed", "data_unreachable", "under_replicated"), Detail: "of " + Count(s.Storage.Segments) + " segments",
-		},
+			Key: "free", Label: "Free on the stores", Limit: float64(s.Space.Bytes), Tone: toneOf("store_full", "store_filling"),
+			Detail: fmt.Sprintf("of %s, %s", bytes(float64(s.Space.Bytes)), spaceOutlook(s.Space)),
+		}.showing(float64(s.Space.FreeBytes), bytes, s.Space.Bytes > 0),
+		Figure{
+			Key: "short", Label: "Short of two copies", Tone: toneOf("data_destroyed", "data_unreachable", "under_replicated"),
+			Detail: "of " + Count(s.Storage.Segments) + " segments",
+		}.showing(float64(s.Storage.UnderReplicated), func(n float64) string { return Count(int(n)) }, true),
 	}
 }
 

@@ -5,59 +5,61 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 
-// Role is the nodes of one role, by rack, so that a rack's failure shows as one.
-type Role struct {
-	Name    site.Role `json:"name"`
-	Summary string    `json:"summary"` // names the nodes that are not up
-	Racks   []Rack    `json:"racks"`
+// Map is the nodes of one role by rack, or the boards by readout, so that a
+// group's failure shows as one.
+type Map struct {
+	Name    string  `json:"name"`
+	Summary string  `json:"summary"` // names the cells that are not up
+	Groups  []Group `json:"groups"`
 }
 
-// Rack is a role's nodes in one rack.
-type Rack struct {
-	Number int    `json:"number"`
-	Nodes  []Node `json:"nodes"`
+// Group is a rack or a readout.
+type Group struct {
+	Name  string `json:"name"`
+	Cells []Cell `json:"cells,omitempty"`
 }
 
-// Node is one cell of the map.
-type Node struct {
+// Cell is a node or a board.
+type Cell struct {
 	Name   string `json:"name"`
-	State  string `json:"state"` // up, unready, full, silent, absent or retired
-	Detail string `json:"detail"`
+	State  string `json:"state"`
+	Detail string `json:"detail,omitempty"`
 }
 
 const namesShown = 6
 
-func roles(nodes []api.NodeStatus) []Role {
-	var list []Role
-	for _, name := range site.Roles {
-		racks, byState := map[int][]Node{}, map[string][]string{}
-		total := 0
+func roles(nodes []api.NodeStatus) (list []Map) {
+	for _, role := range site.Roles {
+		racks, all := map[int][]Cell{}, []Cell{}
 		for _, n := range nodes {
-			if n.Role == name {
+			if n.Role == role {
 				cell := NodeOf(n)
-				racks[n.Rack] = append(racks[n.Rack], cell)
-				byState[cell.State] = append(byState[cell.State], n.Name)
-				total++
+				racks[n.Rack], all = append(racks[n.Rack], cell), append(all, cell)
 			}
 		}
-		role := Role{Name: name, Summary: summary(byState, total), Racks: []Rack{}}
+		m := Map{Name: string(role), Summary: summary(all, "silent", "absent", "full", "unready", "retired"), Groups: []Group{}}
 		for _, number := range slices.Sorted(maps.Keys(racks)) {
-			role.Racks = append(role.Racks, Rack{Number: number, Nodes: racks[number]})
+			m.Groups = append(m.Groups, Group{Name: strconv.Itoa(number), Cells: racks[number]})
 		}
-		list = append(list, role)
+		list = append(list, m)
 	}
 	return list
 }
 
-func summary(byState map[string][]string, total int) string {
-	text := fmt.Sprintf("%s of %s up", Count(len(byState["up"])), Count(total))
-	for _, state := range []string{"silent", "absent", "full", "unready", "retired"} {
+func summary(cells []Cell, states ...string) string {
+	byState := map[string][]string{}
+	for _, cell := range cells {
+		byState[cell.State] = append(byState[cell.State], cell.Name)
+	}
+	text := fmt.Sprintf("%s of %s up", Count(len(byState["up"])), Count(len(cells)))
+	for _, state := range states {
 		names := byState[state]
 		if len(names) > 0 {
 			text += fmt.Sprintf("; %s: %s", state, strings.Join(names[:min(len(names), namesShown)], ", "))
@@ -70,8 +72,8 @@ func summary(byState map[string][]string, total int) string {
 }
 
 // NodeOf describes one node.
-func NodeOf(n api.NodeStatus) Node {
-	cell := Node{Name: n.Name, State: "up", Detail: fmt.Sprintf("%s, rack %d", n.Host, n.Rack)}
+func NodeOf(n api.NodeStatus) Cell {
+	cell := Cell{Name: n.Name, State: "up", Detail: fmt.Sprintf("%s, rack %d", n.Host, n.Rack)}
 	switch {
 	case cmp.Or(n.Standing, api.Present) != api.Present:
 		cell.State = string(n.Standing)

@@ -42,8 +42,8 @@ func (v View) Text() string {
 		row(s.Name, s.Rate, s.Saved, s.DropRate, s.Dropped, s.Unexamined)
 	}
 	row()
-	for _, r := range v.Roles {
-		row(string(r.Name), r.Summary)
+	for _, r := range append([]Map{v.Boards}, v.Roles...) {
+		row(r.Name, r.Summary)
 	}
 	row("leader", v.Leader)
 	_ = table.Flush()

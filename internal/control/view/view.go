@@ -32,7 +32,10 @@ type View struct {
 	Flow    []Figure    `json:"flow"`   // the rate through each stage
 	Health  []Figure    `json:"health"` // the margins
 	Streams []Stream    `json:"streams,omitempty"`
-	Roles   []Role      `json:"roles,omitempty"`
+	Boards  Map         `json:"boards"`
+	Roles   []Map       `json:"roles,omitempty"`
+	// Running is the run that takes beam, or 0.
+	Running uint32 `json:"running"`
 	// Masses is the dimuon mass spectrum of saved events, in MeV.
 	Masses []telemetry.Bin `json:"masses,omitempty"`
 }
@@ -52,7 +55,7 @@ type Stream struct {
 func Of(s api.Status) View {
 	v := View{
 		Banner: BannerOf(s), Run: "No run yet", Menu: "No menu in force", Leader: s.Leader,
-		Flow: flow(s), Health: health(s), Streams: streams(s), Roles: roles(s.Nodes),
+		Flow: flow(s), Health: health(s), Streams: streams(s), Boards: boards(s), Roles: roles(s.Nodes),
 		Masses: s.Metrics.Histograms["dimuon_mass_mev"].Bins(),
 	}
 	for _, a := range s.Alarms {
@@ -62,6 +65,9 @@ func Of(s api.Status) View {
 	if r := s.Run; r != nil {
 		v.Run = fmt.Sprintf("Run %d: %s events, %s of %s blocks complete",
 			r.Number, Count(r.IDs.Len()), Count(r.Complete), Count(r.Blocks))
+		if !r.Ended {
+			v.Running = r.Number
+		}
 	}
 	if s.Menu != "" {
 		v.Menu = fmt.Sprintf("Menu %s (%.12s), prescale level %d of %d", s.MenuName, s.Menu, s.Level, s.MaxLevel)

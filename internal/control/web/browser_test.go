@@ -1,97 +1,90 @@
 package web
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
-	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/harness/browser"
+	"valmont.example/kestrel/internal/proto/credentials"
 )
 
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func openBrowser(t *testing.T, url string) browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1440, 1200),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox)
-	}
-	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopProcess)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	must(t, chromedp.Do(ctx, chromedp.Navigate(url)))
-	return browser{t, ctx}
-}
-
-// await waits until a JavaScript condition holds. With KESTREL_SCREENSHOTS set to a
-// folder, it also saves what the page looks like then.
-func (b browser) await(name, condition string) {
-	b.t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](condition))
-		must(b.t, err)
-		if holds {
-			break
-		}
-		if time.Now().After(deadline) {
-			text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
-			b.t.Fatalf("%s: %s never held on:\n%s", name, condition, text)
-		}
-	}
-	if dir := os.Getenv("KESTREL_SCREENSHOTS"); dir != "" {
-		picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-		must(b.t, err)
-		must(b.t, os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o644))
-	}
-}
-
-func says(id, text string) string {
-	return fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text)
-}
-
-func has(selector string, count int) string {
-	return fmt.Sprintf("document.querySelectorAll(%q).length === %d", selector, count)
-}
+var says, has = browser.Says, browser.Has
 
 func TestPageInABrowser(t *testing.T) {
-	const and = " && "
+	t.Parallel()
 	const greyed = "getComputedStyle(document.querySelector('main')).filter.includes('grayscale')"
-	listener, err := link.ListenTCP("127.0.0.1:0")
-	must(t, err)
+	const fits = "document.documentElement.scrollWidth <= document.documentElement.clientWidth"
 	l := newLeader(production())
-	stop := start(t, l, listener)
-	b := openBrowser(t, "http://"+listener.Addr().String())
+	url, stop := startOwn(t, l, credentials.Reader)
+	b := browser.Open(t, url)
 
-	b.await("live", says("headline", "Taking data")+and+says("flow", "30 MHz")+and+has("#masses rect", 2)+and+"!"+greyed)
-	b.await("map", has("#nodes .node", 2545)+and+has("#nodes .silent", 50)+and+
-		"document.getElementById('nodes').offsetHeight < 500 && document.body.scrollWidth <= innerWidth")
-	b.await("markup", says("menu", markup)+and+says("alarms", markup)+and+says("streams", markup)+and+has("img", 0))
+	b.Await("live", says("headline", "Taking data"), says("flow", "30 MHz"), has("#masses rect", 2), "!"+greyed, has("#others a", 0))
+	b.Await("reader", has("#controls[hidden]", 1), has("#alarms button", 0), "location.hash === ''")
+	b.Await("maps", has("#nodes .cell", 2545), has("#nodes .silent", 50), has("#boards .cell", 480), says("boards", "faulty: 7; masked: 9, 10"),
+		"document.getElementById('nodes').offsetHeight < 500", fits)
+	b.Await("past", says("flow", "20 MHz to 30 MHz"), has("#flow path", 1), says("log", "Lasted 60 min"), says("log", "Run 7"), has("#timeline rect", 3))
+	b.Await("lines", says("line-summary", "4,096 in the menu, 1 hot, 1 dead"), has("#lines .hot:first-child + .dead", 1), says("more-lines", "3,996 more"))
+	b.Await("markup", says("menu", markup), says("alarms", markup), says("streams", markup), says("lines", markup), says("log", markup), has("img", 0))
+	b.Do(chromedp.SendKeys(chromedp.CSS("#line-filter"), "line_1234"), chromedp.SendKeys(chromedp.CSS("#span"), kb.ArrowUp))
+	b.Await("narrowed", has("#lines tr", 1), says("lines", "1.23 kHz"), has("#timeline rect", 2))
+
+	b.Do(chromedp.EmulateViewport(360, 740))
+	b.Await("phone", "innerWidth === 360", fits)
 
 	l.Store(nil)
-	b.await("no-leader", says("headline", "Stale")+and+says("age", "No control leader")+and+greyed)
+	b.Await("no-leader", says("headline", "Stale"), says("detail", "No control leader"), greyed)
 
 	losing := production()
-	losing.Rates.DeadTime, losing.Nodes = 5, losing.Nodes[:3]
-	losing.Alarms = []api.Alarm{{Name: "dead_time", Severity: api.Critical, Losing: true}}
+	losing.Rates.DeadTime, losing.LiveTime.Now, losing.Nodes = 5, 0.8, losing.Nodes[:3]
+	losing.Alarms[0].Losing = true
 	l.Store(&losing)
-	b.await("losing", says("headline", "Data is being lost")+and+has("#nodes .node", 3)+and+"!"+greyed)
+	b.Await("losing", says("headline", "Data is being lost at farm-17: live time 80%"), has("#nodes .cell", 3), "!"+greyed)
 
 	stop()
-	b.await("no-server", says("headline", "Stale")+and+says("age", "does not answer")+and+greyed)
+	b.Await("no-server", says("headline", "Stale"), says("detail", "does not answer"), greyed, has("#others a[href='http://127.0.0.3:11303/']", 1))
+}
+
+func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
+	t.Parallel()
+	l := newLeader(production())
+	url, _ := startOwn(t, l, credentials.Operator)
+	b := browser.Open(t, url)
+	b.Await("operator", has("#alarms button", 1), has("#menus option", 2), has("#stop:enabled", 1), has("#start:disabled", 1))
+	b.Text("window.confirm = (question) => { window.asked = question; return !window.refuse; }")
+	press := func(keys, want string) {
+		t.Helper()
+		b.Do(chromedp.KeyEvent(keys))
+		select {
+		case got := <-l.orders:
+			if got != want {
+				t.Fatalf("control was told %q, and not %q", got, want)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("control was not told %q, with the focus on %s", want, b.Text("document.activeElement.outerHTML"))
+		}
+	}
+	press(kb.Tab+kb.Enter, "acknowledge farm_silent")
+	press(kb.Tab+kb.ArrowDown+kb.Tab+kb.Enter, "switch old")
+	b.Await("refused", says("outcome", "farm-3 cannot run it"))
+	b.Text("window.refuse = true")
+	b.Do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Enter))
+	b.Await("asked", "window.asked === 'Stop run 7?'")
+	b.Text("window.refuse = false")
+	press(kb.Tab+"17"+kb.Tab+kb.Enter, "mask [17] true")
+	press(kb.Tab+kb.Enter, "mask [17] false")
+	b.Do(chromedp.Focus(chromedp.CSS("#stop")))
+	press(kb.Enter, "stop 7")
+
+	ended := production()
+	ended.Run.Ended = true
+	l.Store(&ended)
+	b.Await("ended", has("#start:enabled", 1))
+	b.Do(chromedp.Focus(chromedp.CSS("#start")))
+	press(kb.Enter, "start old false")
+	b.Await("started", says("outcome", "Run 8 starts"))
+	l.Store(nil)
+	b.Await("stale", has("#controls button:enabled", 0))
 }

@@ -12,13 +12,13 @@ import (
 
 // metricsHandler exports the whole cluster, so Prometheus scrapes a few control
 // members and not thousands of nodes. A stale status exports nothing but that fact.
-func metricsHandler(s *source) http.Handler {
+func metricsHandler(s *source[api.Status]) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{s})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
 
-type collector struct{ source *source }
+type collector struct{ source *source[api.Status] }
 
 // Describe declares nothing, since the series follow the nodes and streams.
 func (collector) Describe(chan<- *prometheus.Desc) {}
@@ -29,11 +29,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	up := last.fresh()
 	out.gauge("control_up", "Whether a control leader answers this member.", flag(up))
 	if up {
-		out.flow(last.status)
-		out.margins(last.status)
-		out.alarms(last.status)
-		out.run(last.status)
-		out.nodes(last.status)
+		out.flow(last.answer)
+		out.margins(last.answer)
+		out.alarms(last.answer)
+		out.run(last.answer)
+		out.nodes(last.answer)
 	}
 }
 

@@ -4,42 +4,44 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"valmont.example/kestrel/internal/proto/api"
 )
 
 const (
-	askEvery = time.Second
-	// patience is how long a request waits for a new status before it takes the old.
+	// patience is how long a request waits for a new answer before it takes the old.
 	patience = 2 * time.Second
 	// staleAfter is longer than an election, which a shifter need not act on.
 	staleAfter = 5 * time.Second
 )
 
-// source keeps the leader's last status, so that any number of screens cost the
-// leader one call a second, and still have something to show when it is gone.
-type source struct {
-	ctx context.Context
-	ask func(context.Context) (api.Status, error)
+// source keeps the leader's last answer to one question, so that any number of
+// screens cost it one call a period, and still have something to show when it is gone.
+type source[Answer any] struct {
+	ctx    context.Context
+	period time.Duration
+	ask    func(context.Context) (Answer, error)
 
 	mu       sync.Mutex
-	last     sample
+	last     sample[Answer]
 	askedAt  time.Time
 	asking   bool
 	answered chan struct{} // closed when the last question ends
 }
 
-// sample is a status, and when this member asked for it.
-type sample struct {
-	status api.Status
+func newSource[Answer any](ctx context.Context, period time.Duration, ask func(context.Context) (Answer, error)) *source[Answer] {
+	return &source[Answer]{ctx: ctx, period: period, ask: ask}
+}
+
+// sample is an answer, and when it was asked for.
+type sample[Answer any] struct {
+	answer Answer
 	at     time.Time
 }
 
-func (s sample) fresh() bool { return time.Since(s.at) < staleAfter }
+func (s sample[Answer]) fresh() bool { return time.Since(s.at) < staleAfter }
 
-func (s *source) latest() sample {
+func (s *source[Answer]) latest() sample[Answer] {
 	s.mu.Lock()
-	if !s.asking && time.Since(s.askedAt) >= askEvery {
+	if !s.asking && time.Since(s.askedAt) >= s.period {
 		s.asking, s.askedAt, s.answered = true, time.Now(), make(chan struct{})
 		go s.refresh()
 	}
@@ -54,14 +56,14 @@ func (s *source) latest() sample {
 	return s.last
 }
 
-func (s *source) refresh() {
+func (s *source[Answer]) refresh() {
 	ctx, cancel := context.WithTimeout(s.ctx, staleAfter)
 	defer cancel()
-	status, err := s.ask(ctx)
+	answer, err := s.ask(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil { // a failure shows as age
-		s.last = sample{status, s.askedAt}
+		s.last = sample[Answer]{answer, s.askedAt}
 	}
 	s.asking = false
 	close(s.answered)

@@ -1,39 +1,44 @@
-// Package web is the control room: a read-only page, Prometheus metrics and health
-// checks, which every control member serves from the leader's status.
+// Package web is the control room: a page, Prometheus metrics and health checks.
+// Every control member serves them from the leader's answers, and so does `kestrel room`.
 package web
 
 import (
 	"context"
-	"embed"
-	"encoding/json"
+	"crypto/rand"
+	"crypto/subtle"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"time"
 
-	"github.com/klauspost/compress/gzhttp"
-
-	"valmont.example/kestrel/internal/control/view"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
 )
 
-//go:embed page
-var files embed.FS
+// Control is the part of an api.Client that the control room uses.
+type Control interface {
+	Status(context.Context) (api.Status, error)
+	Past(context.Context, time.Duration) (api.Past, error)
+	Lines(context.Context) ([]api.LineRate, error)
+	Menus(context.Context) ([]api.Menu, error)
 
-// Config says where to serve, and what.
+	StartRun(context.Context, api.StartRun) (api.Run, error)
+	StopRun(context.Context, uint32) (api.Run, error)
+	SwitchMenu(context.Context, string) (api.Menu, error)
+	MaskBoards(context.Context, api.MaskBoards) (api.Mask, error)
+	Acknowledge(context.Context, string) error
+}
+
+// Config is what a control room needs.
 type Config struct {
-	Node        site.Node
-	Credentials *credentials.Set
+	Site        *site.Site
+	Credentials *credentials.Set // those of Control
+	Control     Control
 	Log         *slog.Logger
-	// Status asks the leader. It is called at most once a second, and only on demand.
-	Status func(context.Context) (api.Status, error)
 }
 
 // URL is the address of a control node's page.
@@ -44,26 +49,51 @@ func URL(n site.Node) string {
 	return "https://" + n.WebAddr() + "/"
 }
 
-// Serve serves on the node's web port until ctx ends: plain HTTP on loopback, and
-// anywhere else TLS, to holders of the cluster's credentials only.
-func Serve(ctx context.Context, c Config) error {
-	listener, err := listen(c)
+// Serve serves on a node's web port until ctx ends. On loopback it is plain HTTP,
+// and anyone may look. Anywhere else it is TLS, and a certificate says who calls.
+func Serve(ctx context.Context, n site.Node, c Config) error {
+	listener, err := listen(n, c.Credentials)
 	if err != nil {
 		return fmt.Errorf("control room: %w", err)
 	}
-	return serve(ctx, c, listener)
+	return serve(ctx, c, listener, c.byCertificate)
 }
 
-func listen(c Config) (net.Listener, error) {
-	if c.Node.Loopback() {
-		return link.ListenTCP(c.Node.WebAddr())
+func listen(n site.Node, creds *credentials.Set) (net.Listener, error) {
+	if n.Loopback() {
+		return link.ListenTCP(n.WebAddr())
 	}
-	return link.ListenTLS(c.Node.WebAddr(), c.Credentials.WebTLS())
+	return link.ListenTLS(n.WebAddr(), creds.WebTLS())
 }
 
-func serve(ctx context.Context, c Config, listener net.Listener) error {
+func (c Config) byCertificate(r *http.Request) credentials.Identity {
+	if r.TLS == nil {
+		return credentials.Identity{Role: credentials.Reader}
+	}
+	return credentials.Peer(r.TLS)
+}
+
+// ServeOwn serves one user on loopback until ctx ends, with all that the user's
+// credentials allow. It tells ready an address that holds a new secret, without
+// which the machine's other users get nothing.
+func ServeOwn(ctx context.Context, port int, c Config, ready func(url string)) error {
+	listener, err := link.ListenTCP(fmt.Sprintf("127.0.0.1:%d", port))
+	if err != nil {
+		return err
+	}
+	secret := rand.Text()
+	ready(fmt.Sprintf("http://%s/#%s", listener.Addr(), secret))
+	return serve(ctx, c, listener, func(r *http.Request) credentials.Identity {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+secret)) != 1 {
+			return credentials.Identity{}
+		}
+		return c.Credentials.Identity
+	})
+}
+
+func serve(ctx context.Context, c Config, listener net.Listener, identify func(*http.Request) credentials.Identity) error {
 	server := &http.Server{
-		Handler:        watchScrapers(c.Credentials, newHandler(&source{ctx: ctx, ask: c.Status})),
+		Handler:        newHandler(ctx, c, identify),
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   30 * time.Second,
 		IdleTimeout:    2 * time.Minute,
@@ -75,69 +105,4 @@ func serve(ctx context.Context, c Config, listener net.Listener) error {
 		return err
 	}
 	return nil
-}
-
-func newHandler(s *source) http.Handler {
-	page, err := fs.Sub(files, "page")
-	if err != nil {
-		panic(err) // the folder is built in
-	}
-	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(page))
-	mux.Handle("GET /view.json", gzhttp.GzipHandler(http.HandlerFunc(s.serveView)))
-	mux.Handle("GET /metrics", metricsHandler(s))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", s.serveReady)
-	return guard(mux)
-}
-
-// guard admits a verified certificate, or plain HTTP addressed to loopback. The
-// second check stops another site's page from reading this one by pointing its own
-// name at 127.0.0.1.
-func guard(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		local := r.TLS == nil && site.IsLoopback((&url.URL{Host: r.Host}).Hostname())
-		if !local && credentials.Peer(r.TLS).Role == "" {
-			http.Error(w, "use a loopback address, or a reader's certificate", http.StatusForbidden)
-			return
-		}
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		w.Header().Set("Cache-Control", "no-store")
-		next.ServeHTTP(w, r)
-	})
-}
-
-// serveView gives the last view with its age, which the page goes on counting by
-// its own clock. No two machines' clocks are compared.
-func (s *source) serveView(w http.ResponseWriter, _ *http.Request) {
-	last := s.latest()
-	reply := struct {
-		View   *view.View `json:"view"`
-		AgeS   float64    `json:"age_s"`
-		StaleS float64    `json:"stale_s"`
-	}{StaleS: staleAfter.Seconds()}
-	if !last.at.IsZero() {
-		reply.View, reply.AgeS = new(view.Of(last.status)), time.Since(last.at).Seconds()
-	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(reply) // fails only if the browser has gone
-}
-
-func (s *source) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if !s.latest().fresh() {
-		http.Error(w, "no control leader answers", http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = fmt.Fprintln(w, "ok")
-}
-
-// watchScrapers has the site warn before a scraper's certificate ends, and all its alerts with it.
-func watchScrapers(own *credentials.Set, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/metrics" {
-			own.Watch(r.TLS)
-		}
-		next.ServeHTTP(w, r)
-	})
 }

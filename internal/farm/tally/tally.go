@@ -55,7 +55,8 @@ func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet)
 		if v.Late {
 			t.stageOne(v)
 		} else {
-			addAll(t.failed, v.Failed, v.Len())
+			parked, _ := before.Find(v.First)
+			addAll(t.failed, v.Failed.Minus(parked.Failed), v.Len())
 		}
 		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
 			t.events[api.StageTwoJudged] += int64(v.Len())

@@ -145,6 +145,9 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	if c.user != "" {
 		request.Header.Set(UserHeader, c.user)
 	}
+	if user, ok := ctx.Value(behalfKey{}).(string); ok {
+		request.Header.Set(UserHeader, url.PathEscape(user))
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, "", err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -15,11 +16,12 @@ type Status struct {
 	Leader string    `json:"leader"`
 	Alarms []Alarm   `json:"alarms"` // most severe first
 
-	Run      *RunInfo `json:"run,omitempty"` // the newest
-	Menu     string   `json:"menu"`
-	MenuName string   `json:"menu_name"`
-	Level    int      `json:"prescale_level"`
-	MaxLevel int      `json:"max_prescale_level"`
+	Run      *RunInfo   `json:"run,omitempty"` // the newest
+	Menu     string     `json:"menu"`
+	MenuName string     `json:"menu_name"`
+	Masked   parcel.Set `json:"masked_boards"`
+	Level    int        `json:"prescale_level"`
+	MaxLevel int        `json:"max_prescale_level"`
 	// EarlyPrescales means that they act before their lines, and events are built in two steps.
 	EarlyPrescales bool `json:"early_prescales"`
 

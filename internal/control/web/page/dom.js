@@ -38,6 +38,12 @@ export function byId(id) {
 }
 
 /**
+ * @param {string} id
+ * @returns {HTMLInputElement | HTMLSelectElement}
+ */
+export const field = (id) => /** @type {HTMLInputElement | HTMLSelectElement} */ (byId(id));
+
+/**
  * Makes parent's children look like the given ones, keeping the nodes that it can,
  * so that a tooltip or a selection survives each refresh.
  * @param {Node} parent

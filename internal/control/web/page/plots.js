@@ -2,27 +2,27 @@
 import { svg } from "./dom.js";
 
 /** @typedef {{low: number, high: number, count: number}} Bin masses in MeV */
-/** @typedef {{atS: number, value: number}} Point */
-
-/** How much history a trend shows. */
-export const trendS = 120;
-/** A longer wait between points is drawn as a gap. */
-const gapS = 5;
 
 /**
- * Draws the points of the last two minutes, from zero up to limit or their peak.
- * @param {Point[]} points
+ * Draws the band between a figure's lowest and highest, from zero up to limit or its peak.
+ * @param {Array<[number, number, number]>} points time, lowest, highest
+ * @param {{from: number, to: number, step: number}} span
  * @param {number} limit
  * @returns {SVGElement}
  */
-export function trend(points, limit) {
-  const top = Math.max(limit, ...points.map((p) => p.value)) || 1;
-  const startS = (points.at(-1)?.atS ?? 0) - trendS;
-  const steps = points.map((p, i) => {
-    const joined = i > 0 && p.atS - points[i - 1].atS < gapS;
-    return `${joined ? "L" : "M"}${(p.atS - startS).toFixed(1)} ${(100 - (100 * p.value) / top).toFixed(1)}`;
+export function trend(points, { from, to, step }, limit) {
+  const top = Math.max(limit, ...points.map(([, , high]) => high)) || 1;
+  /** @type {(unixS: number, value: number) => string} */
+  const at = (unixS, value) => `${((100 * (Math.min(Math.max(unixS, from), to) - from)) / (to - from)).toFixed(2)} ${(100 - (100 * value) / top).toFixed(1)}`;
+  /** @type {Array<typeof points>} A time without a point is left blank. */
+  const stretches = [];
+  points.forEach((point, i) => (i > 0 && point[0] - points[i - 1][0] <= step ? stretches[stretches.length - 1].push(point) : stretches.push([point])));
+  const outlines = stretches.map((stretch) => {
+    /** @type {(side: 1 | 2) => string[]} */
+    const edge = (side) => stretch.flatMap((p) => [at(p[0], p[side]), at(p[0] + step, p[side])]);
+    return `M${[...edge(2), ...edge(1).reverse()].join("L")}Z`;
   });
-  return svg("svg", { viewBox: `0 0 ${trendS} 100`, preserveAspectRatio: "none", "aria-hidden": "true" }, svg("path", { d: steps.join("") }));
+  return svg("svg", { class: "plot", viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" }, svg("path", { d: outlines.join("") }));
 }
 
 const frame = { left: 48, right: 750, top: 22, bottom: 212, lowMeV: 1000, highMeV: 200000 };

@@ -1,127 +1,121 @@
 // @ts-check
-// Draws view.json once a second. The wording and the judgement of what is good or
-// bad come from Go's package view, whose types these mirror.
-import { byId, html, show } from "./dom.js";
-import { spectrum, trend, trendS } from "./plots.js";
+// Draws the control room. The wording and the judgement of what is good or bad
+// come from Go's package view, whose types these mirror.
+import { acknowledgeButton, followRun, offerControls } from "./controls.js";
+import { byId, field, html, show } from "./dom.js";
+import { Feed, Refusal, request } from "./feed.js";
+import { clock, drawHistory } from "./history.js";
+import { spectrum, trend } from "./plots.js";
+import { drawLines, drawMaps, drawNodeList, drawStreams } from "./tables.js";
 
-/** @typedef {{label: string, text: string, detail: string, tone: string, value: number, limit?: number}} Figure */
-/** @typedef {{severity: string, message: string, action: string}} Alarm */
-/** @typedef {{name: string, rate: string, saved: string, drop_rate: string, dropped: string}} Stream */
-/** @typedef {{name: string, state: string, detail: string}} Cell */
-/** @typedef {{name: string, summary: string, racks: Array<{number: number, nodes: Cell[]}>}} Role */
+/** @typedef {{key: string, label: string, text: string, detail: string, tone: string, limit?: number}} Figure */
+/** @typedef {{name: string, severity: string, message: string, action: string, since?: string, acknowledged_by?: string}} Alarm */
+/** @typedef {{user: string, operator: boolean, synthetic: boolean, pages: Record<string, string>}} Site */
 /**
  * @typedef {object} View
  * @property {string} headline
+ * @property {string} [detail]
  * @property {string} tone
  * @property {string} run
+ * @property {number} running
  * @property {string} menu
  * @property {string} leader
  * @property {Alarm[]} [alarms]
  * @property {Figure[]} flow
  * @property {Figure[]} health
- * @property {Stream[]} [streams]
- * @property {Role[]} [roles]
+ * @property {import("./tables.js").Stream[]} [streams]
+ * @property {import("./tables.js").CellMap} boards
+ * @property {import("./tables.js").CellMap[]} [roles]
  * @property {import("./plots.js").Bin[]} [masses]
  */
-/** @typedef {{view: View|null, age_s: number, stale_s: number}} Reply */
 
-const crowdedAbove = 200;
-
-/** @type {{view: View, atS: number, staleS: number} | null} */
-let last = null;
-let reachable = true;
-/** @type {Map<string, import("./plots.js").Point[]>} */
-const history = new Map();
-
-/** @returns {number} Wall time, which unlike performance.now goes on while a laptop sleeps. */
-const nowS = () => Date.now() / 1000;
+/** @type {Site | null} */
+let site = null;
+const past = new Feed(() => `past/${field("span").value}.json`, 5, drawHistory);
+const lines = new Feed(() => "lines.json", 2, drawLines);
+const status = new Feed(() => "view.json", 1, draw);
 
 /** @returns {Promise<void>} */
-async function poll() {
+async function meetSite() {
   try {
-    const response = await fetch("view.json", { signal: AbortSignal.timeout(4000) });
-    /** @type {Reply} */
-    const reply = await response.json();
-    reachable = true;
-    if (reply.view) {
-      const atS = nowS() - reply.age_s;
-      if (!last || Math.abs(atS - last.atS) > 0.5) draw(reply.view, atS);
-      last = { view: reply.view, atS, staleS: reply.stale_s };
-    }
+    site = /** @type {Site} */ (await (await request("site.json", 4)).json());
+    if (site.operator) offerControls(site.synthetic);
   } catch {
-    reachable = false;
+    setTimeout(meetSite, 1000);
   }
-  drawBanner();
-  setTimeout(poll, 1000);
+}
+
+/** @returns {string} */
+function whyStale() {
+  if (status.failure instanceof Refusal) return status.failure.message;
+  if (status.failure) return "The server of this page does not answer.";
+  return "No control leader answers. The beam goes on without one; bring back the control nodes that are down.";
 }
 
 /**
- * Runs on a timer of its own, so that the page goes stale even if a request hangs.
+ * Also runs on a timer of its own, so that the page goes stale even if a request hangs.
  * @returns {void}
  */
 function drawBanner() {
-  const ageS = last ? nowS() - last.atS : Infinity;
-  const live = last && ageS < last.staleS ? last.view : null;
-  const headline = live?.headline ?? (last ? `Stale: these figures are ${Math.round(ageS)} s old` : "No status yet");
-  const why = reachable
-    ? "No control leader answers. The beam goes on without one; bring back the control nodes that are down."
-    : "This control node does not answer. Try the page of another.";
+  const live = status.current;
+  const headline = live?.headline ?? (status.view ? `Stale: these figures are ${Math.round(status.ageS)} s old` : "No status yet");
   document.body.classList.toggle("stale", !live);
+  byId("line-table").classList.toggle("old", !lines.current);
   document.title = `${headline} · Kestrel`;
   byId("banner").className = live?.tone ?? "idle";
   show(byId("headline"), [headline]);
-  show(byId("age"), [live ? `Kestrel control room, live from ${live.leader}` : why]);
+  show(byId("detail"), [live ? (live.detail ?? "") : whyStale()]);
+  show(byId("announce"), [headline.split(/[:,]/)[0]]); // a screen reader is spared the changing figures
+  const others = Object.entries(site?.pages ?? {}).filter(([, url]) => !live && new URL(url).origin !== location.origin);
+  show(byId("others"), others.map(([name, url]) => Object.assign(html("a", "", `Try ${name}`), { href: url })));
+  followRun(live?.running ?? null);
 }
 
 /**
  * @param {View} view
- * @param {number} atS
  * @returns {void}
  */
-function draw({ run, menu, flow, health, alarms = [], streams = [], roles = [], masses = [] }, atS) {
+function draw({ run, menu, leader, flow, health, boards, alarms = [], streams = [], roles = [], masses = [] }) {
+  drawBanner();
   show(byId("run"), [run]);
   show(byId("menu"), [menu]);
-  show(byId("alarms"), alarms.map((a) => html("li", a.severity, html("b", "", a.severity), a.message, html("p", "", a.action))));
-  show(byId("health"), health.map((f) => figure(f, atS)));
-  show(byId("flow"), flow.map((f) => figure(f, atS)));
-  show(byId("streams"), streams.map((s) => html("tr", "", ...[s.name, s.rate, s.saved, s.drop_rate, s.dropped].map((text) => html("td", "", text)))));
+  show(byId("alarms"), alarms.map(alarm));
+  show(byId("health"), health.map(figure));
+  show(byId("flow"), flow.map(figure));
+  drawStreams(streams);
+  drawMaps("boards", [boards]);
+  drawMaps("nodes", roles);
+  drawNodeList(roles);
   show(byId("masses"), spectrum(masses));
   const pairs = masses.reduce((sum, bin) => sum + bin.count, 0);
-  show(byId("pairs"), [`${pairs.toLocaleString("en")} pairs in saved events, since each farm node started`]);
-  const cells = roles.flatMap((role) => role.racks.flatMap((rack) => rack.nodes));
-  byId("nodes").classList.toggle("crowded", cells.length > crowdedAbove);
-  show(byId("nodes"), roles.map(roleMap));
+  show(byId("pairs"), [`${pairs.toLocaleString("en")} pairs in saved events`]);
+  const who = site?.operator ? `You are ${site.user}, an operator.` : "For the controls, run `kestrel room` with an operator's credentials.";
+  show(byId("who"), [`Kestrel control room, live from ${leader}. ${who}`]);
+}
+
+/**
+ * @param {Alarm} a
+ * @returns {HTMLElement}
+ */
+function alarm(a) {
+  const since = a.since ? `since ${clock(Date.parse(a.since) / 1000)}` : "";
+  const seen = a.acknowledged_by ? `, acknowledged by ${a.acknowledged_by}` : "";
+  const words = html("div", "", html("b", "", a.severity), a.message, html("small", "", since + seen), html("p", "", a.action));
+  return html("li", `${a.severity}${seen ? " seen" : ""}`, words, site?.operator && !seen ? acknowledgeButton(a.name) : "");
 }
 
 /**
  * @param {Figure} f
- * @param {number} atS
  * @returns {HTMLElement}
  */
-function figure(f, atS) {
-  const points = [...(history.get(f.label) ?? []).filter((p) => p.atS > atS - trendS), { atS, value: f.value }];
-  history.set(f.label, points);
-  return html("div", `figure ${f.tone}`, html("h3", "", f.label), html("strong", "", f.text), html("p", "", f.detail), trend(points, f.limit ?? 0));
+function figure(f) {
+  const course = past.view?.trends[f.key];
+  const plot = past.view && course ? trend(course.points, past.view, f.limit ?? 0) : html("div", "plot");
+  return html("div", `figure ${f.tone}`, html("h3", "", f.label), html("strong", "", f.text), html("p", "", f.detail), plot, html("p", "range", course?.range ?? ""));
 }
 
-/**
- * @param {Role} role
- * @returns {HTMLElement}
- */
-function roleMap(role) {
-  const racks = role.racks.map((rack) => html("div", "rack", html("span", "", String(rack.number)), ...rack.nodes.map(cell)));
-  return html("div", "", html("h3", "", html("b", "", role.name), role.summary), html("div", "racks", ...racks));
-}
-
-/**
- * @param {Cell} node
- * @returns {HTMLElement}
- */
-function cell(node) {
-  const element = html("i", `node ${node.state}`);
-  element.title = `${node.name} is ${node.state}: ${node.detail}`;
-  return element;
-}
-
-void poll();
+byId("span").onchange = () => past.refresh();
+byId("line-filter").oninput = () => lines.view && drawLines(lines.view);
+byId("node-filter").oninput = () => drawNodeList(status.view?.roles ?? []);
+void meetSite();
 setInterval(drawBanner, 1000);

@@ -1,0 +1,58 @@
+package tally
+
+import (
+	"reflect"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+func TestEachEventCountsOnceOverBothStages(t *testing.T) {
+	m := &menu.Menu{Lines: []menu.Line{{Name: "z"}, {Name: "d0"}}, Streams: []menu.Stream{{Name: "charm"}, {Name: "muons"}}}
+	z, d0, charm, muons := parcel.SetOf(0), parcel.SetOf(1), parcel.SetOf(0), parcel.SetOf(1)
+	before, after := parcel.Sheet{Run: 3, Setting: parcel.Setting{Menu: "v"}}, parcel.Sheet{Run: 3, Setting: parcel.Setting{Menu: "v"}}
+	var next uint64
+	add := func(n uint64, first, then parcel.Outcome, boards ...uint16) {
+		r := ids.Range{First: next, End: next + n}
+		before.Add(parcel.Verdict{Range: r, Outcome: first, Boards: boards})
+		if first.Reason.Final() {
+			then = first
+		}
+		after.Add(parcel.Verdict{Range: r, Outcome: then, Boards: boards, Late: first.Reason == parcel.Unjudged})
+		next = r.End
+	}
+	type o = parcel.Outcome
+	add(100, o{Reason: parcel.Stage1, Unexamined: charm}, o{})
+	add(20, o{Reason: parcel.Prescaled, Passed: d0, Streams: charm}, o{})
+	add(5, o{Reason: parcel.Parked, Passed: z}, o{Reason: parcel.Saved, Passed: z, Fired: z, Streams: muons})
+	add(2, o{Reason: parcel.Parked, Passed: z}, o{Reason: parcel.Incomplete, Passed: z, Fired: z, Streams: muons}, 7, 9)
+	add(3, o{Reason: parcel.Unjudged}, o{Reason: parcel.Stage2, Passed: d0})
+	add(1, o{Reason: parcel.Parked, Failed: d0}, o{Reason: parcel.Debug, Failed: d0})
+	add(40, o{Reason: parcel.DeadTime}, o{})
+
+	metrics := telemetry.NewSet()
+	metrics.Counter("run_built/1").Add(9)
+	StageOne(metrics, m, &before)
+	StageTwo(metrics, m, &before, &after)
+	report := metrics.Report()
+	if want := map[string]int64{
+		"events_incomplete": 2, "board_incomplete/7": 2, "board_incomplete/9": 2, "events_dead": 40, "events_failed": 1, "line_failed/d0": 1,
+		"run_incomplete/3": 2, "run_dead_time/3": 40, "run_built/3": 131, "events_saved": 6, "events_debug": 1,
+		"stream_unexamined/charm": 100, "stream_prescaled/charm": 20, "stream_saved/muons": 5,
+	}; !reflect.DeepEqual(report.Counters, want) {
+		t.Errorf("the counters are\n%v, want\n%v", report.Counters, want)
+	}
+	if want := map[string]telemetry.Tally{
+		"line_passed/v": {0, 7, 1, 23}, "line_fired/v": {0, 5},
+		"menu_events/v": {api.StageOneJudged, 131, api.StageOnePassed, 30, api.StageTwoJudged, 8, api.StageTwoSaved, 5},
+	}; !reflect.DeepEqual(report.Tallies, want) {
+		t.Errorf("the tallies are\n%v, want\n%v", report.Tallies, want)
+	}
+	if again := metrics.Report().Tallies; len(again) > 0 {
+		t.Errorf("%v are reported twice", again)
+	}
+}

@@ -1,0 +1,90 @@
+// Package browser drives Chromium in tests of the control room.
+package browser
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// Tab is one page in a browser of its own.
+type Tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// Open shows a page on loopback until the test ends. It skips the test if there is no Chromium.
+func Open(t *testing.T, url string) Tab {
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1440, 1200),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox)
+	}
+	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopProcess)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	tab := Tab{t, ctx}
+	tab.Do(chromedp.Navigate(url))
+	return tab
+}
+
+func (b Tab) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// Do acts as a user would.
+func (b Tab) Do(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	b.must(chromedp.Do(b.ctx, actions...))
+}
+
+// Text is the value of a JavaScript expression, as a string.
+func (b Tab) Text(expression string) string {
+	b.t.Helper()
+	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
+	b.must(err)
+	return text
+}
+
+// Await waits until JavaScript conditions all hold. With KESTREL_SCREENSHOTS set to
+// a folder, it also saves what the page looks like then.
+func (b Tab) Await(name string, conditions ...string) {
+	b.t.Helper()
+	all := strings.Join(conditions, " && ")
+	for deadline := time.Now().Add(time.Minute); b.Text(all) != "true"; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("%s: %s gives %s on:\n%.3000s", name, all, b.Text("["+strings.Join(conditions, ",")+"]"), b.Text("document.body.innerText"))
+		}
+	}
+	if dir := os.Getenv("KESTREL_SCREENSHOTS"); dir != "" {
+		picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		b.must(err)
+		b.must(os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o644))
+	}
+}
+
+// Says is the condition that an element shows a text.
+func Says(id, text string) string {
+	return fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text)
+}
+
+// Has is the condition that so many elements match a selector.
+func Has(selector string, count int) string {
+	return fmt.Sprintf("document.querySelectorAll(%q).length === %d", selector, count)
+}
