@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/program"
 )
 
 // commands lists the subcommands. Each file adds its own from init.
@@ -29,6 +30,7 @@ var commands []func(*options) *cobra.Command
 // start their worker processes by running the same program again.
 func Main() {
 	judge.ChildMain()
+	program.Version = buildVersion()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	err := newRootCommand().ExecuteContext(ctx)
@@ -65,6 +67,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand(o))
 	}
+	addCost(root, o)
 	addUsageToArgumentErrors(root)
 	return root
 }

@@ -3,6 +3,11 @@ package event
 // Absent is the offset of a board that has no intact fragment.
 const Absent = ^uint32(0)
 
+// Unfetched is the offset of a board whose fragment has not been fetched yet, when
+// an event is built in two steps. An algorithm need not know of it: if it asks for
+// such a board its rows are thrown away, and it is run again on the whole event.
+const Unfetched = Absent - 2
+
 // MaxEventBytes bounds the fragments of one event, taken together.
 const MaxEventBytes = 8 << 20
 
@@ -12,13 +17,28 @@ type Event struct {
 	Run  uint32
 	ID   uint64
 	Data []byte
-	// Offsets[board] is the place in Data of a fragment that Index verified, or Absent.
+	// Offsets[board] is the place in Data of a fragment that Index verified, Absent or Unfetched.
 	Offsets []uint32
+
+	asked *bool
+}
+
+// Watching is a copy of the view that sets *asked if it is asked about an Unfetched board.
+func (e *Event) Watching(asked *bool) Event {
+	watched := *e
+	watched.asked = asked
+	return watched
 }
 
 // Fragment is the board's fragment with its head and tail, or nil if absent.
 func (e *Event) Fragment(board int) []byte {
 	if uint(board) >= uint(len(e.Offsets)) || e.Offsets[board] == Absent {
+		return nil
+	}
+	if e.Offsets[board] == Unfetched {
+		if e.asked != nil {
+			*e.asked = true
+		}
 		return nil
 	}
 	return fragmentAt(e.Data, e.Offsets[board])
@@ -37,7 +57,7 @@ func (e *Event) Payload(board int) []byte {
 func (e *Event) Missing() []uint16 {
 	var boards []uint16
 	for board, at := range e.Offsets {
-		if at == Absent {
+		if at >= Unfetched && e.Fragment(board) == nil {
 			boards = append(boards, uint16(board))
 		}
 	}
@@ -58,7 +78,7 @@ func (e *Event) Size() int {
 func (e *Event) AppendTo(dst []byte) []byte {
 	from, to := 0, 0 // neighbours in Data are copied together
 	for board, at := range e.Offsets {
-		if at == Absent {
+		if at >= Unfetched && e.Fragment(board) == nil {
 			continue
 		}
 		if int(at) != to {

@@ -44,6 +44,8 @@ func (s Spec) check() error {
 		return errors.New("the stage must be 1 or 2")
 	case len(s.Columns) == 0:
 		return errors.New("it needs at least one column")
+	case s.Plot.Name != "" && (!identifier.MatchString(s.Plot.Name) || !slices.Contains(s.Columns, s.Plot.Column) || s.Plot.Scale <= 0):
+		return errors.New("a plot needs a name in lower-case letters, digits and underscores, one of the columns, and a scale above 0")
 	case s.New == nil:
 		return errors.New("it needs a New function")
 	}

@@ -38,8 +38,27 @@ type Spec struct {
 	// defaults. Algorithms that use the same name share its value, and must
 	// agree on its default.
 	Calibration map[string]float64
+	// StartBoards, unless nil, returns a new list of the boards that the algorithm
+	// reads in every event, in a detector with that many. When the farm is short
+	// they are fetched first, and an event is built whole only if more is asked of it.
+	StartBoards func(boards int) []int
+	// Plot, if it has a name, is a histogram that the farm keeps of saved events.
+	Plot Plot
+	// Examples, unless nil, returns events for the algorithm's fingerprint, by which a change
+	// without a new Version is noticed. Some of the synthetic detector's are always
+	// used, so this is for other detectors. Other examples need a new Version too.
+	Examples func() []event.Event
+	// Drill marks an algorithm that fails on purpose. Only a site with the synthetic detector accepts it.
+	Drill bool
 	// New makes an instance, which only one goroutine will use.
 	New func(Setup) Algorithm
+}
+
+// Plot is a histogram of one column, times Scale and rounded down to a positive
+// whole number. It takes the first few rows of events in which a line ran the algorithm.
+type Plot struct {
+	Name, Column string
+	Scale        float64
 }
 
 // Setup is what an instance is made with.
@@ -54,8 +73,8 @@ type Setup struct {
 type Algorithm interface {
 	// Run adds the event's candidates to out, which starts empty. The rows
 	// must be a pure function of in, and Run may change nothing of in but
-	// Work. It may keep scratch memory between calls, but no pointer into in.
-	// An event on which it panics is saved to the debug stream.
+	// Work and Exhausted. It may keep scratch memory between calls, but no pointer into in.
+	// If it panics, the lines that need it fail on that event, which is saved to the debug stream.
 	Run(in *Input, out *Table)
 }
 
@@ -67,14 +86,17 @@ func (f Func) Run(in *Input, out *Table) { f(in, out) }
 
 // Input is what an algorithm may read.
 type Input struct {
-	// Event is the raw event. A board's payload is nil if its readout has
-	// been recorded absent.
+	// Event is the raw event. A board's payload is nil if it is missing or masked.
 	Event *event.Event
 	// Needs holds the tables of the Spec's Needs, in that order.
 	Needs []*Table
 	// Work is zero when Run starts. The algorithm adds the steps it took, as
 	// a measure of the event's cost that is the same on every machine.
 	Work uint64
+	// Exhausted is false when Run starts. The algorithm sets it if it runs out of
+	// steps or of room for candidates. The lines that need it then fail on this
+	// event, which is saved to the debug stream instead of being rejected unseen.
+	Exhausted bool
 }
 
 // Table holds one row of Width values for each candidate.

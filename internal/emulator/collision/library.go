@@ -11,8 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"valmont.example/kestrel/internal/emulator/trap"
 	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/selection/reco"
 )
 
 // Library holds some boards' payloads for every collision. It never changes,
@@ -133,16 +133,16 @@ func (l *Library) Picker() func(id uint64) int {
 func (l *Library) Truth(collision int) Truth { return l.collisions[collision].Truth }
 
 // TrapBoard is the board whose payload must carry a trap.
-const TrapBoard = reco.TrapBoard
+const TrapBoard = trap.Board
 
 // TrapKind is a way in which an event can break an algorithm.
 type TrapKind string
 
 // The traps.
 const (
-	TrapPanic TrapKind = reco.PanicPattern
-	TrapExit  TrapKind = reco.ExitPattern
-	TrapHang  TrapKind = reco.HangPattern
+	TrapPanic TrapKind = trap.PanicPattern
+	TrapExit  TrapKind = trap.ExitPattern
+	TrapHang  TrapKind = trap.HangPattern
 )
 
 // Trap returns a copy of TrapBoard's payload, 16 bytes longer, that sets off

@@ -53,7 +53,6 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 			env.Metrics.Histogram("slice_fetch_us"), env.Metrics.Histogram("slice_judge_us"), env.Metrics.Histogram("slice_write_us"),
 		},
 	}
-	sc := env.Site.Scenario
 	b.limits.Timing = dispatch.TimingFor(len(b.readouts), env.Site.ReadoutBuffer)
 	b.limits.SliceBytes, b.limits.MostBytes = min(dispatch.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
 	var err error
@@ -61,7 +60,7 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{
-		Arena: b.slots.arena, Workers: workers, Boards: sc.Detector.Boards, Cost: sc.Cost, Metrics: env.Metrics,
+		Arena: b.slots.arena, Workers: workers, Metrics: env.Metrics,
 	})
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())

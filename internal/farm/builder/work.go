@@ -49,7 +49,10 @@ func (w *work) run(connected, building context.Context, entered func(wire.Stage)
 }
 
 func (w *work) startBoards() parcel.Set {
-	return ""
+	if !w.Setting.Early || w.menu == nil {
+		return ""
+	}
+	return w.menu.StartBoards(w.Setting, w.Boards())
 }
 
 func (w *work) freeSlot() {
@@ -65,7 +68,10 @@ func (w *work) judge(ctx context.Context) error {
 		inTime, cancel = context.WithTimeout(ctx, w.JudgeFor)
 	}
 	defer cancel()
-	batch := judge.Batch{Menu: w.menu, Level: w.Setting.Level, Run: w.Job.Run, OffsetsAt: w.slot.from, Skip: w.Skip}
+	batch := judge.Batch{
+		Menu: w.menu, Setting: w.Setting, Run: w.Job.Run, Boards: w.Boards(), Partly: w.Partly,
+		OffsetsAt: w.slot.from, Skip: w.Skip, Progress: &w.Judged,
+	}
 	batch.IDs = make([]uint64, len(w.Outcomes))
 	for i := range batch.IDs {
 		batch.IDs[i] = w.Range.First + uint64(i)

@@ -123,7 +123,7 @@ func (j *Job) AskFor(boards parcel.Set) (partly bool) {
 func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 	j.begin()
 	j.Clocks = make([]event.Clock, j.Range.Len())
-	all, blank := ids.Set{j.Range}, slices.Repeat([]uint32{unfetched}, len(j.Offsets)/int(j.Range.Len()))
+	all, blank := ids.Set{j.Range}, slices.Repeat([]uint32{event.Unfetched}, len(j.Offsets)/int(j.Range.Len()))
 	for _, r := range j.Readouts {
 		if slices.Contains(j.Absent, r.Index) {
 			for i := range r.Boards {
@@ -305,5 +305,3 @@ func (j *Job) Finish(err error) {
 
 // Over reports whether the step has ended, and how.
 func (j *Job) Over() (bool, error) { return j.step.over, j.step.err }
-
-const unfetched = event.Absent - 2

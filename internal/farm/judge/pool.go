@@ -10,12 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -36,20 +37,24 @@ type PoolConfig struct {
 	Arena *Arena
 	// Workers is how many children may judge at once.
 	Workers int
-	Boards  int
 	// Idle makes the children yield nearly all of a core to other work.
 	Idle bool
 	// Quiet leaves the failures of algorithms out of the log.
 	Quiet   bool
-	Cost    scenario.Cost
 	Metrics *telemetry.Set
 }
 
-// Batch is events in the arena, to be judged under one menu and level.
+// Batch is events in the arena, to be judged under one setting. Boards that are
+// missing or masked must be Absent in their offsets.
 type Batch struct {
-	Menu  *menu.Menu
-	Level int
-	Run   uint32
+	Menu    *menu.Menu
+	Setting parcel.Setting
+	Run     uint32
+	// Boards is the number in the run's detector.
+	Boards int
+	// Partly says that some offsets are [event.Unfetched]. An event that stage one does
+	// not then reject needs the whole event: it must be built whole and judged afresh.
+	Partly bool
 	// Full asks for both stages, and not only the first.
 	Full bool
 	IDs  []uint64
@@ -58,13 +63,39 @@ type Batch struct {
 	OffsetsAt int
 	// Skip, unless nil, marks events to leave out. Their outcomes are not written.
 	Skip []bool
+	// Progress, unless nil, rises every few hundredths of a second while children
+	// work on this batch or on those ahead of it.
+	Progress *atomic.Uint64
+
+	alone        bool       // the child does nothing else, and gets its full time
+	fatal        parcel.Set // algorithms that fail without running
+	fingerprints bool       // the IDs are algorithms to take the fingerprints of
+	onResult     func(i int, r *result)
+}
+
+func (b *Batch) task() task {
+	switch {
+	case b.fingerprints:
+		return fingerprint
+	case b.Partly:
+		return screen
+	case b.Full:
+		return bothStages
+	}
+	return stageOne
+}
+
+func (b *Batch) showProgress() {
+	if b.Progress != nil {
+		b.Progress.Add(1)
+	}
 }
 
 func (b *Batch) skips(i int) bool { return b.Skip != nil && b.Skip[i] }
 
 // part is the batch of events from up to to.
-func (b Batch) part(from, to, boards int) Batch {
-	b.IDs, b.OffsetsAt = b.IDs[from:to], b.OffsetsAt+4*boards*from
+func (b Batch) part(from, to int) Batch {
+	b.IDs, b.OffsetsAt = b.IDs[from:to], b.OffsetsAt+4*b.Boards*from
 	if b.Skip != nil {
 		b.Skip = b.Skip[from:to]
 	}
@@ -74,18 +105,18 @@ func (b Batch) part(from, to, boards int) Batch {
 // Pool is a set of children. It is safe for concurrent use.
 type Pool struct {
 	config  PoolConfig
-	shared  *Arena
-	desk    desk
-	free    chan int // dockets
+	memory  *Arena
+	shared  shared
+	free    chan int // slots
 	queue   queue
 	closed  context.Context
 	close   context.CancelFunc
 	running sync.WaitGroup
-	inUse   sync.RWMutex // shared by each call that touches the desk
+	inUse   sync.RWMutex // shared by each call that touches shared memory
 
 	eventCPU atomic.Int64 // a moving average, in ns
-	medians  [2]recentMedian
-	stageNs  [2]*telemetry.Histogram
+	limits   limits
+	measures measures
 }
 
 // NewPool starts the children, and returns once they are ready. One more than
@@ -96,31 +127,27 @@ func newPool(config PoolConfig, spares int) (*Pool, error) {
 	switch {
 	case !childMainCalled.Load():
 		return nil, errors.New("the program must call cli.Main or judge.ChildMain before it can judge events")
-	case config.Workers < 1 || config.Workers > maxWorkers || config.Boards < 1:
-		return nil, fmt.Errorf("a pool needs 1 to %d workers and a board; it was given %d and %d", maxWorkers, config.Workers, config.Boards)
+	case config.Workers < 1 || config.Workers > maxWorkers:
+		return nil, fmt.Errorf("a pool needs 1 to %d workers; it was given %d", maxWorkers, config.Workers)
 	}
-	s := settings{
-		seats: config.Workers + spares, dockets: 2*config.Workers + 8, boards: config.Boards,
-		idle: config.Idle, quiet: config.Quiet, cost: [2]time.Duration{config.Cost.Stage1, config.Cost.Stage2},
-	}
-	shared, err := NewArena(deskBytes(s))
+	s := settings{children: config.Workers + spares, slots: 2*config.Workers + 8, idle: config.Idle, quiet: config.Quiet}
+	memory, err := NewArena(sharedBytes(s))
 	if err != nil {
 		return nil, err
 	}
-	*settingsIn(shared.Bytes) = s
-	p := &Pool{config: config, shared: shared, desk: deskIn(shared.Bytes), free: make(chan int, s.dockets)}
-	p.queue = queue{limit: config.Workers, free: p.free}
-	p.stageNs = [2]*telemetry.Histogram{config.Metrics.Histogram("stage1_ns"), config.Metrics.Histogram("stage2_ns")}
+	*settingsIn(memory.Bytes) = s
+	p := &Pool{config: config, memory: memory, shared: sharedIn(memory.Bytes), free: make(chan int, s.slots), measures: newMeasures(config.Metrics)}
+	p.queue, p.limits.hungAt = queue{limit: config.Workers, free: p.free}, map[string]time.Time{}
 	p.closed, p.close = context.WithCancel(context.Background())
-	for docket := range s.dockets {
-		p.free <- docket
+	for slot := range s.slots {
+		p.free <- slot
 	}
-	started := make(chan error, s.seats)
-	for seat := range s.seats {
-		p.running.Go(func() { p.supervise(seat, started) })
+	started := make(chan error, s.children)
+	for number := range s.children {
+		p.running.Go(func() { p.supervise(number, started) })
 	}
 	p.running.Go(p.watch)
-	for range s.seats {
+	for range s.children {
 		if err := <-started; err != nil {
 			return nil, errors.Join(fmt.Errorf("start a judging process: %w", err), p.Close())
 		}
@@ -134,23 +161,23 @@ func (p *Pool) Close() error {
 	p.running.Wait()
 	p.inUse.Lock()
 	defer p.inUse.Unlock()
-	shared := p.shared
-	if p.shared = nil; shared == nil {
+	memory := p.memory
+	if p.memory = nil; memory == nil {
 		return nil
 	}
-	return shared.Close()
+	return memory.Close()
 }
 
 // Judge spreads the batch over idle workers, oldest batch first, and sets
-// out[i] for IDs[i]. An event that killed its child, or passed the CPU limit,
-// is Suspect. cpu is the time that the judged events took.
+// out[i] for IDs[i]. An event that killed its child, or held it up for too long,
+// is Suspect. cpu is the time that the judged events took. It fails if Check does.
 //
 // When ctx ends Judge returns promptly, with no error, and what was not judged
 // is Unjudged. However it returns, the batch's place in the arena may be reused.
 func (p *Pool) Judge(ctx context.Context, b Batch, out []parcel.Outcome) (cpu time.Duration, err error) {
 	if len(out) < len(b.IDs) || b.Skip != nil && len(b.Skip) < len(b.IDs) ||
-		b.OffsetsAt < 0 || b.OffsetsAt%4 != 0 || b.OffsetsAt+4*p.config.Boards*len(b.IDs) > len(p.config.Arena.Bytes) {
-		return 0, errors.New("a batch needs an outcome, a skip mark and an aligned row of offsets in the arena for each event")
+		b.Boards < 1 || b.OffsetsAt < 0 || b.OffsetsAt%4 != 0 || b.OffsetsAt+4*b.Boards*len(b.IDs) > len(p.config.Arena.Bytes) {
+		return 0, errors.New("a batch needs its boards, and an outcome, a skip mark and an aligned row of offsets in the arena for each event")
 	}
 	initial := parcel.Outcome{Reason: parcel.Unjudged}
 	if len(b.Menu.Lines) == 0 {
@@ -164,39 +191,55 @@ func (p *Pool) Judge(ctx context.Context, b Batch, out []parcel.Outcome) (cpu ti
 	if initial.Reason.Final() {
 		return 0, nil
 	}
+	if err := Check(ctx, b.Menu); ctx.Err() != nil {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return p.run(ctx, b, out)
+}
+
+// run gives a batch to the children, a slot at a time.
+func (p *Pool) run(ctx context.Context, b Batch, out []parcel.Outcome) (cpu time.Duration, err error) {
 	p.inUse.RLock()
 	defer p.inUse.RUnlock()
-	for from := 0; from < len(b.IDs) && ctx.Err() == nil && err == nil; from += docketEntries {
-		var used time.Duration
-		used, err = p.judgeDocket(ctx, b.part(from, min(from+docketEntries, len(b.IDs)), p.config.Boards), out[from:])
-		cpu += used
+	widths := widthsOf(b.Menu)
+	most := min(slotEntries, slotSetBytes/widths.total())
+	for from := 0; from < len(b.IDs); from += most {
+		part := b.part(from, min(from+most, len(b.IDs)))
+		for again := true; again && ctx.Err() == nil && err == nil; again = part.Skip != nil {
+			var used time.Duration
+			used, part.Skip, err = p.runSlot(ctx, part, out[from:])
+			cpu += used
+		}
 	}
 	return cpu, err
 }
 
-func (p *Pool) judgeDocket(ctx context.Context, b Batch, out []parcel.Outcome) (time.Duration, error) {
+// runSlot returns, if frozen children left some events undone, the others as marks to skip.
+func (p *Pool) runSlot(ctx context.Context, b Batch, out []parcel.Outcome) (cpu time.Duration, done []bool, err error) {
 	if p.closed.Err() != nil {
-		return 0, ErrClosed
+		return 0, nil, ErrClosed
 	}
-	j := &job{done: make(chan struct{})}
+	j := &job{batch: &b, done: make(chan struct{})}
 	select {
 	case j.number = <-p.free:
 	case <-ctx.Done():
-		return 0, nil
+		return 0, nil, nil
 	case <-p.closed.Done():
-		return 0, ErrClosed
+		return 0, nil, ErrClosed
 	}
-	j.docket = &p.desk.dockets[j.number]
+	j.slot = &p.shared.slots[j.number]
 	defer p.queue.leave(j)
-	events := j.docket.post(&b)
+	events := j.slot.post(&b)
 	if events == 0 {
-		return 0, nil
+		return 0, nil, nil
 	}
-	j.docket.median = [2]uint64{p.medians[0].value.Load(), p.medians[1].value.Load()}
 	j.wanted = 1 + int(time.Duration(p.eventCPU.Load())*time.Duration(events)/workerShare)
 	p.queue.add(j)
-	err := p.await(ctx, j)
-	return p.collect(j.docket, &b, out), err
+	err = p.await(ctx, j)
+	cpu, done = p.collect(j.slot, &b, out)
+	return cpu, done, err
 }
 
 func (p *Pool) await(ctx context.Context, j *job) error {
@@ -217,48 +260,39 @@ func (p *Pool) await(ctx context.Context, j *job) error {
 }
 
 // collect copies out the results that are finished, and takes their measure.
-func (p *Pool) collect(d *docket, b *Batch, out []parcel.Outcome) (cpu time.Duration) {
-	judged := 0
+func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Duration, done []bool) {
+	var (
+		judged  int64
+		longest time.Duration
+		sets    strings.Builder
+	)
 	for i := range b.IDs {
-		if e := &d.entries[i]; !b.skips(i) && e.state.Load() == finished {
-			out[i] = e.outcome.expand()
-			cpu += e.cpu[0] + e.cpu[1]
-			judged++
-			p.record(&e.result, b.Full)
+		e := &s.entries[i]
+		switch {
+		case b.skips(i) || e.state.Load() != finished:
+			continue
+		case e.death == frozen:
+			if done == nil {
+				done = slices.Repeat([]bool{true}, len(b.IDs))
+			}
+			done[i] = false
+			continue
+		case e.death != alive:
+			p.measures.recordDeath(&e.result, b)
+		}
+		if out[i] = (parcel.Outcome{Reason: e.reason, Partly: e.partly}); e.hasSets {
+			s.widths.read(s.setsOf(i), &out[i], &sets)
+		}
+		cpu, longest, judged = cpu+e.cpu[0]+e.cpu[1], max(longest, e.longest), judged+1
+		p.measures.record(&e.result, b)
+		if b.onResult != nil {
+			b.onResult(i, &e.result)
 		}
 	}
 	if judged > 0 {
-		p.eventCPU.Store((7*p.eventCPU.Load() + int64(cpu)/int64(judged)) / 8)
+		p.eventCPU.Store((7*p.eventCPU.Load() + int64(cpu)/judged) / 8)
+		p.limits.noteStage(longest)
+		b.showProgress()
 	}
-	return cpu
-}
-
-func (p *Pool) record(r *result, full bool) {
-	for stage := range r.stages {
-		if p.desk.cost[stage] > 0 {
-			p.medians[stage].add(r.work[stage])
-		}
-		// Stage one's second run sees only survivors, which would skew its times.
-		if stage == 1 || !full {
-			p.stageNs[stage].Record(int64(r.cpu[stage]), 1)
-		}
-	}
-	for _, mass := range r.massesMeV {
-		if mass > 0 {
-			p.config.Metrics.Histogram("dimuon_mass_mev").Record(int64(mass), 1)
-		}
-	}
-}
-
-// judgeAlone judges a batch's event i in a child that has done nothing else,
-// so that Suspect can mean nothing but that the event is to blame.
-func (p *Pool) judgeAlone(ctx context.Context, b Batch, i int) (parcel.Outcome, error) {
-	alone, err := newPool(PoolConfig{Arena: p.config.Arena, Workers: 1, Boards: p.config.Boards, Idle: p.config.Idle, Quiet: p.config.Quiet}, 0)
-	if err != nil {
-		return parcel.Outcome{}, err
-	}
-	b.Skip = nil
-	var out [1]parcel.Outcome
-	_, err = alone.Judge(ctx, b.part(i, i+1, p.config.Boards), out[:])
-	return out[0], errors.Join(err, ctx.Err(), alone.Close())
+	return cpu, done
 }

@@ -7,14 +7,16 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -25,13 +27,21 @@ type toy = menutest.Event
 
 const testRun = 3
 
+var testSetting = parcel.Setting{Level: 1}
+
 func TestMain(m *testing.M) {
 	trigger.Register(trigger.Spec{
-		Name: "dimuons", Version: 1, Stage: 2, Columns: []string{"pt", "mass"},
+		Name: "dimuons", Version: 1, Stage: 2, Columns: []string{"pt", "mass"}, Plot: trigger.Plot{Name: "dimuon_mass_mev", Column: "mass", Scale: 1000},
 		New: func(trigger.Setup) trigger.Algorithm {
 			return trigger.Func(func(_ *trigger.Input, out *trigger.Table) { out.Add(1, 91.25) })
 		},
 	})
+	// An event that claims over a million steps takes a nanosecond for each.
+	AfterStage = func(_ int, work uint64, _ bool, used func() time.Duration) {
+		for work > 1e6 && used() < time.Duration(work) {
+			runtime.Gosched()
+		}
+	}
 	ChildMain()
 	os.Exit(m.Run())
 }
@@ -49,7 +59,7 @@ func newRig(t testing.TB, config PoolConfig) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.Arena, config.Boards, config.Metrics = arena, menutest.Boards, telemetry.NewSet()
+	config.Arena, config.Metrics = arena, telemetry.NewSet()
 	pool, err := NewPool(config)
 	if err != nil {
 		t.Fatal(err)
@@ -64,7 +74,7 @@ func newRig(t testing.TB, config PoolConfig) *rig {
 
 // load fills the arena from its start, with IDs from 0.
 func (r *rig) load(events ...toy) Batch {
-	arena, b := r.config.Arena, Batch{Menu: r.menu, Run: testRun, Level: 1, Full: true}
+	arena, b := r.config.Arena, Batch{Menu: r.menu, Run: testRun, Setting: testSetting, Boards: menutest.Boards, Full: true}
 	at := 4 * menutest.Boards * len(events)
 	for id, e := range events {
 		end := at + copy(arena.Bytes[at:], e.Bytes(testRun, uint64(id)))
@@ -91,7 +101,7 @@ func expected(m *menu.Menu, events []toy) (out []parcel.Outcome) {
 		if e.Fault != 0 && e.Fault != menutest.Panic {
 			out = append(out, parcel.Outcome{Reason: parcel.Suspect})
 		} else {
-			out = append(out, ev.Full(e.View(testRun, uint64(id)), 1))
+			out = append(out, ev.Full(e.View(testRun, uint64(id)), testSetting))
 		}
 	}
 	return out
@@ -124,7 +134,7 @@ func nearThreshold(n int) []toy {
 // Field reports 7 and 8: decisions near a threshold, and prescales, must not
 // depend on how the work is split, nor on restarts.
 func TestSameDecisionsForAnyBatchSizeAndWorkers(t *testing.T) {
-	events := nearThreshold(docketEntries + 500)
+	events := nearThreshold(slotEntries + 500)
 	for i := 700; i < len(events); i += 1500 {
 		events[i].Fault = menutest.Exit
 	}
@@ -142,7 +152,7 @@ func TestSameDecisionsForAnyBatchSizeAndWorkers(t *testing.T) {
 			var batches sync.WaitGroup
 			for from := 0; from < len(events); from += size {
 				batches.Go(func() {
-					copy(got[from:], r.judge(t.Context(), all.part(from, min(from+size, len(events)), menutest.Boards)))
+					copy(got[from:], r.judge(t.Context(), all.part(from, min(from+size, len(events)))))
 				})
 			}
 			batches.Wait()
@@ -196,7 +206,7 @@ func (r *rig) claimedBy(t *testing.T, index int) (w *worker) {
 		r.queue.mu.Lock()
 		defer r.queue.mu.Unlock()
 		for _, busy := range r.queue.busy {
-			if busy.job.docket.entries[index].state.Load() == claimant(busy.seat) {
+			if busy.job.slot.entries[index].state.Load() == claimant(busy.number) {
 				w = busy
 			}
 		}
@@ -209,7 +219,7 @@ func TestAbandonedBatchLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	for name, stuck := range map[string]toy{"hung": {Fault: menutest.Spin}, "slow": {Work: 1 << 30}} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, PoolConfig{Workers: 1, Cost: scenario.Cost{Stage1: time.Millisecond}})
+			r := newRig(t, PoolConfig{Workers: 1})
 			r.judge(t.Context(), r.load(toy{}))
 			events := []toy{{Pt: []float64{30}}, stuck, {Pt: []float64{30}}}
 			ctx, cancel := context.WithCancel(t.Context())
@@ -219,11 +229,11 @@ func TestAbandonedBatchLeavesNoTrace(t *testing.T) {
 			cancel()
 			checkOutcomes(t, <-result, append(expected(r.menu, events[:1]), parcel.Outcome{}, parcel.Outcome{}))
 
-			for range 2 * r.desk.settings.dockets {
+			for range 2 * r.shared.settings.slots {
 				events = nearThreshold(4)
 				checkOutcomes(t, r.judge(t.Context(), r.load(events...)), expected(r.menu, events))
 			}
-			eventually(t, "every docket is free", func() bool { return len(r.free) == cap(r.free) })
+			eventually(t, "every slot is free", func() bool { return len(r.free) == cap(r.free) })
 		})
 	}
 }
@@ -249,7 +259,7 @@ func TestSkipMenusAndStages(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 1})
 	b := r.load(toy{Fault: menutest.Exit}, toy{Pt: []float64{15}}, toy{Fault: menutest.Panic})
 	b.Skip, b.Full = []bool{true, false, false}, false
-	kept, parked := parcel.Outcome{Reason: parcel.Incomplete}, parcel.Outcome{Reason: parcel.Parked}
+	kept, parked := parcel.Outcome{Reason: parcel.Incomplete}, parcel.Outcome{Reason: parcel.Parked, Failed: menutest.Hard.Union(menutest.Soft)}
 	for gain := range 3 * keptEvaluators {
 		b.Menu = menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain*(gain%2)))
 		want := []parcel.Outcome{{Reason: parcel.Stage1}, {Reason: parcel.Parked, Passed: menutest.Hard}}[gain%2]
@@ -272,23 +282,56 @@ func TestMenuThatChildrenLackIsAnErrorAndBlamesNothing(t *testing.T) {
 	}
 }
 
-func TestCostFollowsWork(t *testing.T) {
+func TestAddedTimeIsMeasuredButMeetsNoLimit(t *testing.T) {
 	t.Parallel()
-	const cost = 500 * time.Microsecond
-	r := newRig(t, PoolConfig{Workers: 2, Cost: scenario.Cost{Stage1: cost, Stage2: 2 * cost}})
-	events := slices.Repeat([]toy{{Pt: []float64{15}}}, 20)
-	r.judge(t.Context(), r.load(events...))
-	events[7].Work = 49 * 100
-	b := r.load(events...)
-	cpu, err := r.Judge(t.Context(), b, make([]parcel.Outcome, len(events)))
-	if least := (19 + 50) * 3 * cost; err != nil || cpu < least {
-		t.Errorf("the batch took %v of CPU, want at least %v; error %v", cpu, least, err)
+	const added = 3 * setAsideLimit
+	r := newRig(t, PoolConfig{Workers: 1})
+	b, out := r.load(toy{Work: uint32(added)}), make([]parcel.Outcome, 1)
+	b.Full, b.Progress = false, new(atomic.Uint64)
+	if cpu, err := r.Judge(t.Context(), b, out); err != nil || cpu < added || out[0].Reason != parcel.Stage1 {
+		t.Errorf("got %v after %v of CPU; error %v", out[0].Reason, cpu, err)
 	}
-	if times := r.stageNs[1].Distribution(); times.Count() != 40 || times.Max < int64(100*cost) {
-		t.Errorf("stage two recorded %d times, the longest %d ns", times.Count(), times.Max)
+	if times := r.measures.stageNs[0].Distribution(); times.Count() != 1 || times.Max < int64(added) || b.Progress.Load() < 2 {
+		t.Errorf("recorded %d times, the longest %d ns, and progress %d", times.Count(), times.Max, b.Progress.Load())
 	}
-	if got := addedCost(cost, 300, 200); got != cost*3/2 {
-		t.Errorf("one and a half medians cost %v", got)
+}
+
+func TestWideSetsCrossSharedMemory(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 2})
+	r.menu = menutest.Parse(t, menutest.Wide())
+	events := make([]toy, 700) // more than one slot has room for
+	for i := range events {
+		events[i].Pt = []float64{float64(i % 2 * 6 * i)}
+	}
+	b, ev := r.load(events...), menu.NewEvaluator(r.menu, menutest.Boards)
+	b.Setting.Early = true
+	var want []parcel.Outcome
+	for id, e := range events {
+		want = append(want, ev.Full(e.View(testRun, uint64(id)), b.Setting))
+	}
+	checkOutcomes(t, r.judge(t.Context(), b), want)
+}
+
+func TestPartOfAnEventIsRejectedOrNeededWhole(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	b := r.load(toy{}, toy{Pt: []float64{30}}, toy{})
+	b.Full, b.Partly = false, true
+	r.config.Arena.Offsets(0, 3*menutest.Boards)[2*menutest.Boards] = event.Unfetched
+	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{Reason: parcel.Stage1, Partly: true}, {}, {}})
+}
+
+// The beam waits for stage one, so a hang costs it a fraction of the limit that convicts.
+func TestStageOneSetsSlowEventsAside(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, PoolConfig{Workers: 1})
+	b := r.load(toy{Fault: menutest.Spin}, toy{})
+	b.Full = false
+	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{Reason: parcel.Suspect}, {Reason: parcel.Stage1}})
+	count := func(family string) int64 {
+		return r.config.Metrics.Counter(telemetry.Labelled(family, api.AlgorithmLabel(r.menu.Version, "toy_particles"))).Value()
+	}
+	if count(api.AlgorithmStops) != 1 || count(api.AlgorithmFatal) != 0 {
+		t.Errorf("counted %v", r.config.Metrics.Snapshot().Counters)
 	}
 }
 
@@ -296,7 +339,7 @@ func TestMassesOfSavedEventsAreRecorded(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 1})
 	r.menu = menutest.Parse(t, menutest.Text+"      - {algorithm: dimuons}")
 	b := r.load(toy{Pt: []float64{4, 4}}, toy{Pt: []float64{2, 2}}, toy{Pt: []float64{30}})
-	b.Level = 0
+	b.Setting.Level = 0
 	r.judge(t.Context(), b)
 	if masses := r.config.Metrics.Histogram("dimuon_mass_mev").Distribution(); masses.Count() != 1 || masses.Max != 91250 {
 		t.Errorf("recorded %d masses, up to %d MeV", masses.Count(), masses.Max)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
@@ -31,38 +30,42 @@ func send(t *testing.T, w *worker, signal syscall.Signal) {
 	}
 }
 
-// Rule 6: only CPU time convicts, and a child that is stopped uses none.
-func TestStoppedChildConvictsNothing(t *testing.T) {
+// A child that is stopped from outside is replaced, and its event is not to blame.
+func TestFrozenChildrenAreReplaced(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, PoolConfig{Workers: 1, Cost: scenario.Cost{Stage1: 300 * time.Millisecond}})
-	events := []toy{{Pt: []float64{30}}}
+	r := newRig(t, PoolConfig{Workers: 1})
+	events := []toy{{Pt: []float64{30}, Work: uint32(300 * time.Millisecond)}, {}}
 	b, result := r.load(events...), make(chan []parcel.Outcome)
 	go func() { result <- r.judge(t.Context(), b) }()
-	w := r.claimedBy(t, 0)
-	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGSTOP} {
-		send(t, w, signal)
+	for _, w := range append(r.idleChildren(), r.claimedBy(t, 0)) {
+		for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGSTOP} {
+			send(t, w, signal)
+		}
 	}
-	time.Sleep(CPULimit + 5*watchPeriod)
-	send(t, w, syscall.SIGCONT)
 	checkOutcomes(t, <-result, expected(r.menu, events))
 }
 
-func TestStallCountsOnlyTheCurrentEvent(t *testing.T) {
+func TestStallCountsOnlyTheCurrentAlgorithm(t *testing.T) {
+	const round = stateLooks * watchPeriod
 	var s stall
 	for i, c := range []struct {
-		progress uint64
-		cpu      time.Duration
-		asleep   bool
-		want     time.Duration
+		progress      uint64
+		cpu           time.Duration
+		state         processState
+		used, stopped time.Duration
 	}{
-		{1, 9 * time.Second, false, 0},
-		{1, 10 * time.Second, false, time.Second},
-		{1, 10 * time.Second, false, time.Second}, // starved or stopped
-		{1, 10 * time.Second, true, time.Second + watchPeriod},
-		{2, 11 * time.Second, false, 0},
+		{1, 9 * time.Second, runnable, 0, 0},
+		{1, 10 * time.Second, runnable, time.Second, 0},
+		{1, 10 * time.Second, runnable, time.Second, 0}, // starved
+		{1, 10 * time.Second, stopped, time.Second, round},
+		{1, 10 * time.Second, asleep, time.Second + round, round},
+		{2, 11 * time.Second, runnable, 0, 0},
 	} {
-		if got := s.look(c.progress, c.cpu, func() bool { return c.asleep }); got != c.want {
-			t.Errorf("look %d charges %v, want %v", i, got, c.want)
+		for range stateLooks {
+			s.look(c.progress, c.cpu, func() processState { return c.state })
+		}
+		if s.used != c.used || s.stopped != c.stopped {
+			t.Errorf("round %d charges %v and %v stopped, want %v and %v", i, s.used, s.stopped, c.used, c.stopped)
 		}
 	}
 }

@@ -9,10 +9,11 @@ import (
 // maxBlamelessDeaths bounds the children that a job may lose between events.
 const maxBlamelessDeaths = 8
 
-// job is the parent's side of a docket. The queue's lock guards it.
+// job is the parent's side of a slot. The queue's lock guards it.
 type job struct {
 	number  int
-	docket  *docket
+	slot    *slot
+	batch   *Batch
 	wanted  int  // children
 	workers int  // children on it now
 	claimed bool // a child has found every entry claimed
@@ -25,7 +26,7 @@ type job struct {
 // wantsWorker is true for a job with no child even if every entry is claimed,
 // since only a child's reply ends a job.
 func (j *job) wantsWorker() bool {
-	return !j.claimed && (j.workers == 0 || j.workers < j.wanted && j.docket.next.Load() < j.docket.count)
+	return !j.claimed && (j.workers == 0 || j.workers < j.wanted && j.slot.next.Load() < j.slot.count)
 }
 
 // queue matches jobs with idle children.
@@ -58,7 +59,7 @@ func (q *queue) spread(j *job) {
 func (q *queue) leave(j *job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	j.docket.abandoned.Store(true)
+	j.slot.abandoned.Store(true)
 	j.left = true
 	q.jobs = without(q.jobs, j)
 	if j.workers == 0 {
@@ -81,15 +82,15 @@ func (q *queue) ready(w *worker, reply byte) {
 	q.assign()
 }
 
-// died takes a child's death, and returns the event that is to blame, if any.
-func (q *queue) died(w *worker) (run uint32, id uint64, blamed bool) {
+// died takes a child's death. It gives r to the event that the child was on, if any, and names that.
+func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.idle = without(q.idle, w)
 	if j := w.job; j != nil {
 		if !j.left {
-			run = j.docket.run
-			if id, blamed = j.docket.blame(w.seat); !blamed {
+			run = j.slot.run
+			if id, blamed = j.slot.finishFor(w.number, r); !blamed && r.death != frozen {
 				j.deaths++
 			}
 		}
@@ -129,6 +130,7 @@ func (q *queue) assign() {
 // assignment is a busy child, as the watchdog sees it.
 type assignment struct {
 	*worker
+	batch     *Batch
 	abandoned bool
 }
 
@@ -136,9 +138,24 @@ func (q *queue) assignments(dst []assignment) []assignment {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, w := range q.busy {
-		dst = append(dst, assignment{w, w.job.left})
+		dst = append(dst, assignment{w, w.job.batch, w.job.left})
 	}
 	return dst
+}
+
+func (q *queue) children() []*worker {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Concat(q.busy, q.idle)
+}
+
+// showProgress tells every job that children are at work on it, or on those before it.
+func (q *queue) showProgress() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, j := range q.jobs {
+		j.batch.showProgress()
+	}
 }
 
 func without[T comparable](list []T, item T) []T {

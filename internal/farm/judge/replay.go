@@ -2,55 +2,51 @@ package judge
 
 import (
 	"context"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // Replayer judges stored events again, isolated as they are in the farm.
 // Calls may be concurrent, and share the workers.
 type Replayer struct {
-	hall *Hall
-	idle chan *Conveyor
+	pipelines *Pipelines
+	idle      chan *Pipeline
 }
 
-// NewReplayer starts that many children, for a detector with that many boards.
-func NewReplayer(boards, workers int) (*Replayer, error) {
-	hall, err := NewHall(PoolConfig{Workers: workers, Boards: boards, Quiet: true}, min(2*max(workers, 1), 96), 2)
+// NewReplayer starts that many children.
+func NewReplayer(workers int) (*Replayer, error) {
+	pipelines, err := NewPipelines(PoolConfig{Workers: workers, Quiet: true}, slices.Repeat([]int{2}, min(2*max(workers, 1), 96))...)
 	if err != nil {
 		return nil, err
 	}
-	r := &Replayer{hall, make(chan *Conveyor, len(hall.Conveyors))}
-	for _, c := range hall.Conveyors {
-		r.idle <- c
+	r := &Replayer{pipelines, make(chan *Pipeline, len(pipelines.All))}
+	for _, p := range pipelines.All {
+		p.Isolate = true
+		r.idle <- p
 	}
 	return r, nil
 }
 
-// Replay returns a final outcome for each event. One that kills or hangs a
-// fresh child alone is Debug, and one whose bytes are not whole is Incomplete.
-func (r *Replayer) Replay(ctx context.Context, m *menu.Menu, level int, run uint32, events []parcel.Stored) ([]parcel.Outcome, error) {
-	var conveyor *Conveyor
+// Replay returns a verdict on each event, as a [Judged] has it. An algorithm that
+// kills or hangs a fresh child alone has failed on that event.
+func (r *Replayer) Replay(ctx context.Context, cases []Case) ([]parcel.Verdict, error) {
+	var pipeline *Pipeline
 	select {
-	case conveyor = <-r.idle:
-		defer func() { r.idle <- conveyor }()
+	case pipeline = <-r.idle:
+		defer func() { r.idle <- pipeline }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	out := make([]parcel.Outcome, 0, len(events))
-	err := conveyor.Judge(ctx, func(add func(Case) error) error {
-		for _, e := range events {
-			if err := add(Case{Stored: e, Run: run, Menu: m, Level: level}); err != nil {
+	out := make([]parcel.Verdict, 0, len(cases))
+	err := pipeline.Judge(ctx, func(add func(Case) error) error {
+		for _, c := range cases {
+			if err := add(c); err != nil {
 				return err
 			}
 		}
 		return nil
-	}, func(_ uint32, v parcel.Verdict) {
-		if v.Reason == parcel.Suspect {
-			v.Reason = parcel.Debug
-		}
-		out = append(out, v.Outcome)
-	})
+	}, func(j Judged) { out = append(out, j.Verdict) })
 	if err != nil {
 		return nil, err
 	}
@@ -58,4 +54,4 @@ func (r *Replayer) Replay(ctx context.Context, m *menu.Menu, level int, run uint
 }
 
 // Close ends the children. No call of Replay may be under way.
-func (r *Replayer) Close() error { return r.hall.Close() }
+func (r *Replayer) Close() error { return r.pipelines.Close() }

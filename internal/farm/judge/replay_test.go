@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
@@ -13,36 +14,44 @@ import (
 
 func TestReplayIsolatesAndKeepsOrder(t *testing.T) {
 	t.Parallel()
-	m, events := menutest.Parse(t, menutest.Text), nearThreshold(300)
+	m, events := menutest.Parse(t, menutest.Text+menutest.FragileLine), nearThreshold(300)
 	for i := range 100 {
-		events[i].Padding = 60000 + i // fills trays by size
+		events[i].Padding = 60000 + i // fills chunks by size
 	}
 	events[33].Fault, events[200].Fault = menutest.Exit, menutest.Panic
+	events[34] = toy{Pt: []float64{30}, Fault: menutest.Exit, InFragile: true}
+	events[35] = toy{Pt: []float64{30}, Fault: menutest.Spin, InStageTwo: true}
+	events[40], events[41] = toy{Pt: []float64{30}}, toy{Pt: []float64{30}}
 	want := expected(m, events)
-	var stored []parcel.Stored
+	var cases []Case
 	for id, e := range events {
-		stored = append(stored, parcel.Stored{ID: uint64(id), Data: e.Bytes(testRun, uint64(id))})
+		stored := parcel.Stored{ID: uint64(id), Data: e.Bytes(testRun, uint64(id))}
+		cases = append(cases, Case{Stored: stored, Run: testRun, Menu: m, Setting: testSetting, Boards: menutest.Boards})
 	}
-	want[33].Reason = parcel.Debug
-	// Field report 4: one board poses as another. No algorithm may see that.
-	stored[40].Data = event.AppendFragment(event.AppendFragment(nil, 0, testRun, 40, 0, nil), 0, testRun, 40, 0, []byte{byte(menutest.Exit)})
-	want[40] = parcel.Outcome{Reason: parcel.Incomplete}
+	const hard = menutest.Hard
+	want[33] = parcel.Outcome{Reason: parcel.Debug, Failed: hard.Union(menutest.Soft)}
+	want[34] = parcel.Outcome{Reason: parcel.Debug, Passed: hard, Fired: hard, Streams: menutest.Physics, Failed: menutest.Fragile}
+	want[35] = parcel.Outcome{Reason: parcel.Debug, Passed: hard, Failed: hard}
+	// One board poses as another, and no algorithm may see either. The next event has that board masked.
+	cases[40].Data = event.AppendFragment(cases[40].Data, 0, testRun, 40, 0, nil)
+	cases[41].Setting.Masked = parcel.SetOf(0)
+	want[40], want[41] = parcel.Outcome{Reason: parcel.Stage1}, parcel.Outcome{Reason: parcel.Stage1}
 
-	r, err := NewReplayer(menutest.Boards, 2)
+	r, err := NewReplayer(2)
 	if err != nil {
 		t.Fatal(err)
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	results := make([][]parcel.Outcome, 6)
+	results := make([][]parcel.Verdict, 2)
 	var callers sync.WaitGroup
 	for i := range results {
 		callers.Go(func() {
-			if _, err := r.Replay(ended, m, 1, testRun, stored); !errors.Is(err, context.Canceled) {
+			if _, err := r.Replay(ended, cases); !errors.Is(err, context.Canceled) {
 				t.Errorf("a cancelled replay gave %v", err)
 			}
 			var err error
-			if results[i], err = r.Replay(t.Context(), m, 1, testRun, stored); err != nil {
+			if results[i], err = r.Replay(t.Context(), cases); err != nil {
 				t.Error(err)
 			}
 		})
@@ -51,7 +60,13 @@ func TestReplayIsolatesAndKeepsOrder(t *testing.T) {
 	if err := r.Close(); err != nil {
 		t.Error(err)
 	}
-	for _, got := range results {
+	for _, verdicts := range results {
+		var got []parcel.Outcome
+		for id, v := range verdicts {
+			if got = append(got, v.Outcome); id == 40 != slices.Equal(v.Boards, []uint16{0}) {
+				t.Errorf("event %d lacks boards %v", id, v.Boards)
+			}
+		}
 		checkOutcomes(t, got, want)
 	}
 }

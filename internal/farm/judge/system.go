@@ -76,15 +76,29 @@ func readClock(clock int) time.Duration {
 	return time.Duration(t.Nano())
 }
 
-// asleep reports whether all of a process's threads wait by their own choice:
-// none is running, short of a core, stopped by a signal or waiting for a disk.
-func asleep(pid int) bool {
+// processState is why a process gets no CPU.
+type processState uint8
+
+const (
+	runnable processState = iota // short of a core, waiting for a disk, or gone
+	asleep                       // all its threads wait by their own choice
+	stopped                      // by a signal or a debugger
+)
+
+func stateOf(pid int) processState {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	sleepers := 0
 	for _, path := range threads {
-		stat, err := os.ReadFile(path)
-		if err != nil || !bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" S")) {
-			return false
+		stat, _ := os.ReadFile(path) // a thread that has ended counts as not asleep
+		switch fields := stat[bytes.LastIndexByte(stat, ')')+1:]; string(fields[:min(len(fields), 2)]) {
+		case " T", " t":
+			return stopped
+		case " S":
+			sleepers++
 		}
 	}
-	return len(threads) > 0
+	if sleepers > 0 && sleepers == len(threads) {
+		return asleep
+	}
+	return runnable
 }

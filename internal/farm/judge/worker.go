@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,38 +11,61 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-const restartPause = 200 * time.Millisecond // after a child that never became ready
+const (
+	restartPause = 200 * time.Millisecond // after a child that never became ready
+	startLimit   = time.Minute            // for one that is frozen as it starts
+)
 
 // worker is the parent's side of one child process.
 type worker struct {
-	seat    int
+	number  int
 	process *os.Process
 	orders  *os.File
 	replies *os.File
 	exited  chan error
 	job     *job  // guarded by the queue's lock
 	stall   stall // belongs to the watchdog
+	// killedAs is the death that the watchdog has dealt it, if any.
+	killedAs atomic.Uint32
+}
+
+func (w *worker) kill(as death) {
+	w.killedAs.CompareAndSwap(uint32(alive), uint32(as))
+	_ = w.process.Kill() // it fails only if the child is dead
+}
+
+// deathBy is how a child ended, given how it exited.
+func (w *worker) deathBy(exit error) death {
+	if as := death(w.killedAs.Load()); as != alive {
+		return as
+	}
+	if e, ok := errors.AsType[*exec.ExitError](exit); ok && e.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL {
+		return killed
+	}
+	return crashed
 }
 
 // order never blocks, as a child has at most one order. If it fails the child
 // is dead, which its supervisor will see.
-func (w *worker) order(docket int) {
+func (w *worker) order(slot int) {
 	var order [2]byte
-	binary.NativeEndian.PutUint16(order[:], uint16(docket))
+	binary.NativeEndian.PutUint16(order[:], uint16(slot))
 	_, _ = w.orders.Write(order[:])
 }
 
-// supervise keeps a child in a seat until the pool closes, and reports on
+// supervise keeps a child of that number running until the pool closes, and reports on
 // started how the first one began.
-func (p *Pool) supervise(seat int, started chan<- error) {
-	w, err := p.start(seat)
-	for started <- err; ; w, err = p.start(seat) {
+func (p *Pool) supervise(number int, started chan<- error) {
+	w, err := p.start(number)
+	for started <- err; ; w, err = p.start(number) {
 		if err == nil {
 			p.serve(w)
 		} else if p.closed.Err() == nil {
@@ -65,12 +89,13 @@ func (p *Pool) serve(w *worker) {
 		return
 	}
 	p.config.Metrics.Counter("judge_deaths").Add(1)
-	if run, id, blamed := p.queue.died(w); blamed && !p.config.Quiet {
-		slog.Warn("an event killed or hung its judging process", "run", run, "id", id, "exit", exit)
+	r := result{reason: parcel.Suspect, death: w.deathBy(exit), culprit: int32(p.shared.states[w.number].running.Load())}
+	if run, id, blamed := p.queue.died(w, r); blamed && r.death != frozen && !p.config.Quiet {
+		slog.Warn("an event killed or held up its judging process", "run", run, "id", id, "exit", exit)
 	}
 }
 
-// stop returns how the child ended, once it can write no more to the desk.
+// stop returns how the child ended, once it can write no more to shared memory.
 func (w *worker) stop() error {
 	closeFiles(w.orders, w.replies)
 	_ = w.process.Kill() // it has usually died already
@@ -79,8 +104,8 @@ func (w *worker) stop() error {
 
 // start returns a child that is ready, so that a failure to start is never
 // blamed on an event.
-func (p *Pool) start(seat int) (w *worker, err error) {
-	w = &worker{seat: seat, exited: make(chan error, 1)}
+func (p *Pool) start(number int) (_ *worker, err error) {
+	w := &worker{number: number, exited: make(chan error, 1)}
 	var orders, replies, arena *os.File // the child's ends
 	if orders, w.orders, err = os.Pipe(); err == nil {
 		w.replies, replies, err = os.Pipe()
@@ -89,13 +114,14 @@ func (p *Pool) start(seat int) (w *worker, err error) {
 		arena, err = p.config.Arena.openReadOnly()
 	}
 	if err == nil {
-		w.process, err = launch(childCommand(p.closed, seat, orders, replies, arena, p.shared.file), w.exited)
+		w.process, err = launch(childCommand(p.closed, number, orders, replies, arena, p.memory.file), w.exited)
 	}
 	closeFiles(orders, replies, arena)
 	if err != nil {
 		closeFiles(w.orders, w.replies)
 		return nil, err
 	}
+	defer time.AfterFunc(startLimit, func() { w.kill(frozen) }).Stop()
 	if _, err := w.replies.Read(make([]byte, 1)); err != nil {
 		return nil, fmt.Errorf("it ended before it was ready: %v", w.stop())
 	}
@@ -104,12 +130,12 @@ func (p *Pool) start(seat int) (w *worker, err error) {
 
 // childCommand runs the very file that this process runs, even if it has been
 // replaced on disk. The child stays in its parent's process group.
-func childCommand(ctx context.Context, seat int, files ...*os.File) *exec.Cmd {
+func childCommand(ctx context.Context, number int, files ...*os.File) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "/proc/self/exe")
 	cmd.Args = []string{os.Args[0], "(judging)"}
 	// With one goroutine there is nothing to preempt it for.
 	debug := strings.TrimPrefix(os.Getenv("GODEBUG")+",asyncpreemptoff=1", ",")
-	cmd.Env = append(os.Environ(), seatVariable+"="+strconv.Itoa(seat), "GOMAXPROCS=1", "GODEBUG="+debug)
+	cmd.Env = append(os.Environ(), childVariable+"="+strconv.Itoa(number), "GOMAXPROCS=1", "GODEBUG="+debug)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, files
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd

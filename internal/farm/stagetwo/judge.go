@@ -29,11 +29,12 @@ type hearing struct {
 	input    input
 	sheets   []parcel.Sheet
 	menus    []*menu.Menu // for each sheet
-	verdicts map[api.EventRef]parcel.Verdict
+	verdicts map[api.EventRef]judge.Judged
+	boards   map[uint32]int // by run
 	struck   strikes
 }
 
-func (w *worker) judge(ctx context.Context, task *api.Task, conveyor *judge.Conveyor) (api.Commit, error) {
+func (w *worker) judge(ctx context.Context, task *api.Task, conveyor *judge.Pipeline) (api.Commit, error) {
 	h, err := w.open(ctx, task)
 	if err != nil {
 		return api.Commit{}, err
@@ -49,7 +50,8 @@ func (w *worker) judge(ctx context.Context, task *api.Task, conveyor *judge.Conv
 	parked := slices.Clone(h.sheets)
 	for i := 0; i < len(h.sheets) && err == nil; i++ {
 		run := h.sheets[i].Run
-		h.sheets[i], err = Decide(h.sheets[i], func(id uint64) parcel.Verdict { return h.verdicts[api.EventRef{Run: run, ID: id}] })
+		h.sheets[i], err = Decide(h.sheets[i], func(id uint64) parcel.Verdict { return h.verdicts[api.EventRef{Run: run, ID: id}].Verdict })
+		h.sheets[i] = h.sheets[i].WithSamples(func(id uint64) int { return h.verdicts[api.EventRef{Run: run, ID: id}].Bytes })
 	}
 	if err != nil {
 		return api.Commit{}, err
@@ -72,7 +74,7 @@ func (w *worker) open(ctx context.Context, task *api.Task) (*hearing, error) {
 	}
 	sheets, err := Winning(all, source.Lost)
 	return &hearing{
-		worker: w, task: task, sheets: sheets, menus: make([]*menu.Menu, len(sheets)), verdicts: map[api.EventRef]parcel.Verdict{},
+		worker: w, task: task, sheets: sheets, menus: make([]*menu.Menu, len(sheets)), verdicts: map[api.EventRef]judge.Judged{}, boards: map[uint32]int{},
 		input: input{Source: source, held: heldBy(sheets), shadowed: shadowed(all, source.Lost)},
 	}, err
 }
@@ -101,21 +103,24 @@ func (h *hearing) docket(ctx context.Context) (suspects, others byRun, err error
 }
 
 // hear judges events, and fails with every strike so far if any does not convict.
-func (h *hearing) hear(ctx context.Context, conveyor *judge.Conveyor, want byRun, suspect bool) error {
+func (h *hearing) hear(ctx context.Context, conveyor *judge.Pipeline, want byRun, suspect bool) error {
 	err := conveyor.Judge(ctx, func(add func(judge.Case) error) error {
 		return h.input.scan(ctx, h.Stores, want, func(run uint32, e parcel.Stored) error {
 			i := slices.IndexFunc(h.sheets, func(s parcel.Sheet) bool {
 				_, ok := s.Find(e.ID)
 				return ok && s.Run == run
 			})
-			return add(judge.Case{Stored: e, Run: run, Menu: h.menus[i], Level: h.sheets[i].Level, Suspect: suspect})
+			if h.boards[run] == 0 {
+				h.boards[run] = h.sheets[i].Boards(e)
+			}
+			return add(judge.Case{Stored: e, Run: run, Menu: h.menus[i], Setting: h.sheets[i].Setting, Boards: h.boards[run], Suspect: suspect})
 		})
-	}, func(run uint32, v parcel.Verdict) {
-		event := api.EventRef{Run: run, ID: v.First}
-		if v.Reason == parcel.Suspect {
-			h.struck, v.Reason = append(h.struck, event), parcel.Debug
+	}, func(j judge.Judged) {
+		event := api.EventRef{Run: j.Run, ID: j.First}
+		if j.Fatal {
+			h.struck = append(h.struck, event)
 		}
-		h.verdicts[event] = v
+		h.verdicts[event] = j
 	})
 	if err == nil && slices.ContainsFunc(h.struck, func(e api.EventRef) bool { return !h.task.Convicts(e, h.Node.Name()) }) {
 		return h.struck

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,23 +68,22 @@ type worker struct {
 // Run does tasks until ctx ends, and then returns nil. It fails only if it
 // cannot start its judging processes.
 func Run(ctx context.Context, config Config) error {
-	hall, err := judge.NewHall(judge.PoolConfig{
-		Workers: config.Workers, Boards: config.Site.Scenario.Detector.Boards,
-		Idle: true, Cost: config.Site.Scenario.Cost, Metrics: config.Metrics,
-	}, lanes, min(config.Workers, 16)+2)
+	pipelines, err := judge.NewPipelines(judge.PoolConfig{Workers: config.Workers, Idle: true, Metrics: config.Metrics},
+		slices.Repeat([]int{min(config.Workers, 16) + 2}, lanes)...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)
 	}
 	w := &worker{Config: config}
 	var running sync.WaitGroup
-	for _, conveyor := range hall.Conveyors {
+	for _, conveyor := range pipelines.All {
+		conveyor.Isolate = true
 		running.Go(func() { w.lane(ctx, conveyor) })
 	}
 	running.Wait()
-	return hall.Close()
+	return pipelines.Close()
 }
 
-func (w *worker) lane(ctx context.Context, conveyor *judge.Conveyor) {
+func (w *worker) lane(ctx context.Context, conveyor *judge.Pipeline) {
 	for ctx.Err() == nil {
 		task, err := w.Control.Lease(ctx, w.Node.Name())
 		if task != nil && err == nil {
@@ -97,7 +97,7 @@ func (w *worker) lane(ctx context.Context, conveyor *judge.Conveyor) {
 }
 
 // hold does a task while renewing its lease, and commits it or gives it back.
-func (w *worker) hold(ctx context.Context, task *api.Task, conveyor *judge.Conveyor) error {
+func (w *worker) hold(ctx context.Context, task *api.Task, conveyor *judge.Pipeline) error {
 	leased, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	go func() { end(w.renew(leased, task.Lease)) }()
@@ -128,7 +128,7 @@ func (w *worker) renew(ctx context.Context, lease uint64) error {
 	return ctx.Err()
 }
 
-func (w *worker) do(ctx context.Context, task *api.Task, conveyor *judge.Conveyor) (api.Commit, error) {
+func (w *worker) do(ctx context.Context, task *api.Task, conveyor *judge.Pipeline) (api.Commit, error) {
 	switch {
 	case task.Kind == api.Judge && len(task.Inputs) == 1:
 		return w.judge(ctx, task, conveyor)

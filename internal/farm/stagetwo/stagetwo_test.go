@@ -37,7 +37,6 @@ var (
 	saved    = parcel.Outcome{Reason: parcel.Saved, Passed: menutest.Hard, Fired: menutest.Hard, Streams: menutest.Physics}
 	failed   = parcel.Outcome{Reason: parcel.Stage2, Passed: menutest.Hard}
 	rejected = parcel.Outcome{Reason: parcel.Stage1}
-	debug    = parcel.Outcome{Reason: parcel.Debug}
 )
 
 // node is stage two on real stores, under a ledger that the test plays.
@@ -214,7 +213,7 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	o.expect(1, 11, saved, true, keeper.Bytes(1, 11))
 	o.expect(1, 12, failed, true, nil)
 	o.expect(1, 13, rejected, true, nil)
-	o.expect(1, 14, debug, false, poison.Bytes(1, 14))
+	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
 	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
 	o.expect(1, 41, saved, false, keeper.Bytes(1, 41))
 	o.expect(2, 1, failed, true, nil)
@@ -239,7 +238,7 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 			elsewhere := []string{"farm-1"}
 			o := n.read(do[api.Commit](n, judging(source, api.Strike{EventRef: event, Nodes: elsewhere}, api.Strike{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: elsewhere})))
 			o.expect(1, 2, saved, false, keeper.Bytes(1, 2))
-			o.expect(1, 3, debug, false, killer.Bytes(1, 3))
+			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
 			o.expect(1, 4, failed, false, nil) // one strike is not enough
 		})
 	}

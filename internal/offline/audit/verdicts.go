@@ -1,12 +1,9 @@
 package audit
 
 import (
-	"slices"
-
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/trigger"
 )
 
 // checkVerdict checks what needs no judging.
@@ -60,21 +57,20 @@ func selected(v *parcel.Verdict) bool { return !v.Fired.Empty() || !v.Failed.Emp
 // checkUnexamined makes sure that only a declared prescale, or a line that is off, kept a stream from an event.
 func (b *shareAudit) checkUnexamined(v *parcel.Verdict) {
 	for bit := range v.Unexamined.All() {
-		if bit >= len(b.menu.Streams) || !b.hasLineOff(bit) && (!b.sheet.Early || b.menu.Prescale(bit, b.sheet.Level) == 1) {
+		if bit >= len(b.menu.Streams) || !b.hasLineOff(bit) && (!b.sheet.Early && v.Failed.Empty() || b.menu.Prescale(bit, b.sheet.Level) == 1) {
 			b.violate("events %v were kept from stream number %d, which has no early prescale under %s", v.Range, bit, b.sheet.Describe())
 		}
 	}
 }
 
 func (b *shareAudit) hasLineOff(stream int) bool {
-	return false // LINEOFF
+	return b.menu.StreamsOf(b.menu.OffLines()).Has(stream)
 }
 
 // trapped reports whether an event was made to break an algorithm of the menu.
 func (b *shareAudit) trapped(id uint64) bool {
 	kind := b.Source.Bad(id).Kind
-	return (kind == beam.Poison || kind == beam.Fatal) &&
-		slices.ContainsFunc(b.menu.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" })
+	return (kind == beam.Poison || kind == beam.Fatal) && !b.menu.LinesNeeding("trap").Empty()
 }
 
 // checkTrap makes sure that an event is in debug exactly if the generator spoiled it that way.

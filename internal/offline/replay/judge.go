@@ -86,7 +86,7 @@ type batch struct {
 // NewJudge starts the workers for a detector with that many boards.
 func NewJudge(boards int, o Options) (*Judge, error) {
 	o.Workers, o.Batch = cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), cmp.Or(o.Batch, DefaultBatch)
-	replayer, err := judge.NewReplayer(boards, o.Workers)
+	replayer, err := judge.NewReplayer(o.Workers)
 	if err != nil {
 		return nil, err
 	}
@@ -164,15 +164,21 @@ func (b *batch) add(e parcel.Stored) {
 }
 
 func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sheet, events []parcel.Stored) (Tally, error) {
-	outcomes, err := j.replayer.Replay(ctx, m, sheet.Level, sheet.Run, events)
+	cases := make([]judge.Case, len(events))
+	for i, e := range events {
+		cases[i] = judge.Case{Stored: e, Run: sheet.Run, Menu: m, Setting: sheet.Setting, Boards: j.boards}
+	}
+	replayed, err := j.replayer.Replay(ctx, cases)
 	if err != nil {
 		return Tally{}, err
 	}
 	t := Tally{Events: uint64(len(events))}
 	for i, e := range events {
-		if v, _ := sheet.Find(e.ID); v.Outcome != outcomes[i] {
+		v, _ := sheet.Find(e.ID)
+		v.Partly = false // the whole event gives the same outcome
+		if replayed[i].Finish(); v.Outcome != replayed[i].Outcome {
 			t.Differing++
-			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v.Outcome), describe(m, outcomes[i])})
+			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v.Outcome), describe(m, replayed[i].Outcome)})
 		}
 	}
 	return t, nil

@@ -1,7 +1,7 @@
 package menu
 
 import (
-	"math"
+	"slices"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -13,147 +13,228 @@ import (
 type Evaluator struct {
 	tables
 	lines     []line
+	groups    []group
+	off       []int     // lines that are switched off
 	prescales []lottery // by stream
+	low       []int     // streams that can be prescaled and have a line
+	dropped   []bool    // by stream: its early prescale drops the current event
+	result    Result
+	goesOn    bool // the lines that passed stage one are to run stage two
 }
 
 type line struct {
+	stream int
 	sample lottery
 	oneIn  uint64
-	stages [2][]requirement
+	stages [2][]*requirement
 }
 
-type requirement struct {
-	table *table
-	count int
-	cuts  []cut
+// group is the lines that begin with the same algorithm. Most events give it too
+// few candidates for any of them, and then cost the same however many there are.
+type group struct {
+	first *table // nil for the lines with no stage one
+	least int    // candidates
+	lines []int
 }
 
-type cut struct {
-	column   int
-	abs      bool
-	relation relation
-	value    float64
+// Result is a [parcel.Outcome] with lists in place of sets, so that making one
+// allocates nothing. The lists are in no order, and may repeat a member.
+type Result struct {
+	Reason                                     parcel.Reason
+	Partly                                     bool
+	Passed, Fired, Failed, Streams, Unexamined []int
+}
+
+// Outcome is a copy that outlasts the next event.
+func (r *Result) Outcome() parcel.Outcome {
+	return parcel.Outcome{
+		Reason: r.Reason, Partly: r.Partly, Passed: parcel.SetOf(r.Passed...), Fired: parcel.SetOf(r.Fired...),
+		Failed: parcel.SetOf(r.Failed...), Streams: parcel.SetOf(r.Streams...), Unexamined: parcel.SetOf(r.Unexamined...),
+	}
+}
+
+// reset leaves nothing but a reason.
+func (r *Result) reset(reason parcel.Reason) *Result {
+	*r = Result{reason, false, r.Passed[:0], r.Fired[:0], r.Failed[:0], r.Streams[:0], r.Unexamined[:0]}
+	return r
 }
 
 // NewEvaluator prepares to judge events of a detector with that many boards.
 func NewEvaluator(m *Menu, boards int) *Evaluator {
-	ev := &Evaluator{tables: newTables(m, boards)}
+	ev := &Evaluator{tables: newTables(m, boards), dropped: make([]bool, len(m.Streams))}
 	for _, s := range m.Streams {
 		ev.prescales = append(ev.prescales, newLottery("stream", s.Name))
 	}
-	for _, l := range m.Lines {
-		stages := [2][]requirement{ev.compile(l.Stage1), ev.compile(l.Stage2)}
-		ev.lines = append(ev.lines, line{newLottery("line", l.Name), l.Sample, stages})
+	shared := map[string]*requirement{}
+	for i, l := range m.Lines {
+		stages := [2][]*requirement{ev.compile(l.Stage1, shared), ev.compile(l.Stage2, shared)}
+		ev.lines = append(ev.lines, line{l.Stream, newLottery("line", l.Name), l.Sample, stages})
+		if l.Off {
+			ev.off = append(ev.off, i)
+			continue
+		}
+		ev.addToGroup(i, stages[0])
+		if len(m.Streams[l.Stream].Prescales) > 1 && !slices.Contains(ev.low, l.Stream) {
+			ev.low = append(ev.low, l.Stream)
+		}
 	}
 	return ev
 }
 
-func (ev *Evaluator) compile(requirements []Requirement) []requirement {
-	var compiled []requirement
-	for _, r := range requirements {
-		next := requirement{table: ev.named(r.Algorithm), count: r.Count}
-		for _, c := range r.Cuts {
-			next.cuts = append(next.cuts, cut{next.table.Column(c.Column), c.Abs, relations[c.Op], c.Value})
-		}
-		compiled = append(compiled, next)
+func (ev *Evaluator) addToGroup(line int, stageOne []*requirement) {
+	var own group
+	if len(stageOne) > 0 {
+		own = group{first: stageOne[0].table, least: stageOne[0].count}
 	}
-	return compiled
+	at := slices.IndexFunc(ev.groups, func(g group) bool { return g.first == own.first })
+	if at < 0 {
+		at, ev.groups = len(ev.groups), append(ev.groups, own)
+	}
+	g := &ev.groups[at]
+	g.least, g.lines = min(g.least, own.least), append(g.lines, line)
 }
 
-// StageOne makes e the current event and rejects or parks it. An event on
-// which an algorithm panics is parked with no line passed.
-func (ev *Evaluator) StageOne(e *event.Event, level int) parcel.Outcome {
+// StageOne makes e the current event and rejects or parks it. An event that some
+// line cannot judge is parked. The result is valid until the next event.
+func (ev *Evaluator) StageOne(e *event.Event, setting parcel.Setting) *Result {
 	ev.Load(e)
+	r := ev.result.reset(parcel.Stage1)
 	if len(ev.lines) == 0 {
-		return parcel.Outcome{Reason: parcel.NoMenu}
+		return r.reset(parcel.NoMenu)
 	}
-	var sampled uint64
-	for i := range ev.lines {
-		if l := &ev.lines[i]; l.sample.keeps(e.Run, e.ID, l.oneIn) {
-			sampled |= 1 << i
+	for _, s := range ev.low {
+		ev.dropped[s] = setting.Early && !ev.keeps(s, setting.Level)
+	}
+	ev.examine(false)
+	// One stream that keeps the event keeps it for all its lines, so its chance of
+	// going on is the same whether prescales act early or late.
+	ev.goesOn = slices.ContainsFunc(r.Passed, func(i int) bool { return ev.keeps(ev.lines[i].stream, setting.Level) })
+	switch {
+	case ev.goesOn && setting.Early:
+		ev.examine(true)
+	case ev.goesOn:
+	case setting.Early:
+		for _, s := range ev.low {
+			if ev.dropped[s] {
+				r.Unexamined = append(r.Unexamined, s)
+			}
+		}
+	case len(r.Failed) > 0: // it is kept for debug, but the streams that drop it must not gain by that
+		r.Unexamined = ev.appendStreams(r.Unexamined, r.Passed)
+	case len(r.Passed) > 0:
+		r.Reason, r.Streams = parcel.Prescaled, ev.appendStreams(r.Streams, r.Passed)
+	}
+	for _, i := range ev.off {
+		if ev.samples(i) {
+			r.Unexamined = append(r.Unexamined, ev.lines[i].stream)
 		}
 	}
-	passed := ev.Passing(1, parcel.SetOfWord(sampled))
-	if ev.failure != nil {
-		return parcel.Outcome{Reason: parcel.Parked}
+	if len(r.Failed) > 0 && ev.menu.Rules == 1 {
+		ev.goesOn = false
+		r.reset(parcel.Parked)
+	} else if ev.goesOn || len(r.Failed) > 0 {
+		r.Reason = parcel.Parked
 	}
-	if passed.Empty() {
-		return parcel.Outcome{Reason: parcel.Stage1}
+	return r
+}
+
+// Screen is StageOne for an event of which some boards are [event.Unfetched]. It
+// rejects the event just as StageOne would if it were whole, or else leaves it
+// Unjudged: it must then be built whole and judged afresh.
+func (ev *Evaluator) Screen(e *event.Event, setting parcel.Setting) *Result {
+	r := ev.StageOne(e, setting)
+	if ev.needsWhole || !r.Reason.Final() {
+		return r.reset(parcel.Unjudged)
 	}
-	// One stream that keeps the event keeps it for all its lines. Otherwise a
-	// stream could lose events that no count of drops would show.
-	streams := ev.menu.StreamsOf(passed)
-	for s := range streams.All() {
-		if ev.prescales[s].keeps(e.Run, e.ID, ev.menu.Prescale(s, level)) {
-			return parcel.Outcome{Reason: parcel.Parked, Passed: passed}
-		}
-	}
-	return parcel.Outcome{Reason: parcel.Prescaled, Passed: passed, Streams: streams}
+	r.Partly = true
+	return r
 }
 
 // StageTwo makes final what StageOne just returned for the current event.
-func (ev *Evaluator) StageTwo(first parcel.Outcome) parcel.Outcome {
-	if first.Reason != parcel.Parked {
-		return first
+func (ev *Evaluator) StageTwo() *Result {
+	r := &ev.result
+	if r.Reason != parcel.Parked {
+		return r
 	}
-	switch fired := ev.Passing(2, first.Passed); {
-	case ev.failure != nil:
-		return parcel.Outcome{Reason: parcel.Debug}
-	case fired.Empty():
-		return parcel.Outcome{Reason: parcel.Stage2, Passed: first.Passed}
+	if ev.goesOn {
+		for _, i := range r.Passed {
+			ev.try(i, 2, &r.Fired)
+		}
+	}
+	r.Streams = ev.appendStreams(r.Streams, r.Fired)
+	switch failed := len(ev.failures) > 0; {
+	case failed && ev.menu.Rules == 1:
+		r.reset(parcel.Debug)
+	case failed:
+		r.Reason = parcel.Debug
+	case len(r.Fired) == 0:
+		r.Reason = parcel.Stage2
 	default:
-		return parcel.Outcome{Reason: parcel.Saved, Passed: first.Passed, Fired: fired, Streams: ev.menu.StreamsOf(fired)}
+		r.Reason = parcel.Saved
 	}
+	return r
 }
 
-// Full judges e through both stages. A panic in either gives Debug.
-func (ev *Evaluator) Full(e *event.Event, level int) parcel.Outcome {
-	return ev.StageTwo(ev.StageOne(e, level))
+// Full judges e through both stages.
+func (ev *Evaluator) Full(e *event.Event, setting parcel.Setting) parcel.Outcome {
+	ev.StageOne(e, setting)
+	return ev.StageTwo().Outcome()
 }
 
 // Passing is those of the given lines whose requirements for a stage, 1 or 2,
-// hold in the current event. It ignores samples and prescales. After a panic
-// it is meaningless, and Failure is set.
+// hold in the current event. It ignores samples and prescales.
 func (ev *Evaluator) Passing(stage int, lines parcel.Set) parcel.Set {
-	defer ev.catch()
-	var passing uint64
+	r := ev.result.reset(parcel.Unjudged)
 	for i := range lines.All() {
-		if ev.allHold(ev.lines[i].stages[stage-1]) {
-			passing |= 1 << i
+		if !ev.menu.Lines[i].Off {
+			ev.try(i, stage, &r.Passed)
 		}
 	}
-	return parcel.SetOfWord(passing)
+	return parcel.SetOf(r.Passed...)
 }
 
-func (ev *Evaluator) allHold(requirements []requirement) bool {
-	for i := range requirements {
-		r := &requirements[i]
-		if ev.fill(r.table); !r.holds() {
-			return false
+// examine runs stage one of the lines whose streams' early prescales drop the event, or of the others.
+func (ev *Evaluator) examine(dropped bool) {
+	for _, g := range ev.groups {
+		for _, i := range g.lines {
+			if ev.dropped[ev.lines[i].stream] != dropped || !ev.samples(i) {
+				continue
+			}
+			if g.first != nil && ev.fill(g.first) && g.first.Len() < g.least {
+				break
+			}
+			ev.try(i, 1, &ev.result.Passed)
 		}
 	}
-	return true
 }
 
-func (r *requirement) holds() bool {
-	wanted := r.count
-	for rows, width := r.table.Values, r.table.Width; len(rows) >= width && wanted > 0; rows = rows[width:] {
-		if r.accepts(rows) {
-			wanted--
+// try adds a line to passing if its requirements for the stage hold, and to Failed
+// if it gets as far as one whose algorithm fails.
+func (ev *Evaluator) try(line, stage int, passing *[]int) {
+	for _, r := range ev.lines[line].stages[stage-1] {
+		if !ev.fill(r.table) {
+			ev.result.Failed = append(ev.result.Failed, line)
+			return
+		}
+		if !r.holds() {
+			return
 		}
 	}
-	return wanted == 0
+	*passing = append(*passing, line)
 }
 
-func (r *requirement) accepts(row []float64) bool {
-	for _, c := range r.cuts {
-		x := row[c.column]
-		if c.abs {
-			x = math.Abs(x)
-		}
-		if !c.relation.holds(x, c.value) {
-			return false
-		}
+func (ev *Evaluator) samples(line int) bool {
+	l := &ev.lines[line]
+	return l.sample.keeps(ev.event.Run, ev.event.ID, l.oneIn)
+}
+
+func (ev *Evaluator) keeps(stream, level int) bool {
+	return ev.prescales[stream].keeps(ev.event.Run, ev.event.ID, ev.menu.Prescale(stream, level))
+}
+
+func (ev *Evaluator) appendStreams(streams, lines []int) []int {
+	for _, i := range lines {
+		streams = append(streams, ev.lines[i].stream)
 	}
-	return true
+	return streams
 }

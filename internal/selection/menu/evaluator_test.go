@@ -1,11 +1,13 @@
 package menu_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -30,17 +32,17 @@ func TestOutcomes(t *testing.T) {
 		{toy{Pt: []float64{math.Nextafter(10, 11)}}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Stage2, Passed: hard}},
 		{toy{Pt: []float64{21}}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Saved, Passed: hard, Fired: hard, Streams: physics}},
 		{toy{Pt: []float64{11, 2}}, o{Reason: parcel.Parked, Passed: hard.Union(soft)}, o{Reason: parcel.Saved, Passed: hard.Union(soft), Fired: soft, Streams: extra}},
-		{toy{Pt: []float64{21}, Fault: menutest.Spoil}, o{Reason: parcel.Parked}, o{Reason: parcel.Debug}},
-		{toy{Pt: []float64{21}, Fault: menutest.Panic, InStageTwo: true}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Debug}},
+		{toy{Pt: []float64{21}, Fault: menutest.Spoil}, o{Reason: parcel.Parked, Failed: hard.Union(soft)}, o{Reason: parcel.Debug, Failed: hard.Union(soft)}},
+		{toy{Pt: []float64{21}, Fault: menutest.Panic, InStageTwo: true}, o{Reason: parcel.Parked, Passed: hard}, o{Reason: parcel.Debug, Passed: hard, Failed: hard}},
 		{toy{Pt: []float64{9}, Fault: menutest.Panic, InStageTwo: true}, o{Reason: parcel.Stage1}, o{Reason: parcel.Stage1}},
 		{toy{Pt: []float64{21, 2}}, o{Reason: parcel.Parked, Passed: hard.Union(soft)}, o{Reason: parcel.Saved, Passed: hard.Union(soft), Fired: hard.Union(soft), Streams: physics.Union(extra)}},
 	} {
 		e := c.event.View(1, 5)
-		if first, full := ev.StageOne(e, 0), ev.Full(e, 0); first != c.first || full != c.full {
+		if first, full := ev.StageOne(e, parcel.Setting{}).Outcome(), ev.Full(e, parcel.Setting{}); first != c.first || full != c.full {
 			t.Errorf("%+v gave %+v and %+v", c.event, first, full)
 		}
 	}
-	if got := evaluator(t, string(menu.None)).Full(toy{}.View(1, 1), 0); got != (o{Reason: parcel.NoMenu}) {
+	if got := evaluator(t, string(menu.None)).Full(toy{}.View(1, 1), parcel.Setting{}); got != (o{Reason: parcel.NoMenu}) {
 		t.Errorf("no menu gave %+v", got)
 	}
 }
@@ -53,7 +55,7 @@ func TestCutsAtTheirEdges(t *testing.T) {
 	} {
 		ev, got := evaluator(t, edited(t, "pt > 10", cut)), ""
 		for _, pt := range values {
-			got += string("01"[ev.StageOne(toy{Pt: []float64{pt}}.View(1, 1), 0).Passed.Word()])
+			got += string("01"[ev.StageOne(toy{Pt: []float64{pt}}.View(1, 1), parcel.Setting{}).Outcome().Passed.Word()])
 		}
 		if got != want {
 			t.Errorf("%s passes %s of %v, want %s", cut, got, values, want)
@@ -63,13 +65,13 @@ func TestCutsAtTheirEdges(t *testing.T) {
 
 func TestAlgorithmsRunOnlyWhenNeededAndOnce(t *testing.T) {
 	ev := evaluator(t, menutest.Text+"calibration: {toy_gain: 2}")
-	if ev.Full(toy{Pt: []float64{1}}.View(1, 1), 0); ev.Work() != 100 {
+	if ev.Full(toy{Pt: []float64{1}}.View(1, 1), parcel.Setting{}); ev.Work() != 100 {
 		t.Errorf("a rejected event took %d steps", ev.Work())
 	}
 	if sum := ev.Table("toy_sum"); sum.Row(0)[0] != 2 || ev.Work() != 200 || ev.Table("absent") != nil {
 		t.Errorf("the sum on demand is %v, after %d steps", sum, ev.Work())
 	}
-	if ev.Full(toy{Pt: []float64{30, 30}}.View(1, 2), 0); ev.Work() != 200 {
+	if ev.Full(toy{Pt: []float64{30, 30}}.View(1, 2), parcel.Setting{}); ev.Work() != 200 {
 		t.Errorf("two lines took %d steps", ev.Work())
 	}
 	if ev.Load(toy{Fault: menutest.Panic}.View(1, 3)); ev.Table("toy_sum") != nil || !strings.Contains(ev.Failure().Error(), "toy_particles panicked: poison") {
@@ -81,7 +83,7 @@ func TestAlgorithmsRunOnlyWhenNeededAndOnce(t *testing.T) {
 func survivors(ev *menu.Evaluator, run uint32, n uint64, level int, pt ...float64) (parked []uint64) {
 	e := toy{Pt: pt}.View(run, 0)
 	for e.ID = range n {
-		if ev.StageOne(e, level).Reason == parcel.Parked {
+		if ev.StageOne(e, parcel.Setting{Level: level}).Reason == parcel.Parked {
 			parked = append(parked, e.ID)
 		}
 	}
@@ -113,7 +115,7 @@ func TestPrescales(t *testing.T) {
 	both := evaluator(t, edited(t, "protected", "low, prescales: [1, 2]"))
 	checkShare(t, "two low streams", len(survivors(both, 1, n, 1, 11, 2)), n, 0.75)
 	for id := range uint64(64) {
-		got := both.Full(toy{Pt: []float64{21, 2}}.View(1, id), 1)
+		got := both.Full(toy{Pt: []float64{21, 2}}.View(1, id), parcel.Setting{Level: 1})
 		if got.Streams != menutest.Physics.Union(menutest.Extra) || got.Passed != menutest.Hard.Union(menutest.Soft) || got.Reason != parcel.Saved && got.Reason != parcel.Prescaled {
 			t.Fatalf("event %d must be saved to both streams or dropped from both: %+v", id, got)
 		}
@@ -136,16 +138,33 @@ func TestLotteriesNeverChange(t *testing.T) {
 	}
 }
 
-func TestJudgingAllocatesNothing(t *testing.T) {
-	ev, e := evaluator(t, menutest.Text), toy{Pt: []float64{21, 2}}.View(1, 1)
-	if n := testing.AllocsPerRun(100, func() { ev.Full(e, 1) }); n != 0 {
-		t.Errorf("%v allocations for each event", n)
+func TestWidestMenu(t *testing.T) {
+	got := evaluator(t, menutest.Wide()).Full(toy{Pt: []float64{3001.5}}.View(1, 1), parcel.Setting{})
+	if lines := parcel.SetBelow(3000); got != (parcel.Outcome{Reason: parcel.Saved, Passed: lines, Fired: lines, Streams: parcel.SetBelow(menu.MaxStreams)}) {
+		t.Errorf("got %v with %d lines and %d streams", got.Reason, got.Fired.Len(), got.Streams.Len())
 	}
 }
 
-func BenchmarkStageOne(b *testing.B) {
-	ev, e := evaluator(b, menutest.Text), toy{Pt: []float64{0.5, 0.7, 3, 0.1}}.View(1, 1)
-	for b.Loop() {
-		ev.StageOne(e, 1)
+func TestJudgingAllocatesNothing(t *testing.T) {
+	for _, text := range []string{menutest.Text, menutest.Wide()} {
+		ev := evaluator(t, text)
+		for _, e := range []*event.Event{toy{}.View(1, 1), toy{Pt: []float64{2100, 2}}.View(1, 1)} {
+			if n := testing.AllocsPerRun(100, func() { ev.StageOne(e, parcel.Setting{Level: 1, Early: true}); ev.StageTwo() }); n != 0 {
+				t.Errorf("%v allocations for each event", n)
+			}
+		}
+	}
+}
+
+func BenchmarkRejection(b *testing.B) {
+	for name, text := range map[string]string{"2 lines": menutest.Text, "4096 lines": menutest.Wide()} {
+		for candidates, e := range []toy{{}, {Pt: []float64{0.5}}} {
+			b.Run(fmt.Sprint(name, ", candidates ", candidates), func(b *testing.B) {
+				ev, e := evaluator(b, text), e.View(1, 1)
+				for b.Loop() {
+					ev.StageOne(e, parcel.Setting{Level: 1})
+				}
+			})
+		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package menu reads trigger menus and judges events by them.
 //
 // An outcome is a pure function of the event's bytes, its run and ID, the
-// menu's version and the prescale level. Nothing here reads a clock or counts
+// menu's version and the rest of the setting. Nothing here reads a clock or counts
 // the events it has seen.
 package menu
 
@@ -12,10 +12,10 @@ import (
 
 // The limits of a menu. Lines and streams are bits of a [parcel.Outcome].
 const (
-	MaxLines     = 64
-	MaxStreams   = 32
+	MaxLines     = 4096
+	MaxStreams   = 256
 	MaxLevels    = 32
-	MaxTextBytes = 256 << 10
+	MaxTextBytes = 512 << 10
 
 	maxRequirements = 16 // in one stage of a line
 	maxCuts         = 32 // in one requirement
@@ -31,6 +31,15 @@ type Menu struct {
 	Name string
 	// Version is a hash of everything that can affect an outcome.
 	Version string
+	// Rules is how failures are judged, and is part of the version. It is 2, except in
+	// menus that earlier programs stored, whose decisions must replay as they were.
+	// Under rules 1 a failing algorithm takes the event from every line, and running
+	// out of steps is no failure.
+	Rules int
+	// Fingerprints has the hash of each algorithm's output on fixed events, as the
+	// program named in FingerprintedBy found it. They are no part of the version.
+	Fingerprints    map[string]string
+	FingerprintedBy string
 	// Text is the menu as it is to be stored: as written, plus the version of
 	// each algorithm and each calibration constant that was left to default.
 	// Any binary either parses it to the same Version or refuses it.
@@ -65,6 +74,11 @@ type Line struct {
 	Sample uint64
 	// Blind means that the line has no requirements, so what it saves is unbiased.
 	Blind bool
+	// Switchable lets control switch the line off, though its stream is protected,
+	// if one of its algorithms keeps failing.
+	Switchable bool
+	// Off means that the line is switched off. The events that it would have seen count as unexamined.
+	Off bool
 	// Stage1 and Stage2 are tried in order, as far as the first that fails.
 	Stage1, Stage2 []Requirement
 }

@@ -22,11 +22,18 @@ func Parse(name string, text []byte) (*Menu, error) {
 // ParseStored parses the text that was stored under a version, and fails unless
 // it means the same to this binary.
 func ParseStored(version string, text []byte) (*Menu, error) {
-	m, err := Parse("menu "+version, text)
-	if err == nil && m.Version != version {
-		return nil, fmt.Errorf("menu %s: to this binary its text means version %s", version, m.Version)
+	m, _, err := new(parser).parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("menu %s: %w", version, err)
 	}
-	return m, err
+	newest := m.Version
+	for m.Version != version {
+		if m.Rules--; m.Rules == 0 {
+			return nil, fmt.Errorf("menu %s: to this binary its text means version %s", version, newest)
+		}
+		m.Version = m.hash()
+	}
+	return m, nil
 }
 
 // Outline reads the streams, prescales and lines of a stored menu, even one
@@ -56,7 +63,7 @@ func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	p.menu = &Menu{Text: slices.Clone(text), Calibration: map[string]float64{}}
+	p.menu = &Menu{Rules: 2, Text: slices.Clone(text), Calibration: map[string]float64{}}
 	if p.document(document.Content[0]); p.err != nil {
 		return nil, nil, p.err
 	}
@@ -65,11 +72,12 @@ func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 }
 
 func (p *parser) document(root *yaml.Node) {
-	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "streams", "lines")
+	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "streams", "lines", "fingerprints")
 	p.menu.Name = p.text(p.required(root, fields, "name"), "name")
 	if !p.outline {
 		p.readPins(fields["algorithms"])
 	}
+	p.readFingerprints(fields["fingerprints"])
 	for i, e := range p.entries(fields["streams"], "streams") {
 		if i == MaxStreams {
 			p.failf(e.key, "a menu may have at most %d streams", MaxStreams)
@@ -124,11 +132,14 @@ func (p *parser) stream(e entry) Stream {
 }
 
 func (p *parser) line(n *yaml.Node) Line {
-	fields := p.fields(n, "a trigger line", "name", "stream", "sample", "stage1", "stage2")
+	fields := p.fields(n, "a trigger line", "name", "stream", "sample", "switchable", "enabled", "stage1", "stage2")
 	l := Line{
 		Name:   p.name(p.required(n, fields, "name"), "name"),
 		Stream: p.streamIndex(p.required(n, fields, "stream")),
 		Sample: uint64(p.count(fields["sample"], "sample")),
+
+		Switchable: p.flag(fields["switchable"], "switchable", false),
+		Off:        !p.flag(fields["enabled"], "enabled", true),
 	}
 	l.Blind = len(p.list(fields["stage1"], "stage1", maxRequirements))+len(p.list(fields["stage2"], "stage2", maxRequirements)) == 0
 	if p.outline {
@@ -142,6 +153,17 @@ func (p *parser) line(n *yaml.Node) Line {
 		p.failf(n, "trigger line %s would park every event: give it `stage1` requirements or a `sample`", l.Name)
 	}
 	return l
+}
+
+func (p *parser) flag(n *yaml.Node, what string, unset bool) bool {
+	if n == nil {
+		return unset
+	}
+	text := p.text(n, what)
+	if text != "true" && text != "false" {
+		p.failf(n, "%s is `true` or `false`, not %q", what, text)
+	}
+	return text == "true"
 }
 
 func (p *parser) streamIndex(n *yaml.Node) int {

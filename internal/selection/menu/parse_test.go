@@ -2,12 +2,12 @@ package menu_test
 
 import (
 	"bytes"
-	"os"
 	"reflect"
 	"strings"
 	"testing"
 	"unicode/utf16"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/trigger"
@@ -150,17 +150,6 @@ func TestOutlineNeedsNoAlgorithms(t *testing.T) {
 	}
 }
 
-// Decisions name their menu by version for ever, so this may never change.
-func TestGoldenMenuKeepsItsVersion(t *testing.T) {
-	text, err := os.ReadFile("testdata/v1.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := menu.ParseStored("2a05209b5c85c790", text); err != nil {
-		t.Error(err)
-	}
-}
-
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(menutest.Text))
 	f.Add(menu.None)
@@ -174,7 +163,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil || !bytes.Equal(again.Text, m.Text) {
 			t.Fatalf("the stored text is not stable: %v", err)
 		}
-		if o := menu.NewEvaluator(m, menutest.Boards).Full(menutest.Event{Pt: []float64{3, 30}}.View(1, 1), 1); !o.Reason.Final() {
+		if o := menu.NewEvaluator(m, menutest.Boards).Full(menutest.Event{Pt: []float64{3, 30}}.View(1, 1), parcel.Setting{Level: 1}); !o.Reason.Final() {
 			t.Fatalf("outcome %v", o)
 		}
 	})

@@ -27,14 +27,38 @@ func parsePinned(text []byte) (*Menu, error) {
 	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 {
 		return m, nil
 	}
-	if text, err = yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1)); err != nil {
-		return nil, err
-	}
-	pinned, _, err := new(parser).parse(text)
+	pinned, err := reparse(document)
 	if err != nil || pinned.Version != m.Version {
 		return nil, errors.New("cannot add the algorithms' versions to this text; shorten it, or write `algorithms` and `calibration` as plain maps")
 	}
 	return pinned, nil
+}
+
+// reparse makes a menu of a document that has been edited.
+func reparse(document *yaml.Node) (*Menu, error) {
+	text, err := yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1))
+	if err != nil {
+		return nil, err
+	}
+	m, _, err := new(parser).parse(text)
+	return m, err
+}
+
+// edited is the menu after a change to its text.
+func (m *Menu) edited(edit func(root *yaml.Node)) (*Menu, error) {
+	_, document, err := new(parser).parse(m.Text)
+	if err != nil {
+		return nil, err
+	}
+	edit(document.Content[0])
+	return reparse(document)
+}
+
+// remove takes a key out of a map.
+func remove(mapping *yaml.Node, key string) {
+	if at := slices.Index(mapping.Content, valueOf(mapping, key)); at > 0 {
+		mapping.Content = slices.Delete(mapping.Content, at-1, at+1)
+	}
 }
 
 // complete adds to the map under root's key the entries that it lacks, and
@@ -45,9 +69,7 @@ func complete(root *yaml.Node, key string, entries map[string]string) (added int
 	}
 	section := valueOf(root, key)
 	if section == nil {
-		section = &yaml.Node{Kind: yaml.MappingNode}
-		// Before the last key, which is usually `lines`, so that a line can be added at the end of a copy.
-		root.Content = slices.Insert(root.Content, max(0, len(root.Content)-2), scalar(key), section)
+		section = addSection(root, key)
 	} else if resolve(section) == nil {
 		*section = yaml.Node{Kind: yaml.MappingNode}
 	}
@@ -59,6 +81,14 @@ func complete(root *yaml.Node, key string, entries map[string]string) (added int
 		}
 	}
 	return added
+}
+
+// addSection puts an empty map before the last key. That is usually `lines`, so a
+// line can still be added at the end of a copy.
+func addSection(root *yaml.Node, key string) *yaml.Node {
+	section := &yaml.Node{Kind: yaml.MappingNode}
+	root.Content = slices.Insert(root.Content, max(0, len(root.Content)-2), scalar(key), section)
+	return section
 }
 
 func valueOf(mapping *yaml.Node, key string) *yaml.Node {

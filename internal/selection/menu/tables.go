@@ -4,36 +4,74 @@ import (
 	"fmt"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/trigger"
 )
 
 // tables runs a menu's algorithms on the current event, each when it is first
 // asked for and at most once.
 type tables struct {
-	menu    *Menu
-	boards  int
-	all     []table // as the menu's Algorithms
-	event   *event.Event
-	serial  uint64 // of the current event
-	work    uint64
-	running *table
-	failure error
+	// OnRun, unless nil, is told of each algorithm as it starts, by its place in the
+	// menu's Algorithms. A supervisor thus knows which one killed or hung the process.
+	OnRun func(algorithm int)
+	// Fatal is the algorithms that are known to do so on the current event. They fail without running.
+	Fatal parcel.Set
+
+	menu       *Menu
+	boards     int
+	all        []table // as the menu's Algorithms
+	event      event.Event
+	serial     uint64 // of the current event
+	work       uint64
+	needsWhole bool // an algorithm has asked for a board that is not yet fetched
+	failures   []Failure
 }
 
 type table struct {
 	trigger.Table
+	index     int
 	spec      *trigger.Spec
 	needs     []*table
 	algorithm trigger.Algorithm // nil until first needed
 	input     trigger.Input
 	serial    uint64 // of the event that the rows belong to
+	good      bool   // neither it nor any that it needs has failed on that event
+}
+
+// FailureKind is a way in which an algorithm fails on an event.
+type FailureKind uint8
+
+// The kinds of failure.
+const (
+	Panicked  FailureKind = iota
+	Exhausted             // ran out of steps or candidates
+	Fatal                 // killed or hung its process
+)
+
+// Failure is an algorithm's failure on one event.
+type Failure struct {
+	Algorithm int // its place in the menu's Algorithms
+	Kind      FailureKind
+	name      string
+	panic     any
+}
+
+func (f Failure) Error() string {
+	switch f.Kind {
+	case Panicked:
+		return fmt.Sprintf("algorithm %s panicked: %v", f.name, f.panic)
+	case Exhausted:
+		return fmt.Sprintf("algorithm %s ran out of steps or candidates", f.name)
+	default:
+		return fmt.Sprintf("algorithm %s killed or hung its process", f.name)
+	}
 }
 
 func newTables(m *Menu, boards int) tables {
 	ts := tables{menu: m, boards: boards, all: make([]table, len(m.Algorithms))}
 	for i := range ts.all {
 		t := &ts.all[i]
-		t.spec = &m.Algorithms[i]
+		t.index, t.spec = i, &m.Algorithms[i]
 		t.Width, t.Columns = len(t.spec.Columns), t.spec.Columns
 		for _, name := range t.spec.Needs {
 			need := ts.named(name)
@@ -53,68 +91,96 @@ func (ts *tables) named(name string) *table {
 
 // Load makes e the current event, without running anything.
 func (ts *tables) Load(e *event.Event) {
-	ts.event, ts.work, ts.failure = e, 0, nil
+	ts.event, ts.work, ts.needsWhole, ts.failures = e.Watching(&ts.needsWhole), 0, false, ts.failures[:0]
 	ts.serial++
 }
 
 // Work is the steps that algorithms have taken on the current event.
 func (ts *tables) Work() uint64 { return ts.work }
 
-// Failure describes the last panic of an algorithm on the current event, or is nil.
-func (ts *tables) Failure() error { return ts.failure }
+// Failures lists the algorithms that have failed on the current event, but not
+// those that only needed one of them. It is valid until the next event.
+func (ts *tables) Failures() []Failure { return ts.failures }
+
+// Failure is the first of Failures, or nil.
+func (ts *tables) Failure() error {
+	if len(ts.failures) == 0 {
+		return nil
+	}
+	return ts.failures[0]
+}
 
 // Table is an algorithm's candidates in the current event, valid until the
 // next. It runs the algorithm if need be. It is nil if the menu does not use
-// the algorithm or if it panics.
+// the algorithm or if it fails.
 func (ts *tables) Table(algorithm string) *trigger.Table {
-	t := ts.named(algorithm)
-	if t == nil || ts.event == nil {
-		return nil
-	}
-	defer ts.catch()
-	ts.fill(t)
-	return &t.Table
-}
-
-// Filled is like Table, but nil unless the algorithm has already run.
-func (ts *tables) Filled(algorithm string) *trigger.Table {
-	if t := ts.named(algorithm); t != nil && ts.event != nil && t.serial == ts.serial {
+	if t := ts.named(algorithm); t != nil && ts.serial > 0 && ts.fill(t) {
 		return &t.Table
 	}
 	return nil
 }
 
-func (ts *tables) fill(t *table) {
+// Filled is the table of one of the menu's Algorithms, or nil unless it has already run without failing.
+func (ts *tables) Filled(algorithm int) *trigger.Table {
+	if t := &ts.all[algorithm]; t.serial == ts.serial && t.good {
+		return &t.Table
+	}
+	return nil
+}
+
+// fill reports whether the table's rows are good. Once the event is known to be
+// needed whole, nothing more is run.
+func (ts *tables) fill(t *table) bool {
 	if t.serial == ts.serial {
-		return
+		return t.good
 	}
+	t.serial, t.good = ts.serial, false
 	for _, need := range t.needs {
-		ts.fill(need)
+		if !ts.fill(need) {
+			return false
+		}
 	}
-	ts.running = t
+	if ts.Fatal.Has(t.index) {
+		ts.fail(t, Fatal, nil)
+	} else if !ts.needsWhole {
+		ts.run(t)
+	}
+	return t.good
+}
+
+func (ts *tables) run(t *table) {
+	if ts.OnRun != nil {
+		ts.OnRun(t.index)
+	}
+	returned := false
+	defer func() {
+		if !returned {
+			ts.fail(t, Panicked, recover())
+			t.algorithm = nil // scratch memory left half written could change later decisions
+		}
+	}()
 	if t.algorithm == nil {
-		t.algorithm = t.spec.New(ts.setup(t.spec))
+		t.algorithm = t.spec.New(ts.menu.setup(t.spec, ts.boards))
 	}
 	t.Reset()
-	t.input.Event, t.input.Work = ts.event, 0
+	t.input.Event, t.input.Work, t.input.Exhausted = &ts.event, 0, false
 	t.algorithm.Run(&t.input, &t.Table)
-	ts.work += t.input.Work
-	t.serial, ts.running = ts.serial, nil
+	returned, ts.work = true, ts.work+t.input.Work
+	if t.input.Exhausted && ts.menu.Rules > 1 {
+		ts.fail(t, Exhausted, nil)
+	} else {
+		t.good = true
+	}
 }
 
-func (ts *tables) setup(spec *trigger.Spec) trigger.Setup {
-	setup := trigger.Setup{Boards: ts.boards, Calibration: map[string]float64{}}
+func (ts *tables) fail(t *table, kind FailureKind, panicked any) {
+	ts.failures = append(ts.failures, Failure{t.index, kind, t.spec.Name, panicked})
+}
+
+func (m *Menu) setup(spec *trigger.Spec, boards int) trigger.Setup {
+	setup := trigger.Setup{Boards: boards, Calibration: map[string]float64{}}
 	for name := range spec.Calibration {
-		setup.Calibration[name] = ts.menu.Calibration[name]
+		setup.Calibration[name] = m.Calibration[name]
 	}
 	return setup
-}
-
-// catch, when deferred, turns an algorithm's panic into a failure. The instance
-// is dropped, as scratch memory left half written could change later decisions.
-func (ts *tables) catch() {
-	if t := ts.running; t != nil {
-		ts.failure = fmt.Errorf("algorithm %s panicked: %v", t.spec.Name, recover())
-		t.algorithm, ts.running = nil, nil
-	}
 }

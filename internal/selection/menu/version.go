@@ -29,11 +29,20 @@ func (m *Menu) facts() map[string]string {
 		if l.Sample > 1 {
 			facts["line "+l.Name+" sample"] = fmt.Sprint("1 in ", l.Sample)
 		}
+		if l.Switchable {
+			facts["line "+l.Name+" switchable"] = "true"
+		}
+		if l.Off {
+			facts["line "+l.Name+" enabled"] = "false"
+		}
 		for stage, requirements := range [][]Requirement{l.Stage1, l.Stage2} {
 			for i, r := range requirements {
 				facts[fmt.Sprintf("line %s stage%d[%d]", l.Name, stage+1, i+1)] = r.String()
 			}
 		}
+	}
+	if len(m.Lines) > 0 && m.Rules > 1 {
+		facts["rules for failures"] = strconv.Itoa(m.Rules)
 	}
 	if len(m.Lines) > 0 {
 		facts["order of lines"] = strings.Join(m.LineNames(m.AllLines()), ", ") // it numbers the bits

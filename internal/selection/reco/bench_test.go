@@ -42,7 +42,7 @@ func BenchmarkStageOne(b *testing.B) {
 		}
 		seen[i] = true
 		start := time.Now()
-		ev.StageOne(&events[i], 0)
+		ev.StageOne(&events[i], parcel.Setting{})
 		took := float64(time.Since(start)) / float64(time.Microsecond)
 		if all = append(all, took); s.Truth(i).Busy {
 			busy = append(busy, took)
@@ -60,11 +60,11 @@ func BenchmarkBothStages(b *testing.B) {
 	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
 	var parked []event.Event
 	for i, e := range coldEvents(s) {
-		if !s.Truth(i).Busy && ev.StageOne(&e, 0).Reason == parcel.Parked {
+		if !s.Truth(i).Busy && ev.StageOne(&e, parcel.Setting{}).Reason == parcel.Parked {
 			parked = append(parked, e)
 		}
 	}
 	for i := 0; b.Loop(); i++ {
-		ev.Full(&parked[i%len(parked)], 0)
+		ev.Full(&parked[i%len(parked)], parcel.Setting{})
 	}
 }

@@ -47,7 +47,10 @@ func (c *clusterFinder) Run(in *trigger.Input, out *trigger.Table) {
 	c.begin(in)
 	defer c.end(in)
 	c.findSeeds()
-	for seeds := c.seeds; len(seeds) > 0 && out.Len() < maxCandidates && !c.exhausted(); {
+	for seeds := c.seeds; len(seeds) > 0 && !c.exhausted(); {
+		if c.full = out.Len() == maxCandidates; c.full {
+			return
+		}
 		phi, cot := radians(seeds[0].hit), millimetres(seeds[0].hit)/seeds[0].layer.RadiusMM()
 		inECal, inHCal := around(detector.ECal, phi, cot, clusterReach), around(detector.HCal, phi, cot, clusterReach)
 		em := c.sum(detector.ECal, inECal)

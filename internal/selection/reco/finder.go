@@ -61,6 +61,7 @@ func (f *finder) search(region window, minPt float64) {
 		f.second = f.find(f.second, outermost-1, pairs.window(outer))
 		for _, second := range f.second {
 			if f.exhausted() || len(f.found) == maxTracks {
+				f.full = true
 				return
 			}
 			f.follow(outer, second, pairs.bend(outer, second))
@@ -137,9 +138,13 @@ func (f *finder) nearest(layer detector.Layer, w window) (best detector.Hit, ok 
 
 // write adds a row of trackColumns.
 func (f *finder) write(out *trigger.Table, t helix) {
-	const straightest = 1e-8 // bends below this are lost in the resolution
-	pt := detector.BendPerTesla * f.fieldTesla / max(math.Abs(t.bend), straightest)
+	pt := f.pt(t)
 	out.Add(pt, exact.Asinh(t.cot), t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
+}
+
+func (f *finder) pt(t helix) float64 {
+	const straightest = 1e-8 // bends below this are lost in the resolution
+	return detector.BendPerTesla * f.fieldTesla / max(math.Abs(t.bend), straightest)
 }
 
 // pairing relates the hits that one track leaves in two neighbouring layers.

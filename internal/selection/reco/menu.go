@@ -16,7 +16,8 @@ const UnbiasedShare = 1.0 / 200_000
 const trapLine = `
   # For fault drills: selects nothing, but breaks on spoiled events.
   - name: trap
-    stream: unbiased
+    stream: trap
+    switchable: true
     stage1:
       - {algorithm: trap}
 `
@@ -33,6 +34,8 @@ func ReferenceMenu(variant int, traps bool) []byte {
 		text = bytes.ReplaceAll(text, []byte("et > 50"), fmt.Appendf(nil, "et > %g", (500+float64(2*step))/10))
 	}
 	if traps {
+		// A stream of its own, so that no other counts as unexamined once the line is switched off.
+		text = bytes.Replace(text, []byte("streams:\n"), []byte("streams:\n  trap: {priority: protected}\n"), 1)
 		text = append(text, trapLine...)
 	}
 	return text

@@ -37,7 +37,7 @@ func TestPairCraftedFromTheDocsIsSaved(t *testing.T) {
 	m := referenceMenu(t, 0, false)
 	for _, boards := range []int{11, 48, 480} {
 		payloads, ev := craftMuonPair(boards), menu.NewEvaluator(m, boards)
-		got := ev.Full(build(new(event.Event), boards, func(board int) []byte { return payloads[board] }), 0)
+		got := ev.Full(build(new(event.Event), boards, func(board int) []byte { return payloads[board] }), parcel.Setting{})
 		if got.Reason != parcel.Saved || !slices.Equal(m.LineNames(got.Fired), []string{"z"}) {
 			t.Fatalf("with %d boards the pair gave %+v", boards, got)
 		}
@@ -57,7 +57,7 @@ func TestRealDimuonsPeakWhereTheyShould(t *testing.T) {
 	var e event.Event
 	var masses []float64
 	for i := range s.Len() {
-		if truth := s.Truth(i); truth.Process == collision.FromFile && !truth.Busy && ev.Full(s.event(&e, i), 0).Reason == parcel.Saved {
+		if truth := s.Truth(i); truth.Process == collision.FromFile && !truth.Busy && ev.Full(s.event(&e, i), parcel.Setting{}).Reason == parcel.Saved {
 			masses = append(masses, column(ev, "dimuons", "mass")...)
 		}
 	}

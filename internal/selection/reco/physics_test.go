@@ -37,7 +37,7 @@ func checkFates(t *testing.T, s sample) {
 		case process < collision.Charm:
 			want = parcel.Stage2
 		}
-		got := ev.Full(s.event(&e, i), 0).Reason
+		got := ev.Full(s.event(&e, i), parcel.Setting{}).Reason
 		if got == parcel.Saved && want != got {
 			t.Errorf("collision %d of process %d was saved", i, process)
 		}
@@ -61,7 +61,7 @@ func TestSavedMassesPeakAtTheTrueOnes(t *testing.T) {
 		for process, want := range map[collision.Process]float64{collision.JPsi: 3.0969, collision.Upsilon: 9.4604, collision.Z: 91.1876} {
 			var masses []float64
 			for i := range s.Len() {
-				if s.Truth(i).Process == process && ev.Full(s.event(&e, i), 0).Reason == parcel.Saved {
+				if s.Truth(i).Process == process && ev.Full(s.event(&e, i), parcel.Setting{}).Reason == parcel.Saved {
 					masses = append(masses, column(ev, "dimuons", "mass")...)
 				}
 			}
@@ -115,7 +115,7 @@ func measureShares(t *testing.T, s sample, variant int, weights []float64) (got 
 		if weight == 0 {
 			continue
 		}
-		outcome := ev.Full(s.event(&e, i), 0)
+		outcome := ev.Full(s.event(&e, i), parcel.Setting{})
 		if s.Truth(i).Busy {
 			busy += weight
 		}
@@ -169,7 +169,7 @@ func TestBusyEventsTakeTheirFactorOfWork(t *testing.T) {
 }
 
 func checkBusyFactor(t *testing.T, s sample) {
-	ev := menu.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
+	ev := menu.NewEvaluator(releasedMenu(t), s.Detector.Boards)
 	var e event.Event
 	var all, busy []float64
 	for id := uint64(0); len(busy) < 100; id++ {
@@ -177,7 +177,7 @@ func checkBusyFactor(t *testing.T, s sample) {
 		if id >= 1000 && !s.Truth(i).Busy {
 			continue
 		}
-		ev.StageOne(s.event(&e, i), 0)
+		ev.StageOne(s.event(&e, i), parcel.Setting{})
 		if id < 1000 {
 			all = append(all, float64(ev.Work()))
 		} else {
@@ -197,4 +197,33 @@ func TestVariantsHaveTheirOwnVersions(t *testing.T) {
 		}
 		seen[version] = true
 	}
+}
+
+func TestCheapRequirementsChangeNoOutcomeAndSpareTheTracker(t *testing.T) {
+	forBothSizes(t, func(t *testing.T, s sample) {
+		m, boards := referenceMenu(t, 0, false), s.Detector.Boards
+		released, ev := menu.NewEvaluator(releasedMenu(t), boards), menu.NewEvaluator(m, boards)
+		short := parcel.Setting{Level: m.Levels() - 1, Early: true}
+		start, whole := m.StartBoards(short, boards), 0.0
+		var e event.Event
+		for i, weight := range s.weights(100_000) {
+			s.event(&e, i)
+			if got, want := ev.Full(&e, parcel.Setting{}), released.Full(&e, parcel.Setting{}); got != want {
+				t.Fatalf("collision %d is %+v, and was %+v", i, got, want)
+			}
+			want := ev.StageOne(&e, short).Outcome()
+			for board := range parcel.SetBelow(boards).Minus(start).All() {
+				e.Offsets[board] = event.Unfetched
+			}
+			got := ev.Screen(&e, short).Outcome()
+			if want.Partly = true; !got.Reason.Final() {
+				whole += weight
+			} else if got != want {
+				t.Fatalf("part of collision %d is %+v, and all of it %+v", i, got, want)
+			}
+		}
+		if start.Len() > boards/8 || whole > 0.02 {
+			t.Errorf("it starts from %d boards, and needs %.1f%% of events whole", start.Len(), 100*whole)
+		}
+	})
 }

@@ -13,7 +13,7 @@ const (
 	unpackWork = 2   // one hit of it
 	windowWork = 20  // finding the start of a window
 	fitWork    = 20  // extending a candidate by one layer
-	// workLimit ends an algorithm's search, with the candidates it has so far.
+	// workLimit ends an algorithm's search, which is then exhausted.
 	workLimit = 100_000_000
 )
 
@@ -23,6 +23,7 @@ type reader struct {
 	layout detector.Layout
 	event  *event.Event
 	work   uint64
+	full   bool           // a search had no room for more candidates
 	hits   []detector.Hit // of the boards unpacked so far
 	boards []unpacked
 	serial uint64 // counts events
@@ -43,13 +44,28 @@ func newReader(boards int) reader {
 	return reader{layout: layout, boards: make([]unpacked, boards)}
 }
 
+// layers is a Spec's StartBoards for an algorithm that always reads these layers.
+func layers(read ...detector.Layer) func(boards int) []int {
+	return func(boards int) (list []int) {
+		layout, err := detector.NewLayout(boards)
+		for i := 0; i < len(read) && err == nil; i++ {
+			first, count := layout.Boards(read[i])
+			for board := range count {
+				list = append(list, first+board)
+			}
+		}
+		return list
+	}
+}
+
 func (r *reader) begin(in *trigger.Input) {
-	r.event, r.work, r.hits = in.Event, 0, r.hits[:0]
+	r.event, r.work, r.full, r.hits = in.Event, 0, false, r.hits[:0]
 	r.serial++
 }
 
 func (r *reader) end(in *trigger.Input) {
 	in.Work += r.work
+	in.Exhausted = r.full || r.exhausted()
 	r.event = nil
 }
 

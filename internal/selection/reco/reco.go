@@ -3,7 +3,7 @@
 //
 // Products are rounded before they are summed and functions come from package
 // exact, so tables are the same on every processor. Any change to an
-// algorithm's rows or work must raise its version.
+// algorithm's rows must raise its version.
 package reco
 
 import (
@@ -30,13 +30,21 @@ const (
 
 var fieldCalibration = map[string]float64{"field_tesla": detector.FieldTesla}
 
+var muonStations = layers(detector.MuonInner, detector.MuonMiddle, detector.MuonOuter)
+
+var stubSpec = trigger.Spec{
+	Name: "muon_stubs", Version: 1, Stage: 1, Columns: []string{"pt", "eta", "phi"}, Calibration: fieldCalibration,
+	StartBoards: muonStations, New: newStubs,
+	Doc: "Hits in all three muon stations that line up. It reads no tracker board (pt in GeV, and coarse).",
+}
+
 var stageOne = []trigger.Spec{
 	{
-		Name: "muons", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration, New: newMuons,
+		Name: "muons", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration, StartBoards: muonStations, New: newMuons,
 		Doc: "Tracks that lead to a stub in all three muon stations (pt, pz in GeV; d0, z0 in mm).",
 	},
 	{
-		Name: "clusters", Version: 1, Stage: 1, Columns: clusterColumns, New: newClusters,
+		Name: "clusters", Version: 1, Stage: 1, Columns: clusterColumns, StartBoards: layers(detector.ECal, detector.HCal), New: newClusters,
 		Calibration: map[string]float64{"energy_scale": 1},
 		Doc:         "Calorimeter clusters around a deposit of 2 GeV or more (et in GeV).",
 	},
@@ -59,7 +67,7 @@ var stageTwo = []trigger.Spec{
 	},
 	{
 		Name: "dimuons", Version: 1, Stage: 2, Columns: []string{"mass", "pt", "pz", "phi", "charge", "min_pt", "dz"},
-		Needs: []string{"muons"}, New: stateless(findDimuons),
+		Needs: []string{"muons"}, New: stateless(findDimuons), Plot: trigger.Plot{Name: "dimuon_mass_mev", Column: "mass", Scale: 1000},
 		Doc: "Pairs of muons; charge is their sum, min_pt the softer one's, dz their distance at the beam (GeV, mm).",
 	},
 	{
@@ -75,7 +83,7 @@ var stageTwo = []trigger.Spec{
 }
 
 func init() {
-	for _, spec := range slices.Concat(stageOne, stageTwo, []trigger.Spec{trapSpec}) {
+	for _, spec := range slices.Concat(stageOne, stageTwo, []trigger.Spec{stubSpec}) {
 		trigger.Register(spec)
 	}
 }
@@ -84,8 +92,8 @@ func stateless(run trigger.Func) func(trigger.Setup) trigger.Algorithm {
 	return func(trigger.Setup) trigger.Algorithm { return run }
 }
 
-// StageOneWork is the work that the reference menu's first stage does on an
-// event. The generator sizes its busy events by it.
+// StageOneWork is the work of finding an event's muons, clusters and clusters' tracks.
+// The generator sizes its busy events by it.
 func StageOneWork(e *event.Event) uint64 {
 	var work uint64
 	tables := map[string]*trigger.Table{}

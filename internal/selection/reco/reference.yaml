@@ -17,6 +17,7 @@ lines:
   - name: jpsi
     stream: muons
     stage1:
+      - {algorithm: muon_stubs, count: 2}
       - {algorithm: muons, count: 2, cuts: ["pt > 2.5", "abs(eta) < 2.4"]}
     stage2:
       - {algorithm: vertices}
@@ -25,6 +26,7 @@ lines:
   - name: upsilon
     stream: muons
     stage1:
+      - {algorithm: muon_stubs, count: 2}
       - {algorithm: muons, count: 2, cuts: ["pt > 2.5", "abs(eta) < 2.4"]}
     stage2:
       - {algorithm: vertices}
@@ -33,6 +35,7 @@ lines:
   - name: z
     stream: muons
     stage1:
+      - {algorithm: muon_stubs, count: 2}
       - {algorithm: muons, count: 2, cuts: ["pt > 2.5", "abs(eta) < 2.4"]}
     stage2:
       - {algorithm: vertices}

@@ -26,7 +26,7 @@ const (
 
 func TestSameBitsOnEveryProcessor(t *testing.T) {
 	s := smallSample(t)
-	m := referenceMenu(t, 0, false)
+	m := releasedMenu(t)
 	ev := menu.NewEvaluator(m, s.Detector.Boards)
 	collisions, tables := sha256.New(), sha256.New()
 	var e event.Event
@@ -60,7 +60,7 @@ func TestNothingIsRememberedOrAllocated(t *testing.T) {
 				e.Offsets[board] = uint32(len(e.Data))
 				e.Data = event.AppendFragment(e.Data, uint16(board), 1, 1, 0, s.Payload(i, board))
 			}
-			used.Full(&e, 0)
+			used.Full(&e, parcel.Setting{})
 		}
 	}
 	s.event(&e, 0)
@@ -85,7 +85,9 @@ func runAll(t *testing.T, m *menu.Menu, e *event.Event) (work uint64) {
 	ev.Load(e)
 	for _, a := range m.Algorithms {
 		before := ev.Work()
-		if ev.Table(a.Name) == nil || ev.Work()-before > 1.1*reco.WorkLimit {
+		ev.Table(a.Name)
+		panicked := slices.ContainsFunc(ev.Failures(), func(f menu.Failure) bool { return f.Kind != menu.Exhausted })
+		if panicked || ev.Work()-before > 1.1*reco.WorkLimit {
 			t.Fatalf("%s did %d of work: %v", a.Name, ev.Work()-before, ev.Failure())
 		}
 	}
@@ -104,7 +106,7 @@ func TestAbsentBoardsAreEmpty(t *testing.T) {
 	}
 	for _, boards := range []int{1, 4, 48} {
 		nothing := event.Event{Run: 1, ID: 1, Offsets: slices.Repeat([]uint32{event.Absent}, boards)}
-		if got := menu.NewEvaluator(m, boards).Full(&nothing, 0); got.Reason != parcel.Stage1 {
+		if got := menu.NewEvaluator(m, boards).Full(&nothing, parcel.Setting{}); got.Reason != parcel.Stage1 {
 			t.Errorf("an event with none of its %d boards gave %v", boards, got.Reason)
 		}
 	}
@@ -123,6 +125,10 @@ func TestWorkIsLimited(t *testing.T) {
 	})
 	if work := runAll(t, referenceMenu(t, 0, false), e); work < reco.WorkLimit {
 		t.Errorf("the event took only %d of work, which tests no limit", work)
+	}
+	m := referenceMenu(t, 0, false)
+	if got := menu.NewEvaluator(m, detector.MinBoards).Full(e, parcel.Setting{}); got.Reason != parcel.Debug || !slices.Contains(m.LineNames(got.Failed), "z") {
+		t.Errorf("a search that was cut short gave %+v", got)
 	}
 }
 
@@ -151,12 +157,12 @@ func TestTrapBreaksOnlyAMenuThatAsksForIt(t *testing.T) {
 			return s.Payload(0, board)
 		})
 	}
-	if got := menu.NewEvaluator(referenceMenu(t, 0, true), s.Detector.Boards).Full(trapped(collision.TrapPanic), 0); got.Reason != parcel.Debug {
+	if got := menu.NewEvaluator(referenceMenu(t, 0, true), s.Detector.Boards).Full(trapped(collision.TrapPanic), parcel.Setting{}); got.Reason != parcel.Debug {
 		t.Errorf("a poisoned event gave %v", got.Reason)
 	}
 	plain := menu.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
 	for _, kind := range []collision.TrapKind{collision.TrapPanic, collision.TrapExit, collision.TrapHang} {
-		if got := plain.Full(trapped(kind), 0); got.Reason != parcel.Stage1 {
+		if got := plain.Full(trapped(kind), parcel.Setting{}); got.Reason != parcel.Stage1 {
 			t.Errorf("without the trap algorithm, %q gave %v", kind, got.Reason)
 		}
 	}

@@ -1,6 +1,7 @@
 package reco_test
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"testing"
@@ -85,6 +86,17 @@ func (s sample) weights(events uint64) []float64 {
 func referenceMenu(t testing.TB, variant int, traps bool) *menu.Menu {
 	t.Helper()
 	m, err := menu.Parse("reference", reco.ReferenceMenu(variant, traps))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// releasedMenu is the reference menu without its cheap first requirements, which the generator is sized by.
+func releasedMenu(t testing.TB) *menu.Menu {
+	t.Helper()
+	text := bytes.ReplaceAll(reco.ReferenceMenu(0, false), []byte("      - {algorithm: muon_stubs, count: 2}\n"), nil)
+	m, err := menu.ParseStored("e0ab139a10cffba3", text)
 	if err != nil {
 		t.Fatal(err)
 	}

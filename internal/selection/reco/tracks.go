@@ -38,7 +38,11 @@ func (f *regionalFinder) begin(in *trigger.Input) {
 
 func (f *regionalFinder) writeOnce(out *trigger.Table, t helix) {
 	f.work += uint64(len(f.written))
-	if len(f.written) < maxCandidates && !slices.Contains(f.written, t.middle) {
+	switch {
+	case slices.Contains(f.written, t.middle):
+	case len(f.written) == maxCandidates:
+		f.full = true
+	default:
 		f.written = append(f.written, t.middle)
 		f.write(out, t)
 	}

@@ -52,10 +52,13 @@ type decayFinder struct{ displaced []int }
 func (d *decayFinder) Run(in *trigger.Input, out *trigger.Table) {
 	tracks := in.Needs[0]
 	d.displaced = d.displaced[:0]
-	for i := 0; i < tracks.Len() && len(d.displaced) < maxCandidates; i++ {
+	for i := 0; i < tracks.Len(); i++ {
 		t := tracks.Row(i)
 		if t[trackPt] <= hardPt || math.Abs(t[trackD0]) < promptMM {
 			continue
+		}
+		if in.Exhausted = len(d.displaced) == maxCandidates; in.Exhausted {
+			break
 		}
 		for _, j := range d.displaced {
 			addDecay(out, t, tracks.Row(j))

@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/trigger"
 )
 
 // Number is the number of every run made here.
@@ -92,15 +93,13 @@ func (t *taker) block(cut api.BlockCut, m *menu.Menu) Block {
 		data = t.source.Append(data[:0], Number, id, t.schedule.TimeOf(id))
 		e, whole := event.Parse(data, Number, id, t.boards)
 		v := parcel.Verdict{Range: ids.One(id), Boards: e.Missing()}
-		switch {
-		case !whole:
-			v.Reason = parcel.Incomplete
-		case t.source.Bad(id).Kind == beam.Fatal:
-			v.Reason = parcel.Debug
-		default:
-			v.Outcome = evaluator.Full(&e, cut.Level)
+		// The trap would kill this process, so it is failed without running.
+		if evaluator.Fatal = ""; t.source.Bad(id).Kind == beam.Fatal {
+			evaluator.Fatal = parcel.SetOf(slices.IndexFunc(m.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" }))
 		}
-		if v.Held = !whole || v.Reason.Decision() == parcel.DecisionSaved; !whole {
+		v.Outcome = evaluator.Full(&e, b.Sheet.Setting)
+		if v.Finish(); !whole {
+			v.Held = true
 			b.Events = append(b.Events, parcel.Stored{ID: id, Data: slices.Clone(data)})
 		} else if v.Held {
 			b.Events = append(b.Events, parcel.Stored{ID: id, Data: e.AppendTo(nil)})

@@ -4,6 +4,7 @@ package menutest
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
 	"testing"
@@ -30,6 +31,7 @@ const (
 	Scribble // write to the event
 	// Spoil makes the instance see nothing in any later event, and panics.
 	Spoil
+	Exhaust // run out of steps
 )
 
 // Event is a toy collision.
@@ -37,6 +39,7 @@ type Event struct {
 	Pt         []float64
 	Fault      Fault
 	InStageTwo bool   // where the fault strikes
+	InFragile  bool   // it strikes toy_fragile, and neither of the others
 	Work       uint32 // claimed in each stage, beyond 100
 	Padding    int    // bytes
 }
@@ -50,6 +53,9 @@ func (e Event) Bytes(run uint32, id uint64) []byte {
 	orders := make([]byte, 8+e.Padding)
 	if orders[0] = byte(e.Fault); e.InStageTwo {
 		orders[0], orders[1] = 0, byte(e.Fault)
+	}
+	if e.InFragile {
+		orders[0], orders[1], orders[2] = 0, 0, byte(e.Fault)
 	}
 	binary.LittleEndian.PutUint32(orders[4:], e.Work)
 	return event.AppendFragment(event.AppendFragment(nil, 0, run, id, 0, particles), 1, run, id, 0, orders)
@@ -83,11 +89,32 @@ lines:
       - {algorithm: toy_sum, cuts: ["sum > 5"]}
 `
 
+// FragileLine can be added to Text. It selects nothing, and no other line needs its algorithm.
+const FragileLine = `  - name: fragile
+    stream: extra
+    stage1:
+      - {algorithm: toy_fragile}
+`
+
 // The bits of Text's lines and streams.
 const (
 	Hard, Soft     parcel.Set = "\x01", "\x02"
+	Fragile        parcel.Set = "\x04"
 	Extra, Physics parcel.Set = "\x01", "\x02"
 )
+
+// Wide is a menu with the most lines and streams there may be. Line i wants a particle over 2+i.
+func Wide() string {
+	text := []byte("name: wide\nstreams:\n")
+	for s := range menu.MaxStreams {
+		text = fmt.Appendf(text, "  s%03d: {priority: low, prescales: [1, 2]}\n", s)
+	}
+	text = append(text, "lines:\n"...)
+	for i := range menu.MaxLines {
+		text = fmt.Appendf(text, "- {name: l%d, stream: s%03d, stage1: [{algorithm: toy_particles, cuts: [pt > %d]}]}\n", i, i%menu.MaxStreams, 2+i)
+	}
+	return string(text)
+}
 
 // Parse returns a menu that must be good.
 func Parse(t testing.TB, text string) *menu.Menu {
@@ -108,6 +135,12 @@ func init() {
 		Name: "toy_sum", Version: 1, Stage: 2, Columns: []string{"sum", "highest"}, Needs: []string{"toy_particles"},
 		New: func(trigger.Setup) trigger.Algorithm { return trigger.Func(sum) },
 	})
+	trigger.Register(trigger.Spec{
+		Name: "toy_fragile", Version: 1, Stage: 1, Columns: []string{"none"}, StartBoards: func(int) []int { return []int{1} },
+		New: func(trigger.Setup) trigger.Algorithm {
+			return trigger.Func(func(in *trigger.Input, _ *trigger.Table) { obey(in, 2) })
+		},
+	})
 }
 
 type particles struct {
@@ -116,7 +149,7 @@ type particles struct {
 }
 
 func (p *particles) Run(in *trigger.Input, out *trigger.Table) {
-	p.spoiled = p.spoiled || Fault(in.Event.Payload(1)[0]) == Spoil
+	p.spoiled = p.spoiled || Fault(ordersOf(in)[0]) == Spoil
 	obey(in, 0)
 	for rest := in.Event.Payload(0); len(rest) > 0 && !p.spoiled; rest = rest[8:] {
 		out.Add(p.gain * math.Float64frombits(binary.LittleEndian.Uint64(rest)))
@@ -132,10 +165,18 @@ func sum(in *trigger.Input, out *trigger.Table) {
 	out.Add(total, highest)
 }
 
-func obey(in *trigger.Input, stage int) {
-	orders := in.Event.Payload(1)
+// ordersOf is none if the board is missing, or the event is another detector's.
+func ordersOf(in *trigger.Input) []byte {
+	if orders := in.Event.Payload(1); orders != nil && len(in.Event.Offsets) == Boards {
+		return orders
+	}
+	return make([]byte, 8)
+}
+
+func obey(in *trigger.Input, place int) {
+	orders := ordersOf(in)
 	in.Work += 100 + uint64(binary.LittleEndian.Uint32(orders[4:]))
-	switch Fault(orders[stage]) {
+	switch Fault(orders[place]) {
 	case Panic, Spoil:
 		panic("poison")
 	case Exit:
@@ -147,6 +188,8 @@ func obey(in *trigger.Input, stage int) {
 	case Sleep:
 		time.Sleep(math.MaxInt64)
 	case Scribble:
-		orders[2]++
+		orders[3]++
+	case Exhaust:
+		in.Exhausted = true
 	}
 }

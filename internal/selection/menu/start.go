@@ -1,0 +1,55 @@
+package menu
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// StartBoards is the boards to fetch first when events are built in two steps: those
+// that the lines' first algorithms read. A line that sees few events is left out if
+// building those whole costs less. It is empty if most events must be built whole
+// anyway. The choice affects only cost, never a decision.
+func (m *Menu) StartBoards(setting parcel.Setting, boards int) parcel.Set {
+	shares := make([]float64, len(m.Algorithms)) // of all events, at least, that each begins a line in
+	for _, l := range m.Lines {
+		if len(l.Stage1) == 0 || l.Off {
+			continue
+		}
+		share := 1 / float64(l.Sample)
+		if setting.Early {
+			share /= float64(m.Prescale(l.Stream, setting.Level))
+		}
+		for _, i := range m.withNeeds(l.Stage1[0].Algorithm) {
+			shares[i] = max(shares[i], share)
+		}
+	}
+	var start parcel.Set
+	for i, spec := range m.Algorithms {
+		if spec.StartBoards == nil && len(spec.Needs) == 0 && shares[i] > 0.5 {
+			return "" // it must read something, and has not said what
+		}
+		if spec.StartBoards == nil {
+			continue
+		}
+		own := slices.DeleteFunc(spec.StartBoards(boards), func(b int) bool { return b < 0 || b >= boards })
+		if float64(len(own)) <= shares[i]*float64(boards) {
+			start = start.Union(parcel.SetOf(own...))
+		}
+	}
+	return start.Minus(setting.Masked)
+}
+
+// withNeeds lists an algorithm and all that it needs, as places in Algorithms.
+func (m *Menu) withNeeds(name string) []int {
+	first, _ := m.algorithmIndex(name)
+	all := []int{first}
+	for next := 0; next < len(all); next++ {
+		for _, need := range m.Algorithms[all[next]].Needs {
+			if i, _ := m.algorithmIndex(need); !slices.Contains(all, i) {
+				all = append(all, i)
+			}
+		}
+	}
+	return all
+}

@@ -1,0 +1,48 @@
+package menu
+
+import (
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// LinesNeeding is the lines, among those that are on, that use an algorithm or one that needs it.
+func (m *Menu) LinesNeeding(algorithm string) parcel.Set {
+	failing, ok := m.algorithmIndex(algorithm)
+	needs := func(r Requirement) bool { return ok && slices.Contains(m.withNeeds(r.Algorithm), failing) }
+	return m.linesWhere(func(l Line) bool {
+		return !l.Off && (slices.ContainsFunc(l.Stage1, needs) || slices.ContainsFunc(l.Stage2, needs))
+	})
+}
+
+// SwitchableLines is the lines that may be switched off without an operator's word.
+func (m *Menu) SwitchableLines() parcel.Set {
+	return m.linesWhere(func(l Line) bool { return l.Switchable || !m.Streams[l.Stream].Protected })
+}
+
+// OffLines is the lines that are switched off.
+func (m *Menu) OffLines() parcel.Set { return m.linesWhere(func(l Line) bool { return l.Off }) }
+
+func (m *Menu) linesWhere(is func(Line) bool) parcel.Set {
+	var lines []int
+	for i, l := range m.Lines {
+		if is(l) {
+			lines = append(lines, i)
+		}
+	}
+	return parcel.SetOf(lines...)
+}
+
+// WithOff is the version of the menu in which just these lines are switched off.
+func (m *Menu) WithOff(lines parcel.Set) (*Menu, error) {
+	return m.edited(func(root *yaml.Node) {
+		for i := range m.Lines {
+			line := resolve(resolve(valueOf(root, "lines")).Content[i])
+			if remove(line, "enabled"); lines.Has(i) {
+				line.Content = append(line.Content, scalar("enabled"), scalar("false"))
+			}
+		}
+	})
+}
