@@ -267,3 +267,32 @@ func TestEachReleaseIsToldOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondStepBringsOnlyTheEventsAndReadoutsThatAreLacking(t *testing.T) {
+	r := startRig(t, 3, noneBusy, nil)
+	j := r.job(0, 400)
+	if !j.AskFor(parcel.SetOf(3, 4, 5)) {
+		t.Fatal("half of the boards were said to be all")
+	}
+	if err := r.Fetch(t.Context(), j); err != nil || j.Bytes != 400*3*fragmentBytes {
+		t.Fatalf("the first step brought %d bytes; %v", j.Bytes, err)
+	}
+	var wanted ids.Set
+	for id := uint64(0); id < 400; id += 4 {
+		wanted.Add(ids.One(id))
+	}
+	j.AskRest(wanted)
+	if err := r.Fetch(t.Context(), j); err != nil || j.Bytes != (400*3+100*4)*fragmentBytes {
+		t.Fatalf("both steps brought %d bytes; %v", j.Bytes, err)
+	}
+	for i, at := range j.Offsets {
+		id, board := uint64(i/6), i%6
+		if want := r.fragment(board, id); wanted.Has(id) || board >= 3 {
+			if !bytes.Equal(j.Data[at:][:len(want)], want) {
+				t.Fatalf("event %d has the wrong fragment for board %d", id, board)
+			}
+		} else if at != event.Unfetched {
+			t.Fatalf("board %d of event %d is at %d", board, id, at)
+		}
+	}
+}

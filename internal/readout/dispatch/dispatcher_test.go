@@ -26,13 +26,16 @@ type bench struct {
 	takes map[*Builder]time.Duration
 	// It ends each attempt as Dropped, if it drops.
 	drops map[*Builder]bool
+	// These attempts stay in stage one, moving or not.
+	judging map[uint64]bool
+	fill float64
 }
 
 func newBench(builders int) *bench {
 	b := &bench{
 		Dispatcher: New(Config{Timing: TimingFor(8, 2*time.Second), Readouts: 8, EventBytes: 120000}),
 		beam:       true, hung: map[*Builder]bool{}, stalled: map[*Builder]bool{}, takes: map[*Builder]time.Duration{},
-		drops: map[*Builder]bool{},
+		drops: map[*Builder]bool{}, judging: map[uint64]bool{},
 	}
 	for range builders {
 		b.all = append(b.all, b.Join("farm", 28<<20))
@@ -64,8 +67,16 @@ func (b *bench) speak(builder *Builder) {
 	if b.hung[builder] {
 		return
 	}
-	report := wire.Report{Credit: Depth}
+	report := wire.Report{Credit: Depth, BufferFill: b.fill}
 	b.open = slices.DeleteFunc(b.open, func(o Order) bool {
+		if moving, judging := b.judging[o.Attempt]; judging && o.To == builder {
+			progress := wire.Progress{Attempt: o.Attempt, Stage: wire.Judging}
+			if moving {
+				progress.Judged = uint64(b.now)
+			}
+			report.Progress = append(report.Progress, progress)
+			return false
+		}
 		done := o.To == builder && !b.stalled[builder] && b.now-b.attempts[o.Attempt].given >= b.takes[builder]
 		if done && b.drops[builder] {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Ending: wire.Dropped})

@@ -81,3 +81,49 @@ func TestOneTwinTellsThatAllWaitAfterTheBeam(t *testing.T) {
 		t.Errorf("%d slices were given out again", len(b.given))
 	}
 }
+
+// judgeFor has the next slice stay in stage one, with no room to park it, and returns when it was given out again.
+func judgeFor(length time.Duration, moving bool) (again []time.Duration) {
+	b := newBench(4)
+	b.fill = 0.9
+	b.run(500 * ms)
+	var id uint64
+	start := b.now
+	for b.given = nil; b.now < start+length; b.given = nil {
+		b.run(ms)
+		for _, o := range b.given {
+			if id = cmp.Or(id, o.Range.First); o.Range.Has(id) {
+				again, b.judging[o.Attempt] = append(again, b.now-start), moving
+			}
+		}
+	}
+	return again[1:]
+}
+
+func TestASlowStageOneGetsOneHedgeHoweverFullTheBufferIs(t *testing.T) {
+	if again := judgeFor(3*time.Second, true); len(again) != 1 || again[0] > 250*ms {
+		t.Errorf("given out again after %v", again)
+	}
+}
+
+func TestAHungStageOneIsReplacedEachTime(t *testing.T) {
+	if again := judgeFor(600*ms, false); len(again) < 3 {
+		t.Errorf("given out again after %v", again)
+	}
+}
+
+func TestANewBuilderProvesItselfOnCopiesBeforeTheBeamDependsOnIt(t *testing.T) {
+	b := unevenBench()
+	b.run(time.Second)
+	newcomer := b.Join("new", 28<<20)
+	b.all, b.takes[newcomer], b.given = append(b.all, newcomer), time.Second, nil
+	if worst := b.worstLag(3 * time.Second); worst > 60*ms || b.share(newcomer) == 0 || b.Retried > 0 {
+		t.Errorf("with its links slow it got %.1f%% of the slices, and events waited %v", 100*b.share(newcomer), worst)
+	}
+	b.takes[newcomer] = 20 * ms
+	b.run(mostRest + time.Second)
+	b.given = nil
+	if b.run(time.Second); b.share(newcomer) < 0.08 {
+		t.Errorf("once proven it got %.1f%% of the slices", 100*b.share(newcomer))
+	}
+}
