@@ -28,7 +28,7 @@ type bench struct {
 	drops map[*Builder]bool
 	// These attempts stay in stage one, moving or not.
 	judging map[uint64]bool
-	fill float64
+	fill    float64
 }
 
 func newBench(builders int) *bench {

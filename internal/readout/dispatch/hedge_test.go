@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
