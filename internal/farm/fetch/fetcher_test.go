@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"

@@ -158,4 +158,4 @@ func (w *work) write() {
 }
 
 // startBoards is what the lines start from.
-var startBoards = parcel.SetOf[int]()
+var startBoards = parcel.SetOf(0)
