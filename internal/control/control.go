@@ -15,7 +15,9 @@ import (
 
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/control/web"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 )
 
@@ -53,7 +55,7 @@ func Run(ctx context.Context, env node.Env) error {
 // serve answers calls on a TLS listener until ctx ends.
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	httpServer := &http.Server{
-		Handler:           s.routes(),
+		Handler:           s.pointingToLeader(s.routes()),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      time.Minute,
@@ -66,4 +68,19 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	return nil
+}
+
+// pointingToLeader tells callers where the leader is, in case it has moved since
+// they read their site file.
+func (s *server) pointingToLeader(next http.Handler) http.Handler {
+	addrs := map[string]string{}
+	for _, n := range s.site.Of(site.Control) {
+		addrs[n.Name()] = n.TLSAddr()
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.leader.Load() == nil {
+			w.Header().Set(api.LeaderAddressHeader, addrs[s.hint()])
+		}
+		next.ServeHTTP(w, r)
+	})
 }

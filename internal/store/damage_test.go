@@ -39,6 +39,23 @@ func TestCopiesWithBadSectorsMendEachOther(t *testing.T) {
 	}
 }
 
+func TestStoreWithAFullDiskSaysSoUntilThereIsRoom(t *testing.T) {
+	t.Parallel()
+	var disks []*disktest.Memory
+	c := storetest.Start(t, 1, memoryDisks(&disks))
+	for _, step := range []struct {
+		free          int64
+		filling, full float64
+	}{{1 << 30, 1, 0}, {200 << 20, 0, 1}, {1 << 39, 0, 0}} {
+		disks[0].SetFree(step.free)
+		eventually(t, fmt.Sprintf("%+v shows", step), func() bool {
+			gauges := c.Metrics(0).Snapshot().Gauges
+			return gauges["disk_filling"] == step.filling && gauges["disk_full"] == step.full &&
+				gauges["disk_free_bytes"] == float64(max(0, step.free-256<<20))
+		})
+	}
+}
+
 // A link to itself cannot be opened, as a damaged inode cannot.
 func TestCopyThatCannotBeOpenedIsReplaced(t *testing.T) {
 	c, ledger, id, file := twoCopies(t, segment.Archive)

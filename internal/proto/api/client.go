@@ -34,10 +34,11 @@ const (
 // until one answers as leader; after 15 s, or when its context ends, it returns
 // ErrUnavailable. A Client is safe for concurrent use.
 type Client struct {
-	members []site.Node
-	leader  atomic.Int64 // index in members of the best guess
-	http    *http.Client
-	user    string
+	members   []site.Node
+	leader    atomic.Int64 // index in members of the best guess
+	http      *http.Client
+	user      string
+	addresses addresses
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the
@@ -137,7 +138,8 @@ func (c *Client) after(at int64, hint string, try int) int64 {
 func (c *Client) post(ctx context.Context, to site.Node, path string, body []byte, timeout time.Duration) (reply []byte, hint string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.TLSAddr()+path, bytes.NewReader(body))
+	addr := c.addresses.of(to)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, "", err
 	}
@@ -150,6 +152,7 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
+		c.addresses.failed(to, addr)
 		return nil, "", err
 	}
 	defer func() { _ = response.Body.Close() }()
@@ -161,5 +164,7 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	if json.Unmarshal(reply, refusal) != nil || refusal.Code == "" {
 		refusal = ErrInvalid.With("%s answers %s to %s", to.Name(), response.Status, path)
 	}
-	return nil, response.Header.Get(LeaderHeader), refusal
+	hint = response.Header.Get(LeaderHeader)
+	c.addresses.hear(c.members, hint, response.Header.Get(LeaderAddressHeader))
+	return nil, hint, refusal
 }
