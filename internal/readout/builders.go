@@ -59,10 +59,12 @@ func (d *duty) hearBuilder(builder *dispatch.Builder, out *wire.Outbox, kind wir
 			d.act(func(n *succession.Node, now time.Time) { n.Report(now, builder, report) })
 		}
 		return err
-	case wire.KindRefuse:
-		var menu string
-		err := json.Unmarshal(body, &menu)
-		d.act(func(n *succession.Node, _ time.Time) { n.Refuse(builder, menu) })
+	case wire.KindObstacles:
+		var obstacles wire.Obstacles
+		err := json.Unmarshal(body, &obstacles)
+		if err == nil {
+			d.act(func(n *succession.Node, _ time.Time) { n.Hinder(builder, obstacles) })
+		}
 		return err
 	}
 	return fmt.Errorf("%w: kind %d from a builder", wire.ErrMalformed, kind)

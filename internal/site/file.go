@@ -35,6 +35,7 @@ type group struct {
 	// These are for readouts.
 	Boards        int     `yaml:"boards,omitempty"`
 	FragmentBytes float64 `yaml:"fragment_bytes,omitempty"`
+	Dispatcher    bool    `yaml:"dispatcher,omitempty"`
 }
 
 // SetShort takes a bare host pattern.
@@ -129,7 +130,7 @@ func (s *Site) Save(path string) error {
 	}
 	groups := f.groups()
 	for _, n := range s.Nodes {
-		g := group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers}
+		g := group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers, Dispatcher: n.Dispatcher}
 		if n.Role == Readout && n.Index < len(s.cabling) {
 			g.Boards, g.FragmentBytes = s.cabling[n.Index].boards, s.cabling[n.Index].fragmentBytes
 		}

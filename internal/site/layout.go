@@ -66,6 +66,9 @@ func (l *layout) add(role Role, g group) error {
 	if role != Readout && (g.Boards != 0 || g.FragmentBytes != 0) {
 		return errors.New("only readouts have boards")
 	}
+	if role != Readout && g.Dispatcher {
+		return errors.New("only a readout can be the dispatcher")
+	}
 	each := 1
 	if g.Nodes != nil {
 		each = *g.Nodes
@@ -75,7 +78,7 @@ func (l *layout) add(role Role, g group) error {
 	}
 	for _, host := range hosts {
 		for k := range each {
-			n := Node{Role: role, Index: l.count[role], Host: host, Workers: g.Workers}
+			n := Node{Role: role, Index: l.count[role], Host: host, Workers: g.Workers, Dispatcher: g.Dispatcher}
 			if g.Port != 0 {
 				n.Port = g.Port + k*PortsPerNode
 			}

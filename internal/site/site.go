@@ -50,6 +50,8 @@ type Node struct {
 	// FirstBoard and Boards are the run of boards that a readout serves.
 	FirstBoard int `json:"first_board,omitempty"`
 	Boards     int `json:"boards,omitempty"`
+	// Dispatcher puts a readout ahead of the others in the order of succession.
+	Dispatcher bool `json:"dispatcher,omitempty"`
 }
 
 // Name identifies the node in logs, folders and the ledger, as in "farm-3".

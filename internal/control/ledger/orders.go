@@ -67,8 +67,19 @@ func (l *Ledger) attachMenu(orders *api.Orders, version string) {
 	}
 }
 
-// succession is the order in which the present readouts take over as dispatcher.
-func (l *Ledger) succession() []int { return l.indexes(site.Readout, true) }
+// succession is the order in which the present readouts take over as dispatcher: by index,
+// with those first that the site file names for that.
+func (l *Ledger) succession() []int {
+	var named, rest []int
+	for _, i := range l.indexes(site.Readout, true) {
+		if l.members[site.Node{Role: site.Readout, Index: i}.Name()].Node.Dispatcher {
+			named = append(named, i)
+		} else {
+			rest = append(rest, i)
+		}
+	}
+	return append(named, rest...)
+}
 
 // openRuns lists the runs that have not ended, oldest first. There are two while one gives way to the next.
 func (l *Ledger) openRuns() []*run {

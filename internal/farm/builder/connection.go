@@ -21,7 +21,8 @@ type connection struct {
 
 	mu      sync.Mutex
 	session *Session
-	setup   *setup // nil until there is one that this node can follow
+	setup   *setup   // nil until there is one that this node can follow
+	refused []string // the menus that keep it from following the last one
 	cancels map[uint64]context.CancelFunc
 }
 
@@ -36,7 +37,9 @@ func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync
 	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn), cancels: map[uint64]context.CancelFunc{}}
 	c.session = NewSession(b.now(), b.limits.Timing, Link{
 		Able: c.able, BufferFill: b.writer.Fill, Close: c.out.Close,
-		Ping: func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
+		Obstacles: func() wire.Obstacles { return wire.Obstacles{Menus: c.refused, Unreached: b.fetcher.Unreached()} },
+		Hinder:    func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
+		Ping:      func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
 		Send: func(r wire.Report) {
 			b.ready.Store(r.Credit > 0)
 			c.out.Post(r.Append(nil))
@@ -77,9 +80,9 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 	case wire.KindPing:
 		return nil
 	case wire.KindSetup:
-		s, err := c.prepare(ctx, body)
+		s, refused, err := c.prepare(ctx, body)
 		c.locked(func(now time.Duration) {
-			c.setup = s
+			c.setup, c.refused = s, refused
 			c.session.Report(now)
 		})
 		return err

@@ -21,8 +21,9 @@ type Session struct {
 	timing dispatch.Timing
 	link   Link
 
-	open                 []openAttempt // oldest first
-	offered              int           // the last credit sent
+	open                 []openAttempt   // oldest first
+	offered              int             // the last credit sent
+	told                 *wire.Obstacles // the last sent
 	spoke, heard, pinged time.Duration
 }
 
@@ -30,7 +31,9 @@ type Session struct {
 type Link struct {
 	// Able reports whether the node can run the menus and reach the readouts.
 	Able       func() bool
+	Obstacles  func() wire.Obstacles
 	BufferFill func() float64
+	Hinder     func(wire.Obstacles)
 	Send       func(wire.Report)
 	Ping       func()
 	Close      func()
@@ -101,6 +104,10 @@ func (s *Session) Report(now time.Duration, results ...wire.Result) {
 // Tick speaks when silence would be taken for a hang, or when the builder
 // becomes able or unable to work, and leaves a dispatcher that is gone.
 func (s *Session) Tick(now time.Duration) {
+	if o := s.link.Obstacles(); s.told == nil || !slices.Equal(o.Menus, s.told.Menus) || !slices.Equal(o.Unreached, s.told.Unreached) {
+		s.told = new(o)
+		s.link.Hinder(o)
+	}
 	if len(s.open) > 0 && now-s.spoke > s.timing.NoteEvery() || (s.credit(now) == 0) != (s.offered == 0) {
 		s.Report(now)
 	}

@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -14,12 +15,12 @@ type setup struct {
 	menus map[string]*menu.Menu
 }
 
-// prepare reads a setup. It gives nil if this node cannot run one of its menus: the
+// prepare reads a setup. It gives nil, and their versions, if this node cannot run some of its menus: the
 // builder then offers no credit, but stays connected for the next.
-func (c *connection) prepare(_ context.Context, body []byte) (*setup, error) {
-	s := &setup{menus: map[string]*menu.Menu{}}
+func (c *connection) prepare(_ context.Context, body []byte) (s *setup, refused []string, err error) {
+	s = &setup{menus: map[string]*menu.Menu{}}
 	if err := json.Unmarshal(body, &s.Setup); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(s.Stores) > 0 {
 		c.stores.SetStores(s.Stores)
@@ -33,10 +34,12 @@ func (c *connection) prepare(_ context.Context, body []byte) (*setup, error) {
 		m, err := menu.ParseStored(version, text)
 		if err != nil {
 			c.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
-			c.out.Post(wire.JSON(wire.KindRefuse, version))
-			return nil, nil
+			refused = append(refused, version)
 		}
 		s.menus[version] = m
 	}
-	return s, nil
+	if slices.Sort(refused); len(refused) > 0 {
+		s = nil
+	}
+	return s, refused, nil
 }

@@ -75,11 +75,21 @@ func (f *Fetcher) Run(ctx context.Context) {
 	}
 }
 
-// Connected reports whether every readout but the absent ones can be asked.
-func (f *Fetcher) Connected(absent []int) bool {
+// Unreached lists the readouts to which there is no connection.
+func (f *Fetcher) Unreached() (readouts []int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !slices.ContainsFunc(f.sources, func(s *source) bool { return s.conn == nil && !slices.Contains(absent, s.Index) })
+	for _, s := range f.sources {
+		if s.conn == nil {
+			readouts = append(readouts, s.Index)
+		}
+	}
+	return readouts
+}
+
+// Connected reports whether every readout but the absent ones can be asked.
+func (f *Fetcher) Connected(absent []int) bool {
+	return !slices.ContainsFunc(f.Unreached(), func(readout int) bool { return !slices.Contains(absent, readout) })
 }
 
 // Fetch carries out the step that the job has begun. Jobs are served oldest first.

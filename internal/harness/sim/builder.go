@@ -81,8 +81,10 @@ func (f *farmNode) workFor(readout int) {
 	c.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(c.next) }) }
 	c.session = builder.NewSession(f.now, f.timing, builder.Link{
 		Able: c.able, BufferFill: f.writer.machine.Fill, Close: c.socket.close,
-		Send: func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
-		Ping: func() { c.socket.send(func() { c.socket.peer.send(func() { c.session.Heard(c.now) }) }) },
+		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
+		Obstacles: c.obstacles,
+		Hinder:    func(o wire.Obstacles) { c.socket.send(func() { c.link.hinder(o) }) },
+		Ping:      func() { c.socket.send(func() { c.socket.peer.send(func() { c.session.Heard(c.now) }) }) },
 	})
 }
 
@@ -94,6 +96,17 @@ func (c *connection) able() bool {
 	}
 	return c.setup != nil
 }
+
+func (c *connection) obstacles() (o wire.Obstacles) {
+	for readout, lost := range c.lost {
+		if lost {
+			o.Unreached = append(o.Unreached, readout)
+		}
+	}
+	return o
+}
+
+func (l *link) hinder(o wire.Obstacles) { l.readout.duty.Hinder(l.builder, o) }
 
 func (c *connection) adopt(setup *wire.Setup) {
 	c.next, c.setup = c.readout, setup

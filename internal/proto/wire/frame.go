@@ -32,18 +32,18 @@ type Kind uint8
 
 // The kinds of frame.
 const (
-	KindHello    Kind = iota + 1 // first on every connection
-	KindGrant                    // builder to readout
-	KindPiece                    // readout to builder
-	KindSetup                    // dispatcher to builder
-	KindAssign                   // dispatcher to builder
-	KindCancel                   // dispatcher to builder
-	KindRedirect                 // a readout that does not dispatch gives the site.Node to try
-	KindPing                     // builder to dispatcher, and back
-	KindReport                   // builder to dispatcher
-	KindCall                     // dispatcher to readout
-	KindStatus                   // readout to dispatcher
-	KindRefuse                   // builder to dispatcher: the version of a menu that it cannot run
+	KindHello     Kind = iota + 1 // first on every connection
+	KindGrant                     // builder to readout
+	KindPiece                     // readout to builder
+	KindSetup                     // dispatcher to builder
+	KindAssign                    // dispatcher to builder
+	KindCancel                    // dispatcher to builder
+	KindRedirect                  // a readout that does not dispatch gives the site.Node to try
+	KindPing                      // builder to dispatcher, and back
+	KindReport                    // builder to dispatcher
+	KindCall                      // dispatcher to readout
+	KindStatus                    // readout to dispatcher
+	KindObstacles                 // builder to dispatcher
 )
 
 // Purpose says what a connection to a readout is for.

@@ -15,3 +15,11 @@ type Setup struct {
 	// Skipped is the readouts that a builder need not reach in order to offer credit.
 	Skipped []int `json:"skipped,omitempty"`
 }
+
+// Obstacles is what keeps a builder from working. It is sent at first, and when it changes.
+type Obstacles struct {
+	// Menus is the versions of those in the Setup that the builder cannot run.
+	Menus []string `json:"menus,omitempty"`
+	// Unreached is the readouts that it has no connection to, skipped or not.
+	Unreached []int `json:"unreached,omitempty"`
+}

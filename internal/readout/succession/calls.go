@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -44,6 +45,8 @@ type Call struct {
 	// Orders is attached if the readout is known to have older ones.
 	Orders *api.Orders `json:"orders,omitempty"`
 	Runs   []RunCall   `json:"runs"`
+	// Idle means that events wait, and that no builder has come to this dispatcher for them.
+	Idle bool `json:"idle,omitempty"`
 }
 
 // RunCall is the part of a Call that is about one run.
@@ -80,23 +83,29 @@ type RunStatus struct {
 // Answer takes a dispatcher's call.
 func (n *Node) Answer(now time.Time, call Call) Status {
 	n.adopt(now, call.Orders)
-	if n.place(call.From) >= 0 && (!n.before(n.caller, call.From) || n.Dispatcher(now) != n.caller) {
-		n.caller, n.calledAt = call.From, now
+	busyCaller := n.Dispatcher(now) == n.caller && !n.callerIdle
+	if n.place(call.From) >= 0 && (!busyCaller || call.From == n.caller || !call.Idle && n.before(call.From, n.caller)) {
+		n.caller, n.calledAt, n.callerIdle = call.From, now, call.Idle
 	}
-	if n.before(call.From, n.Self) {
+	if n.before(call.From, n.Self) && (!call.Idle || n.place(n.Self) >= nextInLine) {
 		n.ledAt = now
 		n.takeTurn(now)
 	}
 	status := Status{Epoch: n.state.Orders.Epoch(), Dispatcher: n.caller, Quiet: now.Sub(n.calledAt)}
+	if n.callerIdle {
+		status.Dispatcher = -1
+	}
 	if status.Epoch.After(call.Epoch) {
 		status.Orders = new(n.state.Orders)
 	}
-	for _, about := range call.Runs {
-		if r := n.state.run(about.Number); r != nil && r.id() == about.RunID {
+	for _, r := range n.state.Runs { // a caller with older orders must hear of a stop together with its run
+		about := RunCall{Count: fewBoundaries}
+		if i := slices.IndexFunc(call.Runs, func(c RunCall) bool { return c.RunID == r.id() }); i >= 0 {
+			about = call.Runs[i]
 			n.Buffers.Free(r.Number, about.Released, about.GivenUp)
 			n.stopAt(r.Number, about.StopBlock)
-			status.Runs = append(status.Runs, n.statusOf(r.Number, about.FromBlock, about.Count))
 		}
+		status.Runs = append(status.Runs, n.statusOf(r.Number, about.FromBlock, about.Count))
 	}
 	return status
 }
@@ -118,7 +127,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	if l == nil {
 		return call, 0, false
 	}
-	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch()}
+	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter()}
 	if p := &l.peers[readout]; p.answered && call.Epoch.After(p.epoch) {
 		call.Orders = new(n.state.Orders)
 	}
@@ -140,7 +149,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 func (n *Node) Hear(now time.Time, readout int, status Status) {
 	n.adopt(now, status.Orders)
 	if led := now.Add(-status.Quiet); n.before(status.Dispatcher, n.Self) && led.After(n.ledAt) {
-		n.ledAt, n.caller, n.calledAt = led, status.Dispatcher, led
+		n.ledAt, n.caller, n.calledAt, n.callerIdle = led, status.Dispatcher, led, false
 	}
 	if n.takeTurn(now); n.lead != nil {
 		n.lead.hear(now, readout, status)

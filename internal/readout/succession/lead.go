@@ -17,6 +17,9 @@ type lead struct {
 	peers   []peer     // by readout, this one included
 	runs    []*tracker // those of the node's state
 	session *session
+	// staffed is when it last had a builder, or no need of one.
+	staffed       time.Time
+	outnumberedAt time.Time
 }
 
 // tracker follows one run on all readouts.
@@ -37,13 +40,13 @@ type follower struct {
 	ballot
 	heard  bool
 	synced bool
-	moved  time.Time // when its beam time was last seen to change
+	moved  time.Time // when its marks were last seen to move, or to be as far as any
 }
 
 func newLead(n *Node, now time.Time) *lead {
-	l := &lead{node: n, peers: make([]peer, len(n.Readouts))}
+	l := &lead{node: n, staffed: now, peers: make([]peer, len(n.Readouts))}
 	for i := range l.peers {
-		if l.peers[i].heard = now; n.before(i, n.Self) {
+		if l.peers[i].heard, l.peers[i].reached = now, now; n.before(i, n.Self) {
 			l.peers[i].heard = n.ledAt
 		}
 	}
@@ -133,6 +136,9 @@ func (l *lead) observe(now time.Time, t *tracker, readout int, s RunStatus) {
 }
 
 func (l *lead) step(now time.Time) {
+	if s := l.session; len(s.builders) > 0 || s.run == nil || len(s.run.vote.boundaries) == 0 {
+		l.staffed = now
+	}
 	l.judgePeers(now)
 	l.advance(now)
 	l.session.tick(now)
@@ -171,11 +177,18 @@ func (l *lead) advance(now time.Time) {
 // as when this readout heard late of a stop, and must be held again.
 func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	t.ballots = t.ballots[:0]
+	var furthestNs int64
 	awaited, ended, stop := false, false, t.run().StopBlock
 	for i := range t.readouts {
 		f := &t.readouts[i]
+		furthestNs, awaited, ended = max(furthestNs, f.BeamNs), awaited || !f.Ended && !l.skipped(i), ended || f.Ended
+	}
+	for i := range t.readouts {
+		f := &t.readouts[i]
+		if f.BeamNs == furthestNs && !ended {
+			f.moved = now
+		}
 		f.live = !f.Ended && !l.skipped(i) && now.Sub(f.moved) <= l.stuckAfter()
-		awaited, ended = awaited || !f.Ended && !l.skipped(i), ended || f.Ended
 		if f.live || f.NextID > 0 || f.BeamNs > 0 {
 			t.ballots = append(t.ballots, &f.ballot)
 		}
@@ -187,11 +200,11 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	return t.vote.ended || stop == 0 || t.vote.beamNs <= int64(stop)*int64(t.vote.block)
 }
 
-// chooseStop turns control's order to stop into a block that no readout has reached.
+// chooseStop turns control's order to stop, or the feeders' end, into a block that no readout has reached.
 // It first hears the others, since an earlier dispatcher may have chosen one.
 func (l *lead) chooseStop(now time.Time, t *tracker) {
 	asked := l.node.ordered(t.id.Number)
-	if !asked.Stop || t.run().StopBlock != 0 {
+	if t.run().StopBlock != 0 || !asked.Stop && !l.abandoned(now, t) || l.outnumbered(now, t) {
 		return
 	}
 	var reached time.Duration
@@ -209,6 +222,20 @@ func (l *lead) chooseStop(now time.Time, t *tracker) {
 	} else {
 		l.node.stopAt(asked.Number, uint64((reached+stopNotice)/asked.Block)+1)
 	}
+}
+
+// abandoned reports whether half of the feeders have ended a run, and the rest stand still.
+// Their last words may have been lost as they closed their connections.
+func (l *lead) abandoned(now time.Time, t *tracker) bool {
+	ended := 0
+	for i := range t.readouts {
+		if f := &t.readouts[i]; f.Ended {
+			ended++
+		} else if now.Sub(f.moved) <= l.stuckAfter() {
+			return false
+		}
+	}
+	return 2*ended >= len(t.readouts) && ended < len(t.readouts)
 }
 
 // ordered is control's word on an open run.

@@ -31,7 +31,8 @@ const (
 	// heldUpAfter is a time between steps that shows this process to have been stopped.
 	heldUpAfter = 250 * time.Millisecond
 	// nextInLine is how many readouts are called at callEvery however large the site is.
-	nextInLine = 4
+	// Only they take over from a dispatcher that has no builders, since the whole farm may be down.
+	nextInLine = 3
 )
 
 // patience is how long the readout at a place in line waits for those before it.
@@ -78,8 +79,9 @@ type Node struct {
 	// ledAt is the last sign of a dispatcher earlier in line.
 	ledAt time.Time
 	// caller is the dispatcher to which builders are sent, and calledAt its last call.
-	caller   int
-	calledAt time.Time
+	caller     int
+	callerIdle bool
+	calledAt   time.Time
 
 	lead     *lead // nil unless this readout dispatches
 	sessions uint64

@@ -21,6 +21,7 @@ const (
 type peer struct {
 	answered bool
 	heard    time.Time
+	reached  time.Time // when some builder last could, or none had said
 	epoch    api.Epoch
 	// givenUp means that it was stuck until waiting would have lost events, and has not caught up since.
 	givenUp bool
@@ -31,8 +32,10 @@ func (l *lead) stuckAfter() time.Duration {
 	return max(l.node.Dispatch.Timing.Buffer/2, l.node.slowPeriod()*5/2)
 }
 
+// silent reports whether a readout does not answer this one, or any builder. Builders get longer, since they dial less often.
 func (l *lead) silent(now time.Time, readout int) bool {
-	return now.Sub(l.peers[readout].heard) > l.stuckAfter()
+	p := &l.peers[readout]
+	return now.Sub(p.heard) > l.stuckAfter() || now.Sub(p.reached) > 2*l.stuckAfter()
 }
 
 // behind reports whether a readout's marks are far behind the run's.
@@ -43,7 +46,7 @@ func (l *lead) behind(t *tracker, readout int) bool {
 // stuck reports whether a readout holds up a run. Marks go on while there is no beam.
 func (l *lead) stuck(now time.Time, t *tracker, readout int) bool {
 	f := &t.readouts[readout]
-	return l.silent(now, readout) || !f.Ended && now.Sub(f.moved) > l.stuckAfter() && f.BeamNs < t.vote.beamNs
+	return l.silent(now, readout) || !f.Ended && now.Sub(f.moved) > l.stuckAfter()
 }
 
 // skipped reports whether a readout is not waited for.
@@ -54,7 +57,10 @@ func (l *lead) skipped(readout int) bool {
 // watchAnew forgets the others' silence, which this readout may itself have caused.
 func (l *lead) watchAnew(now time.Time) {
 	for i := range l.peers {
-		l.peers[i].heard = now
+		if l.peers[i].givenUp {
+			continue
+		}
+		l.peers[i].heard, l.peers[i].reached = now, now
 		for _, t := range l.runs {
 			t.readouts[i].moved = now
 		}
@@ -74,9 +80,16 @@ func (l *lead) rejoined(now time.Time) {
 // judgePeers gives up on stuck readouts when waiting is about to lose events, and takes back those that have caught up.
 func (l *lead) judgePeers(now time.Time) {
 	t := l.session.run
-	mustGoOn := t != nil && l.pressed(now) && !l.outnumbered(now, t)
+	if t != nil && l.outnumbered(now, t) {
+		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
+	}
+	mustGoOn := l.pressed(now) && now.Sub(l.outnumberedAt) > l.stuckAfter()
 	for i := range l.peers {
-		switch p := &l.peers[i]; {
+		p := &l.peers[i]
+		if s := l.session; s.reaching[i] > 0 || s.said == 0 && now.Sub(p.reached) <= 2*l.stuckAfter() {
+			p.reached = now
+		}
+		switch {
 		case t == nil:
 			p.givenUp = p.givenUp && l.silent(now, i)
 		case !l.stuck(now, t, i):
@@ -100,13 +113,13 @@ func (l *lead) pressed(now time.Time) bool {
 }
 
 // outnumbered reports whether this readout hears fewer than half of those that count. It is then
-// likely the one that is cut off, and must not decide that events are lost: the rest may be building them.
+// likely the one that is cut off, and must not decide what is lost or where the run ends: the rest may be going on.
 func (l *lead) outnumbered(now time.Time, t *tracker) bool {
 	balance := 0
 	for i := range l.peers {
 		switch {
-		case l.skipped(i) && l.silent(now, i) || l.masked(t, i):
-		case l.silent(now, i):
+		case slices.Contains(l.node.state.Orders.Absent, i) || l.masked(t, i):
+		case l.silent(now.Add(l.stuckAfter()/2), i): // those that fall silent together are not called together
 			balance--
 		default:
 			balance++

@@ -56,6 +56,9 @@ func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 		report.Skipped = l.node.Health(now).Skipped
 	}
 	closed, settled := v.wanted(), l.settled(t)
+	if l.outnumbered(now, t) {
+		return report
+	}
 	if !settled {
 		closed = min(closed, uint64(v.beamNs/int64(v.block))) // a short block may yet grow
 	}

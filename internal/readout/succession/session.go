@@ -44,7 +44,9 @@ type session struct {
 	now        time.Time
 	dispatcher *dispatch.Dispatcher
 	builders   []*dispatch.Builder
-	refusals   map[*dispatch.Builder]string // the menu that each cannot run
+	obstacles  map[*dispatch.Builder]*wire.Obstacles // of each builder; nil until it has said
+	said       int                                   // how many have
+	reaching   []int                                 // by readout: how many of those can reach it
 	setup      *wire.Setup
 	orders     []dispatch.Order
 	// menus is the menu of each block that has begun to be given out and is not all released.
@@ -60,7 +62,8 @@ func newSession(l *lead) *session {
 	n.sessions++
 	s := &session{
 		lead: l, number: n.Boot + n.sessions, setup: &wire.Setup{}, unasked: slices.Repeat([]uint64{never}, len(n.Readouts)),
-		refusals: map[*dispatch.Builder]string{}, menus: map[uint64]string{}, dropped: map[string]bool{},
+		obstacles: map[*dispatch.Builder]*wire.Obstacles{}, reaching: make([]int, len(n.Readouts)),
+		menus: map[uint64]string{}, dropped: map[string]bool{},
 	}
 	config := n.Dispatch
 	config.Stamp = s.stamp
@@ -172,7 +175,7 @@ func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builde
 	}
 	s.revise()
 	b := s.dispatcher.Join(name, sliceBytes)
-	s.builders, s.refusals[b] = append(s.builders, b), ""
+	s.builders, s.obstacles[b] = append(s.builders, b), nil
 	s.send(Message{Order: dispatch.Order{To: b}, Setup: s.setup})
 	return b
 }
@@ -180,7 +183,7 @@ func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builde
 // sessionOf is the session that a builder belongs to, or nil if that has ended.
 func (n *Node) sessionOf(b *dispatch.Builder) *session {
 	if n.lead != nil {
-		if _, joined := n.lead.session.refusals[b]; joined {
+		if _, joined := n.lead.session.obstacles[b]; joined {
 			return n.lead.session
 		}
 	}
@@ -195,10 +198,28 @@ func (n *Node) Report(now time.Time, b *dispatch.Builder, report wire.Report) {
 	}
 }
 
-// Refuse takes a builder's word that it cannot run a menu of its Setup, and so offers no credit.
-func (n *Node) Refuse(b *dispatch.Builder, menu string) {
+// Hinder takes a builder's word on what keeps it from working.
+func (n *Node) Hinder(b *dispatch.Builder, obstacles wire.Obstacles) {
 	if s := n.sessionOf(b); s != nil {
-		s.refusals[b] = menu
+		s.setObstacles(b, &obstacles)
+	}
+}
+
+func (s *session) setObstacles(b *dispatch.Builder, obstacles *wire.Obstacles) {
+	s.countReach(s.obstacles[b], -1)
+	s.countReach(obstacles, 1)
+	s.obstacles[b] = obstacles
+}
+
+func (s *session) countReach(obstacles *wire.Obstacles, by int) {
+	if obstacles == nil {
+		return
+	}
+	s.said += by
+	for i := range s.reaching {
+		if !slices.Contains(obstacles.Unreached, i) {
+			s.reaching[i] += by
+		}
 	}
 }
 
@@ -206,7 +227,8 @@ func (n *Node) Refuse(b *dispatch.Builder, menu string) {
 func (n *Node) Leave(now time.Time, b *dispatch.Builder) {
 	if s := n.sessionOf(b); s != nil {
 		s.dispatcher.Leave(b)
-		delete(s.refusals, b)
+		s.setObstacles(b, nil)
+		delete(s.obstacles, b)
 		s.builders = slices.DeleteFunc(s.builders, func(other *dispatch.Builder) bool { return other == b })
 		s.assign(now)
 	}

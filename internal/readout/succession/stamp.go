@@ -119,5 +119,7 @@ func (s *session) neededMenus() map[string][]byte {
 }
 
 func (s *session) refusedByAll(menu string) bool {
-	return len(s.builders) > 0 && !slices.ContainsFunc(s.builders, func(b *dispatch.Builder) bool { return s.refusals[b] != menu })
+	return len(s.builders) > 0 && !slices.ContainsFunc(s.builders, func(b *dispatch.Builder) bool {
+		return s.obstacles[b] == nil || !slices.Contains(s.obstacles[b].Menus, menu)
+	})
 }

@@ -1,0 +1,433 @@
+package succession
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestTheNextInLineTakesOverWithControlDownAndGivesWayAgain(t *testing.T) {
+	r := newRig(t, 5)
+	r.startRun()
+	r.run(time.Second)
+	r.wantDispatchers(0)
+	r.down = true
+	r.kill(0)
+	r.run(600 * ms)
+	r.wantDispatchers(1)
+	r.kill(1)
+	r.run(900 * ms)
+	r.wantDispatchers(2)
+	r.start(0)
+	r.start(1)
+	r.run(200 * ms)
+	r.wantDispatchers(0)
+	r.down = false
+	r.finish(1)
+	r.wantAllWhole(1)
+}
+
+func TestADispatcherThatRestartsGoesOnFromItsDisk(t *testing.T) {
+	for _, readouts := range []int{1, 3} {
+		r := newRig(t, readouts)
+		r.startRun()
+		r.run(1500 * ms)
+		r.down = true
+		r.kill(0)
+		r.run(300 * ms)
+		r.start(0)
+		r.run(100 * ms)
+		if got := r.ids(1, all); len(got) != 1 || got[0].End < firstID+1850 {
+			t.Errorf("with %d readouts, 100 ms after the restart %v are built", readouts, got)
+		}
+		r.down = false
+		r.finish(1)
+		r.wantAllWhole(1)
+	}
+}
+
+func TestAWipedDispatcherGetsTheOrdersFromTheOthersWithControlDown(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.switchMenu("b")
+	r.run(2500 * ms)
+	r.down = true
+	r.kill(0)
+	r.machines[0].disk, r.machines[0].runs = State{}, map[uint32]*Progress{}
+	r.start(0)
+	r.run(time.Second)
+	if last := r.built[len(r.built)-1]; last.Range.End < firstID+3400 || last.Setting.Menu != "b" || last.by != 0 {
+		t.Errorf("the last slice is %+v", last)
+	}
+}
+
+func TestTwoDispatchersCostOnlyWork(t *testing.T) {
+	r := newRig(t, 4)
+	r.startRun()
+	r.part(0, 2, 3)
+	r.part(1, 2, 3)
+	r.run(3 * time.Second)
+	r.wantDispatchers(0, 2)
+	r.switchMenu("b")
+	r.run(2 * time.Second)
+	clear(r.cut)
+	r.run(200 * ms)
+	r.wantDispatchers(0)
+	r.finish(1)
+	r.wantAllWhole(1)
+}
+
+func TestAMenuChangesAtOneBoundaryWhoeverDispatches(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(1200 * ms)
+	r.switchMenu("b")
+	r.run(10 * ms)
+	r.down = true
+	r.kill(0)
+	r.run(1500 * ms)
+	r.start(0)
+	r.run(time.Second)
+	r.down = false
+	span := r.finish(1)
+	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "b" }); !slices.Equal(got, ids.Set{{First: firstID + 2000, End: span.End}}) {
+		t.Errorf("menu b judged %v", got)
+	}
+}
+
+func TestAMenuThatIsHeardOfLateWaitsForTheNextBoundary(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(200 * ms)
+	r.switchMenu("b")
+	r.down = true
+	r.run(2300 * ms)
+	r.down = false
+	span := r.finish(1)
+	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "b" }); !slices.Equal(got, ids.Of(ids.Range{First: firstID + 3000, End: span.End})) {
+		t.Errorf("menu b judged %v of %v", got, span)
+	}
+}
+
+func TestSwitchingBackFromAMenuThatNoBuilderCanRunRestartsBuilding(t *testing.T) {
+	r := newRig(t, 2)
+	r.builder.cannot = "b"
+	r.startRun()
+	r.switchMenu("b")
+	r.run(3 * time.Second)
+	r.switchMenu("c")
+	r.run(3 * time.Second)
+	if sent := slices.Collect(maps.Keys(r.builder.setup.Menus)); !slices.Equal(sent, []string{"c"}) {
+		t.Errorf("the builder is still sent menus %v", sent)
+	}
+	r.finish(1)
+	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "b" }); len(got) > 0 {
+		t.Errorf("menu b judged %v", got)
+	}
+}
+
+func TestAMaskHoldsFromItsRecordedIDAcrossTakeovers(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(1500 * ms)
+	from := r.mask(true, 3).FromID
+	r.run(10 * ms)
+	r.kill(0) // the events before the mask are still to be given out when the others take over
+	r.run(900 * ms)
+	r.start(0)
+	r.run(time.Second)
+	until := r.mask(false, 3).FromID
+	r.run(time.Second)
+	r.finish(1)
+	masked := r.ids(1, func(b built) bool { return b.Setting.Masked == parcel.SetOf(3) })
+	if unmasked := r.ids(1, func(b built) bool { return b.Setting.Masked.Empty() }); from < firstID+1500 ||
+		!slices.Equal(masked, ids.Set{{First: from, End: until}}) || len(unmasked.Intersect(masked)) > 0 {
+		t.Errorf("%v were masked and %v not, for a mask from %d until %d", masked, unmasked, from, until)
+	}
+}
+
+func TestMaskingADeadReadoutsBoardsEndsTheWaitForIt(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(time.Second)
+	r.kill(2)
+	r.run(2 * time.Second)
+	from := r.mask(true, 4, 5).FromID
+	r.run(2 * time.Second)
+	if h := r.machines[0].Health(r.now); len(h.Awaited)+len(h.Skipped) > 0 {
+		t.Errorf("a masked readout still counts as a fault: %+v", h)
+	}
+	span := r.finish(1)
+	if got := r.ids(1, func(b built) bool { return b.Setting.Masked == parcel.SetOf(4, 5) }); !slices.Equal(got, ids.Set{{First: from, End: span.End}}) {
+		t.Errorf("%v were masked, from %d of %v", got, from, span)
+	}
+	r.startRun()
+	r.run(3 * time.Second)
+	if first := r.built[slices.IndexFunc(r.built, func(b built) bool { return b.run == 2 })]; first.Setting.Masked != parcel.SetOf(4, 5) {
+		t.Errorf("the next run begins with %+v", first)
+	}
+}
+
+func TestAStuckReadoutIsAwaitedThenSkippedThenTakenBack(t *testing.T) {
+	type fault struct{ begin, end func(r *rig, i int) }
+	for name, f := range map[string]fault{
+		"killed":       {(*rig).kill, (*rig).start},
+		"feeder stuck": {func(r *rig, i int) { r.machines[i].stalled = true }, func(r *rig, i int) { r.machines[i].stalled = false }},
+		"cut from the farm": {
+			func(r *rig, i int) { r.builder.unlinked = []int{i} }, func(r *rig, _ int) { r.builder.unlinked = nil },
+		},
+	} {
+		for _, at := range []struct{ readouts, stuck int }{{4, 0}, {4, 3}, {2, 0}, {2, 1}} {
+			t.Run(name, func(t *testing.T) {
+				r := newRig(t, at.readouts)
+				health := func() Health { return r.machines[r.builder.at].Health(r.now) }
+				press := func(fill float64) { r.machines[(at.stuck+1)%at.readouts].spillFill = fill }
+				r.startRun()
+				r.run(time.Second)
+				f.begin(r, at.stuck)
+				r.run(4 * time.Second)
+				if h := health(); !slices.Equal(h.Awaited, []int{at.stuck}) || h.Rate < 900 || h.Rate > 1100 {
+					t.Fatalf("%+v: after 4 s the dispatcher says %+v", at, h)
+				}
+				r.wantAllWhole(1)
+				press(spillPressed)
+				r.run(300 * ms)
+				press(0)
+				r.run(time.Second)
+				if h := health(); !slices.Equal(h.Skipped, []int{at.stuck}) || r.ids(1, all).Len() < 6200 {
+					t.Fatalf("%+v: once spill is pressed the dispatcher says %+v, and %v are built", at, h, r.ids(1, all))
+				}
+				f.end(r, at.stuck)
+				r.run(time.Second)
+				span := r.finish(1)
+				if lacking := r.ids(1, without(at.stuck)).Span(); lacking.First < firstID+950 || lacking.End > firstID+6500 {
+					t.Errorf("%+v: %v of %v were built without it", at, lacking, span)
+				}
+				if run := r.ledger.Runs()[0]; !slices.Equal(run.Absent, []int{at.stuck}) {
+					t.Errorf("%+v: the run records %v as absent", at, run.Absent)
+				}
+			})
+		}
+	}
+}
+
+func TestAReadoutThatIsBackWithinHalfTheBufferIsNotSkippedHoweverFullTheRestAre(t *testing.T) {
+	for killed := range 3 {
+		r := newRig(t, 3)
+		r.startRun()
+		r.run(time.Second)
+		for _, m := range r.machines {
+			m.spillFill = 1
+		}
+		r.kill(killed)
+		r.run(850 * ms)
+		r.start(killed)
+		r.run(time.Second)
+		r.finish(1)
+		r.wantAllWhole(1)
+	}
+}
+
+func TestADispatcherThatIsCutOffFromMostReadoutsSkipsNone(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.part(0, 1, 2)
+	r.machines[0].spillFill = 1
+	r.run(5 * time.Second)
+	clear(r.cut)
+	r.finish(1)
+	r.wantAllWhole(1)
+}
+
+func TestWrongMarksAreOutvotedAndInventNoID(t *testing.T) {
+	for _, at := range []struct{ readouts, wrong int }{{3, 0}, {3, 1}, {5, 4}, {2, 0}, {2, 1}} {
+		for _, lasts := range []time.Duration{10 * ms, 1200 * ms, time.Hour} {
+			if at.readouts == 2 && lasts == time.Hour {
+				continue // nothing tells which of the two has the true last event
+			}
+			r := newRig(t, at.readouts)
+			r.startRun()
+			r.run(1500 * ms)
+			r.machines[at.wrong].skew = 32768
+			r.run(min(lasts, 2*time.Second))
+			if lasts < time.Hour {
+				r.machines[at.wrong].skew = 0
+			} else if h := r.machines[0].Health(r.now); !slices.Equal(h.OutOfStep, []int{at.wrong}) {
+				t.Errorf("%+v: the dispatcher says %+v", at, h)
+			}
+			r.run(time.Second)
+			if span := r.finish(1); span.Len() > 6000 {
+				t.Errorf("%+v for %v: the run has %v", at, lasts, span)
+			}
+			r.wantAllWhole(1)
+		}
+	}
+}
+
+func TestARunEndsAfterTheLastEventThatAnyReadoutHas(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		at             time.Duration
+		marked, filled uint64 // beyond the others
+	}{
+		{"one more event", 2500 * ms, 1, 1}, {"one more on a boundary", 2000 * ms, 1, 1}, {"a wrong end mark", 2500 * ms, 32768, 0},
+	} {
+		for odd := range 3 {
+			r := newRig(t, 3)
+			r.startRun()
+			r.run(c.at)
+			end := r.machines[0].runs[1].NextID
+			for i, m := range r.machines {
+				p := m.runs[1]
+				if p.Ended = true; i == odd {
+					p.NextID, p.Filled = end+c.marked, end+c.filled
+				}
+			}
+			r.run(time.Second)
+			if run := r.ledger.Runs()[0]; run.IDs.End != end+c.filled || !slices.Equal(r.ids(1, all), ids.Of(run.IDs)) || len(r.ledger.Orders().Open) > 0 {
+				t.Errorf("%s on readout %d: the run has %v, and %v were built", c.name, odd, run.IDs, r.ids(1, all))
+			}
+			if got := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }); got.Len() != c.filled {
+				t.Errorf("%s on readout %d: %v are incomplete", c.name, odd, got)
+			}
+		}
+	}
+}
+
+func TestARunIsStoppedWhenOneFeedersEndIsLost(t *testing.T) {
+	for lost := range 2 {
+		r := newRig(t, 2)
+		r.startRun()
+		r.run(1490 * ms)
+		r.machines[lost].stalled = true
+		r.run(10 * ms)
+		r.machines[1-lost].runs[1].Ended = true
+		r.run(1500 * ms)
+		state, _ := r.machines[lost].State()
+		if h := r.machines[0].Health(r.now); state.Runs[0].StopBlock == 0 || !slices.Equal(h.Awaited, []int{lost}) {
+			t.Fatalf("the stop is %d, and the dispatcher says %+v", state.Runs[0].StopBlock, h)
+		}
+		r.machines[lost].runs[1].Ended = true // as a readout with a stop and no feeder does
+		if span := r.finish(1); span.Len() != 1500 || r.ids(1, without(lost)).Len() != 10 {
+			t.Errorf("the run has %v, and %v are incomplete", span, r.ids(1, without(lost)))
+		}
+	}
+}
+
+func TestAReadoutThatMissesTheStopGoesBackToIt(t *testing.T) {
+	for away := range 3 {
+		r := newRig(t, 3)
+		r.startRun()
+		r.run(1200 * ms)
+		r.part(away, (away+1)%3, (away+2)%3)
+		r.kill(away)
+		r.stopRun()
+		r.run(4 * time.Second)
+		if len(r.ledger.Orders().Open) == 0 {
+			t.Fatal("the run has ended without a readout that is still waited for")
+		}
+		r.down = true
+		r.start(away)
+		r.run(2 * time.Second)
+		clear(r.cut)
+		r.down = false
+		if span := r.finish(1); span.Len() > 4000 {
+			t.Errorf("with readout %d away, the run has %v", away, span)
+		}
+		r.wantAllWhole(1)
+	}
+}
+
+func TestTheEndIsReportedOnlyOnceEveryReadoutHasItOnDisk(t *testing.T) {
+	r := newRig(t, 2)
+	r.startRun()
+	r.stopRun()
+	for len(r.ledger.Orders().Open) > 0 {
+		r.run(10 * ms)
+	}
+	for i, m := range r.machines {
+		if restarted := m.disk; restarted.Serves(1, ids.One(firstID+1000)) || !m.runs[1].Released.Covers(ids.Range{First: firstID, End: firstID + 1000}) {
+			t.Errorf("readout %d has %+v on disk, and has released %v", i, restarted.Runs, m.runs[1].Released)
+		}
+	}
+}
+
+func TestAFailedWriteIsReportedAndStopsNothing(t *testing.T) {
+	r := newRig(t, 2)
+	r.machines[1].diskErr = errors.New("no space")
+	r.startRun()
+	r.finish(1)
+	if !r.machines[1].Health(r.now).Unsaved || r.machines[0].Health(r.now).Unsaved {
+		t.Error("the failing disk is not the one reported")
+	}
+	r.machines[1].diskErr = nil
+	if r.run(10 * ms); r.machines[1].Health(r.now).Unsaved {
+		t.Error("it is still reported after a good write")
+	}
+}
+
+func TestAnOldDiskReleasesNothingAndReopensNoRun(t *testing.T) {
+	for old := range 2 {
+		r := newRig(t, 2)
+		r.startRun()
+		disk := r.machines[old].disk
+		span := r.finish(1)
+		r.kill(old)
+		r.machines[old].disk, r.machines[old].runs, r.down = disk, map[uint32]*Progress{}, true
+		r.part(0, 1)
+		r.start(old)
+		r.run(3 * time.Second)
+		clear(r.cut)
+		r.run(time.Second)
+		m := r.machines[old]
+		if state, _ := m.State(); len(state.Runs) > 0 || m.runs[1].Released.Span().End > span.End || r.ids(1, all).Span() != span {
+			t.Errorf("readout %d takes %+v and has released %v, of %v", old, state.Runs, m.runs[1].Released, span)
+		}
+	}
+}
+
+func TestOrdersFromALedgerThatLacksARunAreRefused(t *testing.T) {
+	r := newRig(t, 2)
+	first := r.startRun()
+	r.resetLedger()
+	r.run(time.Second)
+	for range 2 {
+		for i, m := range r.machines {
+			if state, _ := m.State(); m.Ready(r.now) || !m.Health(r.now).OrdersRefused || len(state.Runs) != 1 || !state.Runs[0].Start.Equal(first.Start) {
+				t.Fatalf("readout %d is ready: %v; it takes %+v", i, m.Ready(r.now), state.Runs)
+			}
+		}
+		_, _ = r.ledger.StartRun("op", api.StartRun{Menu: "b", Block: time.Second}, nil, r.now) // another run 1
+		r.run(time.Second)
+	}
+	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "a" }); len(got) != 1 || got.Len() < 2900 {
+		t.Errorf("the beam did not go on: %v", got)
+	}
+}
+
+func TestTheNextRunStartsWhereTheLastOneEnds(t *testing.T) {
+	r := newRig(t, 3)
+	first := r.startRun()
+	r.run(1300 * ms)
+	next, err := r.ledger.StartRun("op", api.StartRun{Next: true}, nil, r.now)
+	r.must(err)
+	r.run(10 * ms)
+	r.down = true
+	r.run(5 * time.Second)
+	r.down = false
+	r.finish(2)
+	if got, want := r.ids(1, all), uint64(next.Start.Sub(first.Start)/ms); got.Len() != want || r.ledger.Runs()[0].IDs.Len() != want {
+		t.Errorf("run 1 has %v, and run 2 starts after %d events", got, want)
+	}
+	if late := r.ids(2, func(b built) bool { return b.late > 300*ms }); len(late) > 0 {
+		t.Errorf("%v of run 2 waited long", late)
+	}
+	r.wantAllWhole(1)
+	r.wantAllWhole(2)
+}
