@@ -201,18 +201,21 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 }
 
 // chooseStop turns control's order to stop, or the feeders' end, into a block that no readout has reached.
-// It first hears the others, since an earlier dispatcher may have chosen one.
+// It first hears the others, since an earlier dispatcher may have chosen one. Of two
+// halves that are cut apart, the one that is earlier in line chooses.
 func (l *lead) chooseStop(now time.Time, t *tracker) {
 	asked := l.node.ordered(t.id.Number)
-	if t.run().StopBlock != 0 || !asked.Stop && !l.abandoned(now, t) || l.outnumbered(now, t) {
+	if t.run().StopBlock != 0 || !asked.Stop && !l.abandoned(now, t) {
 		return
 	}
+	balance := l.balance(now, t)
 	var reached time.Duration
 	if !asked.External {
 		reached = max(0, now.Sub(t.start))
 	}
 	for i := range t.readouts {
-		if !t.readouts[i].heard && !l.silent(now, i) {
+		silent := l.silent(now, i)
+		if balance < 0 || !silent && !t.readouts[i].heard || silent && balance == 0 && l.node.before(i, l.node.Self) && !l.skipped(i) {
 			return
 		}
 		reached = max(reached, time.Duration(t.readouts[i].BeamNs))

@@ -114,8 +114,10 @@ func (l *lead) pressed(now time.Time) bool {
 
 // outnumbered reports whether this readout hears fewer than half of those that count. It is then
 // likely the one that is cut off, and must not decide what is lost or where the run ends: the rest may be going on.
-func (l *lead) outnumbered(now time.Time, t *tracker) bool {
-	balance := 0
+func (l *lead) outnumbered(now time.Time, t *tracker) bool { return l.balance(now, t) < 0 }
+
+// balance is by how many the readouts that are heard outnumber those that are not.
+func (l *lead) balance(now time.Time, t *tracker) (balance int) {
 	for i := range l.peers {
 		switch {
 		case slices.Contains(l.node.state.Orders.Absent, i) || l.masked(t, i):
@@ -125,7 +127,7 @@ func (l *lead) outnumbered(now time.Time, t *tracker) bool {
 			balance++
 		}
 	}
-	return balance < 0
+	return balance
 }
 
 // masked reports whether all of a readout's boards are masked, or soon will be.
