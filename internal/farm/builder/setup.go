@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -17,7 +18,7 @@ type setup struct {
 
 // prepare reads a setup. It gives nil, and their versions, if this node cannot run some of its menus: the
 // builder then offers no credit, but stays connected for the next.
-func (c *connection) prepare(_ context.Context, body []byte) (s *setup, refused []string, err error) {
+func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refused []string, err error) {
 	s = &setup{menus: map[string]*menu.Menu{}}
 	if err := json.Unmarshal(body, &s.Setup); err != nil {
 		return nil, nil, err
@@ -32,6 +33,9 @@ func (c *connection) prepare(_ context.Context, body []byte) (s *setup, refused 
 			continue
 		}
 		m, err := menu.ParseStored(version, text)
+		if err == nil {
+			err = judge.Check(ctx, m)
+		}
 		if err != nil {
 			c.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
 			refused = append(refused, version)
