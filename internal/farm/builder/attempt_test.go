@@ -212,6 +212,7 @@ func TestABuilderWhoseStoresDoNotAnswerOffersNoCreditAndShowsNoProgress(t *testi
 	var last wire.Report
 	timing := dispatch.TimingFor(8, 2*time.Second)
 	s := NewSession(0, timing, Link{
+		Obstacles: func() wire.Obstacles { return wire.Obstacles{} }, Hinder: func(wire.Obstacles) {},
 		Able: func() bool { return true }, BufferFill: func() float64 { return 0.5 }, Send: func(r wire.Report) { last = r }, Ping: func() {},
 	})
 	a := &Attempt{}

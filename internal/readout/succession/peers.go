@@ -13,6 +13,8 @@ const (
 	// A stuck readout is waited for until another's spill or memory is this full.
 	spillPressed  = 0.8
 	memoryPressed = 0.75
+	// mostUnnoticed is how long a stuck readout may go without an alarm, however large the buffer.
+	mostUnnoticed = 2 * time.Second
 	// witnesses is how many other readouts are asked for their marks as they come.
 	witnesses = 2
 )
@@ -27,9 +29,9 @@ type peer struct {
 	givenUp bool
 }
 
-// stuckAfter is how long a readout may be away at no cost.
+// stuckAfter is how long a readout may stand still before it is said to hold up the rest.
 func (l *lead) stuckAfter() time.Duration {
-	return max(l.node.Dispatch.Timing.Buffer/2, l.node.slowPeriod()*5/2)
+	return max(min(l.node.Dispatch.Timing.Buffer/2, mostUnnoticed), l.node.slowPeriod()*5/2)
 }
 
 // silent reports whether a readout does not answer this one, or any builder. Builders get longer, since they dial less often.
@@ -83,7 +85,10 @@ func (l *lead) judgePeers(now time.Time) {
 	if t != nil && l.outnumbered(now, t) {
 		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
 	}
-	mustGoOn := l.pressed(now) && now.Sub(l.outnumberedAt) > l.stuckAfter()
+	spillFill, memoryFill := l.fills(now)
+	sure := now.Sub(l.outnumberedAt) > l.stuckAfter()
+	// Whatever the spills hold, memory lasts for a readout that is back within half of the buffer's time.
+	halfBufferAgo := now.Add(min(l.stuckAfter()-l.node.Dispatch.Timing.Buffer/2, 0))
 	for i := range l.peers {
 		p := &l.peers[i]
 		if s := l.session; s.reaching[i] > 0 || s.said == 0 && now.Sub(p.reached) <= 2*l.stuckAfter() {
@@ -95,21 +100,21 @@ func (l *lead) judgePeers(now time.Time) {
 		case !l.stuck(now, t, i):
 			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || !p.answered)
 		case !p.givenUp && len(l.session.builders) > 0:
-			p.givenUp = mustGoOn || l.masked(t, i)
+			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(halfBufferAgo, t, i))
 		}
 	}
 }
 
-func (l *lead) pressed(now time.Time) bool {
+// fills is the highest of the readouts that are waiting.
+func (l *lead) fills(now time.Time) (spill, memory float64) {
 	for _, t := range l.runs {
 		for i := range t.readouts {
-			load := t.readouts[i].Load
-			if (load.SpillFill >= spillPressed || load.MemoryFill >= memoryPressed) && !l.stuck(now, t, i) {
-				return true
+			if load := t.readouts[i].Load; !l.stuck(now, t, i) {
+				spill, memory = max(spill, load.SpillFill), max(memory, load.MemoryFill)
 			}
 		}
 	}
-	return false
+	return spill, memory
 }
 
 // outnumbered reports whether this readout hears fewer than half of those that count. It is then
