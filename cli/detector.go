@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/emulator/frontend"
@@ -24,12 +26,13 @@ func init() { commands = append(commands, newDetectorCommand) }
 func newDetectorCommand(o *options) *cobra.Command {
 	var index, lanes int
 	var owned bool
+	var spares []string
 	cmd := &cobra.Command{
 		Use:   "detector",
 		Short: "Be the synthetic boards of one readout",
 		Long: "Be the synthetic boards of one readout.\n\nA readout starts this by itself, unless the site file names another board_program. " +
 			"Run it by hand to feed a readout from another machine.",
-		Example: "  kestrel detector --site site.yaml --index 2 --tcp 4",
+		Example: "  kestrel detector --site site.yaml --index 2 --tcp 4 --spare 10.0.0.99",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := o.loadSite()
@@ -40,9 +43,13 @@ func newDetectorCommand(o *options) *cobra.Command {
 			if !listed || lanes < 0 || lanes > board.MaxLanes {
 				return fmt.Errorf("--index must be from 0 to %d, and --tcp from 0 to %d", len(s.Of(site.Readout))-1, board.MaxLanes)
 			}
-			c := frontend.Config{RingBytes: s.MemoryBytes(n), Buffer: s.ReadoutBuffer, Lanes: lanes}
-			if c.Dial, err = readoutDialer(s, n, lanes > 0, owned); err != nil {
-				return err
+			c := frontend.Config{RingBytes: s.MemoryBytes(n), Buffer: s.ReadoutBuffer, Lanes: lanes, External: !s.Synthetic()}
+			if c.Dial = dialRing(s.NodeDir(n), owned); lanes > 0 {
+				creds, err := credentials.Load(s.Credentials, credentials.Node)
+				if err != nil {
+					return err
+				}
+				c.Dial = dialFeed(n, spares, creds.BoardKey)
 			}
 			if c.Source, err = beam.NewSource(s.Scenario, n.FirstBoard, n.Boards); err != nil {
 				return err
@@ -56,35 +63,51 @@ func newDetectorCommand(o *options) *cobra.Command {
 	fromEnvironment, _ := strconv.Atoi(os.Getenv("KESTREL_DETECTOR_TCP"))
 	cmd.Flags().IntVar(&index, "index", 0, "which readout to feed, from 0")
 	cmd.Flags().IntVar(&lanes, "tcp", fromEnvironment, "feed over this many TCP `connections`, not through a ring (or set KESTREL_DETECTOR_TCP)")
+	cmd.Flags().StringSliceVar(&spares, "spare", nil, "with --tcp, `hosts` to try when the readout's does not answer")
 	cmd.Flags().BoolVar(&owned, "owned", false, "started by the readout, in its folder: end when it is gone for good")
 	cobra.CheckErr(cmd.Flags().MarkHidden("owned"))
 	return cmd
 }
 
-func readoutDialer(s *site.Site, n site.Node, tcp, inFolder bool) (frontend.Dialer, error) {
-	if tcp {
-		creds, err := credentials.Load(s.Credentials, credentials.Node)
-		return func(ctx context.Context) (net.Conn, error) {
-			return link.Dial(ctx, site.Node{}, n.ExtraAddr(), creds.BoardKey)
-		}, err
+// dialFeed tries the readout's host, and then each spare.
+func dialFeed(readout site.Node, spares []string, key []byte) frontend.Dialer {
+	const patience = time.Second // a machine that is gone closes no connection
+	return func(ctx context.Context) (_ net.Conn, err error) {
+		for _, host := range append([]string{readout.Host}, spares...) {
+			at := readout
+			at.Host = host
+			dialing, cancel := context.WithTimeout(ctx, patience)
+			conn, failed := link.Dial(dialing, site.Node{}, at.ExtraAddr(), key)
+			if cancel(); failed == nil {
+				raw, _ := conn.SyscallConn() // fails only for a zero TCPConn
+				return conn, raw.Control(func(fd uintptr) {
+					_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(2*patience.Milliseconds())) // every Linux has it
+				})
+			}
+			err = errors.Join(err, failed)
+		}
+		return nil, err
 	}
+}
+
+func dialRing(folder string, there bool) frontend.Dialer {
 	return func(ctx context.Context) (net.Conn, error) {
-		if !inFolder { // a socket's path is short, and the folder's may not be
-			if err := os.Chdir(s.NodeDir(n)); err != nil {
+		if !there { // a socket's path is short, and the folder's may not be
+			if err := os.Chdir(folder); err != nil {
 				return nil, err
 			}
 		}
 		return new(net.Dialer).DialContext(ctx, "unix", board.SocketName)
-	}, nil
+	}
 }
 
 // readoutGone says when boards have nothing left to wait for: their readout's folder
 // is deleted, the site file describes other boards, or the readout stays away.
 func (o *options) readoutGone(s *site.Site) func(away time.Duration, inRun bool) bool {
-	const buffersInRun = 5
+	const idlePatience, runPatience = 2 * time.Second, 10 * time.Second
 	read, _ := os.Stat(s.Path) // it has just been loaded
 	return func(away time.Duration, inRun bool) bool {
-		if _, err := os.Getwd(); err != nil || away > buffersInRun*s.ReadoutBuffer || away > s.ReadoutBuffer && !inRun {
+		if _, err := os.Getwd(); err != nil || away > runPatience+s.ReadoutBuffer/2 || away > idlePatience && !inRun {
 			return true
 		}
 		if now, err := os.Stat(s.Path); err != nil || read != nil && now.ModTime().Equal(read.ModTime()) {

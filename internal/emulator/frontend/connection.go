@@ -77,8 +77,11 @@ func (c *connection) serve(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	group.Go(c.listen)
 	group.Go(func() error {
-		hello := board.Encode(board.KindHello, []byte(board.Magic), uint32(board.Version),
-			board.Hello{Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1)), Flags: board.Synthetic})
+		h := board.Hello{Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1))}
+		if !c.External {
+			h.Flags = board.Synthetic
+		}
+		hello := board.Encode(board.KindHello, []byte(board.Magic), uint32(board.Version), h)
 		var err error
 		if local, ok := c.conn.(*net.UnixConn); ok {
 			_, _, err = local.WriteMsgUnix(hello, unix.UnixRights(int(c.file.Fd())), nil)

@@ -27,6 +27,8 @@ type Config struct {
 	// Dial connects to the readout: to its socket for rings, or if Lanes is set, over TCP.
 	Dial  Dialer
 	Lanes int
+	// External is for a site without the synthetic detector, whose runs are all external.
+	External bool
 	// GiveUp, if set, is asked before each attempt to connect, and ends the program
 	// by returning true. It is told how long the readout has been away.
 	GiveUp func(away time.Duration, inRun bool) bool
@@ -62,7 +64,7 @@ func (r *run) written() bool { return r.markNs >= r.lengthNs }
 
 var errReadoutGone = errors.New("the readout is gone")
 
-// Run serves the readout's synthetic runs until ctx ends or GiveUp says so.
+// Run serves the readout's runs until ctx ends or GiveUp says so.
 func Run(ctx context.Context, c Config) (err error) {
 	f := &frontend{Config: c, changed: make(chan struct{})}
 	if f.ring, f.file, err = ring.Create(c.RingBytes); err != nil {

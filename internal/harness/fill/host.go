@@ -32,9 +32,9 @@ type host struct {
 	locked    *os.File
 	own       []site.Node
 	processes map[site.Node]*supervise.Process
-	// boards is the readouts' board programs. They end with the host, unless leaveBoards is set.
-	boards      supervise.Detached
-	leaveBoards bool
+	// boards is the readouts' board programs. They end with a local cluster. On a site the
+	// other machines go on, and this one may be back in time, so they are left to end by themselves.
+	boards supervise.Detached
 	// stale is the metrics files of the processes that ran here before.
 	stale []string
 }
@@ -72,6 +72,7 @@ func startHost(place Place, s *site.Site, sweeper *janitor.Janitor) (_ *host, er
 		}
 		if n.Role == site.Readout {
 			h.boards.Add(s.NodeDir(n))
+			sweeper.Set(janitor.Item{Boards: s.NodeDir(n)}, place.Site == nil)
 		}
 	}
 	return h, nil
@@ -122,7 +123,7 @@ func (h *host) close() {
 		wg.Go(func() { process.Close(stopGrace) })
 	}
 	wg.Wait()
-	if !h.leaveBoards {
+	if h.Site == nil {
 		h.boards.Kill()
 	}
 	if h.control != nil {

@@ -45,7 +45,6 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 		return err
 	}
 	defer h.close()
-	h.leaveBoards = config.Site != nil // the other machines go on, and this one may be back in time
 	wait, screen := time.Minute, newScreen(config.Progress)
 	if config.Site != nil {
 		wait = 365 * 24 * time.Hour // the other machines start when they start

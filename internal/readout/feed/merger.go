@@ -26,7 +26,7 @@ type lane struct {
 	marks   []mark
 	last    *mark
 	nextID  uint64 // after the newest packet
-	// from is where the feeder took up sending after a break. What it skipped
+	// from is where the feeder took up sending on its newest connection. What it skipped
 	// before is lost, and what it skips after had no room.
 	from uint64
 	// served says that what the lane skipped before from may have been served by
@@ -98,10 +98,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		joined.from, joined.served = board.MaxID, false
 		return joined, displaced
 	}
-	joined = &lane{Hello: h, served: m.restarted && !m.short, late: m.short}
-	if m.restarted || m.head.Started {
-		joined.from = board.MaxID
-	}
+	joined = &lane{Hello: h, from: board.MaxID, served: m.restarted && !m.short, late: m.short}
 	m.lanes = append(m.lanes, joined)
 	slices.SortStableFunc(m.lanes, func(a, b *lane) int { return cmp.Compare(a.FirstBoard, b.FirstBoard) })
 	m.short = m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards

@@ -34,7 +34,8 @@ type run struct {
 	over      bool // and nothing of it will be asked for
 }
 
-// join makes a session the feeder of its lane, and returns the marks that it is to go on from.
+// join makes a session the feeder of its lane, and returns the marks that it is to go on from,
+// and whether events may have been sent to nobody.
 func (r *run) join(f *session) (l *lane, marks book.Marks, gap bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -48,7 +49,7 @@ func (r *run) join(f *session) (l *lane, marks book.Marks, gap bool) {
 	r.feeders[l] = f
 	marks.Block, marks.Boundaries = r.Block, r.hold.Boundaries(0)
 	marks.Head, _ = r.hold.Head()
-	return l, marks, l.from > 0
+	return l, marks, r.merger.restarted || marks.Head.Started
 }
 
 func (r *run) leave(l *lane, f *session) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/harness/fill/firewall"
+	"valmont.example/kestrel/internal/harness/fill/supervise"
 )
 
 // Command is the hidden subcommand that calls Run.
@@ -25,6 +26,7 @@ const Command = "janitor"
 // Item is one thing to clean up. Set one field.
 type Item struct {
 	Group  int    `json:"group,omitempty"`  // a process group to kill
+	Boards string `json:"boards,omitempty"` // a readout's folder, whose board program is to be killed
 	Table  string `json:"table,omitempty"`  // a firewall table to delete
 	Folder string `json:"folder,omitempty"` // a folder to remove
 }
@@ -79,14 +81,19 @@ func Run(pipe io.Reader) error {
 		}
 	}
 	var err error
+	var boards supervise.Detached
 	for item := range owed {
 		if item.Group > 1 {
 			_ = syscall.Kill(-item.Group, syscall.SIGKILL) // it may be gone already
+		}
+		if item.Boards != "" {
+			boards.Add(item.Boards)
 		}
 		if item.Table != "" {
 			err = errors.Join(err, firewall.New(item.Table).Remove())
 		}
 	}
+	boards.Kill()
 	for item := range owed {
 		if item.Folder != "" {
 			err = errors.Join(err, remove(item.Folder))

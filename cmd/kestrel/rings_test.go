@@ -1,0 +1,145 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Every readout is killed, the dispatcher's included, while the farm is behind.
+func TestKilledReadoutsLoseNothing(t *testing.T) {
+	for way, lanes := range map[string]string{"ring": "0", "tcp": "3"} {
+		t.Run(way, func(t *testing.T) {
+			t.Setenv("KESTREL_DETECTOR_TCP", lanes)
+			s := newScratch(t)
+			s.write("s.yaml", small+`beam: [{for: 4s}]
+steps:
+  - {at: 500ms, do: pause, role: farm, count: 2, for: 1500ms}
+  - {at: 1300ms, do: kill, role: readout, count: 2, for: 300ms}
+  - {at: 2500ms, do: wipe, role: readout, count: 1, for: 300ms}
+`)
+			s.run("fill s.yaml --report r.json", 0)
+			if r := s.report("r.json"); r.Events != 800 || r.Incomplete+r.DeadTimeEvents > 0 || r.Saved == 0 || r.CPUS["generator"] == 0 {
+				t.Errorf("%+v", r)
+			}
+		})
+	}
+}
+
+// handSite is a site whose nodes are started one by one, as on separate machines.
+type handSite struct {
+	scratch
+	*site.Site
+	nodes map[string]*program
+}
+
+func (s scratch) startByHand(keys string) handSite {
+	local := site.Local(smallScenario(s.T), s.dir)
+	text := keys
+	for _, role := range site.Roles {
+		var hosts []string
+		for _, n := range local.Of(role) {
+			hosts = append(hosts, n.Host)
+		}
+		text += fmt.Sprintf("%s: [%s]\n", role, strings.Join(hosts, ", "))
+	}
+	s.write("site.yaml", text)
+	s.run("site init site.yaml", 0)
+	h := handSite{s, local, map[string]*program{}}
+	for _, n := range local.Nodes {
+		h.startNode(n)
+	}
+	return h
+}
+
+func (h handSite) startNode(n site.Node) {
+	h.nodes[n.Name()] = h.start(fmt.Sprintf("%s --index %d --site site.yaml", n.Role, n.Index))
+}
+
+func (h handSite) runs() (runs []api.RunInfo) {
+	for line := range strings.Lines(h.run("run list --json --site site.yaml", 0)) {
+		var run api.RunInfo
+		if err := json.Unmarshal([]byte(line), &run); err != nil {
+			h.Fatal(err)
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// awaitMore returns once another block is complete.
+func (h handSite) awaitMore() {
+	complete := func() (blocks uint64) {
+		for _, run := range h.runs() {
+			blocks += uint64(run.Complete)
+		}
+		return blocks
+	}
+	before := complete()
+	h.eventually("another complete block", func() bool { return complete() > before })
+}
+
+// The driver is written in C. It goes through a kill and an upgrade of each readout, and
+// a change of run. The site is then killed, and the scratch folder sees that it ends too.
+func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	if out, err := exec.Command("cc", "-O2", "-Wall", "-Wextra", "-Werror", "-o", s.path("feeder"), "../../examples/ring-feeder/feeder.c").CombinedOutput(); err != nil {
+		t.Fatalf("cc: %v\n%s", err, out)
+	}
+	h := s.startByHand("board_program: [./feeder]\nboards: 24\nevent_bytes: 8000\nrate: 1000\nreadout_buffer: 2m\nblock: 500ms\n")
+	h.run("run start --boards --site site.yaml", 0)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		for _, n := range h.Of(site.Readout) {
+			h.awaitMore()
+			h.signal(h.nodes[n.Name()], signal)
+			_ = h.nodes[n.Name()].Wait()
+			h.startNode(n)
+		}
+	}
+	h.awaitMore()
+	h.run("run next --site site.yaml", 0)
+	h.eventually("a block of the next run", func() bool { runs := h.runs(); return len(runs) == 2 && min(runs[0].Complete, runs[1].Complete) > 0 })
+	h.run("run stop --site site.yaml", 0)
+	h.eventually("both runs drained", func() bool { runs := h.runs(); return runs[0].Drained && runs[1].Drained })
+	for _, run := range h.runs() {
+		if n := run.IDs.Len(); run.IDs.First != 0 || n != 500*uint64(run.Complete) || run.Totals.Incomplete+run.Totals.DeadTime > 0 {
+			t.Errorf("%+v", run)
+		}
+	}
+	for _, p := range h.nodes {
+		h.signal(p, syscall.SIGKILL)
+		_ = p.Wait()
+	}
+}
+
+func smallScenario(t *testing.T) scenario.Scenario {
+	sc, err := scenario.Parse("small", []byte(small))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sc
+}
+
+// With its folder still there, nothing tells the detector that the site is gone but time.
+func TestTheSyntheticDetectorEndsWhenItsWholeSiteIsKilled(t *testing.T) {
+	t.Parallel()
+	h := newScratch(t).startByHand("scenario: {rate: 200, detector: {boards: 24, event_bytes: 8000}, block: 500ms}\n")
+	h.run("run start --site site.yaml", 0)
+	h.awaitMore()
+	for _, p := range h.nodes {
+		h.signal(p, syscall.SIGKILL)
+		_ = p.Wait()
+	}
+	if len(h.states()) == 0 {
+		t.Error("the detector ended with its readout")
+	}
+	h.awaitNoProcess()
+}

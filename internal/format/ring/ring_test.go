@@ -1,0 +1,163 @@
+package ring
+
+import (
+	"bytes"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/board"
+)
+
+var update = flag.Bool("update", false, "write the golden file of a new format version")
+
+const golden = "testdata/v1.ring"
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// put writes a packet of one event, all of whose bytes are its ID's lowest.
+func put(r *Ring, id uint64, size int) bool {
+	room, next := r.Reserve(r.Head(), board.PacketBytes(1, size))
+	if room != nil {
+		head := board.PacketHead{Range: ids.One(id), Run: 3, StartUnixNs: 77, FirstNs: 5, LastNs: 5}
+		copy(head.Lay(room, []uint32{uint32(size)}), bytes.Repeat([]byte{byte(id)}, size))
+		r.Publish(next)
+	}
+	return room != nil
+}
+
+func intact(message []byte) (id uint64, good bool) {
+	p, err := board.ParsePacket(message)
+	return p.First, err == nil && bytes.Count(p.Data, []byte{byte(p.First)}) == len(p.Data)
+}
+
+func all([]byte) bool { return true }
+
+func openCopy(t testing.TB, data []byte) (*Ring, error) {
+	path := filepath.Join(t.TempDir(), "ring")
+	must(t, os.WriteFile(path, data, 0o600))
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer func() { must(t, file.Close()) }()
+	r, err := Open(file)
+	if err == nil {
+		t.Cleanup(func() { must(t, r.Close()) })
+	}
+	return r, err
+}
+
+// Readers come and go, and give packets back in any order. None that is lent is
+// overwritten, and a new reader finds all from the oldest of those.
+func TestALentPacketOutlivesLapsAndReaders(t *testing.T) {
+	writer, file, err := Create(1)
+	must(t, err)
+	random := rand.New(rand.NewPCG(1, 2))
+	var written, next uint64
+	for range 20 {
+		memory, err := Open(file)
+		must(t, err)
+		var frozen atomic.Bool
+		reader, lent, messages := NewReader(memory, &frozen), []*Lease{}, [][]byte{}
+		for range 400 {
+			if put(writer, written, 8*random.IntN(40000)) {
+				written++
+			}
+			if message, lease, err := reader.Next(all); message != nil {
+				if id, good := intact(message); !good || id != next {
+					t.Fatalf("packet %d where %d was due; intact: %v", id, next, good)
+				}
+				lent, messages, next = append(lent, lease), append(messages, message), next+1
+			} else {
+				must(t, err)
+			}
+			if i := random.IntN(12); i < len(lent) {
+				if id, good := intact(messages[i]); !good {
+					t.Fatalf("packet %d was overwritten while lent", id)
+				}
+				lent[i].Unpin()
+				lent, messages = slices.Delete(lent, i, i+1), slices.Delete(messages, i, i+1)
+			}
+		}
+		if len(lent) > 0 {
+			next, _ = intact(messages[0])
+		}
+		frozen.Store(true)
+		for _, lease := range lent {
+			lease.Unpin()
+		}
+		if !reader.CloseIfIdle() {
+			t.Fatal("a reader with nothing lent stayed open")
+		}
+	}
+	if writer.Head() < 50*writer.Size() {
+		t.Errorf("only %d bytes passed through a ring of %d", writer.Head(), writer.Size())
+	}
+}
+
+func TestGoldenRing(t *testing.T) {
+	if *update {
+		r, err := openCopy(t, append(le.AppendUint64([]byte("KRNG\x01\x00\x00\x00"), 256), make([]byte, headerBytes+240)...))
+		must(t, err)
+		put(r, 1, 40)
+		r.Free(r.Head())
+		put(r, 2, 40)
+		put(r, 3, 32)
+		must(t, os.WriteFile(golden, r.mapping.bytes, 0o600))
+	}
+	data, err := os.ReadFile(golden)
+	must(t, err)
+	r, err := openCopy(t, data)
+	must(t, err)
+	reader := NewReader(r, new(atomic.Bool))
+	for _, want := range []uint64{2, 3} {
+		message, _, err := reader.Next(all)
+		must(t, err)
+		if id, good := intact(message); id != want || !good {
+			t.Errorf("packet %d where %d was due; intact: %v", id, want, good)
+		}
+	}
+	for text, at := range map[string]int{"begins with": 0, "format 9": 4, "size is": 9} {
+		bad := slices.Clone(data)
+		bad[at] = 9
+		if _, err := openCopy(t, bad); err == nil || !strings.Contains(err.Error(), text) {
+			t.Errorf("with byte %d changed: %v", at, err)
+		}
+	}
+}
+
+// FuzzRing reads whatever a driver may leave in a ring.
+func FuzzRing(f *testing.F) {
+	data, err := os.ReadFile(golden)
+	must(f, err)
+	f.Add(le.Uint64(data[headAt:]), le.Uint64(data[tailAt:]), data[headerBytes:])
+	f.Add(uint64(8), uint64(0), make([]byte, 256))
+	r, err := openCopy(f, data)
+	must(f, err)
+	f.Fuzz(func(t *testing.T, head, tail uint64, messages []byte) {
+		copy(r.messages, messages)
+		r.Publish(head)
+		for position, read := tail, 0; ; {
+			message, next, err := r.Packet(position)
+			if message == nil || err != nil {
+				return
+			}
+			if p, err := board.ParsePacket(message); err == nil && (!slices.IsSorted(p.Offsets) || int(p.Offsets[p.Len()]) != len(p.Data)) {
+				t.Fatalf("offsets %v in %d bytes", p.Offsets, len(p.Data))
+			}
+			if position, read = next, read+len(message); read > len(r.messages) {
+				t.Fatal("more was read than the ring holds")
+			}
+		}
+	})
+}
