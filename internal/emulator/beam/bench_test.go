@@ -128,7 +128,8 @@ func benchmarkPieces(b *testing.B, verify bool) {
 				base := ends[first]
 				piece = append(piece[:0], all[base:ends[first+events]]...)
 				for id := first; verify && id < first+events; id++ {
-					if !event.Index(piece, ends[id]-base, ends[id+1]-base, 1, uint64(id), 0, offsets) {
+					var clock event.Clock
+					if !clock.Index(piece, ends[id]-base, ends[id+1]-base, 1, uint64(id), 0, offsets) {
 						b.Error("not whole")
 					}
 				}
