@@ -42,7 +42,7 @@ func (v *Verdict) Finish() {
 		return
 	}
 	if v.Reason = Incomplete; !v.Held {
-		v.Streams = "" // a prescale dropped it from them
+		v.Streams, v.Unexamined = "", v.Unexamined.Union(v.Streams) // a prescale kept it from their second stage
 	}
 }
 

@@ -69,12 +69,12 @@ func TestSoundRunPassesWholeAndInShards(t *testing.T) {
 }
 
 // forge changes one hit of an event and mends its checksum.
-func forge(e parcel.Stored, boards int) parcel.Stored {
+func forge(e parcel.Stored, boards int, lateNs int64) parcel.Stored {
 	parsed, _ := event.Parse(e.Data, archivetest.Number, e.ID, boards)
 	last := parsed.Fragment(boards - 1)
 	payload := slices.Clone(parsed.Payload(boards - 1))
 	payload[0] ^= 1
-	e.Data = event.AppendFragment(slices.Clone(e.Data[:len(e.Data)-len(last)]), uint16(boards-1), archivetest.Number, e.ID, 0, payload)
+	e.Data = event.AppendFragment(slices.Clone(e.Data[:len(e.Data)-len(last)]), uint16(boards-1), archivetest.Number, e.ID, parsed.BeamTime()+lateNs, payload)
 	return e
 }
 
@@ -101,7 +101,7 @@ func TestWrongContentsAreFound(t *testing.T) {
 	}{
 		"saved event removed": {atSaved(func(b *block, i int) { b.Events = slices.Delete(b.Events, i, i+1) }), "lacks events"},
 		"saved event doubled": {atSaved(func(b *block, i int) { b.Events = slices.Insert(b.Events, i, b.Events[i]) }), "twice"},
-		"saved event altered": {atSaved(func(b *block, i int) { b.Events[i] = forge(b.Events[i], 24) }), "differs from the one that the beam made"},
+		"saved event altered": {atSaved(func(b *block, i int) { b.Events[i] = forge(b.Events[i], 24, 0) }), "differs from the one that the beam made"},
 		"extra event": {func(_ *testing.T, b *block) {
 			b.Events = append(b.Events, parcel.Stored{ID: b.Cut.End, Data: b.Events[0].Data})
 		}, "which the sheet does not keep"},
@@ -127,9 +127,22 @@ func TestWrongContentsAreFound(t *testing.T) {
 		"spoiled event judged":       {flip(parcel.Incomplete, reject), "was spoiled"},
 		"wrong board blamed":         {flip(parcel.Incomplete, func(v *parcel.Verdict) { v.Boards = []uint16{v.Boards[0] ^ 1} }), "those spoiled or lost"},
 		"not in quarantine":          {flip(parcel.Incomplete, func(v *parcel.Verdict) { v.Fired, v.Held = parcel.SetOf(0), false }), "not in quarantine"},
-		"poison rejected":            {flip(parcel.Debug, reject), "was made to break"},
-		"neighbour in debug":         {flip(parcel.Saved, func(v *parcel.Verdict) { v.Outcome = parcel.Outcome{Reason: parcel.Debug} }), "not made to break"},
-		"another level":              {func(_ *testing.T, b *block) { b.Sheet.Level++ }, "but the ledger has menu"},
+		"quarantine's physics missed": {func(t *testing.T, b *block) {
+			v := b.Sheet.Verdicts[slices.IndexFunc(b.Sheet.Verdicts, func(v parcel.Verdict) bool { return len(v.Boards) > 0 && !v.Passed.Empty() })]
+			b.Replace(parcel.Verdict{Range: v.Range, Outcome: parcel.Outcome{Reason: parcel.Incomplete}, Boards: v.Boards})
+		}, "gives rejected/incomplete (stage one"},
+		"samples beyond the budget": {func(_ *testing.T, b *block) {
+			for _, r := range b.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Saved }) {
+				b.Replace(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.Stage2}})
+			}
+		}, "that the menu did not select"},
+		"two collisions in one event": {atSaved(func(b *block, i int) { b.Events[i] = forge(b.Events[i], 24, 1) }), "beam times disagree"},
+		"unexamined without cause":    {flip(parcel.Stage1, func(v *parcel.Verdict) { v.Unexamined = parcel.SetOf(0) }), "has no such prescale"},
+		"partly built at leisure":     {flip(parcel.Stage1, func(v *parcel.Verdict) { v.Partly = true }), "partly built"},
+		"another mask":                {func(_ *testing.T, b *block) { b.Sheet.Masked = parcel.SetOf(3) }, "boards [3] masked, but the ledger"},
+		"poison rejected":             {flip(parcel.Debug, reject), "was made to break"},
+		"neighbour in debug":          {flip(parcel.Saved, func(v *parcel.Verdict) { v.Outcome = parcel.Outcome{Reason: parcel.Debug} }), "not made to break"},
+		"another level":               {func(_ *testing.T, b *block) { b.Sheet.Level++ }, "but the ledger has menu"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -16,8 +16,10 @@ type blockAudit struct {
 	*auditor
 	block  api.Block
 	sheets []parcel.Sheet // its shares
-	result Result
-	buffer []byte // the event last regenerated
+	// firstRules means that a menu of the block is of those whose verdicts do not tell why an event is quarantined.
+	firstRules bool
+	result     Result
+	buffer     []byte // the event last regenerated
 }
 
 // shareAudit is the audit of those of a block's verdicts that have one setting.
@@ -126,6 +128,7 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 		if err != nil {
 			return nil, err
 		}
+		b.firstRules = b.firstRules || m.Rules == 1
 		counts := s.Counts()
 		b.checkCounts(want.Counts, counts)
 		b.result.Totals.Add(counts, m.StreamNames(m.AllStreams()))

@@ -61,7 +61,7 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 	for _, r := range held.Minus(seen) {
 		b.violate("%s lacks events %v, which the sheet keeps", store, r)
 	}
-	if sampleBytes > savedBytes && !b.released() {
+	if sampleBytes > savedBytes && !b.firstRules {
 		b.violate("%s quarantines %d bytes that the menu did not select, and saves only %d", store, sampleBytes, savedBytes)
 	}
 }

@@ -56,9 +56,11 @@ func selected(v *parcel.Verdict) bool { return !v.Fired.Empty() || !v.Failed.Emp
 
 // checkUnexamined makes sure that only a declared prescale, or a line that is off, kept a stream from an event.
 func (b *shareAudit) checkUnexamined(v *parcel.Verdict) {
+	// A drop after stage one is recorded so too, if the event has a weightier reason.
+	mayBeUnexamined := b.sheet.Early || v.Reason == parcel.Debug || v.Reason == parcel.Incomplete
 	for bit := range v.Unexamined.All() {
-		if bit >= len(b.menu.Streams) || !b.hasLineOff(bit) && (!b.sheet.Early && v.Failed.Empty() || b.menu.Prescale(bit, b.sheet.Level) == 1) {
-			b.violate("events %v were kept from stream number %d, which has no early prescale under %s", v.Range, bit, b.sheet.Describe())
+		if bit >= len(b.menu.Streams) || !b.hasLineOff(bit) && (!mayBeUnexamined || b.menu.Prescale(bit, b.sheet.Level) == 1) {
+			b.violate("events %v were kept from stream number %d, which has no such prescale under %s", v.Range, bit, b.sheet.Describe())
 		}
 	}
 }

@@ -1,5 +1,5 @@
-// Package replay judges events again, under the menu and prescale level that
-// were recorded with them, and compares the whole outcome with the record.
+// Package replay judges events again, under the setting that was
+// recorded with them, and compares the whole outcome with the record.
 package replay
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -175,19 +176,40 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 	t := Tally{Events: uint64(len(events))}
 	for i, e := range events {
 		v, _ := sheet.Find(e.ID)
-		v.Partly = false // the whole event gives the same outcome
-		if replayed[i].Finish(); v.Outcome != replayed[i].Outcome {
+		if again := asRecorded(replayed[i], v, m); v.Outcome != again.Outcome || !slices.Equal(v.Boards, again.Boards) {
 			t.Differing++
-			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v.Outcome), describe(m, replayed[i].Outcome)})
+			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v), describe(m, again)})
 		}
 	}
 	return t, nil
 }
 
-func describe(m *menu.Menu, o parcel.Outcome) string {
-	text := fmt.Sprintf("%s/%s", o.Reason.Decision(), o.Reason)
-	if o != (parcel.Outcome{Reason: o.Reason}) {
-		text += fmt.Sprintf(" (stage one %v, fired %v, streams %v)", m.LineNames(o.Passed), m.LineNames(o.Fired), m.StreamNames(o.Streams))
+// asRecorded is the verdict that the farm would have recorded, had it judged an event as the replay did.
+func asRecorded(v, recorded parcel.Verdict, m *menu.Menu) parcel.Verdict {
+	if v.Partly = recorded.Partly; v.Partly && len(recorded.Boards) == 0 {
+		v.Boards = nil // its lines needed none of those that it lacks
+	}
+	v.Finish()
+	// The programs that stored menus under the first rules did not judge incomplete events.
+	if unjudged := (parcel.Outcome{Reason: parcel.Incomplete}); m.Rules == 1 && recorded.Outcome == unjudged && v.Reason == parcel.Incomplete {
+		v.Outcome = unjudged
+	}
+	return v
+}
+
+func describe(m *menu.Menu, v parcel.Verdict) string {
+	text := fmt.Sprintf("%s/%s", v.Reason.Decision(), v.Reason)
+	if !v.Passed.Empty() {
+		text += fmt.Sprintf(" (stage one %v, fired %v, streams %v)", m.LineNames(v.Passed), m.LineNames(v.Fired), m.StreamNames(v.Streams))
+	}
+	if !v.Failed.Empty() {
+		text += fmt.Sprintf(", failing %v", m.LineNames(v.Failed))
+	}
+	if !v.Unexamined.Empty() {
+		text += fmt.Sprintf(", not examined by %v", m.StreamNames(v.Unexamined))
+	}
+	if len(v.Boards) > 0 {
+		text += ", without boards " + archive.BoardsText(v.Boards)
 	}
 	return text
 }

@@ -35,8 +35,10 @@ func (r *Run) Serve(t testing.TB) *Cluster {
 	t.Helper()
 	c := &Cluster{Nodes: storetest.Start(t, 3), run: r}
 	c.info.Run = api.Run{Number: Number, Start: time.Now(), Block: r.Scenario.Block, Menu: r.Menus[0].Version, Ended: true}
+	local := site.Local(r.Scenario, t.TempDir())
+	c.info.Detector = api.DetectorOf(local)
 	var err error
-	if c.Reader, err = archive.NewReader(t.Context(), site.Local(r.Scenario, t.TempDir()), c, c.Nodes.Client()); err != nil {
+	if c.Reader, err = archive.NewReader(t.Context(), local, c, c.Nodes.Client()); err != nil {
 		t.Fatal(err)
 	}
 	for _, b := range r.Blocks {
