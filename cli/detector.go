@@ -43,7 +43,7 @@ func newDetectorCommand(o *options) *cobra.Command {
 			if !listed || lanes < 0 || lanes > board.MaxLanes {
 				return fmt.Errorf("--index must be from 0 to %d, and --tcp from 0 to %d", len(s.Of(site.Readout))-1, board.MaxLanes)
 			}
-			c := frontend.Config{RingBytes: s.MemoryBytes(n), Buffer: s.ReadoutBuffer, Lanes: lanes, External: !s.Synthetic()}
+			c := frontend.Config{FirstBoard: n.FirstBoard, Boards: n.Boards, RingBytes: s.MemoryBytes(n), Buffer: s.ReadoutBuffer, Lanes: lanes, External: !s.Synthetic()}
 			if c.Dial = dialRing(s.NodeDir(n), owned); lanes > 0 {
 				creds, err := credentials.Load(s.Credentials, credentials.Node)
 				if err != nil {

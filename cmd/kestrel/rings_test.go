@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
@@ -114,8 +115,46 @@ func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
 			t.Errorf("%+v", run)
 		}
 	}
+	h.killAll()
+}
+
+// The spare has neither the memory nor the disk of the readout, which dies while the farm is behind.
+func TestASpareIsSentAgainWhatWasNotReleased(t *testing.T) {
+	t.Parallel()
+	h := newScratch(t).startByHand("board_program: none\nscenario: {rate: 200, detector: {boards: 24, event_bytes: 8000}, block: 500ms, readout_buffer: 2m}\n")
+	lost := h.Of(site.Readout)[0]
+	spare := lost.Host[:strings.LastIndex(lost.Host, ".")] + ".250"
+	for _, n := range h.Of(site.Readout) {
+		feeder := fmt.Sprintf("detector --site site.yaml --index %d --tcp 2", n.Index)
+		if n == lost {
+			feeder += " --spare " + spare
+		}
+		h.nodes[feeder] = h.start(feeder)
+		h.await(h.nodes[feeder], "connected")
+	}
+	h.run("run start --boards --site site.yaml", 0)
+	h.awaitMore()
+	for _, n := range h.Of(site.Farm) {
+		h.signal(h.nodes[n.Name()], syscall.SIGSTOP)
+	}
+	time.Sleep(time.Second)
+	h.signal(h.nodes[lost.Name()], syscall.SIGKILL)
+	h.nodes["spare"] = h.start("readout --index 0 --site site.yaml --dir spare --host " + spare)
+	for _, n := range h.Of(site.Farm) {
+		h.signal(h.nodes[n.Name()], syscall.SIGCONT)
+	}
+	h.awaitMore()
+	h.run("run stop --site site.yaml", 0)
+	h.eventually("the run drained", func() bool { return h.runs()[0].Drained })
+	if run := h.runs()[0]; run.IDs.Len() < 300 || run.IDs.Len() != 100*uint64(run.Complete) || run.Totals.Incomplete+run.Totals.DeadTime > 0 {
+		t.Errorf("%+v", run)
+	}
+	h.killAll()
+}
+
+func (h handSite) killAll() {
 	for _, p := range h.nodes {
-		h.signal(p, syscall.SIGKILL)
+		_ = p.Process.Kill() // it may have been killed before
 		_ = p.Wait()
 	}
 }
@@ -134,10 +173,7 @@ func TestTheSyntheticDetectorEndsWhenItsWholeSiteIsKilled(t *testing.T) {
 	h := newScratch(t).startByHand("scenario: {rate: 200, detector: {boards: 24, event_bytes: 8000}, block: 500ms}\n")
 	h.run("run start --site site.yaml", 0)
 	h.awaitMore()
-	for _, p := range h.nodes {
-		h.signal(p, syscall.SIGKILL)
-		_ = p.Wait()
-	}
+	h.killAll()
 	if len(h.states()) == 0 {
 		t.Error("the detector ended with its readout")
 	}

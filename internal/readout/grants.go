@@ -21,6 +21,8 @@ const (
 	queuedWithin = 5 * time.Millisecond
 	// leastLentBytes is the size from which lending pages is worth its extra system calls.
 	leastLentBytes = 128 << 10
+	// leastLentPartBytes keeps records that are gathered from several rings from being lent in crumbs.
+	leastLentPartBytes = 4 << 10
 )
 
 var padding [wire.MaxExerciseBytes]byte
@@ -150,7 +152,7 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lenda
 	}
 	// Lent pages that are released or spilled in flight may arrive overwritten. They
 	// then fail their checks and are asked for again with a hash, which is never lent.
-	return s.send(&piece, data, piece.Bytes >= leastLentBytes && !g.Vouch && lendable)
+	return s.send(&piece, data, piece.Bytes >= max(leastLentBytes, len(data)*leastLentPartBytes) && !g.Vouch && lendable)
 }
 
 // within is the leading records that fit in maxBytes, at least one, and their size.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,14 +57,16 @@ func (in *intake) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	local, err := feed.ListenForRings(in.Dir)
-	if err != nil {
-		return errors.Join(err, remote.Close())
+	listeners := []net.Listener{remote}
+	if local, err := feed.ListenForRings(in.Dir); err != nil { // a failed disk must not stop feeders on TCP
+		in.Log.Error("cannot take rings", "error", err)
+	} else {
+		listeners = append(listeners, local)
 	}
 	var keeper sync.WaitGroup
 	defer keeper.Wait()
 	keeper.Go(func() { keepBoardProgram(ctx, in.Env, program) })
-	in.boards.Serve(ctx, remote, local)
+	in.boards.Serve(ctx, listeners...)
 	return nil
 }
 

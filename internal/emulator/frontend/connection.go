@@ -24,7 +24,8 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-const redialPause = 10 * time.Millisecond
+// A feeder dials again soon, unless it was refused.
+const redialPause, refusedPause = 10 * time.Millisecond, 250 * time.Millisecond
 
 // Dialer returns a *net.UnixConn, or a *net.TCPConn that is past its handshake.
 type Dialer func(ctx context.Context) (net.Conn, error)
@@ -58,11 +59,14 @@ func (f *frontend) connect(ctx context.Context, lane int) error {
 		}
 		conn, err := f.Dial(ctx)
 		if err == nil {
+			slog.Info("connected", "lane", lane, "to", conn.RemoteAddr())
 			err = (&connection{frontend: f, conn: conn, lane: lane}).serve(ctx)
 			lost = time.Now()
 		}
 		if r, refused := errors.AsType[*board.Refusal](err); refused && r.Code == board.CodeReplaced && f.Lanes == 0 {
 			return err
+		} else if refused {
+			pace.Sleep(ctx, refusedPause)
 		}
 		if ctx.Err() == nil && err.Error() != said {
 			said = err.Error()
@@ -77,7 +81,7 @@ func (c *connection) serve(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	group.Go(c.listen)
 	group.Go(func() error {
-		h := board.Hello{Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1))}
+		h := board.Hello{FirstBoard: uint16(c.FirstBoard), Boards: uint16(c.Boards), Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1))}
 		if !c.External {
 			h.Flags = board.Synthetic
 		}
@@ -191,8 +195,9 @@ func (c *connection) next() (kind uint32, mark board.Mark, packets []packet) {
 	st := c.streams[at]
 	boundaryNs := st.nextBlock * int64(st.Block)
 	beamNs := min(st.markNs, boundaryNs)
-	if c.Lanes > 0 { // a backlog is marked as it is sent
-		beamNs = min(beamNs, st.sentNs+2*int64(maxTick))
+	from := c.firstAfter(st.run, max(st.sentID, st.status.ReleasedBelow))
+	if from < len(c.kept) && c.kept[from].run == st.run { // a backlog is marked as it is sent
+		beamNs = min(beamNs, max(st.sentNs, st.schedule.TimeOf(c.kept[from].First))+2*int64(maxTick))
 	}
 	kind = board.KindMark
 	switch {
@@ -205,13 +210,7 @@ func (c *connection) next() (kind uint32, mark board.Mark, packets []packet) {
 		st.nextBlock++
 	}
 	mark = board.Mark{BeamNs: beamNs, NextID: st.schedule.IDAt(beamNs), Run: uint64(st.Number)}
-	after := func(id uint64) int {
-		return sort.Search(len(c.kept), func(i int) bool {
-			p := &c.kept[i]
-			return p.run.startUnixNs > st.startUnixNs || p.run == st.run && p.End > id
-		})
-	}
-	from, to := after(max(st.sentID, st.status.ReleasedBelow)), after(mark.NextID)
+	to := c.firstAfter(st.run, mark.NextID)
 	if to < len(c.kept) && c.kept[to].run == st.run && c.kept[to].First < mark.NextID {
 		to++
 	}
@@ -219,6 +218,14 @@ func (c *connection) next() (kind uint32, mark board.Mark, packets []packet) {
 		st.sentID = packets[len(packets)-1].End
 	}
 	return kind, mark, packets
+}
+
+// firstAfter is the place in kept of the first packet with an event from id on, or of a later run.
+func (f *frontend) firstAfter(r *run, id uint64) int {
+	return sort.Search(len(f.kept), func(i int) bool {
+		p := &f.kept[i]
+		return p.run.startUnixNs > r.startUnixNs || p.run == r && p.End > id
+	})
 }
 
 // sendPacket hands the socket the ring's own pages.

@@ -20,8 +20,9 @@ import (
 
 // Config describes the boards of one readout.
 type Config struct {
-	Source    *beam.Source
-	RingBytes int64
+	FirstBoard, Boards int
+	Source             *beam.Source
+	RingBytes          int64
 	// Buffer is how far a generator that was held up catches up.
 	Buffer time.Duration
 	// Dial connects to the readout: to its socket for rings, or if Lanes is set, over TCP.
@@ -95,7 +96,7 @@ func (f *frontend) update(change func()) {
 // lasts until this one starts, and forgets any that the readout no longer names.
 func (f *frontend) admit(settings api.Run, w board.Welcome, named []*run) *run {
 	f.runs = slices.DeleteFunc(f.runs, func(r *run) bool {
-		return r.startUnixNs != w.StartUnixNs && r.Number <= w.Run && !slices.Contains(named, r)
+		return r.startUnixNs < w.StartUnixNs && !slices.Contains(named, r)
 	})
 	if at := slices.IndexFunc(f.runs, func(r *run) bool { return r.startUnixNs == w.StartUnixNs }); at >= 0 {
 		return f.runs[at]

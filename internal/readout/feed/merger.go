@@ -15,7 +15,7 @@ type mark struct {
 	beamNs  int64
 	id      uint64
 	end     bool
-	arrived time.Time
+	arrived time.Duration
 }
 
 // lane is what one feeder has sent of a run, and the merger has not yet passed on.
@@ -139,7 +139,7 @@ func (m *merger) mark(l *lane, k mark) {
 }
 
 // advance gives take each step that can be made. Its batches stay pinned for the call.
-func (m *merger) advance(now time.Time, take func(step)) {
+func (m *merger) advance(now time.Duration, take func(step)) {
 	for {
 		next, ok := m.next(now)
 		if !ok {
@@ -159,7 +159,7 @@ func (m *merger) advance(now time.Time, take func(step)) {
 
 // next is the earliest mark that the head has not passed, if every lane has reached
 // it or has been waited for long enough.
-func (m *merger) next(now time.Time) (next mark, ok bool) {
+func (m *merger) next(now time.Duration) (next mark, ok bool) {
 	for _, l := range m.lanes {
 		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
 			l.marks = l.marks[1:]
@@ -171,7 +171,7 @@ func (m *merger) next(now time.Time) (next mark, ok bool) {
 	if !ok {
 		return next, false
 	}
-	overdue := now.Sub(next.arrived) >= m.patience
+	overdue := now-next.arrived >= m.patience
 	if !m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards {
 		if m.short = overdue; !overdue {
 			return next, false

@@ -28,10 +28,13 @@ type run struct {
 	merger    merger
 	feeders   map[*lane]*session
 	stopBlock uint64
-	moved     time.Time // when the head last did
-	stopAsked time.Time
-	closed    bool // it takes no more
-	over      bool // and nothing of it will be asked for
+	// now is how long the process has been running with this run. It stands still in
+	// a pause, after which the feeders' messages are waiting to be read.
+	now      time.Duration
+	moved    time.Duration // when the head last did
+	stopping time.Duration // for how long the run has been due to end
+	closed   bool          // it takes no more
+	over     bool          // and nothing of it will be asked for
 }
 
 // join makes a session the feeder of its lane, and returns the marks that it is to go on from,
@@ -75,8 +78,9 @@ func (r *run) mark(l *lane, f *session, m mark) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed && r.feeders[l] == f {
+		m.arrived = r.now
 		r.merger.mark(l, m)
-		r.advance(time.Now())
+		r.advance()
 	}
 }
 
@@ -87,9 +91,9 @@ func (r *run) ahead(l *lane) bool {
 	return len(l.marks) > 0 && len(l.packets) > 0 && l.packets[0].Fill() > 0.5
 }
 
-func (r *run) advance(now time.Time) {
-	r.merger.advance(now, func(s step) {
-		r.moved = now
+func (r *run) advance() {
+	r.merger.advance(r.now, func(s step) {
+		r.moved = r.now
 		// The marks have been checked, so the hold refuses one only once it has ended.
 		_ = r.hold.Mark(s.beamNs, s.id, s.batches, s.overflow)
 		r.stop(s.beamNs%int64(r.Block) == 0)
@@ -124,25 +128,26 @@ func (r *run) close() {
 
 // tick goes on without late feeders, and lets a stop complete when the feeders will
 // never reach it. It returns how long the head has stood still, and the boards that are not waited for.
-func (r *run) tick(now time.Time) (still time.Duration, silentBoards int) {
+func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
 		return 0, 0
 	}
-	if _, hadEnded := r.hold.Resumed(); r.stopAsked.IsZero() && (hadEnded || r.stopBlock != 0) {
-		r.stopAsked = now
+	r.now += elapsed
+	if _, hadEnded := r.hold.Resumed(); hadEnded || r.stopBlock != 0 {
+		r.stopping += elapsed
 	}
 	patience := absentPatience
 	if len(r.feeders) > 0 {
 		patience = silentPatience
 	}
-	if !r.stopAsked.IsZero() && min(now.Sub(r.stopAsked), now.Sub(r.moved)) >= patience {
+	if min(r.stopping, r.now-r.moved) >= patience {
 		r.hold.End()
 	}
 	r.stop(false)
-	r.advance(now)
-	return now.Sub(r.moved), r.merger.silentBoards()
+	r.advance()
+	return r.now - r.moved, r.merger.silentBoards()
 }
 
 func (r *run) status() board.Status {

@@ -101,11 +101,8 @@ func (s *Server) Take(orders []api.Run, holds []*hold.Hold) {
 func (s *Server) newRun(o api.Run, h *hold.Hold) *run {
 	head, _ := h.Head()
 	resumed, _ := h.Resumed()
-	r := &run{Run: o, hold: h, onEnd: s.announce, feeders: map[*lane]*session{}, moved: time.Now()}
+	r := &run{Run: o, hold: h, onEnd: s.announce, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
 	r.merger = merger{boards: s.Boards, patience: h.Buffer() / 2, restarted: resumed || s.began.After(o.Start), head: head}
-	if o.Start.After(r.moved) {
-		r.moved = o.Start
-	}
 	return r
 }
 
@@ -145,19 +142,19 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 		})
 	}
 	for pace.Sleep(ctx, tickPeriod) {
-		s.tick(time.Now())
+		s.tick(tickPeriod)
 	}
 	s.Freeze()
 	cancel()
 }
 
-func (s *Server) tick(now time.Time) {
+func (s *Server) tick(elapsed time.Duration) {
 	s.sweepRings()
 	var longest time.Duration
 	var boards int
 	runs, _ := s.current()
 	for _, r := range runs {
-		still, silent := r.tick(now)
+		still, silent := r.tick(elapsed)
 		longest, boards = max(longest, still), max(boards, silent)
 	}
 	s.Metrics.Gauge("unmarked_s").Set(longest.Seconds())

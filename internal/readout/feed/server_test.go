@@ -120,9 +120,8 @@ func TestAnAbandonedRunEndsOnlyAfterAStop(t *testing.T) {
 			c.send(hello)
 			c.awaitRefusal(board.CodeMalformed, "kind 1")
 		}
-		now := time.Now()
 		endsBy := func(after time.Duration) bool {
-			f.server.tick(now.Add(after))
+			f.server.tick(after)
 			head, _ := f.Head()
 			return head.Ended
 		}
@@ -130,7 +129,7 @@ func TestAnAbandonedRunEndsOnlyAfterAStop(t *testing.T) {
 			t.Error("ended with no stop")
 		}
 		f.stopAt(7)
-		if endsBy(0) || endsBy(patience-time.Second) || !endsBy(2*patience) {
+		if endsBy(0) || endsBy(patience/2) || !endsBy(patience/2) {
 			t.Errorf("connected %v: did not end after %v", connected, patience)
 		}
 		f.want(0, 1, "45", 0, 1)

@@ -81,7 +81,7 @@ func (f *session) take(m message) error {
 	if err := errors.Join(f.readRing(st, m.id), f.ctx.Err()); err != nil {
 		return err
 	}
-	err := st.checker.mark(mark{beamNs: m.beamNs, id: m.id, end: m.kind == board.KindEnd, arrived: time.Now()})
+	err := st.checker.mark(mark{beamNs: m.beamNs, id: m.id, end: m.kind == board.KindEnd})
 	if doubted := st.checker.doubted; doubted != nil {
 		time.AfterFunc(doubtPeriod, func() {
 			f.mu.Lock()
