@@ -16,7 +16,7 @@ func init() { commands = append(commands, newBlocksCommand) }
 
 func newBlocksCommand(o *options) *cobra.Command {
 	var chosen selection
-	var countOpen bool
+	var countOpen, programs bool
 	cmd := &cobra.Command{
 		Use:   "blocks",
 		Short: "List a run's blocks, with their counts and prescales",
@@ -30,21 +30,28 @@ masked boards) is followed by a row for each, with its IDs.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
-				q.Sources = countOpen
-				return listBlocks(cmd, o, r, q)
+				q.Sources = countOpen || programs
+				return listBlocks(cmd, o, r, q, programs)
 			})
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
 	cmd.Flags().BoolVar(&countOpen, "count-open", false, "count the decisions of open blocks too, from the stores")
+	cmd.Flags().BoolVar(&programs, "programs", false, "also read from the stores which programs judged each block")
 	return cmd
 }
 
 // listBlocks counts open blocks too if q asks for their sources.
-func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query) error {
+func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, programs bool) error {
 	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
 	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce,
-		func(ctx context.Context, b api.Block) (archive.Summary, error) { return r.Summary(ctx, b, q.Sources) },
+		func(ctx context.Context, b api.Block) (archive.Summary, error) {
+			s, err := r.Summary(ctx, b, q.Sources)
+			if err == nil && programs {
+				s.Programs, err = r.Programs(ctx, b)
+			}
+			return s, err
+		},
 		func(s archive.Summary) error {
 			err := list.add(s, func() []any { return blockCells(s) })
 			for i := 0; i < len(s.Shares) && err == nil && !o.json; i++ {
@@ -82,6 +89,7 @@ func blockDetail(s archive.Summary) string {
 	unexamined, quarantined := countsCell(s.Unexamined, 0), countsCell(s.Quarantined, 0)
 	d.add(unexamined != "-", "unexamined "+unexamined)
 	d.add(quarantined != "-", "quarantined "+quarantined)
+	d.add(len(s.Programs) > 0, "judged by "+strings.Join(s.Programs, ", "))
 	return d.String()
 }
 

@@ -42,7 +42,7 @@ func describeNode(m ledger.Member, p pulse, now, began time.Time) api.NodeStatus
 		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
 	}
 	if p.last.Heartbeat != nil {
-		node.SilentS = max(now.Sub(p.last.at).Seconds(), 0)
+		node.SilentS, node.Version = max(now.Sub(p.last.at).Seconds(), 0), p.last.Program
 	}
 	if !node.Alive {
 		return node

@@ -37,14 +37,19 @@ const namesShown = 6
 
 func roles(nodes []api.NodeStatus) (list []Map) {
 	for _, role := range site.Roles {
-		racks, all := map[int][]Cell{}, []Cell{}
+		racks, all, versions := map[int][]Cell{}, []Cell{}, map[string]int{}
 		for _, n := range nodes {
 			if n.Role == role {
 				cell := NodeOf(n)
 				racks[n.Rack], all = append(racks[n.Rack], cell), append(all, cell)
+				versions[n.Version]++
 			}
 		}
 		m := Map{Name: string(role), Summary: summary(all, "silent", "absent", "full", "unready", "retired"), Groups: []Group{}}
+		delete(versions, "")
+		for _, version := range slices.Sorted(maps.Keys(versions)) {
+			m.Summary += fmt.Sprintf("; %s on %s", Count(versions[version]), version)
+		}
 		for _, number := range slices.Sorted(maps.Keys(racks)) {
 			m.Groups = append(m.Groups, Group{Name: strconv.Itoa(number), Cells: racks[number]})
 		}
@@ -92,6 +97,9 @@ func NodeOf(n api.NodeStatus) Cell {
 		if value, ok := n.Metrics[m.name]; ok && (value > 0 || !m.ifAny) {
 			cell.Detail += ", " + fmt.Sprintf(m.format, m.write(value))
 		}
+	}
+	if n.Version != "" {
+		cell.Detail += ", version " + n.Version
 	}
 	return cell
 }

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/program"
 )
 
 // work carries out the stages of an Attempt, with the node's fetcher, pool and writer.
@@ -81,6 +82,7 @@ func (w *work) judge(ctx context.Context) error {
 }
 
 func (w *work) write(ctx context.Context) error {
+	w.Parcel.Sheet.JudgedBy(program.ID())
 	durable := w.writer.Write(w.Parcel)
 	w.freeSlot()
 	select {

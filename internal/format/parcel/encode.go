@@ -7,7 +7,8 @@ import (
 
 // An encoded sheet; every number without a size is a uvarint.
 //
-//	"KSHT" | version u8 | early<<1 | weak | run | block | level | len, menu | masked | count | verdicts | CRC-32C u32
+//	"KSHT" | version u8 | hasPrograms<<2 | early<<1 | weak | run | block | level | len, menu | masked |
+//	[count, and len, name of each program] | count | verdicts | CRC-32C u32
 //
 //	verdict: kind<<2 | hasGap<<1 | hasLength
 //	         [reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards]  if the kind is new
@@ -21,6 +22,7 @@ const (
 	version = 2
 
 	isWeak, isEarly          = 1, 2
+	hasPrograms              = 4
 	hasLength, hasGap        = 1, 2
 	tagBits                  = 2
 	isLate, isHeld, isPartly = 1, 2, 4
@@ -71,9 +73,16 @@ func flag(set bool, bit uint64) uint64 {
 // Append encodes the sheet onto dst.
 func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), version, byte(flag(s.Weak, isWeak)|flag(s.Early, isEarly)))
+	dst = append(append(dst, magic...), version, byte(flag(s.Weak, isWeak)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)))
 	dst = appendUvarints(dst, uint64(s.Run), s.Block, uint64(s.Level), uint64(len(s.Menu)))
-	dst = binary.AppendUvarint(appendSet(append(dst, s.Menu...), s.Masked), uint64(len(s.Verdicts)))
+	dst = appendSet(append(dst, s.Menu...), s.Masked)
+	if len(s.Programs) > 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(s.Programs)))
+		for _, program := range s.Programs {
+			dst = append(binary.AppendUvarint(dst, uint64(len(program))), program...)
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(s.Verdicts)))
 	kinds := &kinds{numbers: map[kind]uint64{}}
 	var at uint64
 	for i := range s.Verdicts {

@@ -26,7 +26,9 @@ type Sheet struct {
 	Setting
 	// Weak marks a sheet that says Incomplete or DeadTime because a readout
 	// restarted or is absent. A real result for those IDs may exist elsewhere.
-	Weak     bool
+	Weak bool
+	// Programs names, in order, the programs that judged its events. The releases left it empty.
+	Programs []string
 	Verdicts []Verdict // sorted, disjoint and not empty
 }
 
@@ -73,6 +75,26 @@ func (s *Sheet) insert(v Verdict) {
 		v.First = s.Verdicts[from].First
 	}
 	s.Verdicts = slices.Replace(s.Verdicts, from, to, v)
+}
+
+// JudgedBy adds to Programs, without changing the list that a copy of the sheet may share.
+func (s *Sheet) JudgedBy(program string) {
+	if at, found := slices.BinarySearch(s.Programs, program); !found {
+		s.Programs = slices.Insert(slices.Clip(s.Programs), at, program)
+	}
+}
+
+// Undecided is the set of IDs whose verdict is not final.
+func (s *Sheet) Undecided() ids.Set {
+	return s.Select(func(v *Verdict) bool { return !v.Reason.Final() })
+}
+
+// Final is the sheet without its Undecided.
+func (s *Sheet) Final() Sheet {
+	if undecided := s.Undecided(); len(undecided) > 0 {
+		return s.Restrict(s.IDs().Minus(undecided))
+	}
+	return *s
 }
 
 // IDs is the set of IDs that the sheet has a verdict on.
@@ -132,6 +154,9 @@ func Merge(sheets []Sheet) (Sheet, error) {
 			return Sheet{}, fmt.Errorf("cannot merge a sheet of %s with one of %s", s.label(), out.label())
 		}
 		out.Weak = out.Weak || s.Weak
+		for _, program := range s.Programs {
+			out.JudgedBy(program)
+		}
 		total += len(s.Verdicts)
 	}
 	// Sorting the sheets first leaves the verdicts all but sorted.

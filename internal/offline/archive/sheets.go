@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -76,6 +77,11 @@ func (r *Reader) readSource(ctx context.Context, b api.Block, source api.Source,
 	all, err := r.Stores.SheetsWithin(ctx, source.Segment, source.Stores, want)
 	if err != nil {
 		return nil, err
+	}
+	if source.Segment.Kind == segment.Result { // a later result decides its suspects
+		for i := range all {
+			all[i] = all[i].Final()
+		}
 	}
 	return slices.DeleteFunc(parcel.Winners(all, source.Lost), func(s parcel.Sheet) bool { return s.Run != b.Run || s.Block != b.Block }), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"slices"
 	"strconv"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -45,6 +46,9 @@ type Summary struct {
 	// prescale is its stream's times its own sample.
 	Prescales     map[string]uint64 `json:"prescales"`
 	LinePrescales map[string]uint64 `json:"line_prescales"`
+
+	// Programs is those that judged the block, if they were asked for.
+	Programs []string `json:"programs,omitempty"`
 
 	// Shares is set only if the block's events were judged under more than one setting.
 	// The counts above are then their sums, and the setting and prescales those of the first.
@@ -130,6 +134,20 @@ func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen boo
 		summaries = append(summaries, Summarize(b, m, share))
 	}
 	return summaries, nil
+}
+
+// Programs reads from the stores which programs judged a block's events.
+func (r *Reader) Programs(ctx context.Context, b api.Block) ([]string, error) {
+	c, err := r.Read(ctx, b, b.Range())
+	if err != nil {
+		return nil, err
+	}
+	var programs []string
+	for _, share := range c.Shares {
+		programs = append(programs, share.Sheet.Programs...)
+	}
+	slices.Sort(programs)
+	return slices.Compact(programs), nil
 }
 
 func sum(shares []Summary) Summary {

@@ -79,8 +79,9 @@ type Orders struct {
 // the site file a member; a store joins by its first StoreSync.
 type Heartbeat struct {
 	Node    site.Node          `json:"node"`
-	Boot    uint64             `json:"boot"`  // differs for each start of the process
-	Ready   bool               `json:"ready"` // a run may start
+	Boot    uint64             `json:"boot"`    // differs for each start of the process
+	Program string             `json:"program"` // its version, and a hash of its executable
+	Ready   bool               `json:"ready"`   // a run may start
 	Metrics telemetry.Snapshot `json:"metrics"`
 	Seen    uint64             `json:"seen"` // Version of the last Orders received
 }

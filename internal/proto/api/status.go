@@ -140,6 +140,7 @@ type NodeStatus struct {
 	Host     string    `json:"host"`
 	Rack     int       `json:"rack"`
 	Standing Standing  `json:"standing"`
+	Version  string    `json:"version,omitempty"` // of its program, with a hash of the executable
 	Alive    bool      `json:"alive"`
 	Ready    bool      `json:"ready"`
 	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began

@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/program"
 )
 
 // HeartbeatPeriod keeps control's load near a thousand heartbeats a second until
@@ -23,7 +24,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 	var seen uint64
 	reached := true
 	for {
-		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen}
+		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen}
 		orders, err := e.Control.Heartbeat(ctx, beat)
 		switch {
 		case ctx.Err() != nil:
