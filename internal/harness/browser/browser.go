@@ -14,19 +14,24 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// Tab is one page in a browser of its own.
+// Tab is one page in a browser.
 type Tab struct {
 	t   *testing.T
 	ctx context.Context
 }
 
+// Installed reports whether there is a Chromium to drive.
+func Installed() bool {
+	_, err := exec.LookPath("chromium")
+	return err == nil
+}
+
 // Open shows a page on loopback until the test ends. It skips the test if there is no Chromium.
 func Open(t *testing.T, url string) Tab {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
+	if !Installed() {
 		t.Skip("chromium is not on PATH")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1440, 1200),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.DisableGPU, chromedp.WindowSize(1440, 1200),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.WSURLReadTimeout(time.Minute),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
 	if os.Geteuid() == 0 {
@@ -34,7 +39,12 @@ func Open(t *testing.T, url string) Tab {
 	}
 	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stopProcess)
-	ctx, closeTab := chromedp.NewContext(ctx)
+	return Tab{ctx: ctx}.Beside(t, url)
+}
+
+// Beside opens another tab of the same browser, until its own test ends.
+func (b Tab) Beside(t *testing.T, url string) Tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx)
 	t.Cleanup(closeTab)
 	tab := Tab{t, ctx}
 	tab.Do(chromedp.Navigate(url))

@@ -60,7 +60,7 @@ function drawBanner() {
   const live = status.current;
   const headline = live?.headline ?? (status.view ? `Stale: these figures are ${Math.round(status.ageS)} s old` : "No status yet");
   document.body.classList.toggle("stale", !live);
-  byId("line-table").classList.toggle("old", !lines.current);
+  byId("line-table").classList.toggle("old", lines.view !== null && !lines.current);
   document.title = `${headline} · Kestrel`;
   byId("banner").className = live?.tone ?? "idle";
   show(byId("headline"), [headline]);
@@ -89,7 +89,7 @@ function draw({ run, menu, leader, flow, health, boards, alarms = [], streams = 
   show(byId("masses"), spectrum(masses));
   const pairs = masses.reduce((sum, bin) => sum + bin.count, 0);
   show(byId("pairs"), [`${pairs.toLocaleString("en")} pairs in saved events`]);
-  const who = site?.operator ? `You are ${site.user}, an operator.` : "For the controls, run `kestrel room` with an operator's credentials.";
+  const who = site?.operator ? `Your acts are recorded under the name ${site.user}.` : "For the controls, run `kestrel room` with an operator's credentials.";
   show(byId("who"), [`Kestrel control room, live from ${leader}. ${who}`]);
 }
 

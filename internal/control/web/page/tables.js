@@ -11,6 +11,7 @@ import { byId, field, html, show } from "./dom.js";
 /** More rows than this are reached by the filter. */
 const mostRows = 100;
 const crowdedAbove = 200;
+const mostLabels = 100;
 
 /**
  * @template {{name: string, state: string}} Row
@@ -65,7 +66,9 @@ const cellsOf = (maps) => maps.flatMap((map) => map.groups.flatMap((group) => gr
 export function drawMaps(id, maps) {
   byId(id).classList.toggle("crowded", cellsOf(maps).length > crowdedAbove);
   show(byId(id), maps.map(({ name, summary, groups }) => {
-    const cells = html("div", "groups", ...groups.map((g) => html("div", "group", html("span", "", g.name.replace(/^\D+/, "")), ...(g.cells ?? []).map(cell))));
+    /** @type {(group: {name: string}) => HTMLElement[]} */
+    const label = (group) => (groups.length > mostLabels ? [] : [html("span", "", group.name.replace(/^\D+/, ""))]);
+    const cells = html("div", "groups", ...groups.map((g) => html("div", "group", ...label(g), ...(g.cells ?? []).map(cell))));
     cells.ariaHidden = "true"; // the summary says the same
     return html("div", "", html("h3", "", html("b", "", name), summary), cells);
   }));

@@ -1,0 +1,282 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/control/view"
+	"valmont.example/kestrel/internal/harness/browser"
+	"valmont.example/kestrel/internal/harness/fill/firewall"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const (
+	faultAt, faultLasts = 4 * time.Second, 12 * time.Second
+	// noticeWithin is the promise: by then the status, the metrics and the page all show a fault.
+	noticeWithin = 10 * time.Second
+	// clearWithin is mostly for repair and catching up, which are not what is tested.
+	clearWithin = 2 * time.Minute
+)
+
+// watched has one node of each role in each rack, so `rack: 1` hits the one numbered 1.
+// Each readout has 8 boards.
+const watched = `{rate: 500, detector: {boards: 24, event_bytes: 8000}, busy: {fraction: 0}, menu: {stage1_pass: 0.1, saved: 0.03},
+  cluster: {readout: 3, farm: 3, store: 3, control: 1}, block: 500ms, readout_buffer: 4s, buffer_bytes: 256MiB, spill_bytes: 64MiB, beam: [{for: 10m}]}`
+
+// shownFault is a fault, and what the crew must see while it lasts.
+type shownFault struct {
+	site  string                         // what differs from watched
+	steps string                         // of the scenario, without their times
+	apply func(s *shifter) (undo func()) // what no step can do
+
+	banner  string // a regular expression
+	tone    view.Tone
+	alarm   string
+	parties string // that it names; no alarm may name any others, but for those in also
+	also    string
+	lost    bool // whether the run has lost events afterwards
+}
+
+const (
+	takingData = `^Taking data, live time 100%$`
+	threeRacks = "cluster: {readout: 3, farm: 3, store: 3, control: 3}"
+	wholeFarm  = "farm-0, farm-1, farm-2"
+	// noRoom leaves the readouts about 3 s before dead time.
+	noRoom = "readout_buffer: 2s, spill_bytes: 1MiB"
+)
+
+func shownFaults() map[string]shownFault {
+	faults := map[string]shownFault{
+		"slow farm node": {steps: "do: slow, role: farm, rack: 1, factor: 10", banner: takingData, tone: view.Good},
+		"short farm": {site: noRoom + ", cost: {stage1: 400us}", steps: "do: slow, role: farm, count: 3, factor: 40",
+			banner: `^Data is being lost at the farm nodes`, alarm: "prescaled", parties: "the farm nodes", also: wholeFarm},
+		"no farm": {site: noRoom, steps: "do: kill, role: farm, count: 3",
+			banner: `^Data is being lost at farm-0, farm-1, farm-2: live time`, tone: view.Critical, alarm: "dead_time", parties: wholeFarm, lost: true},
+		"one full store": {steps: "do: fill_disk, role: store, rack: 1", banner: takingData, tone: view.Warning, alarm: "store_full", parties: "store-1"},
+		"full stores": {site: noRoom, steps: "do: fill_disk, role: store, count: 3",
+			banner: `^Data is being lost at store-0, store-1, store-2: live time`, tone: view.Critical, alarm: "dead_time", parties: "store-0, store-1, store-2", lost: true},
+		"corrupt_disk": {steps: "do: corrupt_disk, role: store, rack: 1", apply: scrub, banner: takingData, tone: view.Warning, alarm: "store_damage", parties: "store-1"},
+		"hold_stage2":  {steps: "do: hold_stage2", banner: takingData, tone: view.Warning, alarm: "stage2_held", parties: "the hold on stage two"},
+		"prescales": {site: "buffer_bytes: 2MiB, menu: {stage1_pass: 0.1, saved: 0.03, low_priority: 0.9}", steps: "do: hold_stage2",
+			banner: `^Data is being lost at the hold on stage two$`, alarm: "prescaled", parties: "the hold on stage two"},
+		"switch_menu": {steps: "do: switch_menu", banner: takingData, tone: view.Good},
+		"kill rack": {steps: "do: kill, role: farm, rack: 1; do: kill, role: store, rack: 1",
+			banner: takingData, tone: view.Warning, alarm: "store_silent", parties: "store-1", also: "farm-1"},
+		"kill leader":  {site: threeRacks, steps: "do: kill, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
+		"pause leader": {site: threeRacks, steps: "do: pause, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
+		"no control":   {steps: "do: kill, role: control", banner: `^Stale`},
+		"stuck feeder": {apply: stopProcess("detector", "1"),
+			banner: `^Data is at risk at the feeder of readout-1$`, tone: view.Critical, alarm: "feeder_stalled", parties: "the feeder of readout-1"},
+		"masked board": {steps: "do: silence_board, board: 9", apply: commands("board mask 9", "board unmask 9"), banner: `^Taking data, live time 100%`, also: "board 9"},
+		"menu that saves nothing": {apply: switchTo("name: barren\nstreams: {muons: {protected: true}}\nlines:\n- {name: never, stream: muons, stage1: [{algorithm: muons, count: 50}]}"),
+			banner: `^Data is being lost at menu`, tone: view.Warning, alarm: "menu_saves_nothing", parties: "MENU"},
+	}
+	for _, do := range []string{"kill", "pause", "cut", "wipe", "rollback"} {
+		faults[do+" farm node"] = shownFault{steps: "do: " + do + ", role: farm, rack: 1", banner: takingData, tone: view.Warning, alarm: "farm_silent", parties: "farm-1"}
+		faults[do+" store"] = shownFault{steps: "do: " + do + ", role: store, rack: 1", banner: takingData, tone: view.Warning, alarm: "store_silent", parties: "store-1"}
+	}
+	for do, rack := range map[string]int{"kill": 0, "pause": 1, "cut": 1} { // readout-0 dispatches
+		name := fmt.Sprint("readout-", rack)
+		faults[do+" "+name] = shownFault{steps: fmt.Sprintf("do: %s, role: readout, rack: %d", do, rack),
+			banner: `^Data is (at risk|being lost) at ` + name + `(:|$)`, tone: view.Critical, alarm: "readout_silent", parties: name}
+	}
+	for do, alarm := range map[string]string{"silence_board": "board_silent", "garble_board": "board_garbled", "slip_board": "board_out_of_step"} {
+		faults[do] = shownFault{steps: "do: " + do + ", board: 9", banner: `^Data is being lost at board 9: live time 0%$`, tone: view.Critical, alarm: alarm, parties: "board 9", lost: true}
+	}
+	return faults
+}
+
+func TestTheCrewSeesEachFault(t *testing.T) {
+	var chromium *browser.Tab
+	if browser.Installed() {
+		chromium = new(browser.Open(t, "about:blank"))
+	}
+	faults := shownFaults()
+	var running sync.WaitGroup
+	defer running.Wait()
+	turns := make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 3), 12)) // the sites mostly wait
+	for _, name := range slices.Sorted(maps.Keys(faults)) {
+		turns <- struct{}{}
+		running.Go(func() {
+			defer func() { <-turns }()
+			t.Run(name, func(t *testing.T) { faults[name].watch(t, chromium) })
+		})
+	}
+}
+
+func (f shownFault) scenario(t *testing.T) string {
+	var steps []string
+	for step := range strings.SplitSeq(f.steps, "; ") {
+		if strings.Contains(step, "corrupt_disk") || strings.Contains(step, "switch_menu") {
+			steps = append(steps, fmt.Sprintf("{at: %v, %s}", faultAt, step))
+		} else if step != "" {
+			steps = append(steps, fmt.Sprintf("{at: %v, for: %v, %s}", faultAt, faultLasts, step))
+		}
+	}
+	keys := map[string]any{}
+	for _, text := range []string{watched, "{" + f.site + "}", "{steps: [" + strings.Join(steps, ", ") + "]}"} {
+		if err := yaml.Unmarshal([]byte(text), &keys); err != nil {
+			t.Fatal(err)
+		}
+	}
+	text, err := yaml.Marshal(keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
+	if err := firewall.New("kestrel_check").Check(); err != nil && strings.Contains(f.steps, "do: cut") {
+		t.Skip(err)
+	}
+	s := takeShift(t, f.scenario(t), chromium)
+	begins := s.beam.Add(faultAt)
+	time.Sleep(time.Until(begins))
+	undo := func() {}
+	if f.apply != nil {
+		undo, begins = f.apply(s), time.Now()
+	}
+	parties := func() string {
+		return strings.NewReplacer("LEADER", s.leader, "MENU", fmt.Sprintf("menu %.12s", s.status.Menu)).Replace(f.parties)
+	}
+	if f.alarm == "" { // nothing is to change, so all the time is waited
+		s.until(begins.Add(noticeWithin), "waiting", func() string { return unless(time.Since(begins) > noticeWithin-2*time.Second, "time passes") })
+	}
+	s.until(begins.Add(noticeWithin), "the fault is not shown", func() string {
+		s.blamesOnly(parties() + ", " + f.also)
+		return f.amiss(s, parties())
+	})
+	s.story = append(s.story, fmt.Sprintf("        shown everywhere after %.1f s", time.Since(begins).Seconds()))
+
+	ends := s.beam.Add(faultAt + faultLasts)
+	s.until(ends.Add(time.Minute), "waiting", func() string { return unless(f.steps == "" || time.Now().After(ends), "time passes") })
+	undo()
+	s.until(time.Now().Add(clearWithin), "the fault does not clear", func() string { return f.uncleared(s) })
+	if history := s.run("history --dir data", 0); f.alarm != "" && !regexp.MustCompile(`(?s)alarm start +`+f.alarm+`:.*alarm end +`+f.alarm).MatchString(history) {
+		t.Errorf("the history lacks the start or end of %s:\n%s", f.alarm, history)
+	}
+}
+
+func unless(holds bool, format string, args ...any) string {
+	if holds {
+		return ""
+	}
+	return fmt.Sprintf(format, args...)
+}
+
+// blamesOnly fails if any alarm names a party that is not at fault, or says that there is no beam.
+func (s *shifter) blamesOnly(guilty string) {
+	s.Helper()
+	for _, a := range s.status.Alarms {
+		innocent := slices.ContainsFunc(a.Parties, func(p api.Party) bool { return !slices.Contains(strings.Split(guilty, ", "), p.String()) })
+		if innocent || a.Name == "no_collisions" {
+			s.Fatalf("%s names %v: %s", a.Name, a.Parties, a.Message)
+		}
+	}
+}
+
+func (f shownFault) matches(b view.Banner) bool {
+	return regexp.MustCompile(f.banner).MatchString(b.Headline) && (f.tone == "" || b.Tone == f.tone)
+}
+
+// amiss says where the fault is not yet shown as it should be.
+func (f shownFault) amiss(s *shifter, parties string) string {
+	var named []string
+	for _, p := range s.alarm(f.alarm).Parties {
+		named = append(named, p.String())
+	}
+	switch stale := f.banner == "^Stale"; {
+	case stale != (s.status.Leader == ""), !stale && !f.matches(s.banner):
+		return fmt.Sprintf("the status has the banner %+v", s.banner)
+	case strings.Join(named, ", ") != parties:
+		return fmt.Sprintf("%s names %v", f.alarm, named)
+	}
+	for _, p := range s.alarm(f.alarm).Parties {
+		if series := fmt.Sprintf("kestrel_alarm_party{kind=%q,name=%q,party=%q} 1", p.Kind, f.alarm, p.Name); !strings.Contains(s.metrics(), series) {
+			return "the metrics lack " + series
+		}
+	}
+	if s.page == nil {
+		return ""
+	}
+	banner, alarms := s.onPage()
+	return unless(f.matches(banner) && strings.Contains(alarms, s.alarm(f.alarm).Action), "the page has the banner %+v, and the alarms %q", banner, alarms)
+}
+
+// uncleared says what is left of the fault. A loss stays on the banner for the rest of its run.
+func (f shownFault) uncleared(s *shifter) string {
+	calm := shownFault{banner: takingData, tone: view.Good}
+	lost := s.status.DeadTimeEvents+s.status.IncompleteEvents > 0
+	if lost || f.lost {
+		calm = shownFault{banner: `^Taking data, live time 100%; run 1 has lost [\d,]+ events$`, tone: view.Warning}
+	}
+	for _, a := range s.status.Alarms {
+		if a.Name != "events_lost" {
+			return a.Name + " is still raised: " + a.Message
+		}
+	}
+	if drops := view.Total(s.status.Rates.Prescaled); drops > 0 {
+		return fmt.Sprintf("prescales still drop %v Hz", drops)
+	}
+	if f.alarm != "" && strings.Contains(s.metrics(), fmt.Sprintf("name=%q", f.alarm)) {
+		return "the metrics still have it"
+	}
+	return calm.amiss(s, "")
+}
+
+func scrub(s *shifter) func() {
+	time.Sleep(500 * time.Millisecond) // for the step
+	s.run("scrub --dir data", 0)
+	return func() {}
+}
+
+func commands(do, undo string) func(*shifter) func() {
+	return func(s *shifter) func() {
+		s.run(do+" --dir data", 0)
+		return func() { s.run(undo+" --dir data", 0) }
+	}
+}
+
+func switchTo(menu string) func(*shifter) func() {
+	return func(s *shifter) func() {
+		s.look()
+		s.write("menu.yaml", menu)
+		return commands("menu switch menu.yaml", "menu switch "+s.status.Menu)(s)
+	}
+}
+
+// stopProcess stops the one process of this site that runs a command with that --index.
+func stopProcess(command, index string) func(*shifter) func() {
+	return func(s *shifter) func() {
+		all, err := procfs.AllProcs()
+		s.must(err)
+		for _, proc := range all {
+			environment, _ := proc.Environ()
+			args, _ := proc.CmdLine()
+			line := strings.Join(args, " ") + " "
+			if slices.Contains(environment, scratchVariable+"="+s.dir) && strings.Contains(line, " "+command+" ") && strings.Contains(line, "--index "+index+" ") {
+				process, err := os.FindProcess(proc.PID)
+				s.must(err)
+				s.must(process.Signal(syscall.SIGSTOP))
+				resume := func() { _ = process.Signal(syscall.SIGCONT) }
+				s.Cleanup(resume)
+				return resume
+			}
+		}
+		s.Fatalf("no %s is running with the index %s", command, index)
+		return nil
+	}
+}
