@@ -54,16 +54,16 @@ const (
 	threeRacks = "cluster: {readout: 3, farm: 3, store: 3, control: 3}"
 	wholeFarm  = "farm-0, farm-1, farm-2"
 	// noRoom leaves the readouts about 3 s before dead time.
-	noRoom = "readout_buffer: 2s, spill_bytes: 1MiB"
+	noRoom = "detector: {boards: 24, event_bytes: 60000}, readout_buffer: 1s, spill_bytes: 1MiB"
 )
 
 func shownFaults() map[string]shownFault {
 	faults := map[string]shownFault{
 		"slow farm node": {steps: "do: slow, role: farm, rack: 1, factor: 10", banner: takingData, tone: view.Good},
-		"short farm": {site: noRoom + ", cost: {stage1: 400us}", steps: "do: slow, role: farm, count: 3, factor: 40",
+		"short farm": {site: noRoom + ", cost: {stage1: 400us}", steps: "do: slow, role: farm, count: 3, factor: 200",
 			banner: `^Data is being lost at the farm nodes`, alarm: "prescaled", parties: "the farm nodes", also: wholeFarm},
 		"no farm": {site: noRoom, steps: "do: kill, role: farm, count: 3",
-			banner: `^Data is being lost at farm-0, farm-1, farm-2: live time`, tone: view.Critical, alarm: "dead_time", parties: wholeFarm, lost: true},
+			banner: `^Data is being lost at farm-0, farm-1, farm-2: live time`, tone: view.Critical, alarm: "dead_time", parties: wholeFarm, also: "the farm nodes", lost: true},
 		"one full store": {steps: "do: fill_disk, role: store, rack: 1", banner: takingData, tone: view.Warning, alarm: "store_full", parties: "store-1"},
 		"full stores": {site: noRoom, steps: "do: fill_disk, role: store, count: 3",
 			banner: `^Data is being lost at store-0, store-1, store-2: live time`, tone: view.Critical, alarm: "dead_time", parties: "store-0, store-1, store-2", lost: true},
@@ -78,9 +78,9 @@ func shownFaults() map[string]shownFault {
 		"pause leader": {site: threeRacks, steps: "do: pause, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
 		"no control":   {steps: "do: kill, role: control", banner: `^Stale`},
 		"stuck feeder": {apply: stopProcess("detector", "1"),
-			banner: `^Data is at risk at the feeder of readout-1$`, tone: view.Critical, alarm: "feeder_stalled", parties: "the feeder of readout-1"},
+			banner: `^Data is being lost at the feeder of readout-1(:|$)`, tone: view.Critical, alarm: "feeder_stalled", parties: "the feeder of readout-1"},
 		"masked board": {steps: "do: silence_board, board: 9", apply: commands("board mask 9", "board unmask 9"), banner: `^Taking data, live time 100%`, also: "board 9"},
-		"menu that saves nothing": {apply: switchTo("name: barren\nstreams: {muons: {protected: true}}\nlines:\n- {name: never, stream: muons, stage1: [{algorithm: muons, count: 50}]}"),
+		"menu that saves nothing": {apply: switchTo("name: barren\nstreams: {muons: {priority: protected}}\nlines:\n- {name: never, stream: muons, stage1: [{algorithm: muons, count: 50}]}"),
 			banner: `^Data is being lost at menu`, tone: view.Warning, alarm: "menu_saves_nothing", parties: "MENU"},
 	}
 	for _, do := range []string{"kill", "pause", "cut", "wipe", "rollback"} {
@@ -143,26 +143,30 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 		t.Skip(err)
 	}
 	s := takeShift(t, f.scenario(t), chromium)
+	defer s.leave()
 	begins := s.beam.Add(faultAt)
 	time.Sleep(time.Until(begins))
 	undo := func() {}
 	if f.apply != nil {
 		undo, begins = f.apply(s), time.Now()
 	}
-	parties := func() string {
-		return strings.NewReplacer("LEADER", s.leader, "MENU", fmt.Sprintf("menu %.12s", s.status.Menu)).Replace(f.parties)
-	}
+	s.look()
+	parties := strings.NewReplacer("LEADER", s.leader, "MENU", fmt.Sprintf("menu %.12s", s.status.Menu)).Replace(f.parties)
+	guilty := parties + ", " + f.also
 	if f.alarm == "" { // nothing is to change, so all the time is waited
 		s.until(begins.Add(noticeWithin), "waiting", func() string { return unless(time.Since(begins) > noticeWithin-2*time.Second, "time passes") })
 	}
 	s.until(begins.Add(noticeWithin), "the fault is not shown", func() string {
-		s.blamesOnly(parties() + ", " + f.also)
-		return f.amiss(s, parties())
+		s.blamesOnly(guilty)
+		return f.amiss(s, parties)
 	})
 	s.story = append(s.story, fmt.Sprintf("        shown everywhere after %.1f s", time.Since(begins).Seconds()))
 
 	ends := s.beam.Add(faultAt + faultLasts)
-	s.until(ends.Add(time.Minute), "waiting", func() string { return unless(f.steps == "" || time.Now().After(ends), "time passes") })
+	s.until(ends.Add(time.Minute), "waiting", func() string {
+		s.blamesOnly(guilty)
+		return unless(f.steps == "" || time.Now().After(ends), "time passes")
+	})
 	undo()
 	s.until(time.Now().Add(clearWithin), "the fault does not clear", func() string { return f.uncleared(s) })
 	if history := s.run("history --dir data", 0); f.alarm != "" && !regexp.MustCompile(`(?s)alarm start +`+f.alarm+`:.*alarm end +`+f.alarm).MatchString(history) {

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"valmont.example/kestrel/internal/control/view"
 	"valmont.example/kestrel/internal/control/web"
@@ -21,6 +24,7 @@ import (
 // shifter watches a fill through the status, the metrics and the page.
 type shifter struct {
 	scratch
+	fill    *program
 	control *api.Client
 	beam    time.Time // of the beam
 	leader  string    // then
@@ -37,14 +41,11 @@ type shifter struct {
 func takeShift(t *testing.T, scenario string, chromium *browser.Tab) *shifter {
 	s := &shifter{scratch: newScratch(t)}
 	s.write("s.yaml", scenario)
-	fill := s.start("fill s.yaml --dir data")
-	t.Cleanup(func() {
-		_ = fill.Wait() // it was killed as the test ended
-		if t.Logf("the status said:\n%s", strings.Join(s.story, "\n")); t.Failed() {
-			t.Logf("the fill said:\n%s", fill)
-		}
-	})
-	s.await(fill, "Run 1 starts")
+	if chromium != nil {
+		s.page = new(chromium.Beside(t, "about:blank"))
+	}
+	s.fill = s.start("fill s.yaml --dir data")
+	s.await(s.fill, "Run 1 starts")
 	layout, err := site.Load(s.path("data/" + site.FileName))
 	s.must(err)
 	creds, err := credentials.Load(layout.Credentials, credentials.Reader)
@@ -59,10 +60,18 @@ func takeShift(t *testing.T, scenario string, chromium *browser.Tab) *shifter {
 			s.url = web.URL(n)
 		}
 	}
-	if chromium != nil {
-		s.page = new(chromium.Beside(t, s.url))
+	if s.page != nil {
+		s.page.Do(chromedp.Navigate(s.url))
 	}
 	return s
+}
+
+func (s *shifter) leave() {
+	_ = s.fill.Process.Signal(os.Interrupt) // it may have ended
+	_ = s.fill.Wait()
+	if s.Logf("the status said:\n%s", strings.Join(s.story, "\n")); s.Failed() {
+		s.Logf("the fill said:\n%s", s.fill)
+	}
 }
 
 func (s *shifter) must(err error) {

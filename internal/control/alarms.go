@@ -62,7 +62,7 @@ func silenceAlarms(o *observation) {
 }
 
 func storageAlarms(o *observation) {
-	silentStores := api.Parties(api.PartyNode, o.nodes(site.Store, silent)...)
+	silentStores := api.Parties(api.PartyNode, o.nodes(site.Store, o.late)...)
 	o.raiseIf(o.Storage.Gone > 0, api.Critical, "data_destroyed",
 		fmt.Sprintf("%d segments have no readable copy left", o.Storage.Gone),
 		"Keep the stores' disks as they are. `kestrel history` names the segments and their blocks.")
@@ -82,5 +82,5 @@ func taskAlarms(o *observation) {
 	trouble := o.ledger.Trouble()
 	o.raiseIf(o.Time.Sub(trouble.Time) < troubleShown, api.Warning, "task_failing",
 		fmt.Sprintf("A stage-two task keeps failing, last on %s: %s", trouble.Node, trouble.Reason),
-		"It is tried again by itself. Check that node's log, and that all farm nodes run the same program.", api.Parties(api.PartyNode, trouble.Node)...)
+		"It is tried again by itself. Check that node's log, and that all farm nodes run the same program.", first(o.faultyStores(), api.Parties(api.PartyNode, trouble.Node))...)
 }

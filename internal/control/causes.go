@@ -3,20 +3,18 @@ package control
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
 )
 
-// This file finds the party behind a symptom. Each function follows the data's
-// path and stops at the first fault, since all that lies behind it only suffers.
+// This file finds the party behind a symptom. It follows the data's path and
+// stops at the first fault, since all that lies behind it only suffers.
 
-// The dispatcher's reasons for overload, in its gauge overload_cause.
-const (
-	causeFarm = iota + 1
-	causeStores
-	causeReadout
-)
+// aftermath is how long the backlog of a fault that has ended is still laid on it.
+const aftermath = 30 * time.Second
 
 // late reports whether a node has missed heartbeats. Symptoms come sooner than
 // the alarm for a silent node, and must not be laid on another meanwhile.
@@ -39,56 +37,97 @@ func (o *observation) named(kind api.PartyKind) (parties []api.Party) {
 
 // faultySources is the readouts and feeders that give nothing.
 func (o *observation) faultySources() []api.Party {
-	if late := o.nodes(site.Readout, o.late); len(late) > 0 {
-		return nodeParties(late)
+	var awaited []api.Party
+	if at := slices.IndexFunc(o.raised, func(a api.Alarm) bool { return a.Name == "readout_awaited" }); at >= 0 {
+		awaited = o.raised[at].Parties
 	}
-	return o.named(api.PartyFeeder)
+	return first(nodeParties(o.nodes(site.Readout, o.late)), awaited, o.named(api.PartyFeeder))
 }
 
 // faultyStores is those that take no writes, if the rest do not span two racks.
 func (o *observation) faultyStores() []api.Party {
-	works := func(n api.NodeStatus) bool { return n.Ready && !o.late(n) }
+	works := func(n api.NodeStatus) bool { return !o.late(n) && (n.Ready || !n.Alive) } // a new leader has not heard all
 	if o.racks(works) >= 2 {
 		return nil
 	}
 	return nodeParties(o.nodes(site.Store, func(n api.NodeStatus) bool { return !works(n) }))
 }
 
-// faultyFarm is the farm nodes that are down, or else the farm as a whole.
+// faultyFarm is the farm nodes that are down, if they are enough to matter.
 func (o *observation) faultyFarm() []api.Party {
-	if late := o.nodes(site.Farm, o.late); len(late) > 0 {
-		return nodeParties(late)
+	late, all := o.nodes(site.Farm, o.late), o.nodes(site.Farm, func(api.NodeStatus) bool { return true })
+	if 10*len(late) < len(all) {
+		return nil
 	}
-	return api.Parties(api.PartyRole, site.Farm)
+	return nodeParties(late)
 }
 
-// holdingUpBuilding is why events stay in the readouts.
-func (o *observation) holdingUpBuilding() []api.Party {
-	cause := o.Metrics.Gauges["overload_cause"]
-	if sources := o.faultySources(); len(sources) > 0 || cause == causeReadout {
-		return sources
-	}
-	if stores := o.faultyStores(); len(stores) > 0 {
-		return stores
-	}
-	switch {
-	case o.Buffer.Fill > bufferCritical:
-		return o.holdingUpStageTwo()
-	case cause == causeStores:
-		return api.Parties(api.PartyRole, site.Store)
-	}
-	return o.faultyFarm()
+// causes is who holds events up at each of the two places where they wait.
+type causes struct{ building, stageTwo cause }
+
+// cause is the last fault that was found.
+type cause struct {
+	parties []api.Party
+	seen    time.Time
 }
 
-// holdingUpStageTwo is why events stay in the buffer.
-func (o *observation) holdingUpStageTwo() []api.Party {
+// blame keeps a fault's parties for the aftermath in which the site catches up.
+// Only a symptom with no such fault behind it is laid on the fallback.
+func (c *cause) blame(found, fallback []api.Party, now time.Time) []api.Party {
+	if len(found) > 0 {
+		*c = cause{found, now}
+	}
+	if now.Sub(c.seen) < aftermath {
+		return c.parties
+	}
+	return fallback
+}
+
+// find returns why events stay in the readouts, and why in the buffer.
+func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
+	if o.Run == nil || o.Run.Drained {
+		*c = causes{} // with no events there is no aftermath
+	}
+	var hold []api.Party
 	if o.Backlog.Held {
-		return api.Parties(api.PartyOperator, "the hold on stage two")
+		hold = api.Parties(api.PartyOperator, "the hold on stage two")
 	}
-	if stores := o.faultyStores(); len(stores) > 0 {
-		return stores
+	sources, stores, farm, slow := o.faultySources(), o.faultyStores(), o.faultyFarm(), api.Parties(api.PartyRole, site.Farm)
+	stageTwo = c.stageTwo.blame(first(hold, stores, farm), slow, o.Time)
+
+	var buffer []api.Party
+	if o.Buffer.Fill > bufferCritical {
+		buffer = stageTwo
 	}
-	return o.faultyFarm()
+	switch dispatch.Cause(o.Metrics.Gauges["overload_cause"]) {
+	case dispatch.BufferFull:
+		slow = api.Parties(api.PartyRole, site.Store)
+	case dispatch.ReadoutSlow:
+		slow = nil
+	}
+	return c.building.blame(first(sources, stores, buffer, farm), slow, o.Time), stageTwo
+}
+
+func first(lists ...[]api.Party) []api.Party {
+	for _, parties := range lists {
+		if len(parties) > 0 {
+			return parties
+		}
+	}
+	return nil
+}
+
+// blameFeeders clears the name of a readout that gives nothing because it is given nothing.
+func (o *observation) blameFeeders() {
+	feeders := o.named(api.PartyFeeder)
+	for _, alarm := range o.raised {
+		for i, party := range alarm.Parties {
+			feeder := api.Party{Kind: api.PartyFeeder, Name: party.Name}
+			if (alarm.Name == "readout_awaited" || alarm.Name == "readout_absent") && slices.Contains(feeders, feeder) {
+				alarm.Parties[i] = feeder
+			}
+		}
+	}
 }
 
 // lackingFragments is the boards that incomplete events lack. Where that is all

@@ -23,9 +23,12 @@ type observation struct {
 	pulses      []pulse        // of Status.Nodes, by index
 	raised      []api.Alarm
 
-	lines        *linerates.Meter
-	stageTwoIdle time.Duration // with work waiting
-	lateAfter    time.Duration // a node unheard for so long may be about to be called silent
+	lines  *linerates.Meter
+	causes *causes
+	// Why events wait in the readouts, and why in the buffer. Only symptoms have them.
+	holdingUpBuilding, holdingUpStageTwo []api.Party
+	stageTwoIdle                         time.Duration // with work waiting
+	lateAfter                            time.Duration // a node unheard for so long may be about to be called silent
 }
 
 // raise adds an alarm. Raise each name once, with all of its parties.

@@ -8,11 +8,12 @@ import (
 
 	"valmont.example/kestrel/internal/control/view"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
 )
 
 const (
-	bufferHigh, bufferCritical = 0.6, 0.85
+	bufferHigh, bufferCritical = dispatch.ShedAbove, 0.85
 	spillCritical              = 0.5
 	// incompleteCritical is the share of events above which a few damaged fragments have become a fault.
 	incompleteCritical = 0.01
@@ -28,6 +29,8 @@ const (
 // symptoms raises the alarms that many faults can cause. It runs after the rules,
 // whose alarms tell it whom to name.
 func symptoms(o *observation) {
+	o.blameFeeders()
+	o.holdingUpBuilding, o.holdingUpStageTwo = o.causes.find(o)
 	lossAlarms(o)
 	readoutBufferAlarms(o)
 	backlogAlarms(o)
@@ -38,7 +41,7 @@ func lossAlarms(o *observation) {
 	r := o.Rates
 	if r.DeadTime > 0 {
 		o.raise(api.Alarm{
-			Name: "dead_time", Severity: api.Critical, Losing: true, Parties: o.holdingUpBuilding(),
+			Name: "dead_time", Severity: api.Critical, Losing: true, Parties: o.holdingUpBuilding,
 			Message: fmt.Sprintf("Dead time takes %s of events, and has taken %s in this run", view.Percent(share(r.DeadTime, r.Input)), view.Count(o.DeadTimeEvents)),
 			Action:  "Bring back the nodes that are down, add to those that are too slow, or lower the rate. `kestrel blocks` shows the damaged blocks.",
 		})
@@ -57,13 +60,13 @@ func lossAlarms(o *observation) {
 	drops := view.Total(r.Prescaled) + view.Total(r.Unexamined)
 	if o.Level > 0 || o.EarlyPrescales {
 		alarm := api.Alarm{
-			Name: "prescaled", Severity: api.Warning, Losing: drops > 0, Parties: o.holdingUpStageTwo(),
+			Name: "prescaled", Severity: api.Warning, Losing: drops > 0, Parties: o.holdingUpStageTwo,
 			Message: fmt.Sprintf("Prescales are at level %d of %d, and drop %s", o.Level, o.MaxLevel, byStream(r.Prescaled)),
 			Action:  "They fall by themselves once the farm and stage two keep up. Every drop is counted in `kestrel blocks`.",
 		}
 		if o.EarlyPrescales {
 			alarm.Message += "; they leave unexamined " + byStream(r.Unexamined)
-			alarm.Parties = o.holdingUpBuilding()
+			alarm.Parties = o.holdingUpBuilding
 		}
 		o.raise(alarm)
 	}
@@ -82,7 +85,7 @@ func byStream(rates map[string]float64) string {
 
 func readoutBufferAlarms(o *observation) {
 	const relief = "Bring back the nodes that are down, add to those that are too slow, or lower the rate."
-	spill, cause := o.Metrics.Gauges["spill_fill"], o.holdingUpBuilding()
+	spill, cause := o.Metrics.Gauges["spill_fill"], o.holdingUpBuilding
 	o.raiseIf(spill > spillCritical, api.Critical, "spill_full",
 		fmt.Sprintf("A readout's spill is %s full; beyond it is dead time", view.Percent(spill)), relief, cause...)
 	o.raiseIf(o.Rates.Spilled > 0, api.Warning, "spilling",
@@ -93,7 +96,7 @@ func readoutBufferAlarms(o *observation) {
 
 func backlogAlarms(o *observation) {
 	const relief = "Resume stage two if it is held, add farm nodes or stores, or switch to a tighter menu."
-	cause := o.holdingUpStageTwo()
+	cause := o.holdingUpStageTwo
 	fill := "The buffer is " + view.Percent(o.Buffer.Fill) + " full"
 	if o.Buffer.FullInS > 0 {
 		fill += ", and at this pace fills in " + view.Span(o.Buffer.FullInS)
@@ -107,7 +110,7 @@ func backlogAlarms(o *observation) {
 		"Bring back the nodes that are down. If none is, read a farm node's log.", cause...)
 	o.raiseIf(o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, api.Warning, "block_stalled",
 		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
-		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding()...)
+		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)
 }
 
 func menuAlarms(o *observation) {

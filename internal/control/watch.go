@@ -24,6 +24,7 @@ type watch struct {
 	looking  sync.Mutex
 	buffer   slope
 	stageTwo progress
+	causes   causes
 
 	mu      sync.Mutex
 	logbook *logbook.Logbook
@@ -68,7 +69,7 @@ func (l *leader) look() (status api.Status, committed <-chan struct{}) {
 		status.Masked = book.Masked()
 		inForce, _ = book.Menu("") // zero if there is none
 	})
-	o := &observation{Status: &status, pulses: l.roster.pulses(members, status.Time)}
+	o := &observation{Status: &status, causes: &w.causes, pulses: l.roster.pulses(members, status.Time)}
 	l.describe(o, members, inForce)
 	w.buffer.forecast(&status.Buffer, status.Time)
 	o.stageTwoIdle = w.stageTwo.idle(o)

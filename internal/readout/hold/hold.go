@@ -173,7 +173,7 @@ func (h *Hold) Mark(beamNs int64, nextID uint64, batches []*book.Batch, overflow
 		return err
 	}
 	for _, r := range overflow {
-		h.countDead(h.book.Overflowed(r))
+		h.overflowed(r)
 	}
 	for _, b := range batches {
 		h.add(b)
@@ -202,7 +202,7 @@ func (h *Hold) add(records *book.Batch) {
 		b := records.Cut(ids.Range{First: first, End: first + uint64(events)})
 		first = b.End
 		if bytes := b.Bytes(); bytes > maxBatchBytes { // several feeders' parts of an event that no builder would take
-			h.countDead(h.book.Overflowed(b.Range))
+			h.overflowed(b.Range)
 			continue
 		} else if bytes > 0 {
 			h.bytesIn.Add(int64(bytes))
@@ -212,6 +212,13 @@ func (h *Hold) add(records *book.Batch) {
 		b.Pin()
 		h.book.Add(b)
 	}
+}
+
+// overflowed enters events that came and found no room.
+func (h *Hold) overflowed(r ids.Range) {
+	events := h.book.Overflowed(r)
+	h.config.Metrics.Counter("overflow_events").Add(int64(events))
+	h.countDead(events)
 }
 
 func (h *Hold) countDead(events uint64) {
