@@ -2,6 +2,7 @@ package control
 
 import (
 	"strconv"
+	"time"
 
 	"valmont.example/kestrel/internal/control/logbook"
 	"valmont.example/kestrel/internal/proto/api"
@@ -12,7 +13,7 @@ import (
 // countLosses fills in the newest run's losses and its live time.
 //
 // The ledger is exact, but learns of a loss only when its block closes. Until the
-// run has drained, the nodes' own counts for the run therefore stand in.
+// blocks of the last loss have, the nodes' own counts for the run therefore stand in.
 func (o *observation) countLosses(log *logbook.Logbook) {
 	o.LiveTime = api.LiveTime{Now: 1, Run: 1}
 	if o.Run == nil {
@@ -30,14 +31,26 @@ func (o *observation) countLosses(log *logbook.Logbook) {
 		if recorded > givenUp {
 			o.Rates.DeadTime = max(o.Rates.DeadTime, o.sum(site.Farm, "events_dead"))
 		}
-		lost.DeadTime, lost.Incomplete = max(lost.DeadTime, givenUp, recorded), max(lost.Incomplete, incomplete)
-		lost = log.AtLeast(lost)
+		counted, rose := log.AtLeast(logbook.Losses{Run: lost.Run, DeadTime: max(givenUp, recorded), Incomplete: incomplete}, o.Time)
+		if !o.closedUntil().After(rose) {
+			lost.DeadTime, lost.Incomplete = max(lost.DeadTime, counted.DeadTime), max(lost.Incomplete, counted.Incomplete)
+		}
 		events = max(events, built+lost.DeadTime)
 	}
 	o.DeadTimeEvents, o.IncompleteEvents = lost.DeadTime, lost.Incomplete
 	r := o.Rates
 	o.LiveTime.Now = (1 - share(r.DeadTime, r.Input)) * (1 - share(r.Incomplete, r.Built))
 	o.LiveTime.Run = 1 - share(float64(lost.DeadTime+lost.Incomplete), float64(events))
+}
+
+// closedUntil is the moment before which every collision of the newest run is in a closed block.
+func (o *observation) closedUntil() time.Time {
+	r := o.Run
+	until := r.Start.Add(time.Duration(r.Complete+r.Damaged) * r.Block)
+	if oldestOpen := o.Time.Add(-time.Duration(o.Backlog.OldestOpenS*float64(time.Second)) - r.Block); oldestOpen.Before(until) {
+		return oldestOpen
+	}
+	return until
 }
 
 // inRun returns the highest and the sum of what a role's nodes have counted in the newest run.

@@ -90,7 +90,7 @@ func readoutBufferAlarms(o *observation) {
 		fmt.Sprintf("A readout's spill is %s full; beyond it is dead time", view.Percent(spill)), relief, cause...)
 	o.raiseIf(o.Rates.Spilled > 0, api.Warning, "spilling",
 		fmt.Sprintf("Events wait too long, and the readouts spill them to disk at %s", view.Rate(o.Rates.Spilled)), relief, cause...)
-	o.raiseIf(o.running() && !o.Run.Stop && o.Time.Sub(o.Run.Start) > beamPatience && o.Rates.Known && o.Rates.Input == 0 && len(o.faultySources()) == 0,
+	o.raiseIf(o.running() && !o.Run.Stop && o.Time.Sub(o.Run.Start) > beamPatience && o.Rates.Known && o.Rates.Input+o.Rates.DeadTime == 0 && len(o.faultySources()) == 0,
 		api.Warning, "no_collisions", "The readouts answer, and see no collisions", "If there should be beam, look at the boards and their feeders.")
 }
 

@@ -40,6 +40,7 @@ type head struct {
 	Ended   int        `json:"ended"`
 	Current []*episode `json:"current"`
 	Losses  Losses     `json:"losses"`
+	Rose    time.Time  `json:"rose"` // when Losses last did
 }
 
 // Losses is the events that a run is known to have lost.
@@ -86,15 +87,17 @@ func (b *Logbook) Changes() map[string][]byte {
 	return puts
 }
 
-// AtLeast returns the most that was ever counted for the run. A count from the
-// nodes falls when one restarts, and starts low under a new leader.
-func (b *Logbook) AtLeast(counted Losses) Losses {
+// AtLeast returns the most that was ever counted for the run, and when that last
+// rose. A count from the nodes falls when one restarts, and starts low under a new leader.
+func (b *Logbook) AtLeast(counted Losses, now time.Time) (most Losses, rose time.Time) {
 	before := b.head.Losses
 	if before.Run == counted.Run {
 		counted.DeadTime, counted.Incomplete = max(counted.DeadTime, before.DeadTime), max(counted.Incomplete, before.Incomplete)
 	}
-	b.head.Losses, b.changed = counted, b.changed || counted != before
-	return counted
+	if counted != before {
+		b.head.Losses, b.head.Rose, b.changed = counted, now.UTC(), true
+	}
+	return counted, b.head.Rose
 }
 
 func encode(record any) []byte {

@@ -135,13 +135,13 @@ func TestAnAcknowledgementHoldsUntilTheAlarmEndsOrGetsWorse(t *testing.T) {
 
 func TestLossesNeverFallWithinARun(t *testing.T) {
 	r := newRig(t)
-	r.AtLeast(Losses{2, 100, 7})
+	r.AtLeast(Losses{2, 100, 7}, r.now)
 	r.raise(1)
 	r.elect()
-	if got := r.AtLeast(Losses{2, 0, 9}); got != (Losses{2, 100, 9}) {
+	if got, _ := r.AtLeast(Losses{2, 0, 9}, r.now); got != (Losses{2, 100, 9}) {
 		t.Errorf("after an election: %+v", got)
 	}
-	if got := r.AtLeast(Losses{Run: 3}); got != (Losses{Run: 3}) {
+	if got, _ := r.AtLeast(Losses{Run: 3}, r.now); got != (Losses{Run: 3}) {
 		t.Errorf("in the next run: %+v", got)
 	}
 }
