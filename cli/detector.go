@@ -55,7 +55,7 @@ func newDetectorCommand(o *options) *cobra.Command {
 				return err
 			}
 			if owned {
-				c.GiveUp = o.readoutGone(s)
+				c.GiveUp = frontend.Abandoned(s, o.otherBoards(s))
 			}
 			return frontend.Run(cmd.Context(), c)
 		},
@@ -101,15 +101,10 @@ func dialRing(folder string, there bool) frontend.Dialer {
 	}
 }
 
-// readoutGone says when boards have nothing left to wait for: their readout's folder
-// is deleted, the site file describes other boards, or the readout stays away.
-func (o *options) readoutGone(s *site.Site) func(away time.Duration, inRun bool) bool {
-	const idlePatience, runPatience = 2 * time.Second, 10 * time.Second
+// otherBoards reports whether the site file has come to describe other boards than s.
+func (o *options) otherBoards(s *site.Site) func() bool {
 	read, _ := os.Stat(s.Path) // it has just been loaded
-	return func(away time.Duration, inRun bool) bool {
-		if _, err := os.Getwd(); err != nil || away > runPatience+s.ReadoutBuffer/2 || away > idlePatience && !inRun {
-			return true
-		}
+	return func() bool {
 		if now, err := os.Stat(s.Path); err != nil || read != nil && now.ModTime().Equal(read.ModTime()) {
 			return false
 		}
