@@ -42,7 +42,7 @@ func (s scratch) whileUp(do func()) {
 }
 
 // Promises 3 and 5. Control is made to miss a change by getting an older disk back, and every readout is wiped.
-func TestDecisionsKeepTheirMenuWhenEveryCopyOfThePlanIsLost(t *testing.T) {
+func TestDecisionsKeepTheirMenuWhenEveryCopyOfTheOrdersIsLost(t *testing.T) {
 	s := newScratch(t)
 	s.write("two.yaml", small+"beam: [{for: 4s}]\nsteps: [{at: 0s, do: switch_menu}]")
 	s.run("fill two.yaml --dir data --report report.json", 0)

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// machines is a site whose nodes are started, and killed, one by one.
+type machines struct {
+	scratch
+	net   string
+	nodes map[string]*program
+}
+
+// startMachines starts three readouts, of which readout-1 is first in line, and the fewest other nodes.
+func startMachines(t *testing.T, scenario string) *machines {
+	m := &machines{scratch: newScratch(t), net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), nodes: map[string]*program{}}
+	m.write("scenario.yaml", scenario)
+	m.write("site.yaml", strings.ReplaceAll(`
+dir: data
+readout: [N1, {hosts: N2, dispatcher: true}, N3]
+farm: [{hosts: N4, workers: 1}]
+store: [N5, N6]
+control: [N7]
+scenario: scenario.yaml`, "N", m.net))
+	m.run("site init site.yaml", 0)
+	t.Cleanup(func() { // the readouts' detectors end with them only if they are asked to stop
+		for _, p := range m.nodes {
+			_ = p.Process.Signal(syscall.SIGTERM)
+			_ = p.Wait()
+		}
+	})
+	for _, name := range []string{"control-0", "store-0", "store-1", "farm-0", "readout-0", "readout-1", "readout-2"} {
+		m.startNode(name, "")
+	}
+	m.do("run start --wait 2m")
+	m.eventually("a block", func() bool { return m.runs()[0].Blocks > 0 })
+	return m
+}
+
+func (m *machines) startNode(name, flags string) {
+	m.nodes[name] = m.start(strings.Replace(name, "-", " --site site.yaml --index ", 1) + " " + flags)
+}
+
+func (m *machines) kill(name string) {
+	m.signal(m.nodes[name], syscall.SIGKILL)
+	m.finish(m.nodes[name], -1)
+	delete(m.nodes, name)
+}
+
+func (m *machines) do(command string) string {
+	m.Helper()
+	return m.run(command+" --site site.yaml", 0)
+}
+
+func rowsOf[Row any](m *machines, command string) (rows []Row) {
+	m.Helper()
+	for line := range strings.Lines(m.do(command + " --json")) {
+		if row := new(Row); json.Unmarshal([]byte(line), row) == nil {
+			rows = append(rows, *row)
+		}
+	}
+	return rows
+}
+
+func (m *machines) runs() []api.RunInfo { return rowsOf[api.RunInfo](m, "run list") }
+
+func (m *machines) awaitAlarm(name, party string) {
+	m.Helper()
+	m.eventually(name+" for "+party, func() bool {
+		return slices.ContainsFunc(rowsOf[api.Status](m, "status")[0].Alarms, func(a api.Alarm) bool {
+			return a.Name == name && slices.Equal(a.Parties, api.Parties(api.PartyNode, party))
+		})
+	})
+}
+
+// awaitBlocks waits until a run has so many more complete blocks.
+func (m *machines) awaitBlocks(run int, more uint64) {
+	m.Helper()
+	before := m.runs()[run-1].Blocks
+	m.eventually("more blocks", func() bool { return m.runs()[run-1].Complete >= before+more })
+}
+
+func TestRunNextLosesNoBeamAndAMaskHoldsFromItsRecordedID(t *testing.T) {
+	t.Parallel()
+	m := startMachines(t, small)
+	m.run("board mask 24 --site site.yaml", 1)
+	m.run("board mask 0-23 --site site.yaml", 1)
+	from := rowsOf[api.Mask](m, "board mask 3 7-8")[0]
+	m.awaitBlocks(1, 3)
+	m.do("run next")
+	m.awaitBlocks(2, 1)
+	until := rowsOf[api.Mask](m, "board unmask 3 7 8")[0]
+	m.awaitBlocks(2, 4)
+	m.do("run stop --drain")
+
+	runs := m.runs()
+	if gap := runs[1].Start.Sub(runs[0].Start) - time.Duration(runs[0].IDs.Len())*time.Second/200; gap != 0 {
+		t.Errorf("%v of beam are in neither run", gap)
+	}
+	if history := m.do("history"); !strings.Contains(history, fmt.Sprintf("boards [3 7 8], from ID %d of run 1 on", from.FromID)) {
+		t.Errorf("the history lacks the mask:\n%s", history)
+	}
+	var masked [2]ids.Set
+	for i, run := range runs {
+		if run.Totals.Incomplete+run.Totals.DeadTime > 0 || run.Complete != run.Blocks {
+			t.Errorf("run %d ended as %+v", run.Number, run)
+		}
+		for _, d := range rowsOf[archive.Decision](m, fmt.Sprint("decisions --all --run ", run.Number)) {
+			if d.Masked == from.Boards {
+				masked[i].Add(ids.Range{First: d.First, End: d.Last + 1})
+			}
+		}
+		m.do(fmt.Sprint("audit --run ", run.Number))
+	}
+	// On a starved machine the orders can come after their ID, but never before.
+	if len(masked[0]) == 0 || masked[0][0].First < from.FromID || masked[0].Span().End != runs[0].IDs.End ||
+		!masked[1].Covers(ids.Range{End: until.FromID}) || masked[1].Span().End == runs[1].IDs.End {
+		t.Errorf("%v were masked, for %+v and then %+v", masked, from, until)
+	}
+}
+
+func TestASpareTakesTheDispatchersPlaceUnderBeam(t *testing.T) {
+	t.Parallel()
+	m := startMachines(t, small)
+	m.kill("readout-1")
+	m.awaitAlarm("readout_awaited", "readout-1")
+	m.startNode("readout-1", "--dir spare --host "+m.net+"9")
+	m.awaitBlocks(1, 2)
+	m.do("run stop --drain")
+	if run := m.runs()[0]; run.Totals.Incomplete+run.Totals.DeadTime > 0 || run.Complete != run.Blocks {
+		t.Errorf("the run ended as %+v", run)
+	}
+	if history := m.do("history"); !strings.Contains(history, "readout-1 to "+m.net+"9") {
+		t.Errorf("the history lacks the move:\n%s", history)
+	}
+	m.do("audit")
+}
+
+func TestADeadReadoutIsBuiltWithoutThenMaskedThenTakenBack(t *testing.T) {
+	t.Parallel()
+	m := startMachines(t, strings.Replace(small, "readout_buffer: 2m", "readout_buffer: 4s\nspill_bytes: 1MiB", 1))
+	m.kill("readout-1")
+	m.awaitAlarm("readout_absent", "readout-1")
+	from := rowsOf[api.Mask](m, "board mask readout-1")[0]
+	m.awaitBlocks(1, 6)
+	m.startNode("readout-1", "")
+	m.eventually("readout-1 dispatching again", func() bool { return strings.Contains(m.nodes["readout-1"].String(), "msg=dispatching") })
+	m.awaitBlocks(1, 4)
+	m.do("board unmask readout-1")
+	m.awaitBlocks(1, 6)
+	m.do("run stop --drain")
+
+	var states []string
+	for _, d := range rowsOf[archive.Decision](m, "decisions --all") {
+		state := map[bool]string{true: "whole", false: "masked"}[d.Masked.Empty()]
+		if d.Reason == "incomplete" || d.Reason == "dead_time" {
+			state = d.Reason
+		}
+		if states = append(states, state); !d.Masked.Empty() && d.First < from.FromID {
+			t.Errorf("%+v is masked before ID %d", d, from.FromID)
+		}
+	}
+	if states = slices.Compact(states); !slices.Equal(states, []string{"whole", "incomplete", "masked", "whole"}) {
+		t.Errorf("the events were %v", states)
+	}
+	if history := m.do("history"); strings.Count(history, "readout_absent") < 2 {
+		t.Errorf("the history lacks the alarm's start or end:\n%s", history)
+	}
+}
