@@ -23,7 +23,8 @@ type machines struct {
 }
 
 // startMachines starts three readouts, of which readout-1 is first in line, and the fewest other nodes.
-func startMachines(t *testing.T, scenario string) *machines {
+// If fed, the boards are on machines of their own, and know of a spare readout.
+func startMachines(t *testing.T, scenario string, fed bool) *machines {
 	m := &machines{scratch: newScratch(t), net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), nodes: map[string]*program{}}
 	m.write("scenario.yaml", scenario)
 	m.write("site.yaml", strings.ReplaceAll(`
@@ -32,18 +33,23 @@ readout: [N1, {hosts: N2, dispatcher: true}, N3]
 farm: [{hosts: N4, workers: 1}]
 store: [N5, N6]
 control: [N7]
-scenario: scenario.yaml`, "N", m.net))
+scenario: scenario.yaml
+`, "N", m.net)+map[bool]string{true: "board_program: []"}[fed])
 	m.run("site init site.yaml", 0)
-	t.Cleanup(func() { // the readouts' detectors end with them only if they are asked to stop
+	t.Cleanup(func() {
 		for _, p := range m.nodes {
-			_ = p.Process.Signal(syscall.SIGTERM)
-			_ = p.Wait()
+			_ = p.Wait() // the test's context has ended them
 		}
 	})
 	for _, name := range []string{"control-0", "store-0", "store-1", "farm-0", "readout-0", "readout-1", "readout-2"} {
 		m.startNode(name, "")
 	}
-	m.do("run start --wait 2m")
+	if fed {
+		for i := range 3 {
+			m.startNode(fmt.Sprint("detector-", i), "--tcp 1 --spare "+m.net+"9")
+		}
+	}
+	m.do("run start --wait 2m" + map[bool]string{true: " --boards"}[fed])
 	m.eventually("a block", func() bool { return m.runs()[0].Blocks > 0 })
 	return m
 }
@@ -93,7 +99,7 @@ func (m *machines) awaitBlocks(run int, more uint64) {
 
 func TestRunNextLosesNoBeamAndAMaskHoldsFromItsRecordedID(t *testing.T) {
 	t.Parallel()
-	m := startMachines(t, small)
+	m := startMachines(t, small, false)
 	m.run("board mask 24 --site site.yaml", 1)
 	m.run("board mask 0-23 --site site.yaml", 1)
 	from := rowsOf[api.Mask](m, "board mask 3 7-8")[0]
@@ -132,7 +138,7 @@ func TestRunNextLosesNoBeamAndAMaskHoldsFromItsRecordedID(t *testing.T) {
 
 func TestASpareTakesTheDispatchersPlaceUnderBeam(t *testing.T) {
 	t.Parallel()
-	m := startMachines(t, small)
+	m := startMachines(t, small, true)
 	m.kill("readout-1")
 	m.awaitAlarm("readout_awaited", "readout-1")
 	m.startNode("readout-1", "--dir spare --host "+m.net+"9")
@@ -149,7 +155,7 @@ func TestASpareTakesTheDispatchersPlaceUnderBeam(t *testing.T) {
 
 func TestADeadReadoutIsBuiltWithoutThenMaskedThenTakenBack(t *testing.T) {
 	t.Parallel()
-	m := startMachines(t, strings.Replace(small, "readout_buffer: 2m", "readout_buffer: 4s\nspill_bytes: 1MiB", 1))
+	m := startMachines(t, strings.Replace(small, "readout_buffer: 2m", "readout_buffer: 4s\nspill_bytes: 1MiB", 1), false)
 	m.kill("readout-1")
 	m.awaitAlarm("readout_absent", "readout-1")
 	from := rowsOf[api.Mask](m, "board mask readout-1")[0]
