@@ -96,7 +96,7 @@ func (o *observation) addRates(streams []string) {
 	// Every readout sees every event, so for their counts of events the highest stands for all.
 	for _, p := range o.live(site.Readout) {
 		r.Known = r.Known || p.measured
-		r.Input = max(r.Input, p.rate("events_in"))
+		r.Input = max(r.Input, p.rate("events_in")+p.rate("overflow_events"))
 		r.DeadTime = max(r.DeadTime, p.rate("dead_time_events"))
 		r.Spilled = max(r.Spilled, p.rate("spilled_events"))
 	}

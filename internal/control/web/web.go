@@ -70,7 +70,7 @@ func (c Config) byCertificate(r *http.Request) credentials.Identity {
 	if r.TLS == nil {
 		return credentials.Identity{Role: credentials.Reader}
 	}
-	return credentials.Peer(r.TLS)
+	return c.Credentials.Caller(r.TLS)
 }
 
 // ServeOwn serves one user on loopback until ctx ends, with all that the user's

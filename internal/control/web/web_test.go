@@ -270,6 +270,10 @@ func TestACertificateSaysWhatItsHolderMayDo(t *testing.T) {
 			t.Errorf("%s: status %d, want %d", name, codes[0], codes[1])
 		}
 	}
+	c.Credentials.Revoke([]string{"operator"})
+	if got := [...]int{call(operator, view), call(operator, stop), call(reader, view)}; got != [...]int{403, 403, 200} {
+		t.Errorf("with the operator revoked, open connections give %v", got)
+	}
 	if len(l.orders) != 1 {
 		t.Errorf("%d orders reached control", len(l.orders))
 	}

@@ -73,6 +73,7 @@ type Orders struct {
 	AllStores []site.Node `json:"all_stores"`
 	Absent    []int       `json:"absent,omitempty"`  // readouts that an operator recorded absent
 	Retired   []int       `json:"retired,omitempty"` // farm nodes that are to be given no work
+	Revoked   []string    `json:"revoked,omitempty"` // users who are to be served no more
 }
 
 // Heartbeat says that a node is alive. It also makes a farm node that is not in

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -65,6 +66,7 @@ type Set struct {
 	certificate tls.Certificate
 	authority   *x509.CertPool
 	watched     sync.Map // certificates by name
+	revoked     atomic.Pointer[[]string]
 }
 
 // Load reads the credentials of a role from dir. It refuses secrets that every

@@ -64,11 +64,12 @@ func Create(dir string, webHosts ...string) error {
 // Issue makes the folder out, with all that one named operator or reader needs
 // and nothing more. dir must hold the authority's key.
 func Issue(dir string, user Identity, life time.Duration, out string) error {
+	if err := CheckUserName(user.Name); err != nil {
+		return err
+	}
 	switch {
 	case user.Role != Operator && user.Role != Reader:
 		return fmt.Errorf("role %q is neither %s nor %s", user.Role, Operator, Reader)
-	case len(user.Name) > 64 || !userName.MatchString(user.Name) || user.Name == string(Node):
-		return fmt.Errorf("%q cannot be a user's name: use up to 64 letters, digits and _.@-, other than %q", user.Name, Node)
 	case life <= 0:
 		return errors.New("credentials must be valid for some time")
 	}

@@ -37,6 +37,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 		reached = err == nil
 		if err == nil && orders != nil {
 			seen = orders.Version
+			e.followRevoked(orders.Revoked)
 			if onOrders != nil {
 				onOrders(*orders)
 			}

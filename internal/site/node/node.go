@@ -59,6 +59,9 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
 		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
 	}
+	if err := e.loadRevoked(); err != nil { // a bad sector must not keep a store down
+		e.Log.Warn("cannot read the list of revoked users; it comes from control", "error", err)
+	}
 	stopProfile, err := e.startProfile(os.Getenv("KESTREL_PROFILE"))
 	if err != nil {
 		return Env{}, fmt.Errorf("KESTREL_PROFILE: %w", err)
