@@ -14,9 +14,11 @@ import (
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/storetest"
 )
 
-// startControlAlone runs a real control node, among nodes that only send heartbeats.
+// startControlAlone runs a real control node, among nodes that only report to it.
 // Their readout ends a run as soon as it is asked to.
 func startControlAlone(t *testing.T) (dir string) {
 	sc := scenario.Default()
@@ -35,6 +37,9 @@ func startControlAlone(t *testing.T) (dir string) {
 		env, err := node.Start(s, n)
 		if err != nil {
 			t.Fatal(err)
+		}
+		if n.Role == site.Store {
+			running.Go(func() { storetest.Report(t.Context(), env.Control, n, account.New()) })
 		}
 		running.Go(func() {
 			defer func() { _ = env.Close() }()

@@ -31,7 +31,7 @@ func newScrubCommand(o *options) *cobra.Command {
 					shown = left
 					cmd.PrintErrf("waiting for the repair of %d segments\n", left)
 				}
-				return storage.Scrubbed >= scrub && storage.UnderReplicated+storage.Unchecked == 0, err
+				return storage.AllClear(scrub), err
 			})
 			if err != nil {
 				return err

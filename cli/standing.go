@@ -69,11 +69,9 @@ func checkWriteOff(status api.Status, name string) error {
 	return nil
 }
 
-// awaitEmpty waits until a node holds nothing. It must stay so for a while, since
-// segments that were open when the store retired are offered a little later.
+// awaitEmpty waits until a node holds nothing, and can be sent no more.
 func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
-	const settledPolls = 15
-	shown, emptyPolls := 0, 0
+	shown := 0
 	return pollUntil(cmd.Context(), func() (bool, error) {
 		status, err := c.Control.Status(cmd.Context())
 		at := slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
@@ -81,14 +79,10 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 			return true, err
 		}
 		left := status.Nodes[at].Segments
-		if left == 0 {
-			emptyPolls++
-			return emptyPolls >= settledPolls, nil
-		}
-		if emptyPolls = 0; shown == 0 || left <= shown/2 {
+		if left > 0 && (shown == 0 || left <= shown/2) {
 			shown = left
 			cmd.PrintErrf("%s has %d segments left to move\n", name, left)
 		}
-		return false, nil
+		return left == 0, nil
 	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,6 +20,8 @@ import (
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -64,6 +67,7 @@ type cluster struct {
 	site                   *site.Site
 	store                  *memory
 	node, operator, reader *api.Client
+	accounts               []*account.Account // of the stores, which report by themselves
 }
 
 func must[T any](value T, err error) T {
@@ -99,6 +103,11 @@ func newCluster(t *testing.T) *cluster {
 			_ = servers[i].lead(t.Context(), c.store)
 		}
 	})
+	for i, n := range c.site.Of(site.Store) {
+		c.accounts = append(c.accounts, account.New())
+		reported := c.accounts[i]
+		running.Go(func() { storetest.Report(t.Context(), c.node, n, reported) })
+	}
 	return c
 }
 
@@ -131,6 +140,8 @@ func TestEachCredentialMayDoOnlyItsPart(t *testing.T) {
 		func(c *api.Client) error { _, err := c.PutMenu(ctx, "none", menu.None); return err },
 		func(c *api.Client) error { _, err := c.SwitchMenu(ctx, "a"); return err },
 		func(c *api.Client) error { _, err := c.Scrub(ctx); return err },
+		func(c *api.Client) error { _, err := c.Recover(ctx, api.Recover{}); return err },
+		func(c *api.Client) error { return c.CloseBlock(ctx, api.CloseBlock{}) },
 		func(c *api.Client) error { return c.HoldStageTwo(ctx, true) },
 		func(c *api.Client) error { return c.SetStanding(ctx, "farm-0", api.Retired) },
 		func(c *api.Client) error { return c.PutNote(ctx, api.Note{}) },
@@ -205,7 +216,7 @@ func TestNothingIsSaidToBeDoneUntilItIsCommitted(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	first := must(c.reader.Status(ctx)).Leader
 	c.store.mu.Lock()
-	c.store.refuse = func(puts map[string][]byte) bool { return len(puts) > 0 }
+	c.store.refuse = func(puts map[string][]byte) bool { return bytes.Contains(puts["head"], []byte(`"held":true`)) }
 	c.store.mu.Unlock()
 	c.want(c.operator.HoldStageTwo(ctx, true), nil)
 	if status := must(c.reader.Status(ctx)); !status.Backlog.Held || status.Leader == first {
@@ -230,13 +241,13 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 		}
 	}()
 	offer := api.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []api.Part{{Run: 1, IDs: ids.Of(ids.One(3))}}}
-	for i, n := range c.site.Of(site.Store) {
-		page := &api.InventoryPage{Number: must(c.node.StoreSync(ctx, api.StoreSync{Node: n})).Inventory, Last: true}
-		orders := must(c.node.StoreSync(ctx, api.StoreSync{Node: n, Seq: 1, Inventory: page, Offers: []api.Offer{offer}}))
-		if len(orders.Accepted) != i {
-			t.Fatalf("copy %d was answered with %+v", i+1, orders)
+	c.accounts[0].Sealed(offer.Segment, offer.Parts)
+	for must(c.reader.Status(ctx)).Backlog.Offers == 0 {
+		if len(tasks) > 0 {
+			t.Fatal("one copy is enough for a task")
 		}
 	}
+	c.accounts[1].Sealed(offer.Segment, offer.Parts)
 	if task := <-tasks; task == nil || task.Inputs[0].Segment != offer.Segment {
 		t.Fatalf("the task is %+v", task)
 	}

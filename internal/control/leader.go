@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // commitSpacing is the least time from one group commit to the next. It bounds
@@ -39,12 +42,12 @@ type leader struct {
 // lead keeps the ledger for as long as this member leads.
 func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	began := time.Now()
-	stored, err := store.Load(ctx, ledger.ColdPrefix)
+	get := func(key string) ([]byte, error) { return store.Get(ctx, key) }
+	stored, err := rewrite(ctx, store, func(stored map[string][]byte) ([]ledger.Batch, error) { return ledger.Upgrade(stored, get) })
 	if err != nil {
 		return err
 	}
-	get := func(key string) ([]byte, error) { return store.Get(ctx, key) }
-	book, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), Read: get}, stored, time.Now())
+	book, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text()}, stored, time.Now())
 	if err != nil {
 		return err
 	}
@@ -52,6 +55,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
+	term := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leader{
@@ -68,7 +72,30 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	defer s.leader.Store(nil)
 	go l.tick()
 	go l.keepWatch()
-	return l.commitAll(ctx, store)
+	recovered, err := l.commitAll(ctx, store)
+	if recovered != nil { // the next term, on this member or another, opens them
+		s.leader.Store(nil)
+		cancel()
+		s.log.Info("storing the ledger that was recovered", "records", len(recovered))
+		_, err = rewrite(term, store, func(stored map[string][]byte) ([]ledger.Batch, error) { return ledger.Replace(stored, recovered), nil })
+	}
+	return err
+}
+
+// rewrite loads the ledger's records, and returns them with some batches stored.
+func rewrite(ctx context.Context, store quorum.Store, change func(stored map[string][]byte) ([]ledger.Batch, error)) (map[string][]byte, error) {
+	stored, err := store.Load(ctx, ledger.ColdPrefix)
+	if err != nil {
+		return nil, err
+	}
+	batches, err := change(stored)
+	for _, batch := range batches {
+		if err := store.Commit(ctx, batch.Puts, batch.Deletes); err != nil {
+			return nil, err
+		}
+		batch.Apply(stored)
+	}
+	return stored, err
 }
 
 func signal(c chan struct{}) {
@@ -91,19 +118,24 @@ func (l *leader) tick() {
 	}
 }
 
-func (l *leader) commitAll(ctx context.Context, store quorum.Store) error {
-	for {
+// commitAll commits until the term ends, or a recovery has records to replace the ledger's.
+func (l *leader) commitAll(ctx context.Context, store quorum.Store) (recovered map[string][]byte, _ error) {
+	for recovered == nil {
 		select {
 		case <-ctx.Done():
-			return nil
+			return nil, nil
 		case <-l.commitWanted:
 		}
 		next := time.Now().Add(commitSpacing)
 		if err := l.commitOnce(ctx, store); err != nil {
-			return err
+			return nil, err
 		}
 		time.Sleep(time.Until(next))
+		l.mu.Lock()
+		recovered = l.ledger.Recovered()
+		l.mu.Unlock()
 	}
+	return recovered, nil
 }
 
 // commitOnce stores all that has changed, and wakes those who wait for that. An
@@ -155,9 +187,42 @@ func (l *leader) await(ctx context.Context, committed <-chan struct{}) error {
 	}
 }
 
-// durably runs fn on the ledger, and returns its result once that can never be
-// taken back. Refusals and reads wait too: they may rest on an uncommitted change.
-func durably[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (reply Reply, err error) {
+// mirrorPoll is how often an answer looks whether the stores have what it rests on.
+const mirrorPoll = 5 * time.Millisecond
+
+// durably runs fn on the ledger, and returns its result once that can never be taken
+// back, even by the loss of all control's disks. It may run fn more than once.
+func durably[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
+	for {
+		var needed uint64
+		reply, err := onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (reply Reply, err error) {
+			var refusal error
+			needed, refusal = book.Answer(now, func() { reply, err = fn(book, now) })
+			return reply, cmp.Or(refusal, err)
+		})
+		for give, wait := false, true; wait; pace.Sleep(c.ctx, mirrorPoll) {
+			l.mu.Lock()
+			give, wait = l.ledger.Mirrored(needed, time.Now())
+			l.mu.Unlock()
+			select {
+			case <-l.ended:
+				return reply, api.ErrNotLeader
+			case <-c.ctx.Done():
+				return reply, c.ctx.Err()
+			default:
+			}
+			if errors.Is(err, ledger.ErrFetching) {
+				wait = false
+			} else if give {
+				return reply, err
+			}
+		}
+	}
+}
+
+// onceCommitted runs fn on the ledger, and returns its result once no later leader can
+// contradict it. Refusals and reads wait too: they may rest on an uncommitted change.
+func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (reply Reply, err error) {
 	committed := l.apply(func(book *ledger.Ledger, now time.Time) { reply, err = fn(book, now) })
 	if lost := l.await(c.ctx, committed); lost != nil {
 		return reply, lost

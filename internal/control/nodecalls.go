@@ -12,13 +12,15 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 		if err = l.checkMove(book, beat.Node, now); err == nil {
 			err = book.Join(beat.Node, now)
 		}
-		orders = book.Orders()
+		if book.MayOrder() {
+			orders = book.Orders()
+		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	l.roster.hear(beat, time.Now())
-	if orders.Version == beat.Seen {
+	if orders == nil || orders.Version == beat.Seen {
 		return nil, nil
 	}
 	return orders, l.await(c.ctx, committed)
@@ -35,7 +37,7 @@ const maxPending = 50_000
 func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error) {
 	for {
 		taken := false
-		orders, err := durably(l, c, func(book *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
+		orders, err := onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
 			if taken = book.Pending() < maxPending; !taken {
 				return api.StoreOrders{}, nil
 			}
@@ -87,7 +89,7 @@ func (l *leader) renew(_ caller, renewal api.Renewal) (_ api.None, err error) {
 }
 
 func (l *leader) commit(c caller, commit api.Commit) (api.None, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+	return onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, book.Commit(commit, now)
 	})
 }

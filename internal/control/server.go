@@ -62,6 +62,8 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallSetStanding, (*leader).setStanding)
 	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)
 	route(mux, s, api.CallScrub, (*leader).scrub)
+	route(mux, s, api.CallRecover, (*leader).recover)
+	route(mux, s, api.CallCloseBlock, (*leader).closeBlock)
 	route(mux, s, api.CallPutNote, (*leader).putNote)
 	return mux
 }

@@ -95,6 +95,7 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	if len(request.Token) > maxTokenBytes || max(len(request.Beam), len(request.Faults)) > maxPhases {
 		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)
 	}
+	request.External = request.External || !l.site.Synthetic() // a site with its own boards has no other beam
 	if !request.External && l.site.Synthetic() {
 		text, err := l.site.Scenario.Marshal()
 		if err != nil {

@@ -12,22 +12,30 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// newsGap is the least time between two calls to the ledger.
-const newsGap = api.SyncPeriod / 4
+const (
+	// newsGap is the least time between two calls to the ledger.
+	newsGap = api.SyncPeriod / 4
+	// mirrorGap takes its place while the ledger waits for the store's mirror.
+	mirrorGap = 20 * time.Millisecond
+)
 
 // reportToLedger keeps one StoreSync in flight. Nothing else in the store waits for it.
 func (s *Store) reportToLedger(ctx context.Context) {
+	defer s.mirrorFiles.close()
 	for failing := false; ; {
-		err := s.syncOnce(ctx)
+		urgent, err := s.syncOnce(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return
 		case errors.Is(err, api.ErrConflict) && !failing:
-			s.Log.Error("this disk belongs to another ledger, so the store keeps its data and takes no orders", "error", err)
+			s.Log.Error("the ledger refuses the store, which keeps its data and takes no orders", "error", err)
 		case err != nil && !failing:
-			s.Log.Warn("the ledger takes no report; carrying on", "error", err)
+			s.Log.Warn("an exchange with the ledger failed; carrying on", "error", err)
 		}
-		failing = err != nil
+		if failing = err != nil; urgent && !failing {
+			pace.Sleep(ctx, mirrorGap)
+			continue
+		}
 		for waited := time.Duration(0); waited == 0 || waited < api.SyncPeriod && (failing || !s.account.News()); waited += newsGap {
 			if !pace.Sleep(ctx, newsGap) {
 				return
@@ -36,42 +44,49 @@ func (s *Store) reportToLedger(ctx context.Context) {
 	}
 }
 
-func (s *Store) syncOnce(ctx context.Context) error {
+// syncOnce makes one call, and reports whether the ledger waits for the next.
+func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.account.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledgerID, s.shelf.Room()
+	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	switch {
 	case err != nil:
-		return err
+		return false, err
+	case orders.Held:
 	case orders.Ledger == "" || s.ledgerID != "" && orders.Ledger != s.ledgerID:
-		return api.ErrConflict.With("ledger %q answered a store of ledger %q", orders.Ledger, s.ledgerID)
+		return false, api.ErrConflict.With("ledger %q answered a store of ledger %q", orders.Ledger, s.ledgerID)
 	case s.ledgerID == "":
 		if err := s.shelf.SetLedger(orders.Ledger); err != nil {
-			return fmt.Errorf("recording the ledger's ID: %w", err)
+			return false, fmt.Errorf("recording the ledger's ID: %w", err)
 		}
 		s.ledgerID = orders.Ledger
 	}
 	s.account.Apply(request, orders)
-	return nil
+	s.manifests, err = s.exchangeManifests(ctx, orders)
+	return orders.Mirror.Urgent() || len(s.manifests) > 0, errors.Join(err, s.mirror.Apply(orders.Mirror))
 }
 
 // deleteDoomed removes one file at a time, since an unlink can stall the disk.
 func (s *Store) deleteDoomed(ctx context.Context) (err error) {
 	for _, id := range s.account.ToDelete() {
 		if ctx.Err() == nil {
+			if id.Kind == segment.Archive && s.shelf.Has(id) {
+				s.Log.Info("deleting a copy of an archive, as the ledger has ordered", "segment", id)
+			}
 			err = errors.Join(err, s.shelf.Delete(id, s.account.Doomed))
 		}
 	}
 	return err
 }
 
-// describe reads the sheets of segments from before the start, so that they can be offered.
+// describe reads the sheets of segments that must be offered with their IDs.
 func (s *Store) describe(ctx context.Context) (err error) {
 	for _, id := range s.account.ToDescribe() {
 		err = errors.Join(err, s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
-			parts, err := shelf.Parts(r)
+			sheets, err := r.Sheets(segment.Everything)
 			if err == nil {
-				s.account.Described(id, parts)
+				s.account.Described(id, shelf.PartsOf(sheets))
 			}
 			return err
 		}))

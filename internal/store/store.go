@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/account"
@@ -72,12 +73,15 @@ type Config struct {
 // Store is one node's segments and the work on them.
 type Store struct {
 	Config
-	shelf    *shelf.Shelf
-	account  *account.Account
-	ledgerID string // used only by the goroutine that calls the ledger
-	throttle *throttle
-	health   health
-	suspects chan segment.ID // readers found these bad
+	shelf       *shelf.Shelf
+	account     *account.Account
+	ledgerID    string          // used only by the goroutine that calls the ledger
+	mirror      *mirror.Replica // likewise
+	mirrorFiles *mirrorFiles
+	manifests   []api.Manifest // read for the next call
+	throttle    *throttle
+	health      health
+	suspects    chan segment.ID // readers found these bad
 	// diskReads and userReads hold a token for each read in progress, which keeps
 	// the disk's queue short for the live writes.
 	diskReads, userReads chan struct{}
@@ -93,6 +97,9 @@ func Open(c Config) (*Store, error) {
 	watcher := observer{s.account, c.Metrics.Counter("damaged_segments")}
 	if s.shelf, err = shelf.Open(shelf.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log}); err != nil {
 		return nil, err
+	}
+	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
+		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
 	if s.ledgerID, err = s.shelf.Ledger(); err != nil {
 		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)

@@ -25,7 +25,7 @@ const (
 
 // append takes a builder's segment, and seals it however the connection ends.
 func (c *session) append(request storewire.Request) error {
-	if _, room := c.shelf.Offer(); room < int64(request.Length) {
+	if _, room := c.shelf.Offer(); room < int64(request.Length) || c.account.Retired() {
 		return c.refuse(shelf.ErrFull)
 	}
 	draft, err := c.shelf.Create(request.Segment.Kind, request.Segment.Name, shelf.Live)
@@ -87,6 +87,9 @@ func (a *appender) run() error {
 
 // take accounts for n new bytes, and returns an error if the segment must end.
 func (a *appender) take(now time.Time, n int) error {
+	if a.sealAt.IsZero() && a.account.Retired() {
+		return storewire.Ended // the ledger may have been told that no more can come
+	}
 	if a.draft.Taken() == a.acked {
 		a.dirtyAt = now
 	}
@@ -128,6 +131,9 @@ func (a *appender) sync(now time.Time) error {
 
 // put takes a whole segment, and keeps it only if its end mark comes.
 func (c *session) put(request storewire.Request) error {
+	if c.account.Retired() {
+		return c.refuse(shelf.ErrFull)
+	}
 	draft, err := c.shelf.Create(request.Segment.Kind, request.Segment.Name, shelf.Whole)
 	if err != nil {
 		return c.refuse(err)

@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -38,6 +35,21 @@ func (b *block) closed() bool { return !b.Closed.IsZero() }
 // whole reports whether every ID of a closed block got a decision.
 func (b *block) whole() bool { return b.Counts.DeadTime == 0 && len(b.Gone.Set) == 0 }
 
+// decided is the IDs whose verdicts are in a closed block's archive.
+func (b *block) decided() ids.Set { return b.Gone.Missing(b.Range()) }
+
+// closedSum adds up closed blocks.
+type closedSum struct {
+	Totals     api.Totals `json:"totals"`
+	LastClosed time.Time  `json:"last_closed"`
+}
+
+func (sum *closedSum) noteClosed(at time.Time) {
+	if at.After(sum.LastClosed) {
+		sum.LastClosed = at
+	}
+}
+
 // work is what an open block has gathered. It follows from the segments' records.
 type work struct {
 	segments []*seg  // buffer segments that won IDs here, and results
@@ -48,9 +60,9 @@ type work struct {
 // takes reports whether a block can still use verdicts.
 func (r *run) takes(number uint64) bool {
 	if number < r.count() {
-		return number >= r.firstOpen && !r.block(number).closed()
+		return r.blocks[number] != nil && !r.blocks[number].closed()
 	}
-	return !r.Ended
+	return !r.final()
 }
 
 func (r *run) work(number uint64) *work {
@@ -69,6 +81,7 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 		return 0, err
 	}
 	limit := r.count() + api.MaxBlockCuts
+	var last *api.BlockCut
 	for _, cut := range l.noteFront(r, report) {
 		if r.Ended || cut.Block != r.count() || r.count() == limit {
 			continue
@@ -76,36 +89,36 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 		if cut.End < cut.First || cut.Block > 0 && cut.First != r.span().End {
 			return 0, api.ErrInvalid.With("block %d of run %d has IDs %v, which do not follow %v", cut.Block, r.Number, cut.Range(), r.span())
 		}
-		l.addBlock(r, cut)
+		if report.Ended && cut.Block+1 == report.Total {
+			last = &cut // the stores may have results past its end
+		} else {
+			l.addBlock(r, cut)
+		}
 	}
-	if report.Ended && !r.Ended && report.Total <= r.count() {
-		l.endRun(r)
+	if report.Ended && !r.Ended && (report.Total <= r.count() || last != nil) {
+		l.endRun(r, last)
+	}
+	if r.Last != nil {
+		return r.count() + 1, nil
 	}
 	return r.count(), nil
 }
 
 func (l *Ledger) addBlock(r *run, cut api.BlockCut) {
 	b := &block{BlockCut: cut}
-	r.blocks = append(r.blocks, b)
+	r.blocks[cut.Block] = b
+	r.include(ids.One(cut.Block), cut.Range())
+	l.noteDecision(keyOf(r.Number, cut.Block))
 	l.saveBlock(r, b)
+	if _, claimed := r.reach[cut.Block]; claimed {
+		delete(r.reach, cut.Block)
+		l.dirty[runRecordKey(reachPrefix, r.Number, cut.Block)] = nil
+	}
 	if cut.Range().Empty() {
 		l.closeBlock(r, b)
 	} else {
 		l.considerArchive(r, cut.Block)
 	}
-}
-
-// endRun ends a run, and lets go of anything claimed in blocks that never came.
-func (l *Ledger) endRun(r *run) {
-	r.Ended = true
-	l.saveRun(r)
-	for _, number := range slices.Sorted(maps.Keys(r.open)) {
-		if !r.takes(number) {
-			l.dropWork(r, number)
-		}
-	}
-	l.record("readout", "run end", fmt.Sprintf("run %d, %d blocks, %d events", r.Number, r.count(), r.span().Len()))
-	l.reviseOrders()
 }
 
 // archivable reports whether a block's results are all that it will ever get, and
@@ -119,10 +132,10 @@ func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
 	if w.covered.Covers(span) {
 		return nil, true
 	}
-	if !r.claimed.Covers(span) {
+	destroyed := !r.expects(number)
+	if !destroyed && !r.claimed.Covers(span) {
 		return nil, false
 	}
-	destroyed := false
 	for _, s := range w.segments {
 		if s.id.Kind == segment.Buffer && !s.Gone {
 			return nil, false
@@ -136,7 +149,12 @@ func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
 func (l *Ledger) closeBlock(r *run, b *block) {
 	b.Closed = l.now.UTC()
 	l.saveBlock(r, b)
+	if r.GivenUp.Has(b.Block) {
+		r.GivenUp.Remove(ids.One(b.Block))
+		l.saveRun(r)
+	}
 	l.tally(r, b)
+	r.skipClosed()
 	l.dropWork(r, b.Block)
 }
 
@@ -148,16 +166,40 @@ func (l *Ledger) tally(r *run, b *block) {
 		r.damaged++
 	}
 	l.addClosed(&r.closedSum, b)
-	for r.firstOpen < r.count() && r.block(r.firstOpen).closed() {
-		r.firstOpen++
+}
+
+// skipClosed moves firstOpen to where it belongs.
+func (r *run) skipClosed() {
+	for r.firstOpen < r.count() && !r.takes(r.firstOpen) {
+		if v := r.volumeOf(r.firstOpen); v != nil {
+			r.firstOpen = v.Blocks.End
+		} else {
+			r.firstOpen++
+		}
 	}
 }
 
-// count adds a closed block to totals.
-func (l *Ledger) count(totals *api.Totals, b *block) {
-	for _, share := range (api.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
-		totals.Add(share.Counts, l.menu(share.Menu).Streams)
+// recount adds up a run's closed blocks afresh.
+func (l *Ledger) recount(r *run) {
+	r.firstOpen, r.complete, r.damaged, r.closedSum = 0, 0, 0, closedSum{}
+	for _, v := range r.volumes {
+		r.complete, r.damaged = r.complete+v.Blocks.Len()-v.Damaged.Len(), r.damaged+v.Damaged.Len()
+		r.Totals.Merge(v.Totals)
+		r.noteClosed(v.LastClosed)
 	}
+	for _, b := range r.blocks {
+		if b.closed() {
+			l.tally(r, b)
+		}
+	}
+	r.skipClosed()
+}
+
+func (l *Ledger) addClosed(sum *closedSum, b *block) {
+	for _, share := range (api.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
+		sum.Totals.Add(share.Counts, l.menu(share.Menu).Streams)
+	}
+	sum.noteClosed(b.Closed)
 }
 
 // dropWork forgets a block that takes no more, and the results that only it needed.
@@ -169,13 +211,5 @@ func (l *Ledger) dropWork(r *run, number uint64) {
 	delete(r.open, number)
 	for _, s := range w.segments {
 		l.dropIfSpent(s)
-	}
-}
-
-// dropIfSpent deletes a result once none of its blocks is open.
-func (l *Ledger) dropIfSpent(s *seg) {
-	needed := slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return l.run(k.run()).open[k.block()] != nil })
-	if s.id.Kind == segment.Result && !needed && !s.Gone {
-		l.discard(s)
 	}
 }

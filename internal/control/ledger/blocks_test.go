@@ -67,7 +67,7 @@ func TestEmptyBlocksAndTheRunsEndDoNotHideAFullOne(t *testing.T) {
 func TestTheLedgerAgreesWithTheFilesAcrossMenusAndLeaders(t *testing.T) {
 	r := newRig(t, 2)
 	for b := range uint64(4) {
-		r.park(span(b*blockIDs, b*blockIDs+130), int(b), int(b+1)) // each runs into the next block, the last past the end
+		r.park(span(b*blockIDs, b*blockIDs+130), int(b), int(b+1)) // each runs into the next block, the last past the readouts' end
 		r.PutMenu("op", api.Menu{Version: string(rune('a' + b)), Levels: 1}, r.clock)
 		_, err := r.SwitchMenu("op", string(rune('a'+b)), r.clock)
 		r.must(err)
@@ -77,8 +77,8 @@ func TestTheLedgerAgreesWithTheFilesAcrossMenusAndLeaders(t *testing.T) {
 	r.cut(4, true)
 	r.drain(0, 1)
 	r.wantOnlyArchives()
-	if run := r.Runs()[0]; run.Complete != 4 || run.Totals.Rejected != 400 {
-		t.Fatalf("want 4 complete blocks with 400 decisions: %+v", run)
+	if run := r.Runs()[0]; run.Complete != 5 || run.Totals.Rejected != 430 {
+		t.Fatalf("want 5 complete blocks with 430 decisions: %+v", run)
 	}
 }
 
@@ -104,7 +104,8 @@ func TestASecondRunStartsWhileTheFirstDrains(t *testing.T) {
 	if _, err := r.StartRun("op", api.StartRun{Token: "two"}, nil, r.clock); !errors.Is(err, api.ErrConflict) {
 		t.Fatalf("a start during a run gave %v", err)
 	}
-	r.cut(1, true)
+	r.cut(1, false)
+	r.end(1)
 	r.start("two")
 	r.park(append(span(0, 100), api.Part{Run: 2, IDs: ids.Of(ids.Range{End: 7})}), 0, 1)
 	_, err := r.ReportBlocks(api.BlockReport{Run: 2, Ended: true, Total: 1, Blocks: []api.BlockCut{{End: 7}}}, r.clock)

@@ -44,15 +44,6 @@ func (b byBlock) sum() uint64 {
 	return crc64.Checksum(text, sumTable)
 }
 
-// winnable is the IDs of a part that no segment has won.
-func (l *Ledger) winnable(p api.Part) ids.Set {
-	r := l.run(p.Run)
-	if !r.takes(p.Block) {
-		return nil
-	}
-	return p.IDs.Minus(r.claimed)
-}
-
 func (l *Ledger) canWin(parts []api.Part) bool {
 	return slices.ContainsFunc(parts, func(p api.Part) bool { return len(l.winnable(p)) > 0 })
 }
@@ -65,7 +56,7 @@ func (l *Ledger) openOffer(o api.Offer) *seg {
 	}
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: l.next()}, offer: &offer{parts: o.Parts, since: l.now}}
 	if slices.ContainsFunc(o.Parts, api.Part.Weak) {
-		s.offer.weak, l.lastWeak = true, s.Order
+		s.offer.weak, l.lastWeak, l.asked = true, s.Order, s.Order
 		s.offer.firstRun = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Run, b.Run) }).Run
 	}
 	l.segments[s.id] = s
@@ -78,7 +69,8 @@ func (l *Ledger) openOffer(o api.Offer) *seg {
 func (l *Ledger) settle(s *seg) {
 	switch {
 	case !l.canWin(s.offer.parts):
-		l.discard(s)
+		l.dismiss(s)
+	case !l.canClaim(s):
 	case !s.offer.weak && s.onTwoRacks(replica.usable):
 		l.claim([]*seg{s})
 	}
@@ -126,7 +118,7 @@ func (l *Ledger) win(parts []api.Part, grade parcel.Grade, won byBlock) {
 
 func (l *Ledger) accept(s *seg, won byBlock) {
 	if len(won) == 0 {
-		l.discard(s)
+		l.dismiss(s)
 		return
 	}
 	for _, p := range s.offer.parts {
@@ -141,6 +133,10 @@ func (l *Ledger) accept(s *seg, won byBlock) {
 	}
 	s.Blocks, s.WonSum, s.offer = won.keys(), won.sum(), nil
 	delete(l.offers, s)
+	for _, k := range s.Blocks {
+		l.makeWay(k, won[k])
+		l.noteDecision(k)
+	}
 	l.admit(s)
 	l.saveSegment(s)
 }
@@ -180,7 +176,7 @@ func (l *Ledger) settleWeak() {
 	for s := range l.offers {
 		anyWeak = anyWeak || s.offer.weak
 		switch {
-		case s.onTwoRacks(replica.usable) && (!s.offer.weak || heard(s)):
+		case s.onTwoRacks(replica.usable) && (!s.offer.weak || heard(s)) && l.canClaim(s):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)

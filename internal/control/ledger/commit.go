@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -17,7 +18,12 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 		return nil // a repeat
 	}
 	held := l.tasks.leases[commit.Lease]
-	if held == nil || held.seg != nil && held.seg.Gone {
+	if held == nil || held.seg != nil && held.seg.Gone || !l.mirror.current() {
+		return api.ErrLeaseLost
+	}
+	emptied := func(name string) bool { return l.members[name] != nil && l.members[name].Emptied }
+	if held.seg == nil && !l.stillArchivable(held) || slices.ContainsFunc(commit.Stores, emptied) {
+		l.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has retired"}, now)
 		return api.ErrLeaseLost
 	}
 	written := byBlock{}
@@ -28,6 +34,9 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 	}
 	delete(l.tasks.leases, commit.Lease)
 	s := &seg{id: commit.Segment, segRecord: segRecord{Order: l.next(), Blocks: written.keys()}}
+	for _, k := range s.Blocks {
+		l.noteDecision(k)
+	}
 	for _, st := range stores {
 		l.attachWritten(s, st, commit.Lease)
 	}
@@ -37,6 +46,12 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 		l.commitArchive(s, held, commit)
 	}
 	return nil
+}
+
+// stillArchivable reports whether a block still lacks all that its archive task was told it does.
+func (l *Ledger) stillArchivable(held *lease) bool {
+	gone, ok := l.run(held.block.run()).archivable(held.block.block())
+	return ok && len(held.gone.Minus(gone)) == 0
 }
 
 // checkCommit gathers a commit's IDs into written, and returns its stores.

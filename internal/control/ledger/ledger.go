@@ -1,16 +1,13 @@
 // Package ledger decides which attempt at an event counts, and tracks it from the
 // buffer to the archive: claims, leases, block completion, repair and garbage.
 //
-// A Ledger is a pure state machine. It does no I/O but through Config.Read, reads no clock,
-// and gives the same results for the same calls. Its owner must keep one rule: nothing
-// that a call returns may leave the process until the Changes that follow the
-// call are durable, in a commit that fails if another leader has begun.
+// A Ledger is a pure state machine. It does no I/O, reads no clock, and gives the same
+// results for the same calls. Its owner must keep two rules. Nothing that a call returns
+// may leave the process until the Changes that follow the call are durable, in a commit
+// that fails if another leader has begun. And what users are told goes through Answer.
 //
 // What is not stored is safe to forget. A new leader has no leases and no
 // offers, and asks every store for an inventory.
-//
-// Finished work is filed in cold records, so that the memory and the start of a
-// leader do not grow with it: closed blocks in volumes, and archives in the catalog.
 package ledger
 
 import (
@@ -34,15 +31,14 @@ type Config struct {
 	Nodes []site.Node // from the site file
 	// NewID names the ledger if nothing is stored yet. Draw it at random.
 	NewID string
-	// Read returns the stored value of a key that begins with ColdPrefix.
-	Read func(key string) ([]byte, error)
-	// VolumeBlocks and PageArchives are how many are filed together; 0 for the default.
-	VolumeBlocks, PageArchives int
+	// VolumeBlocks is how many blocks are filed together; 0 for the default.
+	VolumeBlocks int
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
 // it returns are never changed afterwards, and values passed to it must not be.
 type Ledger struct {
+	config Config
 	now    time.Time
 	serial uint64
 	head   head
@@ -61,11 +57,14 @@ type Ledger struct {
 	offers   map[*seg]struct{}   // those not accepted yet
 	gone     map[*seg]struct{}
 	lastWeak uint64 // serial of the newest offer with a weak part
+	asked    uint64 // serial after which every store is to offer all that it holds
 	unjudged int
 
-	cold         cold
-	catalog      catalog
-	volumeBlocks int
+	mirror    mirroring
+	recovery  *recovery // nil unless one has been asked for
+	filing    filing
+	deletions deletions
+	sweep     sweep
 
 	tasks    tasks
 	repairs  repairs
@@ -74,22 +73,24 @@ type Ledger struct {
 
 // head is the record of what belongs to no run, node or segment.
 type head struct {
-	ID            string      `json:"id"`
-	Term          uint64      `json:"term"` // how many leaders there have been
-	OrdersVersion uint64      `json:"orders_version"`
-	OrdersSum     uint64      `json:"orders_sum"`
-	Menu          string      `json:"menu"`
-	Level         int         `json:"level"`
-	Held          bool        `json:"held"`
-	Scrub         uint64      `json:"scrub"`
-	Masked        parcel.Set  `json:"masked,omitempty"`
-	Moved         []site.Node `json:"moved,omitempty"` // readouts on spare machines
+	ID            string `json:"id"`
+	Term          uint64 `json:"term"` // how many leaders there have been
+	OrdersVersion uint64 `json:"orders_version"`
+	OrdersSum     uint64 `json:"orders_sum"`
+	Menu          string `json:"menu"`
+	Level         int    `json:"level"`
+	Held          bool   `json:"held"`
+	Scrub         uint64 `json:"scrub"`
+	risk
+	Masked parcel.Set  `json:"masked,omitempty"`
+	Moved  []site.Node `json:"moved,omitempty"` // readouts on spare machines
 }
 
 // Open begins a new leader's term from the records that earlier Changes left.
-// It needs none of the cold ones.
+// Those of an earlier version must have been through Upgrade.
 func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, error) {
 	l := &Ledger{
+		config:   config,
 		now:      now,
 		head:     head{ID: config.NewID},
 		dirty:    map[string]any{},
@@ -101,9 +102,9 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 		tasks:    newTasks(),
 		repairs:  newRepairs(),
 
-		cold:         cold{read: config.Read, fresh: map[string][]byte{}},
-		catalog:      newCatalog(cmp.Or(config.PageArchives, defaultPageArchives)),
-		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks),
+		mirror:    mirroring{records: map[string][]byte{}, reports: map[int]storeWord{}, moved: now},
+		filing:    filing{volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks)},
+		deletions: deletions{unrecorded: map[string][]string{}, kept: map[segment.ID]bool{}},
 	}
 	for _, n := range config.Nodes {
 		l.addMember(memberRecord{Node: n, Standing: api.Present}).listed = true
@@ -115,6 +116,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	l.serial = l.head.Term << termShift
 	l.saveHead()
 	l.reviseOrders()
+	l.beginSweep()
 	return l, nil
 }
 
@@ -122,10 +124,19 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 func (l *Ledger) Tick(now time.Time) {
 	l.now = now
 	l.noticeSilence()
+	if l.checkCurrent(); !l.mirror.current() {
+		return
+	}
+	l.mirror.tick(now)
 	l.settleWeak()
+	l.revive()
+	l.settleRuns()
 	l.expireLeases()
 	l.file()
 	l.repair()
+	l.advanceSweep()
+	l.noteAllClear()
+	l.noteEmptied()
 	l.govern()
 }
 

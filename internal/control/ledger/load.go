@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -39,22 +41,31 @@ var recordKinds = []struct {
 	load   loader
 }{
 	{headKey, loads(func(l *Ledger, _ string, h *head) error { l.head = *h; return nil })},
+	{mirrorKey, loads(func(l *Ledger, _ string, m *mirrorRecord) error { l.mirror.mirrorRecord = *m; return nil })},
+	{lineageKey, loads(func(l *Ledger, _ string, eras *mirror.Lineage) error { l.mirror.lineage = *eras; return nil })},
 	{memberPrefix, loads((*Ledger).loadMember)},
 	{menuPrefix, loads(func(l *Ledger, _ string, m *api.Menu) error { l.menus = append(l.menus, *m); return nil })},
 	{changePrefix, loads(func(l *Ledger, _ string, c *api.Change) error { l.history = append(l.history, *c); return nil })},
 	{runPrefix, loads((*Ledger).loadRun)},
 	{claimedPrefix, loads((*Ledger).loadClaimed)},
-	{filedPrefix, loads((*Ledger).loadFiled)},
+	{reachPrefix, loads((*Ledger).loadReach)},
+	{volumePrefix, loads((*Ledger).loadVolume)},
 	{blockPrefix, loads((*Ledger).loadBlock)},
-	{catalogPrefix, (*Ledger).loadSummary},
 }
 
 var errOutOfPlace = errors.New("it does not fit the other records")
 
 func (l *Ledger) load(stored map[string][]byte) error {
-	if _, ok := stored[headKey]; !ok && len(stored) > 0 {
+	if stored[replacingKey] != nil {
+		stored, l.mirror.Stale = nil, "a recovery was interrupted"
+	}
+	if len(stored) == 0 {
+		l.mirror.New = true
+		l.nextCommit()
+	} else if stored[headKey] == nil {
 		return errors.New("the ledger has records but no head")
 	}
+	l.mirror.keep(stored)
 	keys := map[string][]string{}
 	segments := make([]storedSeg, 0, len(stored))
 	for key, value := range stored {
@@ -88,7 +99,12 @@ func (l *Ledger) load(stored map[string][]byte) error {
 			return fmt.Errorf("ledger record %s: %w", s.key, err)
 		}
 	}
-	return l.resumeBlocks()
+	for _, r := range l.runs {
+		if err := l.resumeRun(r); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // storedSeg is a segment's record, still unread but for its first number.
@@ -106,7 +122,8 @@ func (l *Ledger) loadMember(_ string, record *memberRecord) error {
 		}
 		return nil
 	}
-	m.Standing, m.Scrubbed, m.Boot, m.Unsettled = record.Standing, record.Scrubbed, record.Boot, record.Unsettled
+	record.Node = m.Node
+	m.memberRecord = *record
 	if m.store != nil {
 		m.store.live = m.Standing != api.Absent
 	}
@@ -140,15 +157,40 @@ func (l *Ledger) loadClaimed(key string, claimed *packedSet) error {
 	return nil
 }
 
-func (l *Ledger) loadBlock(key string, b *block) error {
-	r := l.runOfKey(key, blockPrefix)
-	if r == nil || b.Block != r.count() {
+func (l *Ledger) loadReach(key string, end *uint64) error {
+	var run uint32
+	var number uint64
+	if _, err := fmt.Sscanf(key[len(reachPrefix):], "%x/%x", &run, &number); err != nil || l.run(run) == nil {
 		return errOutOfPlace
 	}
-	r.blocks = append(r.blocks, b)
-	if b.closed() {
-		l.tally(r, b)
+	l.run(run).reach[number] = *end
+	return nil
+}
+
+func (l *Ledger) loadVolume(key string, record *volumeRecord) error {
+	v := &volume{volumeRecord: *record, run: l.runOfKey(key, volumePrefix)}
+	if v.run == nil || v.Blocks.Empty() || v.Blocks.First < v.run.count() {
+		return errOutOfPlace
 	}
+	for _, index := range slices.Sorted(maps.Keys(v.Holdings)) {
+		st, err := l.storedStore(index)
+		if err != nil {
+			return err
+		}
+		l.filing.reviewHolding(v, st)
+	}
+	l.addVolume(v)
+	v.run.include(v.Blocks, v.IDs)
+	return nil
+}
+
+func (l *Ledger) loadBlock(key string, b *block) error {
+	r := l.runOfKey(key, blockPrefix)
+	if r == nil || key != blockRecordKey(r.Number, b.Block) || r.volumeOf(b.Block) != nil {
+		return errOutOfPlace
+	}
+	r.blocks[b.Block] = b
+	r.include(ids.One(b.Block), b.Range())
 	return nil
 }
 
@@ -169,7 +211,7 @@ func (l *Ledger) loadSegment(key string, value []byte) error {
 	misplaced := func(k blockKey) bool {
 		return l.run(k.run()) == nil || id.Kind == segment.Archive && !l.hasBlock(k)
 	}
-	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || id.Kind == segment.Result && len(s.IDs) != len(s.Blocks) {
+	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || (id.Kind == segment.Result || len(s.IDs) > 0) && len(s.IDs) != len(s.Blocks) {
 		return errOutOfPlace
 	}
 	for _, stored := range copies {
@@ -195,16 +237,24 @@ func (l *Ledger) storedStore(index int) (*store, error) {
 	return l.stores[at], nil
 }
 
-// resumeBlocks checks that closed blocks have their archives, and queues the open
-// ones that are ready for theirs.
-func (l *Ledger) resumeBlocks() error {
-	for _, r := range l.runs {
-		for _, b := range r.blocks {
-			if b.Archive != nil && l.segments[*b.Archive] == nil && l.catalog.pageOf(*b.Archive) == nil {
-				return fmt.Errorf("ledger record %s: %w", blockRecordKey(r.Number, b.Block), errOutOfPlace)
-			}
-			l.considerArchive(r, b.Block)
+// resumeRun checks that a run has all its blocks, manifests and archives, and queues
+// the open blocks that are ready for theirs.
+func (l *Ledger) resumeRun(r *run) error {
+	blocks := uint64(len(r.blocks))
+	for _, v := range r.volumes {
+		if blocks += v.Blocks.Len(); l.segments[v.Manifest] == nil {
+			return fmt.Errorf("ledger record %s: %w", volumeKey(v), errOutOfPlace)
 		}
 	}
+	if blocks != r.count() {
+		return fmt.Errorf("the ledger has records of only %d of the %d blocks of run %d", blocks, r.count(), r.Number)
+	}
+	for number, b := range r.blocks {
+		if b.Archive != nil && l.segments[*b.Archive] == nil {
+			return fmt.Errorf("ledger record %s: %w", blockRecordKey(r.Number, number), errOutOfPlace)
+		}
+		l.considerArchive(r, number)
+	}
+	l.recount(r)
 	return nil
 }

@@ -29,6 +29,10 @@ type memberRecord struct {
 	// the store last restarted, changed its standing or reported an unclaimed parcel damaged.
 	Boot      uint64 `json:"boot,omitempty"`
 	Unsettled uint32 `json:"unsettled,omitempty"`
+	// Overruled was the newest run when the store was last written off while verdicts waited for it.
+	Overruled uint32 `json:"overruled,omitempty"`
+	Silent    bool   `json:"silent,omitempty"`  // so it keeps no mirror
+	Emptied   bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
 }
 
 func (l *Ledger) addMember(record memberRecord) *member {
@@ -88,6 +92,9 @@ func (l *Ledger) SetStanding(who string, request api.SetStanding, now time.Time)
 	}
 	if err := l.checkStanding(m, request.Standing); err != nil {
 		return err
+	}
+	if request.Standing == api.Absent && slices.Contains(l.awaited(), request.Node) {
+		m.Overruled = uint32(len(l.runs))
 	}
 	m.Standing = request.Standing
 	l.saveMember(m)
@@ -151,7 +158,7 @@ type Member struct {
 	Node     site.Node
 	Standing api.Standing
 	Listed   bool // in the site file
-	Segments int  // held by a store
+	Segments int  // held by a store; at least 1 until a retired one can be switched off
 }
 
 // Members lists all nodes by role, then index.
@@ -161,6 +168,9 @@ func (l *Ledger) Members() []Member {
 		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.listed})
 		if m.store != nil {
 			list[len(list)-1].Segments = m.store.segments()
+		}
+		if m.store != nil && m.Standing == api.Retired && !m.Emptied {
+			list[len(list)-1].Segments = max(m.store.segments(), 1)
 		}
 	}
 	slices.SortFunc(list, func(a, b Member) int {

@@ -17,8 +17,10 @@ func (l *Ledger) PutMenu(who string, menu api.Menu, now time.Time) api.Menu {
 		menu.Added, menu.AddedBy, menu.InForce = now.UTC(), who, false
 		l.dirty[numberedKey(menuPrefix, uint64(len(l.menus)))] = menu
 		l.menus = append(l.menus, menu)
+		l.announce(noRun)
 		l.record(who, "menu put", menu.Name+" "+menu.Version)
 	}
+	l.restOnAnnouncements(true)
 	return l.menu(menu.Version)
 }
 
@@ -35,7 +37,9 @@ func (l *Ledger) menu(version string) api.Menu {
 
 // Menu finds a menu by a prefix of its version. Empty means the one in force.
 func (l *Ledger) Menu(prefix string) (api.Menu, error) {
+	l.restOnAnnouncements(false)
 	if prefix == "" && l.head.Menu == "" {
+		l.restOnCheck()
 		return api.Menu{}, api.ErrNotFound.With("no menu is in force yet")
 	}
 	if prefix == "" {
@@ -49,6 +53,7 @@ func (l *Ledger) Menu(prefix string) (api.Menu, error) {
 	}
 	switch len(found) {
 	case 0:
+		l.restOnCheck()
 		return api.Menu{}, api.ErrNotFound.With("no stored menu has version %q", prefix)
 	case 1:
 		return l.menu(found[0]), nil
@@ -58,6 +63,7 @@ func (l *Ledger) Menu(prefix string) (api.Menu, error) {
 
 // Menus lists the stored menus, oldest first, without their text.
 func (l *Ledger) Menus() []api.Menu {
+	l.restOnAnnouncements(false)
 	list := slices.Clone(l.menus)
 	for i := range list {
 		list[i].Text, list[i].InForce = nil, list[i].Version == l.head.Menu
@@ -117,6 +123,9 @@ func (l *Ledger) HoldStageTwo(who string, held bool, now time.Time) {
 func (l *Ledger) Scrub(who string, now time.Time) uint64 {
 	l.now = now
 	l.head.Scrub++
+	if l.beginSweep(); l.mirror.current() {
+		l.mirror.sender.Renew()
+	}
 	l.saveHead()
 	l.record(who, "scrub", fmt.Sprintf("number %d", l.head.Scrub))
 	return l.head.Scrub
@@ -130,6 +139,7 @@ func (l *Ledger) append(change api.Change) {
 	change.Seq, change.Time, change.Run = uint64(len(l.history))+1, l.now.UTC(), uint32(len(l.runs))
 	l.history = append(l.history, change)
 	l.dirty[numberedKey(changePrefix, change.Seq)] = change
+	l.restOn(l.nextCommit(), false)
 }
 
 // History returns a page of the changes whose Seq is above after.

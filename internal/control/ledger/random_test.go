@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -32,7 +33,7 @@ func TestRandomFaults(t *testing.T) {
 // new leaders, while the stores of one rack fail in every way.
 func randomFill(t *testing.T, seed uint64) map[string][]byte {
 	r, random := newRig(t, 2), rand.New(rand.NewPCG(seed, 0))
-	r.config.VolumeBlocks, r.config.PageArchives, r.pageSegments = int(seed%3), int(seed%4), int(seed%5)
+	r.config.VolumeBlocks, r.pageSegments = int(seed%3), int(seed%5)
 	r.elect()
 	pair := func() (int, int) { a := random.IntN(6); return a, (a + 1 + random.IntN(2)) % 6 }
 	var parked uint64
@@ -93,8 +94,12 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 // been claimed can be read.
 func (r *rig) wantEachIDOnce() {
 	r.Helper()
-	for _, b := range r.blocks(1) {
-		if b.Archive != nil {
+	for number := range r.runs[0].count() {
+		b, err := r.describe(r.runs[0], number, true) // whether or not it may be told yet
+		if errors.Is(err, ErrFetching) {
+			continue
+		}
+		if r.must(err); b.Archive != nil {
 			b.Sources = []api.Source{*b.Archive}
 		}
 		var seen ids.Set

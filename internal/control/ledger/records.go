@@ -2,17 +2,17 @@ package ledger
 
 // The stored form is a set of keys and values:
 //
-//	head                  the ledger's name, term, menu, level, hold and scrub, and the readouts' plan
+//	head                  the ledger's name, term, menu, masks, hold and scrub
+//	mirror, lineage       its last commit, what of it is not safe, and its leaders so far
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
 //	run/RUN               a run
 //	claimed/RUN/N         some of the IDs that have been won in it
+//	reach/RUN/N           where the claims end in a block whose range is not known
 //	block/RUN/N           a block whose range is known, until it is filed
+//	volume/RUN/N          the sums of filed blocks from the Nth on, and their manifest
 //	segment/ID            an accepted segment, until it is deleted or filed
-//	filed/RUN             the sums of a run's filed blocks
-//	catalog/N             the summary of a page of filed archives
-//	~blocks/RUN/N         a volume of filed blocks; cold
-//	~catalog/N            a page's entries; cold
+//	replacing             there only while a recovery replaces the others
 //
 // Numbers in keys are 16 hex digits, so that keys sort. Each value is
 //
@@ -21,8 +21,8 @@ package ledger
 //	+-----+-----+---------+---------------+----------------------------------+
 //	   1     1       1           n                 4, little endian
 //
-// A record is JSON, except for those that segrecord.go, volumerecord.go and
-// catalogrecord.go describe. Version 1 is version 2 with nothing filed.
+// A record is JSON, except for a segment's (segrecord.go). Those of versions 1 and 2
+// are read as they are, but for the ones that upgrade.go converts.
 
 import (
 	"bytes"
@@ -39,7 +39,7 @@ import (
 
 const (
 	magic         = "KL"
-	formatVersion = 2
+	formatVersion = 3
 
 	headKey       = "head"
 	memberPrefix  = "node/"
@@ -49,10 +49,14 @@ const (
 	claimedPrefix = "claimed/"
 	blockPrefix   = "block/"
 	segmentPrefix = "segment/"
-	filedPrefix   = "filed/"
-	catalogPrefix = "catalog/"
-	volumePrefix  = ColdPrefix + "blocks/"
-	entriesPrefix = ColdPrefix + "catalog/"
+	reachPrefix   = "reach/"
+	volumePrefix  = "volume/"
+	mirrorKey     = "mirror"
+	lineageKey    = "lineage"
+	replacingKey  = "replacing"
+
+	// ColdPrefix begins the keys that are not the ledger's, which sort after all of those.
+	ColdPrefix = "~"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -79,13 +83,14 @@ func (l *Ledger) saveSegment(s *seg) {
 }
 
 // Pending is about the number of keys that Changes would return.
-func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) + len(l.catalog.open) }
+func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) }
 
 // Changes returns what has changed since it was last called. It must be stored
 // atomically, before the next call. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	l.saveClaims()
-	l.closePages()
+	l.recordDeletions()
+	l.numberCommit()
 	puts = make(map[string][]byte, len(l.dirty))
 	for key, record := range l.dirty {
 		switch record := record.(type) {
@@ -93,14 +98,12 @@ func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 			deletes = append(deletes, key)
 		case *seg:
 			puts[key] = seal(key, record.appendRecord(nil))
-		case []byte:
-			puts[key] = seal(key, record)
 		default:
 			puts[key] = seal(key, mustJSON(record))
 		}
 	}
-	l.cold.commit(puts)
 	slices.Sort(deletes)
+	l.mirror.commit(puts, deletes)
 	l.dirty = map[string]any{}
 	return puts, deletes
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -31,7 +32,6 @@ func everyKindOfRecord(t testing.TB) *rig {
 	r.park(span(140, 200), 3, 4)
 	r.pass(time.Second)
 	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Strikes: []api.EventRef{{Run: 1, ID: 160}}}, r.clock)
-	r.makeVolume(r.runs[0], 1) // it would wait for more blocks
 	r.flush()
 	return r
 }
@@ -56,17 +56,50 @@ func withSample(t *testing.T, version int) *rig {
 	r.Ledger, r.stored = nil, nil
 	r.must(json.Unmarshal(text, &r.stored))
 	r.elect()
+	r.matchDisks()
+	r.pass(time.Second)
 	return r
 }
 
-func TestVersion1IsFiledAndReadsTheSame(t *testing.T) {
-	r := withSample(t, 1)
+// matchDisks gives the stores the files of a ledger that was stored earlier, and nothing of its mirror.
+func (r *rig) matchDisks() {
+	byKind := map[segment.Kind]*file{}
+	for _, d := range r.disks {
+		for id, f := range d.files {
+			byKind[id.Kind] = f
+		}
+		d.wipe()
+	}
+	for v := range r.volumes() {
+		for index := range v.Holdings {
+			m, err := decodeManifest(byKind[segment.Manifest].text)
+			r.must(err)
+			m.Blocks[0].Archive.Name = v.Names.First
+			byKind[segment.Manifest].text = m.encode()
+			r.disks[index].files[*m.Blocks[0].Archive] = byKind[segment.Archive]
+		}
+	}
+	for _, s := range r.segments {
+		for _, c := range s.copies {
+			r.disks[c.store.Node.Index].files[s.id] = &file{parts: byKind[s.id.Kind].parts, text: byKind[s.id.Kind].text}
+		}
+	}
+}
+
+func TestEveryVersionIsFiledAndRecovered(t *testing.T) {
+	for version := 1; version <= formatVersion; version++ {
+		t.Run(goldenFile(version), func(t *testing.T) { fileAndRecover(t, withSample(t, version)) })
+	}
+}
+
+func fileAndRecover(t *testing.T, r *rig) {
 	first := r.blocks(1)[0]
 	commit, _ := r.perform(r.Lease("farm-7", r.clock), 0, 1)
 	r.must(r.Commit(commit, r.clock))
 	r.drain(0, 1)
 	blocks, runs := r.blocks(1), r.Runs()
-	r.elect()
+	r.restore(nil)
+	r.recover()
 	r.wantAllFiled()
 	if !reflect.DeepEqual(blocks[0], first) || !reflect.DeepEqual(r.blocks(1), blocks) || !reflect.DeepEqual(r.Runs(), runs) {
 		t.Errorf("block 0 was %+v, and the blocks are %+v", first, r.blocks(1))
@@ -104,17 +137,6 @@ func TestANewLeaderSeesWhatTheOldOneDid(t *testing.T) {
 	}
 }
 
-// openAndList reads every record, the cold ones too.
-func (r *rig) openAndList(stored map[string][]byte) (*Ledger, error) {
-	config := r.config
-	config.Read = func(key string) ([]byte, error) { return stored[key], nil }
-	l, err := Open(config, stored, r.clock)
-	if err == nil {
-		_, err = l.Blocks(api.BlockQuery{Run: 1})
-	}
-	return l, err
-}
-
 func TestABadRecordIsRefusedByName(t *testing.T) {
 	r := everyKindOfRecord(t)
 	for key := range r.stored {
@@ -122,7 +144,7 @@ func TestABadRecordIsRefusedByName(t *testing.T) {
 			stored := maps.Clone(r.stored)
 			stored[key] = slices.Clone(stored[key])
 			stored[key][at]++
-			if _, err := r.openAndList(stored); err == nil || !strings.Contains(err.Error(), key) || !strings.Contains(err.Error(), cause) {
+			if _, err := Open(r.config, stored, r.clock); err == nil || !strings.Contains(err.Error(), key) || !strings.Contains(err.Error(), cause) {
 				t.Errorf("byte %d of %s gave %v, want %q", at, key, err, cause)
 			}
 		}
@@ -138,7 +160,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key string, record []byte) {
 		stored := maps.Clone(r.stored)
 		stored[key] = seal(key, record)
-		if l, _ := r.openAndList(stored); l != nil {
+		if l, _ := Open(r.config, stored, r.clock); l != nil {
 			l.Tick(r.clock)
 			l.Status(r.clock)
 			l.Lease("farm-1", r.clock)

@@ -56,6 +56,20 @@ func newRepairs() repairs {
 // lasting reports whether a copy counts towards the two that must be kept.
 func (c replica) lasting() bool { return c.usable() && c.store.takesWrites() }
 
+// wanted is how many copies are kept: two, but of a manifest one in every rack that has one.
+func (s *seg) wanted() int {
+	if s.id.Kind != segment.Manifest {
+		return 2
+	}
+	racks := map[int]bool{}
+	for _, c := range s.copies {
+		if c.lasting() {
+			racks[c.store.Node.Rack] = true
+		}
+	}
+	return max(len(racks), 2)
+}
+
 func (s *seg) assess() danger {
 	switch {
 	case s.Gone:
@@ -63,7 +77,7 @@ func (s *seg) assess() danger {
 	case !slices.ContainsFunc(s.copies, replica.usable):
 		return unreachable
 	case s.onTwoRacks(replica.lasting):
-		if len(s.copies) > 2 && s.offer == nil {
+		if s.offer == nil && len(s.copies) > s.wanted() {
 			return surplus
 		}
 		return safe
@@ -86,9 +100,9 @@ func (s *seg) mending() int {
 func (l *Ledger) setDanger(s *seg, to danger) {
 	l.repairs.count[s.danger]--
 	l.repairs.count[to]++
-	l.catalog.mending -= s.mending()
+	l.filing.mending -= s.mending()
 	s.danger = to
-	l.catalog.mending += s.mending()
+	l.filing.mending += s.mending()
 	if to == safe {
 		s.queuedAs = safe
 	}
@@ -96,13 +110,7 @@ func (l *Ledger) setDanger(s *seg, to danger) {
 
 // review looks at a segment's copies, and queues it if it needs anything.
 func (l *Ledger) review(s *seg) {
-	if s.Gone && s.id.Kind == segment.Archive && slices.ContainsFunc(s.copies, replica.usable) {
-		s.Gone = false // a store that was written off has come back
-		delete(l.gone, s)
-		l.saveSegment(s)
-	}
 	l.setDanger(s, s.assess())
-	l.catalog.noteSafe(s)
 	if s.danger != s.queuedAs && s.copier == nil {
 		s.queuedAs = s.danger
 		l.repairs.due.add(repairEntry{s, s.danger})
@@ -113,8 +121,8 @@ func (l *Ledger) reviewAll(st *store) {
 	for s := range st.held {
 		l.review(s)
 	}
-	for _, p := range l.catalog.pages {
-		l.catalog.reviewShare(p, st)
+	for v := range l.volumes() {
+		l.filing.reviewHolding(v, st)
 	}
 }
 
@@ -212,16 +220,17 @@ func (s *seg) prefers(a, b *store) bool {
 	return cmp.Or(cmp.Compare(len(a.copying), len(b.copying)), cmp.Compare(a.room.UsedBytes, b.room.UsedBytes)) < 0
 }
 
-// trim deletes all copies but two, in different racks, which their stores have
+// trim deletes all copies but those wanted, in different racks, which their stores have
 // confirmed to this leader since they last started.
 func (l *Ledger) trim(s *seg) {
 	var keep []*store
 	for _, c := range s.copies {
-		if c.lasting() && c.store.inventoried && len(keep) < 2 && (keep == nil || keep[0].Node.Rack != c.store.Node.Rack) {
+		sameRack := func(st *store) bool { return st.Node.Rack == c.store.Node.Rack }
+		if c.lasting() && c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
 			keep = append(keep, c.store)
 		}
 	}
-	if len(keep) < 2 {
+	if len(keep) < s.wanted() {
 		l.postpone(s, l.now.Add(repairPause))
 		return
 	}
@@ -232,7 +241,8 @@ func (l *Ledger) trim(s *seg) {
 		// A silent store's copy is only forgotten. By the time that it returns, and
 		// lists it in an inventory, it may be needed again.
 		if c.store.live {
-			c.store.orderDelete(s.id)
+			c.store.orderDelete(s.id, 0) // the other copies are the proof, and no commit
+			l.deletions.note("surplus copies", s.id, c.store)
 		}
 		l.forgetCopy(s, c.store)
 	}

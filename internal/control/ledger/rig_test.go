@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -26,23 +29,31 @@ type rig struct {
 	clock        time.Time
 	disks        []*disk
 	names        uint64
-	reads        int // of cold records
-	pageSegments int // in a page of an inventory; 0 for all
+	reads        int     // of manifests
+	deadTime     bool    // archives count their verdicts as that
+	parked       ids.Set // of run 1
+	endsAt       uint64  // the blocks after which the readouts end run 1, once all their IDs are parked
+	pageSegments int     // in a page of an inventory; 0 for all
 }
 
 // disk is a model store.
 type disk struct {
 	node      site.Node
 	files     map[segment.ID]*file
+	mirror    *mirrortest.Memory
+	replica   *mirror.Replica
 	next      api.StoreSync
 	inventory uint64
 	unlisted  []segment.ID // of that inventory
 	silent    bool
+	unsealed  bool // it has an open file, and so finishes no round
 	failing   bool // its disk takes no copy
 }
 
 type file struct {
 	parts              []api.Part
+	text               []byte // of a manifest
+	described          bool
 	unsettled, damaged bool
 	rotten             bool // damaged, and the store does not know yet
 }
@@ -50,7 +61,7 @@ type file struct {
 // newRig has six stores, store n in rack n mod 3, and a run under way. It files all it can.
 func newRig(t testing.TB, farms int) *rig {
 	r := &rig{TB: t, stored: map[string][]byte{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
-	r.config = Config{NewID: "test", Read: r.read, VolumeBlocks: 1, PageArchives: 1}
+	r.config = Config{NewID: "test", VolumeBlocks: 1}
 	for role, count := range map[site.Role]int{site.Readout: 2, site.Farm: farms, site.Store: 6} {
 		for i := range count {
 			r.config.Nodes = append(r.config.Nodes, site.Node{Role: role, Index: i, Host: "h", Rack: i % 3})
@@ -61,18 +72,19 @@ func newRig(t testing.TB, farms int) *rig {
 	}
 	r.elect()
 	r.PutMenu("op", api.Menu{Version: "v1", Name: "first", Text: []byte("name: first"), Streams: []string{"charm", "muons"}, Levels: 12}, r.clock)
+	r.pass(time.Second)
 	r.start("one")
 	r.pass(time.Second)
 	return r
 }
 
 func (r *rig) read(key string) ([]byte, error) {
-	r.reads++
 	return r.stored[key], nil
 }
 
 func (r *rig) addDisk(node site.Node) {
-	r.disks = append(r.disks, &disk{node: node, files: map[segment.ID]*file{}, next: api.StoreSync{Room: api.Room{BufferBytes: 1000}}})
+	d := &disk{node: node, files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: api.StoreSync{Room: api.Room{BufferBytes: 1000}}}
+	d.replica, r.disks = d.mirror.Open(), append(r.disks, d)
 }
 
 func (r *rig) must(err error) {
@@ -91,10 +103,7 @@ func (r *rig) start(token string) api.Run {
 
 func (r *rig) flush() {
 	puts, deletes := r.Changes()
-	maps.Copy(r.stored, puts)
-	for _, key := range deletes {
-		delete(r.stored, key)
-	}
+	Batch{puts, deletes}.Apply(r.stored)
 }
 
 // elect replaces the ledger with one built from what was stored.
@@ -103,15 +112,30 @@ func (r *rig) elect() {
 	if r.Ledger != nil {
 		r.flush()
 	}
-	var err error
+	batches, err := Upgrade(r.stored, r.read)
+	r.must(err)
+	for _, batch := range batches {
+		batch.Apply(r.stored)
+	}
 	r.Ledger, err = Open(r.config, r.stored, r.clock)
 	r.must(err)
+}
+
+// Lease first gives a new leader the time that it needs to mirror its term.
+func (r *rig) Lease(node string, _ time.Time) *api.Task {
+	for i := 0; i < 5 && !r.mirror.established(); i++ {
+		r.pass(TickPeriod)
+	}
+	return r.Ledger.Lease(node, r.clock)
 }
 
 // pass lets time go by, with the stores calling.
 func (r *rig) pass(d time.Duration) {
 	for end := r.clock.Add(d); r.clock.Before(end); {
 		r.clock = r.clock.Add(TickPeriod)
+		if r.endsAt > 0 && r.parked.Covers(ids.Range{End: r.endsAt * blockIDs}) {
+			r.end(r.endsAt)
+		}
 		r.Tick(r.clock)
 		r.flush()
 		for _, d := range r.disks {
@@ -122,6 +146,10 @@ func (r *rig) pass(d time.Duration) {
 	}
 }
 
+func (d *disk) count(kinds ...segment.Kind) int {
+	return len(slices.DeleteFunc(d.sorted(), func(id segment.ID) bool { return !slices.Contains(kinds, id.Kind) }))
+}
+
 func (d *disk) sorted() []segment.ID {
 	return slices.SortedFunc(maps.Keys(d.files), segment.ID.Compare)
 }
@@ -130,20 +158,27 @@ func (d *disk) sorted() []segment.ID {
 func (r *rig) call(d *disk) api.StoreOrders {
 	d.next.Seq++
 	sync := d.next
-	sync.Node = d.node
+	sync.Node, sync.Mirror = d.node, d.replica.Report()
 	for _, id := range d.sorted() {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
 		} else if f.unsettled {
-			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Parts: f.parts})
+			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Described: f.described})
+			if id.Kind == segment.Buffer || f.described {
+				sync.Offers[len(sync.Offers)-1].Parts = f.parts
+			}
 		}
 	}
 	orders, err := r.StoreSync(sync, r.clock)
 	r.must(err)
+	r.flush()
 	return orders
 }
 
 func (r *rig) obey(d *disk, orders api.StoreOrders) {
+	if r.must(d.replica.Apply(orders.Mirror)); orders.Held {
+		return
+	}
 	sent := d.next.Inventory
 	if sent != nil {
 		for _, id := range sent.Segments {
@@ -157,6 +192,7 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 	for _, id := range orders.Delete {
 		delete(d.files, id)
 	}
+	r.obeyRarely(d, orders)
 	for _, order := range orders.Copy {
 		r.copyTo(d, order)
 	}
@@ -165,13 +201,35 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 		r.nextPage(d, 0)
 	} else if sent != nil && !sent.Last {
 		r.nextPage(d, sent.Page+1)
-	} else if orders.Round != 0 {
+	} else if orders.Round != 0 && !d.unsealed {
 		d.next.Offered = orders.Round
 	}
 	if orders.Scrub != 0 {
 		d.next.Scrubbed = orders.Scrub
 		for _, f := range d.files {
 			f.damaged = f.rotten
+		}
+	}
+}
+
+func (r *rig) obeyRarely(d *disk, orders api.StoreOrders) {
+	d.next.Refusing, d.next.Manifests = orders.Retired, nil
+	for _, id := range orders.Describe {
+		if f := d.files[id]; f == nil {
+			d.next.Deleted = append(slices.Clip(d.next.Deleted), id)
+		} else {
+			f.unsettled, f.described = true, true
+		}
+	}
+	if m := orders.WriteManifest; m != nil && !d.failing {
+		d.files[segment.ID{Kind: segment.Manifest, Name: m.Name, Bytes: 1}] = &file{text: m.Text, unsettled: true}
+	}
+	for _, id := range orders.ReadManifests {
+		if f := d.files[id]; f != nil && f.rotten {
+			f.damaged = true
+		} else if f != nil {
+			d.next.Manifests = append(d.next.Manifests, api.Manifest{Name: id.Name, Text: f.text})
+			r.reads++
 		}
 	}
 }
@@ -197,7 +255,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 		case f.rotten:
 			f.damaged = true
 		default:
-			d.files[order.Segment] = &file{parts: f.parts, unsettled: true}
+			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true}
 			return
 		}
 	}
@@ -207,7 +265,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 // restart starts a store's process again, which remembers nothing but its files.
 func (d *disk) restart() {
 	d.next = api.StoreSync{Boot: d.next.Boot + 1, Ledger: d.next.Ledger, Room: d.next.Room}
-	d.inventory, d.silent = 0, false
+	d.inventory, d.silent, d.replica = 0, false, d.mirror.Open()
 	for _, f := range d.files {
 		f.unsettled, f.damaged = false, false
 	}
@@ -215,6 +273,7 @@ func (d *disk) restart() {
 
 func (d *disk) wipe() {
 	clear(d.files)
+	d.mirror, d.next.Ledger = &mirrortest.Memory{}, ""
 	d.restart()
 }
 
@@ -239,6 +298,11 @@ func (r *rig) park(parts []api.Part, stores ...int) segment.ID {
 	r.names++
 	id := segment.ID{Kind: segment.Buffer, Name: r.names, Bytes: 1}
 	r.write(id, parts, stores...)
+	for _, p := range parts {
+		if p.Run == 1 {
+			r.parked.AddSet(p.IDs)
+		}
+	}
 	return id
 }
 
@@ -250,10 +314,21 @@ func (r *rig) write(id segment.ID, parts []api.Part, stores ...int) (names []str
 	return names
 }
 
-// cut reports the first blocks of run 1.
+// end has the readouts end run 1 now.
+func (r *rig) end(blocks uint64) {
+	r.Helper()
+	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: blocks}, r.clock)
+	r.must(err)
+	r.endsAt = 0
+}
+
+// cut reports the first blocks of run 1, and perhaps that they are all.
 func (r *rig) cut(blocks uint64, ended bool) {
 	r.Helper()
-	report := api.BlockReport{Run: 1, Ended: ended, Total: blocks}
+	if ended {
+		r.endsAt = blocks
+	}
+	report := api.BlockReport{Run: 1, Total: blocks}
 	for b := range blocks {
 		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * blockIDs, End: (b + 1) * blockIDs, Menu: "v1"})
 	}
@@ -294,6 +369,9 @@ func (r *rig) perform(task *api.Task, stores ...int) (commit api.Commit, ok bool
 				commit.Counts.Rejected += p.IDs.Within(task.Cut.Range()).Len() // a double would show here
 			}
 		}
+		if r.deadTime {
+			commit.Counts = parcel.Counts{DeadTime: all.Len()}
+		}
 		commit.Parts = []api.Part{{Run: task.Run, Block: task.Block, IDs: all}}
 	}
 	commit.Stores = r.write(commit.Segment, commit.Parts, stores...)
@@ -315,11 +393,26 @@ func (r *rig) drain(a, b int) {
 	}
 }
 
-func (r *rig) blocks(run uint32) []api.Block {
+// page asks for blocks, and lets time pass if their manifest must be fetched.
+func (r *rig) page(query api.BlockQuery) (api.BlockPage, error) {
+	for range 50 {
+		if page, err := r.Blocks(query); !errors.Is(err, ErrFetching) {
+			return page, err
+		}
+		r.pass(TickPeriod)
+	}
+	return r.Blocks(query)
+}
+
+func (r *rig) blocks(run uint32) (blocks []api.Block) {
 	r.Helper()
-	page, err := r.Blocks(api.BlockQuery{Run: run, Sources: true})
-	r.must(err)
-	return page.Blocks
+	for {
+		page, err := r.page(api.BlockQuery{Run: run, From: uint64(len(blocks)), Sources: true})
+		r.must(err)
+		if blocks = append(blocks, page.Blocks...); uint64(len(blocks)) == page.Total {
+			return blocks
+		}
+	}
 }
 
 func (r *rig) wantStates(want ...api.BlockState) {
@@ -376,7 +469,7 @@ func (r *rig) wantOnlyArchives() {
 	r.Helper()
 	files := 0
 	for _, d := range r.disks {
-		files += len(d.files)
+		files += d.count(segment.Buffer, segment.Result, segment.Archive)
 	}
 	for _, run := range r.Runs() {
 		for _, b := range r.blocks(run.Number) {
@@ -390,7 +483,8 @@ func (r *rig) wantOnlyArchives() {
 			}
 		}
 	}
+	r.pass(2 * time.Second) // a new leader first has the stores offer all
 	if storage := r.Status(r.clock).Storage; files != 0 || !storage.Sound(0) {
-		r.Fatalf("%d files are left over; storage is %+v", files, storage)
+		r.Fatalf("%d files are left over, in %v; storage is %+v", files, r.files(), storage)
 	}
 }

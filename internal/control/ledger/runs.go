@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -18,11 +19,20 @@ type run struct {
 	// parcel can turn up at any time, and is one range once the run has drained.
 	claimed ids.Set
 	log     claimLog
-	filed   filed
-	blocks  []*block         // those whose range is known, after the filed ones
-	open    map[uint64]*work // by block, whether its range is known or not
+	// Each block whose range is known is either in a volume or in blocks.
+	volumes []*volume // in order
+	blocks  map[uint64]*block
+	reach   map[uint64]uint64 // for the others: where their claimed IDs end
+	open    map[uint64]*work  // by block, whether its range is known or not
 
-	// These follow from filed and blocks.
+	// asked is when the stores were asked for all that they hold, so that the run or a
+	// block could end, and heard means that they have given it.
+	asked uint64
+	heard bool
+
+	// These follow from volumes and blocks.
+	cuts              uint64
+	ids               ids.Range
 	firstOpen         uint64
 	complete, damaged uint64
 	closedSum
@@ -34,10 +44,11 @@ type runRecord struct {
 	StartedBy string       `json:"started_by"`
 	Absent    []int        `json:"absent,omitempty"`
 	Schedule  api.Schedule `json:"schedule,omitzero"`
+	ending
 }
 
 func (l *Ledger) addRun(record runRecord) *run {
-	r := &run{runRecord: record, open: map[uint64]*work{}}
+	r := &run{runRecord: record, blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{}}
 	l.runs = append(l.runs, r)
 	return r
 }
@@ -53,10 +64,11 @@ func (l *Ledger) run(number uint32) *run {
 func (l *Ledger) newest() *run { return l.run(uint32(len(l.runs))) }
 
 func (l *Ledger) findRun(number uint32) (*run, error) {
+	l.restOnAnnouncements(int(number) > len(l.announcedRuns()))
 	if r := l.run(number); r != nil {
 		return r, nil
 	}
-	if len(l.runs) == 0 {
+	if l.restOnCheck(); len(l.runs) == 0 {
 		return nil, api.ErrNotFound.With("there has been no run yet")
 	}
 	return nil, api.ErrNotFound.With("there is no run %d; the newest is %d", number, len(l.runs))
@@ -67,6 +79,7 @@ func (l *Ledger) findRun(number uint32) (*run, error) {
 // request from getting the run that it started.
 func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now time.Time) (api.Run, error) {
 	l.now = now
+	defer l.restOnAnnouncements(true)
 	for _, r := range l.runs {
 		if r.Token == request.Token && r.Token != "" {
 			return r.Run, nil
@@ -81,6 +94,9 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 	if notReady != nil {
 		return api.Run{}, notReady
 	}
+	if l.mirror.stalled(now) || l.mirror.Stale != "" {
+		return api.Run{}, errUnmirrored
+	}
 	menu, err := l.SwitchMenu(who, request.Menu, now)
 	if err != nil {
 		return api.Run{}, err
@@ -89,6 +105,7 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 	started.Number, started.Menu, started.Level = uint32(len(l.runs))+1, menu.Version, l.head.Level
 	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: started, Schedule: l.firstSchedule()})
 	l.noteAbsent(r)
+	l.announce(uint64(r.Number))
 	l.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
 	l.reviseOrders()
 	return r.Run, nil
@@ -127,10 +144,33 @@ func (l *Ledger) StopRun(who string, number uint32, now time.Time) (api.Run, err
 }
 
 // count is the number of blocks whose range is known.
-func (r *run) count() uint64 { return r.filed.end().Block + uint64(len(r.blocks)) }
+func (r *run) count() uint64 { return r.cuts }
 
-// block returns one of those that is not filed.
-func (r *run) block(number uint64) *block { return r.blocks[number-r.filed.end().Block] }
+// include takes note of blocks whose range has become known.
+func (r *run) include(blocks, span ids.Range) {
+	if blocks.First == 0 {
+		r.ids.First = span.First
+	}
+	if blocks.End > r.cuts {
+		r.cuts, r.ids.End = blocks.End, span.End
+	}
+}
+
+func (r *run) findVolume(number uint64) (at int, found bool) {
+	at = sort.Search(len(r.volumes), func(i int) bool { return r.volumes[i].Blocks.End > number })
+	return at, at < len(r.volumes) && r.volumes[at].Blocks.Has(number)
+}
+
+// volumeOf returns the volume that a block is filed in, or nil.
+func (r *run) volumeOf(number uint64) *volume {
+	if at, found := r.findVolume(number); found {
+		return r.volumes[at]
+	}
+	return nil
+}
+
+// block returns one that is not filed.
+func (r *run) block(number uint64) *block { return r.blocks[number] }
 
 func (l *Ledger) hasBlock(k blockKey) bool {
 	r := l.run(k.run())
@@ -139,35 +179,33 @@ func (l *Ledger) hasBlock(k blockKey) bool {
 
 // closedWhole reports whether every ID of a closed block got a decision.
 func (r *run) closedWhole(number uint64) bool {
-	if number < r.filed.end().Block {
-		return !r.filed.Damaged.Has(number)
+	if v := r.volumeOf(number); v != nil {
+		return !v.Damaged.Has(number)
 	}
-	return r.block(number).whole()
+	return r.blocks[number] != nil && r.blocks[number].whole()
 }
 
-func (r *run) drained() bool { return r.Ended && r.firstOpen == r.count() }
+func (r *run) drained() bool { return r.final() && r.firstOpen == r.count() }
 
 // span is the IDs of the blocks whose range is known.
-func (r *run) span() ids.Range {
-	span := ids.Range{First: r.filed.FirstID, End: r.filed.end().ID}
-	if len(r.blocks) > 0 {
-		span.End = r.blocks[len(r.blocks)-1].End
-		if len(r.filed.Volumes) == 0 {
-			span.First = r.blocks[0].First
-		}
-	}
-	return span
-}
+func (r *run) span() ids.Range { return r.ids }
 
 // allClaimed reports whether no segment can win anything, whatever it holds.
 func (l *Ledger) allClaimed() bool {
-	return !slices.ContainsFunc(l.runs, func(r *run) bool { return !r.Ended || !r.claimed.Covers(r.span()) })
+	return !slices.ContainsFunc(l.runs, func(r *run) bool { return !r.final() || !r.claimed.Covers(r.span()) })
 }
 
 // Runs lists every run, oldest first.
 func (l *Ledger) Runs() []api.RunInfo {
-	list := make([]api.RunInfo, len(l.runs))
-	for i, r := range l.runs {
+	l.restOnCheck()
+	runs := l.runs
+	if l.restOnAnnouncements(false); l.mirror.stalled(l.now) {
+		runs = l.announcedRuns()
+	}
+	list := make([]api.RunInfo, len(runs))
+	for i, r := range runs {
+		seq, _ := l.mirror.unsafe(r.Number)
+		l.restOn(seq, false)
 		list[i] = l.info(r)
 	}
 	return list
@@ -179,10 +217,10 @@ func (l *Ledger) info(r *run) api.RunInfo {
 		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
 		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
 	}
-	info.Totals = api.Totals{}
+	info.Ended, info.Totals = r.final(), api.Totals{}
 	info.Totals.Merge(r.Totals) // a copy, maps included
 	for s := range l.gone {
-		if s.id.Kind == segment.Archive && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
+		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
 			info.Complete--
 			info.Damaged++
 		}

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"errors"
 	"flag"
 	"runtime"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -38,8 +40,8 @@ func (r *rig) offerProduction(n uint64) {
 	offers := []api.Offer{{Segment: segment.ID{Name: n, Bytes: 1}, Parts: []api.Part{p}}}
 	for _, d := range []*disk{r.disks[n%6], r.disks[(n+1)%6]} {
 		d.next.Seq++
-		orders, err := r.StoreSync(api.StoreSync{Node: d.node, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted}, r.clock)
-		r.must(err)
+		orders, err := r.StoreSync(api.StoreSync{Node: d.node, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted, Mirror: d.replica.Report()}, r.clock)
+		r.must(errors.Join(err, d.replica.Apply(orders.Mirror)))
 		d.next.Deleted = orders.Delete
 	}
 	if n%segmentsPerBlock == 0 {
@@ -69,8 +71,9 @@ func (r *rig) commitProduction() api.TaskKind {
 
 func withBacklog(b *testing.B) *rig {
 	r := newRig(b, 1)
-	r.config.VolumeBlocks, r.config.PageArchives = 0, 0
+	r.config.VolumeBlocks = 0
 	r.elect()
+	r.pass(time.Second)
 	for n := range uint64(*backlog) {
 		r.offerProduction(n)
 	}

@@ -19,7 +19,6 @@ type seg struct {
 
 	danger   danger
 	queuedAs danger // its entry in the repair queue, if any
-	toFile   bool   // it is in the catalog's queue
 	copier   *store // that is making a copy now
 	refuser  *store // that last failed to
 }
@@ -30,7 +29,7 @@ type segRecord struct {
 	Order  uint64 // serial of its arrival; older ones are served first
 	Blocks []blockKey
 	WonSum uint64    // buffer: fingerprint of the IDs that it won
-	IDs    []ids.Set // result: its IDs in each of Blocks
+	IDs    []ids.Set // result, or archive of a reopened block: its IDs in each of Blocks
 	segMishaps
 }
 
@@ -144,9 +143,17 @@ func (l *Ledger) admit(s *seg) {
 		l.unjudged++
 		l.tasks.judges.add(&task{seg: s})
 	}
+	if s.id.Kind == segment.Buffer || len(s.IDs) > 0 {
+		l.joinWork(s)
+	}
+	l.review(s)
+}
+
+// joinWork makes a segment a source of its open blocks.
+func (l *Ledger) joinWork(s *seg) {
 	for i, k := range s.Blocks {
 		r := l.run(k.run())
-		if s.id.Kind == segment.Archive || !r.takes(k.block()) {
+		if !r.takes(k.block()) {
 			continue
 		}
 		w := r.work(k.block())
@@ -155,11 +162,10 @@ func (l *Ledger) admit(s *seg) {
 			at, _ = slices.BinarySearchFunc(w.segments, s, byOrder)
 		}
 		w.segments = slices.Insert(w.segments, at, s)
-		if s.id.Kind == segment.Result && !s.Gone {
+		if len(s.IDs) > 0 && !s.Gone {
 			w.covered.AddSet(s.IDs[i])
 		}
 	}
-	l.review(s)
 }
 
 func byOrder(a, b *seg) int { return cmp.Compare(a.Order, b.Order) }
@@ -177,8 +183,15 @@ func (l *Ledger) eachWork(s *seg, fn func(r *run, w *work, i int)) {
 // discard forgets a segment, and has its copies deleted.
 func (l *Ledger) discard(s *seg) {
 	for _, c := range s.copies {
+		l.deleteCopy(c.store, s.id)
+	}
+	l.forget(s)
+}
+
+// forget takes a segment out of the ledger, and leaves its copies alone.
+func (l *Ledger) forget(s *seg) {
+	for _, c := range s.copies {
 		delete(c.store.held, s)
-		c.store.orderDelete(s.id)
 	}
 	s.copies = nil
 	s.cancelCopy()
@@ -189,7 +202,7 @@ func (l *Ledger) discard(s *seg) {
 		return
 	}
 	l.dirty[segmentKey(s.id)] = nil
-	if s.id.Kind == segment.Buffer {
+	if delete(l.gone, s); s.id.Kind == segment.Buffer && !s.Gone {
 		l.unjudged--
 	}
 	l.eachWork(s, func(_ *run, w *work, _ int) {
@@ -211,7 +224,7 @@ func (l *Ledger) writeOff(s *seg) {
 	}
 	l.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, s.Blocks[0].run(), s.Blocks[0].block()))
 	l.eachWork(s, func(r *run, w *work, i int) {
-		if s.id.Kind == segment.Result {
+		if len(s.IDs) > 0 {
 			w.covered = w.covered.Minus(s.IDs[i])
 		}
 		l.considerArchive(r, s.Blocks[i].block())

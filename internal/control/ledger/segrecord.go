@@ -29,35 +29,43 @@ func (c storedCopy) index() int    { return int(c >> 1) }
 func (c storedCopy) damaged() bool { return c&1 == 1 }
 
 func (s *seg) appendRecord(dst []byte) []byte {
-	number := func(n uint64) { dst = binary.AppendUvarint(dst, n) }
-	number(s.Order)
-	number(s.WonSum)
-	number(uint64(len(s.copies)))
+	copies := make([]storedCopy, 0, 4)
 	for _, c := range s.copies {
-		stored := uint64(c.store.Node.Index) << 1
+		stored := storedCopy(c.store.Node.Index) << 1
 		if c.damaged {
 			stored++
 		}
-		number(stored)
+		copies = append(copies, stored)
 	}
-	number(uint64(len(s.Blocks)))
+	return s.append(dst, copies)
+}
+
+func (r *segRecord) append(dst []byte, copies []storedCopy) []byte {
+	number := func(n uint64) { dst = binary.AppendUvarint(dst, n) }
+	number(r.Order)
+	number(r.WonSum)
+	number(uint64(len(copies)))
+	for _, c := range copies {
+		number(uint64(c))
+	}
+	number(uint64(len(r.Blocks)))
 	var last uint64
-	for _, k := range s.Blocks {
+	for _, k := range r.Blocks {
 		number(uint64(k.run()))
 		number(k.block() - last)
 		last = k.block()
 	}
-	number(uint64(len(s.IDs)))
-	for _, set := range s.IDs {
+	number(uint64(len(r.IDs)))
+	for _, set := range r.IDs {
 		dst = set.Append(dst)
 	}
-	if len(s.Lost) > 0 || len(s.Strikes) > 0 || s.Gone {
-		dst = append(dst, mustJSON(s.segMishaps)...)
+	if len(r.Lost) > 0 || len(r.Strikes) > 0 || r.Gone {
+		dst = append(dst, mustJSON(r.segMishaps)...)
 	}
 	return dst
 }
 
-// decode reads what appendRecord wrote, and appends the copies to a list.
+// decode reads what append wrote, and appends the copies to a list.
 func (r *segRecord) decode(src []byte, copies []storedCopy) (_ []storedCopy, err error) {
 	in := uvarint.Reader{Rest: src}
 	r.Order, r.WonSum = in.Number(), in.Number()

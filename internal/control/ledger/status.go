@@ -6,9 +6,6 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// rateBlocks is how many closed blocks the rates of the streams are taken over.
-const rateBlocks = 5
-
 // Status fills in the parts of a status that come from the ledger.
 func (l *Ledger) Status(now time.Time) api.Status {
 	status := api.Status{
@@ -16,12 +13,9 @@ func (l *Ledger) Status(now time.Time) api.Status {
 		Backlog: l.backlog(now), Storage: l.storage(),
 	}
 	status.Buffer, _ = l.buffer()
-	if r := l.newest(); r != nil {
+	if r := l.run(uint32(len(l.announcedRuns()))); r != nil {
 		status.Run = new(l.info(r))
 		status.DeadTimeEvents = r.Totals.DeadTime
-		if !status.Run.Drained {
-			status.Rates = l.streamRates(r)
-		}
 	}
 	return status
 }
@@ -62,62 +56,4 @@ func (l *Ledger) backlog(now time.Time) api.Backlog {
 		}
 	}
 	return b
-}
-
-func (l *Ledger) storage() api.Storage {
-	s := api.Storage{
-		Segments: len(l.segments) - len(l.offers), Gone: len(l.gone), Chores: l.repairs.count[surplus],
-		Unreachable: l.repairs.count[unreachable], ScrubAsked: l.head.Scrub, Scrubbed: l.head.Scrub,
-	}
-	for _, n := range l.repairs.count[leaving:] {
-		s.UnderReplicated += n
-	}
-	// An offer waits for its second copy as a matter of course. It is a chore.
-	for offer := range l.offers {
-		s.Chores++
-		if offer.danger >= leaving {
-			s.UnderReplicated--
-		}
-		if offer.danger == unreachable {
-			s.Unreachable--
-			s.Chores--
-		}
-	}
-	for _, st := range l.stores {
-		if !st.live {
-			continue
-		}
-		s.Scrubbed = min(s.Scrubbed, st.Scrubbed)
-		s.Chores += len(st.doomed) + len(st.copying)
-		if !st.inventoried {
-			s.Chores++
-		}
-	}
-	l.countFiled(&s)
-	return s
-}
-
-// streamRates is what the last blocks that closed in turn saved and dropped.
-func (l *Ledger) streamRates(r *run) api.Rates {
-	closed := r.firstOpen - r.filed.end().Block
-	blocks := r.blocks[closed-min(closed, rateBlocks) : closed]
-	seconds := float64(len(blocks)) * r.Block.Seconds()
-	if seconds <= 0 {
-		return api.Rates{}
-	}
-	var totals api.Totals
-	for _, b := range blocks {
-		l.count(&totals, b)
-	}
-	rates := api.Rates{Saved: float64(totals.Saved) / seconds, Streams: map[string]float64{}, Prescaled: map[string]float64{}}
-	for _, name := range l.menu(l.head.Menu).Streams {
-		rates.Streams[name] = 0
-	}
-	for name, n := range totals.Streams {
-		rates.Streams[name] = float64(n) / seconds
-	}
-	for name, n := range totals.Prescaled {
-		rates.Prescaled[name] = float64(n) / seconds
-	}
-	return rates
 }

@@ -15,7 +15,7 @@ const SilentAfter = 5 * time.Second
 type store struct {
 	*member
 	held  map[*seg]struct{}
-	filed int // archives that it holds besides
+	filed holding // archives that it holds besides
 	heard time.Time
 	live  bool
 	room  api.Room
@@ -32,16 +32,19 @@ type session struct {
 
 	inventory   uint64 // the newest asked for
 	nextPage    int
-	listedTo    segment.ID // how far its pages have reached
+	unrecorded  []segment.ID // the archives in its pages so far that have no record, and may be filed
 	inventoried bool
 	recheck     bool   // ask for another when this one is done
 	began       uint64 // serial of the session's start
+	refusing    uint64 // serial at which it was first heard to refuse writes
 
 	round, offered uint64    // the full offer last asked for, and last finished
 	asked          time.Time // when that was asked for
 
-	doomed  map[segment.ID]struct{} // ordered deleted, and not yet confirmed
-	deletes []segment.ID            // doomed in order, among some that no longer are
+	damaged map[segment.ID]bool   // in no record, and already reported
+	unknown map[segment.ID]bool   // it has yet to say what these hold
+	doomed  map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
+	deletes []segment.ID          // doomed in order, among some that no longer are
 	copying []*seg
 }
 
@@ -54,22 +57,22 @@ func newStore(m *member, now time.Time) *store {
 // takesWrites reports whether the store is a lasting home for data.
 func (st *store) takesWrites() bool { return st.live && st.Standing == api.Present }
 
-func (st *store) segments() int { return len(st.held) + st.filed }
+func (st *store) segments() int { return len(st.held) + st.filed.Count }
 
 func (st *store) isDoomed(id segment.ID) bool {
 	_, doomed := st.doomed[id]
 	return doomed
 }
 
-func (st *store) orderDelete(id segment.ID) {
+func (st *store) orderDelete(id segment.ID, after uint64) {
 	if st.begun && !st.isDoomed(id) { // otherwise its inventory will bring the segment up
-		st.doomed[id] = struct{}{}
+		st.doomed[id] = after
 		st.deletes = append(st.deletes, id)
 	}
 }
 
-// nextDeletes returns the oldest deletions that are still owed.
-func (st *store) nextDeletes() []segment.ID {
+// nextDeletes returns the oldest deletions that are still owed, and are safe to make.
+func (st *store) nextDeletes(safe uint64) []segment.ID {
 	for len(st.deletes) > 0 && !st.isDoomed(st.deletes[0]) {
 		st.deletes = st.deletes[1:]
 	}
@@ -78,16 +81,29 @@ func (st *store) nextDeletes() []segment.ID {
 		if len(next) == api.MaxOffers {
 			break
 		}
-		if st.isDoomed(id) {
+		if after, doomed := st.doomed[id]; doomed && after <= safe {
 			next = append(next, id)
 		}
 	}
 	return next
 }
 
+// storeAt returns a store that a loaded record names.
+func (l *Ledger) storeAt(index int) *store {
+	at, _ := l.storeIndex(index)
+	return l.stores[at]
+}
+
+// askAbout has the store describe a segment that is in no record.
+func (st *store) askAbout(id segment.ID) {
+	if st.begun {
+		st.unknown[id] = true
+	}
+}
+
 func (l *Ledger) askInventory(st *store) {
 	st.inventory, st.nextPage, st.inventoried, st.recheck = l.next(), 0, false, false
-	st.listedTo = segment.ID{}
+	st.unrecorded = nil
 }
 
 // endSession forgets what was said to a store's process, and what it offered.
@@ -114,15 +130,24 @@ func (l *Ledger) noticeSilence() {
 	for _, st := range l.stores {
 		if st.live && l.now.Sub(st.heard) > SilentAfter {
 			st.live = false
+			l.dropMirror(st)
 			l.cancelCopies(st)
 			l.reviewAll(st)
+			l.noteRisk(st)
+		}
+		if l.mirror.established() && st.Silent == st.live {
+			st.Silent = !st.live
+			l.saveMember(st.member)
 		}
 	}
 }
 
 // restand follows a change of a store's standing.
 func (l *Ledger) restand(st *store) {
+	st.Emptied, st.refusing = false, 0
 	l.unsettle(st)
+	l.noteRisk(st)
+	l.dropMirror(st)
 	l.cancelCopies(st)
 	if st.Standing == api.Absent {
 		st.live = false

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -75,6 +74,7 @@ func (l *Ledger) considerArchive(r *run, number uint64) {
 // completes blocks, and there is little of it.
 func (l *Ledger) nextQueue() *queue[*task] {
 	switch {
+	case !l.mirror.established():
 	case l.tasks.archives.Len() > 0:
 		return &l.tasks.archives
 	case l.tasks.judges.Len() > 0 && !l.head.Held:
@@ -144,16 +144,11 @@ func (l *Ledger) describeTask(t *task) (*api.Task, []*seg) {
 	out := &api.Task{Kind: api.Archive, Run: r.Number, Block: number, Cut: r.block(number).BlockCut, Gone: gone}
 	var inputs []*seg
 	for _, s := range r.open[number].segments {
-		if s.id.Kind == segment.Result && !s.Gone {
+		if len(s.IDs) > 0 && !s.Gone {
 			inputs, out.Inputs = append(inputs, s), append(out.Inputs, s.source())
 		}
 	}
 	return out, inputs
-}
-
-// leaseIsDead reports whether a lease was given, and can never commit again.
-func (l *Ledger) leaseIsDead(number uint64) bool {
-	return number <= l.serial && l.tasks.leases[number] == nil
 }
 
 // Renew extends a lease.

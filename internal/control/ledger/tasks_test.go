@@ -75,6 +75,9 @@ func TestAWrongResultIsRefused(t *testing.T) {
 			}
 			r.drain(0, 1)
 			r.wantStates(api.Complete)
+			for _, d := range r.disks { // one with verdicts that no archive has is kept
+				delete(d.files, commit.Segment)
+			}
 			r.wantOnlyArchives()
 		})
 	}

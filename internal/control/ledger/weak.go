@@ -23,7 +23,11 @@ const stalledAfter = 30 * time.Second
 // noteBoot records which process of a store has called. A new one may have an empty or old disk.
 func (l *Ledger) noteBoot(st *store, boot uint64) {
 	if st.Boot != boot {
+		if st.Boot != 0 || len(l.runs) > 0 {
+			l.noteRisk(st)
+		}
 		st.Boot = boot
+		st.Emptied = false
 		l.saveMember(st.member)
 		if st.Standing == api.Present { // otherwise it takes no parcels that it could lose
 			l.unsettle(st)
@@ -42,7 +46,13 @@ func (l *Ledger) unsettle(st *store) {
 // mayHold reports whether a store may have parcels of a run. Builders can learn late
 // that it is retired, but never later than of the next run.
 func (st *store) mayHold(run uint32) bool {
-	return st.Standing == api.Present || st.Standing == api.Retired && st.Unsettled >= run
+	return st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= run
+}
+
+// askRound has every store offer all that it holds, and returns a serial that those rounds will be above.
+func (l *Ledger) askRound() uint64 {
+	l.asked = l.next()
+	return l.asked
 }
 
 // answers reports whether a store can be expected to finish its round.
@@ -77,16 +87,23 @@ func (l *Ledger) offeredUpTo(run uint32) uint64 {
 	return offered[racks[1]]
 }
 
-// awaited names the silent or stalled stores without which some weak verdict cannot win.
+// awaited names the silent or stalled stores without which a weak verdict cannot win,
+// a run or a block cannot end, no all-clear can come, or a new leader cannot begin.
 func (l *Ledger) awaited() (names []string) {
+	if !l.mirror.current() {
+		return l.unchecked()
+	}
 	oldest := uint32(math.MaxUint32)
+	if at := slices.IndexFunc(l.runs, (*run).needsHearing); at >= 0 {
+		oldest = l.runs[at].Number
+	}
 	for s := range l.offers {
 		if s.offer.weak {
 			oldest = min(oldest, s.offer.firstRun)
 		}
 	}
 	if oldest == math.MaxUint32 || l.offeredUpTo(oldest) > 0 {
-		return nil
+		return namesOf(l.sweepAwaits())
 	}
 	for _, st := range l.stores {
 		if !st.answers(l.now) && st.mayHold(oldest) {

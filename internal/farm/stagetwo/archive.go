@@ -18,7 +18,7 @@ func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error
 	for i, source := range task.Inputs {
 		group.Go(func() error {
 			sheets, err := w.Stores.Sheets(reading, source.Segment, source.Stores)
-			for _, s := range sheets {
+			for _, s := range Counting(sheets, source) {
 				parts[i] = append(parts[i], partOf(task, s))
 			}
 			inputs[i] = input{Source: source, held: heldBy(parts[i])}
@@ -33,4 +33,12 @@ func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error
 		return api.Commit{}, err
 	}
 	return w.write(ctx, task, segment.Archive, shares, inputs)
+}
+
+// Counting leaves out the dead time of an earlier archive of the block that has been made good.
+func Counting(sheets []parcel.Sheet, source api.Source) []parcel.Sheet {
+	if len(source.Lost) == 0 {
+		return sheets
+	}
+	return parcel.Winners(sheets, source.Lost)
 }

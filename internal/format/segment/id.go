@@ -16,12 +16,13 @@ type Kind uint8
 
 // The kinds of segment.
 const (
-	Buffer  Kind = iota // parcels as builders wrote them
-	Result              // stage two's decisions on one buffer segment
-	Archive             // one complete block
+	Buffer   Kind = iota // parcels as builders wrote them
+	Result               // stage two's decisions on one buffer segment
+	Archive              // one complete block
+	Manifest             // the ledger's records of closed blocks, in place of an event
 )
 
-var kindNames = []string{"buffer", "result", "archive"}
+var kindNames = []string{"buffer", "result", "archive", "manifest"}
 
 // Valid reports whether k is one of the kinds above.
 func (k Kind) Valid() bool { return int(k) < len(kindNames) }
@@ -39,7 +40,7 @@ func (k Kind) String() string {
 // at different places are different segments.
 type ID struct {
 	Kind  Kind
-	Name  uint64 // random for Buffer; the lease for the others
+	Name  uint64 // random for Buffer; a serial number of the ledger for the others
 	Bytes int64  // the length of the sealed file
 }
 

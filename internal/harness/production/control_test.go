@@ -103,8 +103,11 @@ func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
 	}
 }
 
-func (l *load) sync(client *api.Client, n site.Node) error {
-	return l.disks.sync(l.disks.stores[n.Index], func(request api.StoreSync) (api.StoreOrders, error) { return client.StoreSync(l.ctx, request) })
+func (l *load) sync(client *api.Client, n site.Node) (err error) {
+	for urgent, calls := true, 0; urgent && err == nil && calls < 4; calls++ {
+		urgent, err = l.disks.sync(l.disks.stores[n.Index], func(request api.StoreSync) (api.StoreOrders, error) { return client.StoreSync(l.ctx, request) })
+	}
+	return err
 }
 
 func (l *load) lane(client *api.Client, n site.Node) {

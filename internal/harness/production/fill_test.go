@@ -1,8 +1,8 @@
 package production
 
 import (
+	"errors"
 	"flag"
-	"maps"
 	"runtime"
 	"slices"
 	"strconv"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/dispatch"
@@ -57,10 +58,10 @@ type fills struct {
 
 // election is what one change of leader measured.
 type election struct {
-	waiting                  int
-	storedBytes, loadedBytes int
-	oldHeap, rebuiltBytes    int
-	rebuild                  time.Duration
+	waiting               int
+	storedBytes           int
+	oldHeap, rebuiltBytes int
+	rebuild               time.Duration
 }
 
 func (f *fills) clock() time.Time { return f.start.Add(f.now) }
@@ -105,7 +106,8 @@ func (f *fills) run(afterElection func()) {
 		case runs == 1 && f.now >= second && f.taking == nil:
 			f.lagAtSecondRun = status.Backlog.OldestOpenS
 			f.startRun(f.length / 6)
-		case runs == 2 && f.taking == nil && status.Backlog.OpenBlocks == 0 && status.Storage.Sound(0) && !f.storeIsDown():
+		case runs == 2 && status.Run.Drained && status.Backlog.OpenBlocks == 0 && status.Storage.Sound(0) && !f.storeIsDown():
+			f.settle()
 			f.elect()
 			return
 		case f.now > 3*f.length:
@@ -162,8 +164,10 @@ func (f *fills) serve() api.Status {
 		t.level = f.book.Orders().Level
 	}
 	for _, s := range f.disks.stores {
-		if !s.down {
-			f.must(f.disks.sync(s, f.storeSync))
+		for urgent, calls := !s.down, 0; urgent && calls < 4; calls++ {
+			var err error
+			urgent, err = f.disks.sync(s, f.storeSync)
+			f.must(err)
 		}
 	}
 	f.book.Tick(now)
@@ -171,16 +175,18 @@ func (f *fills) serve() api.Status {
 	f.work(f.now > f.length || status.Backlog.OldestOpenS > (f.length/3).Seconds())
 	f.mostFill, f.mostLevel = max(f.mostFill, status.Buffer.Fill), max(f.mostLevel, status.Level)
 	f.mostLagS = max(f.mostLagS, status.Backlog.OldestOpenS)
-	puts, deletes := f.book.Changes()
-	maps.Copy(f.stored, puts)
-	for _, key := range deletes {
-		delete(f.stored, key)
-	}
+	f.commit()
 	return status
+}
+
+func (f *fills) commit() {
+	puts, deletes := f.book.Changes()
+	ledger.Batch{Puts: puts, Deletes: deletes}.Apply(f.stored)
 }
 
 func (f *fills) storeSync(request api.StoreSync) (api.StoreOrders, error) {
 	defer func(began time.Time) { f.syncing += time.Since(began) }(time.Now())
+	defer f.commit()
 	return f.book.StoreSync(request, f.clock())
 }
 
@@ -224,8 +230,7 @@ func (f *fills) finish(task *api.Task) {
 
 func (f *fills) open() {
 	var err error
-	read := func(key string) ([]byte, error) { return f.stored[key], nil }
-	f.book, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production", Read: read}, f.stored, f.clock())
+	f.book, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production"}, f.stored, f.clock())
 	f.must(err)
 }
 
@@ -240,17 +245,15 @@ func heapBytes() int {
 func (f *fills) elect() {
 	e := election{waiting: f.book.Status(f.clock()).Backlog.Segments, oldHeap: heapBytes()}
 	for key, value := range f.stored {
-		if e.storedBytes += len(key) + len(value); key < ledger.ColdPrefix {
-			e.loadedBytes += len(key) + len(value)
-		}
+		e.storedBytes += len(key) + len(value)
 	}
 	f.book = nil
 	without, began := heapBytes(), time.Now()
 	f.open()
 	e.rebuild, e.oldHeap, e.rebuiltBytes = time.Since(began), e.oldHeap-without, heapBytes()-without
 	f.elections = append(f.elections, e)
-	f.Logf("%9v: %7d segments wait, %7d records of %6.1f MB (%6.2f MB to load), heap %6.1f MB, rebuilt as %6.1f MB in %v",
-		f.now, e.waiting, len(f.stored), mb(e.storedBytes), mb(e.loadedBytes), mb(e.oldHeap), mb(e.rebuiltBytes), e.rebuild.Round(time.Millisecond))
+	f.Logf("%9v: %7d segments wait, %7d records of %6.1f MB, heap %6.1f MB, rebuilt as %6.1f MB in %v",
+		f.now, e.waiting, len(f.stored), mb(e.storedBytes), mb(e.oldHeap), mb(e.rebuiltBytes), e.rebuild.Round(time.Millisecond))
 }
 
 func mb(bytes int) float64 { return float64(bytes) / 1e6 }
@@ -279,12 +282,23 @@ func (f *fills) check() {
 
 // checkLeftovers demands that the disks have only the blocks' archives, where the ledger says.
 func (f *fills) checkLeftovers(blocks int) {
-	if last := f.elections[len(f.elections)-1]; len(f.disks.files) != blocks || last.storedBytes > 256*blocks {
-		f.Errorf("%d blocks leave %d segments, and %d bytes in the ledger", blocks, len(f.disks.files), last.storedBytes)
+	segments := 0
+	for id := range f.disks.files {
+		if id.Kind != segment.Manifest {
+			segments++
+		}
+	}
+	if last := f.elections[len(f.elections)-1]; segments != blocks || last.storedBytes > 256*blocks {
+		f.Errorf("%d blocks leave %d segments, and %d bytes in the ledger", blocks, segments, last.storedBytes)
 	}
 	for _, run := range f.book.Runs() {
-		for from := uint64(0); from < run.Blocks; from += api.MaxBlockPage {
+		for from := uint64(0); from < run.Blocks; {
 			page, err := f.book.Blocks(api.BlockQuery{Run: run.Number, From: from})
+			if from += uint64(len(page.Blocks)); errors.Is(err, ledger.ErrFetching) {
+				f.serve()
+				f.now += time.Second
+				continue
+			}
 			f.must(err)
 			for _, b := range page.Blocks {
 				on, named := f.disks.files[b.Archive.Segment].on, b.Archive.Stores

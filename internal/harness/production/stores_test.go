@@ -12,6 +12,8 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/account"
@@ -30,24 +32,30 @@ type disks struct {
 
 // file is a sealed segment, with IDs in place of verdicts and events.
 type file struct {
-	run uint32
-	ids ids.Set
-	on  []*store
+	run  uint32
+	ids  ids.Set
+	text []byte // of a manifest
+	on   []*store
 }
 
 // store is a real account of a model disk.
 type store struct {
-	node    site.Node
-	account *account.Account
-	boot    uint64
-	used    int64
-	down    bool
+	node      site.Node
+	account   *account.Account
+	mirror    *mirrortest.Memory
+	replica   *mirror.Replica
+	manifests []api.Manifest // read for the next call
+	ledger    string
+	boot      uint64
+	used      int64
+	down      bool
 }
 
 func newDisks(nodes []site.Node, blockIDs uint64, bufferBytes int64) *disks {
 	d := &disks{blockIDs: blockIDs, bufferBytes: bufferBytes, random: rand.New(rand.NewPCG(3, 4)), files: map[segment.ID]*file{}}
 	for _, n := range nodes {
-		d.stores = append(d.stores, &store{node: n, account: account.New()})
+		s := &store{node: n, account: account.New(), mirror: &mirrortest.Memory{}}
+		s.replica, d.stores = s.mirror.Open(), append(d.stores, s)
 	}
 	return d
 }
@@ -127,7 +135,10 @@ func (d *disks) remove(id segment.ID, s *store) {
 
 // restart brings a store back, with its disk or an empty one.
 func (d *disks) restart(s *store, wiped bool) {
-	s.account, s.down = account.New(), false
+	if wiped {
+		s.mirror, s.ledger = &mirrortest.Memory{}, ""
+	}
+	s.account, s.replica, s.down = account.New(), s.mirror.Open(), false
 	s.boot++
 	for id, f := range d.files {
 		switch {
@@ -141,16 +152,26 @@ func (d *disks) restart(s *store, wiped bool) {
 }
 
 // sync makes one call to the ledger, and carries out its orders, with at most one copy.
-func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)) error {
+// It reports whether the ledger waits for the next.
+func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)) (urgent bool, _ error) {
 	request := s.account.Request()
+	request.Mirror, request.Manifests, request.Ledger = s.replica.Report(), s.manifests, s.ledger
 	d.mu.Lock()
 	request.Node, request.Boot, request.Room = s.node, s.boot, api.Room{BufferBytes: d.bufferBytes, UsedBytes: s.used}
 	d.mu.Unlock()
 	orders, err := call(request)
 	if err != nil {
-		return err
+		return false, err
 	}
 	s.account.Apply(request, orders)
+	s.ledger, s.manifests = cmp.Or(s.ledger, orders.Ledger), nil
+	if m := orders.WriteManifest; m != nil {
+		id := segment.ID{Kind: segment.Manifest, Name: m.Name, Bytes: int64(len(m.Text))}
+		d.write(id, cmp.Or(d.read(id), &file{text: m.Text}), s)
+	}
+	for _, id := range orders.ReadManifests {
+		s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: d.read(id).text})
+	}
 	for _, id := range s.account.ToDelete() {
 		d.remove(id, s)
 		s.account.Deleted(id)
@@ -166,7 +187,7 @@ func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)
 		}
 		s.account.CopyEnded(order.Segment, failure)
 	}
-	return nil
+	return len(orders.Mirror.Frame)+len(s.manifests) > 0 || orders.Mirror.Read != nil, s.replica.Apply(orders.Mirror)
 }
 
 // perform does a task as a farm node would, up to its commit. An archive counts
@@ -196,7 +217,7 @@ func (d *disks) perform(task *api.Task) (api.Commit, error) {
 }
 
 // addUsualCounts gives a block's record its size under a menu of 8 streams and 32 lines.
-// They scatter as real counts do, since a filed block keeps only differences.
+// They scatter as real counts do, since a manifest is compressed.
 func addUsualCounts(commit *api.Commit) {
 	random, c := rand.New(rand.NewPCG(commit.Lease, 0)), &commit.Counts
 	about := func(mean uint64) uint64 {

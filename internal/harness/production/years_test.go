@@ -39,7 +39,7 @@ func (f *fills) hurry(blocks uint64) {
 func (f *fills) settle() {
 	for calm, limit := 0, f.now+24*time.Hour; calm < 60; f.now += time.Second {
 		status := f.serve()
-		if calm++; status.Backlog.OpenBlocks > 0 || !status.Storage.Sound(0) {
+		if calm++; status.Backlog.OpenBlocks > 0 || status.Run != nil && !status.Run.Drained || !status.Storage.Sound(0) {
 			calm = 0
 		}
 		if f.now > limit {
@@ -53,6 +53,7 @@ func (f *fills) settle() {
 func takeMany(t testing.TB, cluster scenario.Cluster, count int, blocks uint64, afterElection func(*fills)) *fills {
 	f := newFills(t, cluster, time.Minute)
 	f.now = 2 * f.length // from then on stage two never waits
+	f.settle()
 	for taken, next := 1, 1; taken <= count; taken++ {
 		if f.hurry(blocks); taken == next {
 			next *= 4
@@ -70,11 +71,11 @@ func takeMany(t testing.TB, cluster scenario.Cluster, count int, blocks uint64, 
 	return f
 }
 
-func TestALeaderLoadsNextToNothingOfPastFills(t *testing.T) {
+func TestControlKeepsNextToNothingOfPastFills(t *testing.T) {
 	const blocks = 4096
 	f := takeMany(t, scenario.Cluster{Readout: 1, Farm: 400, Store: 30, Control: 1, Racks: 3}, 16, blocks, func(*fills) {})
-	if first, last := f.elections[0], f.elections[2]; last.loadedBytes-first.loadedBytes > 15*blocks {
-		t.Errorf("a leader loads %d bytes after one fill, and %d after 16: over a byte for each block", first.loadedBytes, last.loadedBytes)
+	if first, last := f.elections[0], f.elections[2]; last.storedBytes-first.storedBytes > 15*blocks {
+		t.Errorf("control stores %d bytes after one fill, and %d after 16: over a byte for each block", first.storedBytes, last.storedBytes)
 	}
 }
 

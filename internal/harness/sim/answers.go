@@ -12,18 +12,27 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// shown takes segments that the ledger has told someone to count on.
-func (c *checker) shown(sources []api.Source) {
+// counted takes segments that the ledger counts on.
+func (c *checker) counted(sources []api.Source) {
 	for _, source := range sources {
-		s := c.segments[source.Segment]
-		if s == nil || !s.racks.two() {
+		if s := c.segments[source.Segment]; s == nil || !s.racks.two() {
 			c.w.failf("one rack: %v counts, but has never been on two racks", source.Segment)
-		} else if !s.shown {
+		}
+	}
+}
+
+// shown takes segments whose verdicts a reader has been given. Dead time on the IDs that are gone may yet be made good.
+func (c *checker) shown(sources []api.Source, gone ids.Set) {
+	c.counted(sources)
+	for _, source := range sources {
+		if s := c.segments[source.Segment]; c.w.failure == nil && !s.shown {
 			s.shown = true
 			for i, sheet := range parcel.Winners(s.content.sheets(), source.Lost) {
 				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-					c.verdict(&sheet, id, v, e)
-					c.kept(s.content[i], id, v)
+					if !gone.Has(id) {
+						c.verdict(&sheet, id, v, e)
+						c.kept(s.content[i], id, v)
+					}
 				})
 			}
 		}
@@ -61,22 +70,35 @@ func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
 
 // surveyed takes control's answer to a reader.
 func (c *checker) surveyed(s survey) {
-	if len(s.blocks) < len(c.blocks) {
-		c.w.failf("not final: there were %d blocks, and now are %d", len(c.blocks), len(s.blocks))
+	for _, run := range s.runs {
+		if start, told := c.starts[run.Number]; told && !start.Equal(run.Start) {
+			c.w.failf("number used again: run %d began at %v, and now at %v", run.Number, start, run.Start)
+		}
+		c.starts[run.Number] = run.Start
+	}
+	if len(s.runs) < len(c.starts) {
+		c.w.failf("not final: there were %d runs, and now are %d", len(c.starts), len(s.runs))
+	}
+	for _, run := range s.runs {
+		if _, told := c.blocks[blockRef{run.Number, run.Blocks}]; told {
+			c.w.failf("not final: run %d had more than %d blocks", run.Number, run.Blocks)
+		}
 	}
 	for _, b := range s.blocks {
 		ref := blockRef{b.Run, b.Block}
 		before, known := c.blocks[ref]
-		c.blocks[ref] = b
+		if known || b.State != api.Open || len(b.Sources) > 0 { // a range alone is no decision
+			c.blocks[ref] = b
+		}
 		switch {
-		case known && before.State != api.Open:
+		case known && before.State != api.Open && (len(before.Gone) == 0 || reflect.DeepEqual(b.Archive, before.Archive)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
-				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s", b.Block, b.Run, before.State, b.State)
+				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			}
-		case b.Range() != c.rangeOf(b.Block):
+		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run) || b.End > c.rangeOf(b.Block).End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
 		case !b.Range().Empty():
-			if c.shown(b.Sources); b.State != api.Open {
+			if c.shown(b.Sources, nil); b.State != api.Open {
 				c.closed(b)
 			}
 		}
@@ -93,11 +115,11 @@ func wherever(b api.Block) api.Block {
 
 // closed checks a block that has just stopped being open.
 func (c *checker) closed(b api.Block) {
-	if b.Archive == nil || len(b.Gone) > 0 {
+	if b.Archive == nil || len(b.Gone) > 0 && !c.mayEndShort(b.Run) {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
-	if c.shown([]api.Source{*b.Archive}); c.w.failure != nil {
+	if c.shown([]api.Source{*b.Archive}, b.Gone); c.w.failure != nil {
 		return
 	}
 	var (
@@ -152,7 +174,7 @@ func (c *checker) untidy(s survey) string {
 	}
 	for _, m := range c.w.stores {
 		for id := range m.storeDisk.sealed {
-			if !archives[id] && !m.destroyed {
+			if !archives[id] && !m.destroyed && id.Kind != segment.Manifest {
 				return m.node.Name() + " keeps garbage"
 			}
 		}
@@ -166,10 +188,22 @@ func (c *checker) untidy(s survey) string {
 // finish checks that every event that was released has been given its decision.
 func (c *checker) finish(s survey) {
 	for _, run := range s.runs {
-		for id := uint64(0); id < run.IDs.End || c.event(run.Number, id).released; id++ {
-			if !c.event(run.Number, id).decided {
+		end := run.IDs.End
+		for ref, e := range c.events {
+			if ref.Run == run.Number && e.released {
+				end = max(end, ref.ID+1)
+			}
+		}
+		for id := range end {
+			if e := c.event(run.Number, id); !e.decided && (e.released && e.worst < allLost || !c.mayEndShort(run.Number)) {
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			}
 		}
 	}
+}
+
+// mayEndShort reports whether the readouts may end a run without a verdict on each of its IDs: if its
+// boards stayed off, or they went on without each other. What was released must be decided all the same.
+func (c *checker) mayEndShort(run uint32) bool {
+	return run == c.w.darkRun || c.w.seen["readout skipped"] > 0
 }

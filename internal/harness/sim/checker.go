@@ -3,6 +3,8 @@ package sim
 import (
 	"cmp"
 	"math/bits"
+	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
@@ -22,6 +24,7 @@ type checker struct {
 	parcels  map[*parcel.Parcel]rackSet
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
+	starts   map[uint32]time.Time   // of the runs that a reader was told of
 }
 
 type blockRef struct {
@@ -47,6 +50,7 @@ func (r rackSet) two() bool { return bits.OnesCount(uint(r)) >= 2 }
 type segmentHistory struct {
 	content content
 	racks   rackSet
+	judged  map[uint32]ids.Set // by run; dead time aside
 	shown   bool
 }
 
@@ -84,7 +88,7 @@ type history struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{},
-		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{},
+		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{},
 	}
 }
 
@@ -149,9 +153,39 @@ func (c *checker) sealed(id segment.ID, parcels content, rack int) {
 		c.synced(parcels, rack)
 	}
 	if c.segments[id] == nil {
-		c.segments[id] = &segmentHistory{content: parcels}
+		s := &segmentHistory{content: parcels, judged: map[uint32]ids.Set{}}
+		for _, p := range parcels {
+			judged := s.judged[p.Sheet.Run]
+			judged.AddSet(p.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason != parcel.DeadTime }))
+			s.judged[p.Sheet.Run] = judged
+		}
+		c.segments[id] = s
 	}
 	c.segments[id].racks |= 1 << rack
+}
+
+// deleted takes a store's removal of a segment. Some other file must still have a verdict on
+// each of its events that was released or decided, and hold each that is saved.
+func (c *checker) deleted(id segment.ID) {
+	var left []*segmentHistory
+	for _, m := range c.w.stores {
+		if m.storeDisk.sealed[id] != nil {
+			return
+		}
+		for other := range m.storeDisk.sealed {
+			left = append(left, c.segments[other])
+		}
+	}
+	for _, p := range c.segments[id].content {
+		run := p.Sheet.Run
+		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
+			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held
+			keeps := func(s *segmentHistory) bool { return s.judged[run].Has(id) && (!saved || s.content.holds(run, id)) }
+			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {
+				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, run, saved)
+			}
+		})
+	}
 }
 
 // released takes a readout's freeing of events.

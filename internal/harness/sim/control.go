@@ -1,21 +1,24 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // This file mirrors control/leader.go and the client in api. Of etcd it keeps
 // what the ledger is promised: atomic commits, fenced by the leader's term.
 
 type quorum struct {
-	records map[string][]byte
-	leader  *leader // the newest, and the only one whose commits succeed
+	records  map[string][]byte
+	tampered bool    // control's disks have been lost or restored
+	leader   *leader // the newest, and the only one whose commits succeed
 }
 
 // leader is one term of leadership. It does not know when it has been replaced.
@@ -52,8 +55,8 @@ func (w *world) elect() {
 	p := pick(w, able...)
 	l := &leader{process: p}
 	config := ledger.Config{
-		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: "sim",
-		Read: l.readCold, VolumeBlocks: w.volumeBlocks, PageArchives: w.pageArchives,
+		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
+		VolumeBlocks: w.volumeBlocks,
 	}
 	var err error
 	if l.ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {
@@ -71,15 +74,6 @@ func (w *world) elect() {
 		}
 		return p.leader == l
 	})
-}
-
-func (l *leader) readCold(key string) ([]byte, error) {
-	if l.quorum.leader != l {
-		return nil, errors.New("deposed")
-	}
-	kind, _, _ := strings.Cut(strings.TrimPrefix(key, ledger.ColdPrefix), "/")
-	l.seen["read of filed "+kind]++
-	return l.quorum.records[key], nil
 }
 
 // await calls done once all that the ledger has done is durable, or may never be.
@@ -100,10 +94,7 @@ func (l *leader) commit() {
 	l.world.after(took, func() {
 		landed := l.quorum.leader == l && (len(puts) == 0 || 2*len(l.voters()) > len(l.controls))
 		if landed {
-			maps.Copy(l.quorum.records, puts)
-			for _, key := range deletes {
-				delete(l.quorum.records, key)
-			}
+			ledger.Batch{Puts: puts, Deletes: deletes}.Apply(l.quorum.records)
 		}
 		if landed && len(puts) > 0 && l.now < l.calmAt && l.oneIn(100) {
 			landed = false
@@ -122,19 +113,54 @@ func (l *leader) finishCommit(waiting []func(bool), committed bool) {
 	for _, done := range waiting {
 		done(committed)
 	}
-	if l.committing = !committed; committed && len(l.waiting) > 0 {
+	if recovered := l.ledger.Recovered(); committed && recovered != nil {
+		l.replace(ledger.Replace(l.quorum.records, recovered))
+		l.finishCommit(nil, false)
+	} else if l.committing = !committed; committed && len(l.waiting) > 0 {
 		l.commit()
+	}
+}
+
+// replace stores a recovered ledger. The leader may lose its place between two batches.
+func (l *leader) replace(batches []ledger.Batch) {
+	if l.quorum.leader != l {
+		return
+	}
+	if l.seen["recovery"]++; l.now < l.calmAt && l.oneIn(4) {
+		batches = batches[:1+l.random.IntN(len(batches)-1)]
+		l.seen["recovery cut short"]++
+	}
+	for _, batch := range batches {
+		batch.Apply(l.quorum.records)
+	}
+}
+
+// mayRefuse reports whether an error is one that control gives until its ledger is current and mirrored.
+func (w *world) mayRefuse(err error) bool {
+	return errors.Is(err, api.ErrNotReady) || w.quorum.tampered && errors.Is(err, api.ErrConflict) && strings.Contains(err.Error(), "kestrel recover")
+}
+
+// awaitMirrors calls done once an answer may be given, or must be made afresh.
+func (l *leader) awaitMirrors(needed uint64, done func(give bool)) {
+	if give, wait := l.ledger.Mirrored(needed, l.wallClock()); give || !wait || !l.serving {
+		done(give && l.serving)
+	} else {
+		l.after(20*time.Millisecond, func() { l.awaitMirrors(needed, done) })
 	}
 }
 
 // ask has the leader run a request, and gives the reply once that is durable. Like
 // the client, it repeats the same request until some leader answers.
 func ask[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
-	askWhile(from, func() bool { return true }, request, done)
+	askLeader(from, false, request, done)
 }
 
-// askWhile is ask for a caller that may lose interest, and then hears nothing.
-func askWhile[Reply any](from *process, wanted func() bool, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
+// askDurably is ask for an answer that must outlive control's disks.
+func askDurably[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
+	askLeader(from, true, request, done)
+}
+
+func askLeader[Reply any](from *process, mirrored bool, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
 	type answer struct {
 		reply   Reply
 		err     error
@@ -144,23 +170,24 @@ func askWhile[Reply any](from *process, wanted func() bool, request func(*ledger
 		if l := p.leader; l == nil || !l.serving {
 			send(answer{})
 		} else {
-			reply, err := request(l.ledger, l.wallClock())
-			l.await(func(committed bool) { send(answer{reply, err, committed}) })
+			var a answer
+			needed, refusal := l.ledger.Answer(l.wallClock(), func() { a.reply, a.err = request(l.ledger, l.wallClock()) })
+			l.await(func(committed bool) {
+				if a.durable = committed; !mirrored || !committed {
+					send(a)
+					return
+				}
+				l.awaitMirrors(needed, func(give bool) { send(answer{a.reply, cmp.Or(refusal, a.err), give}) })
+			})
 		}
 	}
 	at := from.leaderGuess
 	call(from, from.controls[at], 1500*time.Millisecond, serve, func(a answer, _ bool) {
 		if a.durable {
-			if wanted() {
-				done(a.reply, a.err)
-			}
+			done(a.reply, a.err)
 			return
 		}
 		from.leaderGuess = (at + 1) % len(from.controls)
-		from.after(from.between(0, 150*time.Millisecond), func() {
-			if wanted() {
-				askWhile(from, wanted, request, done)
-			}
-		})
+		from.after(from.between(0, 150*time.Millisecond), func() { askLeader(from, mirrored, request, done) })
 	})
 }

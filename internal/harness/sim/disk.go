@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 )
 
 // content is a segment's parcels, which are never changed.
@@ -30,6 +31,12 @@ func (c content) sheets() []parcel.Sheet {
 	return sheets
 }
 
+func (c content) holds(run uint32, id uint64) bool {
+	return slices.ContainsFunc(c, func(p *parcel.Parcel) bool {
+		return p.Sheet.Run == run && slices.ContainsFunc(p.Events, func(e parcel.Stored) bool { return e.ID == id })
+	})
+}
+
 // draft is a buffer segment that is not sealed.
 type draft struct {
 	file    string
@@ -46,6 +53,7 @@ type sealedFile struct {
 // storeDisk is a store's files, as its kernel sees them.
 type storeDisk struct {
 	ledger   string
+	mirror   mirrortest.Memory
 	sealed   map[segment.ID]content
 	drafts   []*draft
 	unlinked []sealedFile // since the last sync of a folder
@@ -53,6 +61,7 @@ type storeDisk struct {
 }
 
 func (d *storeDisk) loseUnsynced(w *world) {
+	d.mirror.LosePower()
 	for _, f := range d.drafts {
 		f.parcels = slices.Clip(f.parcels[:f.synced+w.random.IntN(len(f.parcels)-f.synced+1)])
 	}
@@ -65,7 +74,7 @@ func (d *storeDisk) loseUnsynced(w *world) {
 }
 
 func (d *storeDisk) snapshot() storeDisk {
-	copied := storeDisk{ledger: d.ledger, sealed: maps.Clone(d.sealed)}
+	copied := storeDisk{ledger: d.ledger, mirror: d.mirror.Clone(), sealed: maps.Clone(d.sealed)}
 	for _, f := range d.drafts {
 		copied.drafts = append(copied.drafts, &draft{f.file, f.name, slices.Clone(f.parcels), f.synced})
 	}

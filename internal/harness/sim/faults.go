@@ -13,8 +13,6 @@ const (
 	longestFault = 8 * time.Second
 	// longSilence is how many times longer than other faults a rack may be silent.
 	longSilence = 3
-	// lostRack is the one rack whose stores may lose what they have synced.
-	lostRack = 0
 )
 
 // fault begins now, and is over after the given time.
@@ -49,12 +47,19 @@ var faults = append([]fault{
 	{"menu switch", switchMenu},
 	{"change of leader", changeLeader},
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
+	{"control wiped", wipeControl},
+	{"control restored", restoreControl},
+	{"stop after a power cut", stopAfterPowerCut},
+	{"second rack lost", loseSecondRack},
 	{"stage two held", holdStageTwo},
 	{"buffer filled", fillBuffer},
 }, readoutFaults...)
 
 // archiveFaults are those that matter once only archives are left.
 var archiveFaults = []fault{
+	{"control wiped", wipeControl},
+	{"control restored", restoreControl},
+	{"second rack lost", loseSecondRack},
 	{"store down", func(w *world, lasts time.Duration) { pick(w, w.stores...).crash(lasts, true) }},
 	{"rack down", rackDown},
 	{"rack wiped", wipeRack},
@@ -152,8 +157,9 @@ func partition(w *world, lasts time.Duration) {
 
 // replaceDisks restarts the lost rack's stores on other disks, given by store.
 func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
-	crashAll(w.rack(lostRack), down)
-	for _, m := range w.rack(lostRack) {
+	w.lostAt = w.now + down
+	crashAll(w.rack(w.lostRack), down)
+	for _, m := range w.rack(w.lostRack) {
 		m.storeDisk = disks[m.node.Index]
 	}
 }
@@ -174,7 +180,10 @@ func rollBack(w *world, lasts time.Duration) {
 
 func destroyRack(w *world, lasts time.Duration) {
 	wipeRack(w, lasts)
-	for _, m := range w.rack(lostRack) {
+	if slices.ContainsFunc(w.stores, func(m *machine) bool { return m.destroyed }) {
+		return
+	}
+	for _, m := range w.rack(w.lostRack) {
 		m.destroyed = w.racks > 2
 	}
 }
@@ -184,7 +193,7 @@ func destroyRack(w *world, lasts time.Duration) {
 func loseAndSilence(w *world, lasts time.Duration) {
 	pick(w, func(w *world, lasts time.Duration) { replaceDisks(w, lasts/4, make([]storeDisk, len(w.stores))) }, destroyRack)(w, lasts)
 	silence := lasts * longSilence
-	for _, m := range w.rack(1 + w.random.IntN(w.racks-1)) {
+	for _, m := range w.rack((w.lostRack + 1 + w.random.IntN(w.racks-1)) % w.racks) {
 		if m.running == nil || w.oneIn(2) {
 			m.crash(silence, true)
 		} else {
@@ -275,7 +284,7 @@ func switchMenu(w *world, _ time.Duration) {
 
 func holdStageTwo(w *world, lasts time.Duration) {
 	hold := func(held bool) {
-		w.operator.command("stage two", func(l *ledger.Ledger, now time.Time) error { l.HoldStageTwo("sim", held, now); return nil })
+		w.operator.command("stage two: hold or resume", func(l *ledger.Ledger, now time.Time) error { l.HoldStageTwo("sim", held, now); return nil })
 	}
 	hold(true)
 	w.after(lasts, func() { hold(false) })

@@ -88,6 +88,14 @@ func (h *holding) generate() {
 	if h.nowNs() < 0 || k.Head.Ended {
 		return
 	}
+	if h.run.Number == h.darkRun {
+		if h.run.StopBlock != 0 {
+			k.EndAt(h.run.StopBlock)
+			k.End()
+			h.saveJournal()
+		}
+		return
+	}
 	if !k.Head.Started {
 		k.Mark(0, 0)
 	}

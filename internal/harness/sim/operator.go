@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -14,20 +16,30 @@ import (
 // It has one call in flight, so its commands keep their order.
 type operator struct {
 	*process
-	commands []command
-	started  uint32
-	given    uint64 // commands so far
-	done     uint64 // the last that a leader has run
+	commands  []command
+	wishes    []wish      // the last command on each subject
+	repeating bool        // those are to be given again
+	listed    []api.Block // of a survey that is not over
+	givenUp   bool        // a recovery waits only for stores that are destroyed
+	started   uint32
+	given     uint64 // commands so far
+	done      uint64 // the last that a leader has run
 }
 
 type command func(l *ledger.Ledger, now time.Time) error
 
+type wish struct {
+	subject string
+	command command
+}
+
 // survey is all that a reader can learn from control at one moment.
 type survey struct {
-	runs    []api.RunInfo
-	blocks  []api.Block
-	awaited []string // stores
-	storage api.Storage
+	runs     []api.RunInfo
+	blocks   []api.Block
+	storage  api.Storage
+	whole    bool // no block was held back
+	fetching bool // the next is in a manifest that is on its way
 }
 
 func startOperator(p *process) {
@@ -41,6 +53,9 @@ func startOperator(p *process) {
 }
 
 func (o *operator) command(what string, c command) {
+	if subject, _, lasting := strings.Cut(what, ": "); lasting {
+		o.wishes = append(slices.DeleteFunc(o.wishes, func(w wish) bool { return w.subject == subject }), wish{subject, c})
+	}
 	o.given++
 	number := o.given
 	o.commands = append(o.commands, func(l *ledger.Ledger, now time.Time) error {
@@ -53,6 +68,14 @@ func (o *operator) command(what string, c command) {
 	})
 }
 
+// repeatWishes gives the lasting commands again, since a ledger that could not mirror them may have lost them.
+func (o *operator) repeatWishes() {
+	o.repeating = false
+	for _, w := range o.wishes {
+		o.command(w.subject+" again", w.command)
+	}
+}
+
 func (o *operator) startRun(length time.Duration) {
 	o.started++
 	number := o.started
@@ -62,58 +85,133 @@ func (o *operator) startRun(length time.Duration) {
 		return err
 	})
 	o.after(api.StartLead+length, func() {
-		o.command("run stop", func(l *ledger.Ledger, now time.Time) error {
-			_, err := l.StopRun("sim", number, now)
-			return err
-		})
+		o.stopRun(number)
+	})
+}
+
+func (o *operator) stopRun(number uint32) {
+	o.command(fmt.Sprintf("run %d: stop", number), func(l *ledger.Ledger, now time.Time) error {
+		_, err := l.StopRun("sim", number, now)
+		return err
 	})
 }
 
 func (o *operator) setStanding(m *machine, standing api.Standing) {
-	o.command(m.node.Name()+" "+string(standing), func(l *ledger.Ledger, now time.Time) error {
+	o.command(m.node.Name()+": "+string(standing), standingCommand(m, standing))
+}
+
+func standingCommand(m *machine, standing api.Standing) command {
+	return func(l *ledger.Ledger, now time.Time) error {
 		// The ledger may refuse, as it does for the last readout.
 		_ = l.SetStanding("sim", api.SetStanding{Node: m.node.Name(), Standing: standing}, now)
 		return nil
+	}
+}
+
+// next looks at the status, acts on its alarms, and then gives a command or reads the blocks.
+func (o *operator) next() {
+	ask(o.process, takeGlance, func(g glance, _ error) {
+		switch gone := o.destroyedAmong(g.Backlog.Awaited); {
+		case g.stale:
+			o.recover()
+		case gone != nil:
+			o.seen["store written off"]++
+			o.give(standingCommand(gone, api.Absent), func() {})
+		case o.now > o.calmAt+healWithin && len(o.commands) > 0:
+			o.failf("no progress: %v after the last fault, a command is still refused", healWithin)
+		case o.repeating:
+			o.repeatWishes()
+			o.next()
+		case len(o.commands) > 0:
+			o.give(o.commands[0], func() { o.commands = o.commands[1:] })
+		default:
+			listed := o.listed
+			askDurably(o.process, func(l *ledger.Ledger, now time.Time) (survey, error) { return takeSurvey(l, now, listed) }, o.review)
+		}
 	})
 }
 
-func (o *operator) next() {
-	if len(o.commands) == 0 {
-		ask(o.process, takeSurvey, o.review)
-		return
-	}
-	c := o.commands[0]
-	o.commands = o.commands[1:]
-	ask(o.process, func(l *ledger.Ledger, now time.Time) (api.None, error) { return api.None{}, c(l, now) }, func(_ api.None, err error) {
-		if err != nil {
+// glance is what the status says.
+type glance struct {
+	api.Status
+	stale bool
+}
+
+func takeGlance(l *ledger.Ledger, now time.Time) (glance, error) {
+	return glance{l.Status(now), l.Stale() != ""}, nil
+}
+
+func (o *operator) give(c command, given func()) {
+	askDurably(o.process, func(l *ledger.Ledger, now time.Time) (api.None, error) { return api.None{}, c(l, now) }, func(_ api.None, err error) {
+		if err == nil {
+			given()
+			o.next()
+		} else if o.mayRefuse(err) {
+			o.after(100*time.Millisecond, o.next)
+		} else {
 			o.failf("a command is refused: %v", err)
 		}
-		o.next()
 	})
 }
 
-func takeSurvey(l *ledger.Ledger, now time.Time) (survey, error) {
-	status := l.Status(now)
-	s := survey{runs: l.Runs(), awaited: status.Backlog.Awaited, storage: status.Storage}
+// recover answers the alarm about a stale ledger, after a while.
+func (o *operator) recover() {
+	if o.seen["stale ledger"]++; !o.quorum.tampered {
+		o.failf("the ledger takes itself for stale, and control has lost nothing")
+	}
+	request := api.Recover{LoseData: o.givenUp}
+	o.after(o.between(0, pick(o.world, 300*time.Millisecond, 3*time.Second)), func() {
+		ask(o.process, func(l *ledger.Ledger, now time.Time) (api.Recovery, error) {
+			return l.Recover("sim", request, now)
+		}, func(state api.Recovery, err error) {
+			if o.logf("recovers: %+v", state); err != nil || o.now > o.calmAt+healWithin {
+				o.failf("no recovery: %+v, %v", state, err)
+			}
+			o.repeating, o.givenUp = true, len(state.Awaited) > 0 && !slices.ContainsFunc(o.stores, func(m *machine) bool { return !m.destroyed && slices.Contains(state.Awaited, m.node.Name()) })
+			o.next()
+		})
+	})
+}
+
+// takeSurvey goes on from the blocks that were listed before a manifest had to be fetched.
+func takeSurvey(l *ledger.Ledger, now time.Time, listed []api.Block) (survey, error) {
+	s := survey{runs: l.Runs(), blocks: slices.Clip(listed), whole: true, storage: l.Status(now).Storage}
 	for _, run := range s.runs {
-		page, err := l.Blocks(api.BlockQuery{Run: run.Number, Sources: true})
-		if err != nil {
-			return s, err
+		query := api.BlockQuery{Run: run.Number, Sources: true}
+		if len(listed) > 0 && listed[len(listed)-1].Run > run.Number {
+			continue
+		} else if len(listed) > 0 && listed[len(listed)-1].Run == run.Number {
+			query.From = listed[len(listed)-1].Block + 1
 		}
-		s.blocks = append(s.blocks, page.Blocks...)
+		for query.From < run.Blocks {
+			page, err := l.Blocks(query)
+			if s.fetching = errors.Is(err, ledger.ErrFetching); s.fetching || errors.Is(err, api.ErrNotReady) {
+				s.whole = false
+				return s, nil
+			} else if err != nil {
+				return s, err
+			}
+			s.blocks, query.From = append(s.blocks, page.Blocks...), query.From+uint64(len(page.Blocks))
+		}
 	}
 	return s, nil
 }
 
 func (o *operator) review(s survey, err error) {
-	if err != nil {
+	if err != nil && (!o.mayRefuse(err) || o.now > o.calmAt+healWithin) {
 		o.failf("the blocks cannot be listed: %v", err)
+	} else if err != nil {
+		o.after(100*time.Millisecond, o.next)
+	}
+	if err != nil {
 		return
+	}
+	if o.listed = nil; s.fetching {
+		o.listed = s.blocks
 	}
 	if o.checker.surveyed(s); s.storage.Unchecked > 0 {
 		o.seen["check of filed archives"]++
 	}
-	o.writeOff(s.awaited)
 	if len(s.runs) == int(o.started) && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
 		o.startRun(time.Second)
 	}
@@ -130,22 +228,25 @@ func (o *operator) review(s survey, err error) {
 	o.after(o.between(100*time.Millisecond, 400*time.Millisecond), o.next)
 }
 
-// writeOff answers the alarm about awaited stores, for those that are really gone.
-func (o *operator) writeOff(awaited []string) {
+// destroyedAmong returns an awaited store that is really gone, if there is one.
+func (o *operator) destroyedAmong(awaited []string) *machine {
 	for _, m := range o.stores {
 		if slices.Contains(awaited, m.node.Name()) {
 			if o.seen["store awaited"]++; m.destroyed {
-				o.seen["store written off"]++
-				o.setStanding(m, api.Absent)
+				return m
 			}
 		}
 	}
+	return nil
 }
 
 // unfinished says what is left to do, if anything.
 func (o *operator) unfinished(s survey) string {
 	if i := slices.IndexFunc(s.blocks, func(b api.Block) bool { return b.State == api.Open }); i >= 0 {
 		return fmt.Sprintf("block %d of run %d is open", s.blocks[i].Block, s.blocks[i].Run)
+	}
+	if !s.whole {
+		return "some blocks cannot be listed"
 	}
 	if len(s.runs) < o.runs || !s.runs[o.runs-1].Drained {
 		return "a run has not ended"

@@ -26,13 +26,24 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
 	{"weak claims do not wait", "control/ledger/claims.go", "return s.Order < offered[run]", "return true"},
 	{"a wiped store is believed to have its copies", "control/ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
-	{"a store is believed to have its filed copies", "control/ledger/catalogcheck.go", "(int(held.count) != count || held.sum != sum)", "int(held.count) < count"},
-	{"a silent store's filed copies are not made again", "control/ledger/catalogcheck.go", "return !a.takesWrites() || !b.takesWrites()", "return false"},
-	{"a filed archive is taken for garbage", "control/ledger/sync.go", "l.looksFiled(st, id) && !l.unfile(id)", "false"},
+	{"a store is believed to have its filed copies", "control/ledger/filedcheck.go", "held.Rack = 0; sumOf(own) != held {", "len(own) > held.Count {"},
+	{"a silent store's filed copies are not made again", "control/ledger/filedcheck.go", "ok && (!st.takesWrites() || held.Rack", "ok && (held.Rack"},
+	{"a filed archive is taken for garbage", "control/ledger/filedcheck.go", "if v.Names.Has(id.Name) {", "if false {"},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 
+	// These are the losses that the releases had.
+	{"a segment that is in no record is deleted", "control/ledger/deletion.go", "id, verdict := o.Segment, proven\n", "id, verdict := o.Segment, proven\n\to.Parts, o.Described = nil, true\n"},
+	{"a stale ledger goes on", "control/ledger/mirroring.go", "if m.Stale == \"\" && !l.knowsOf(word) {", "if m.Stale == \"\" && m.New && !l.knowsOf(word) {"},
+	{"a decision is told before it is mirrored", "control/ledger/mirroring.go", "return needed <= m.safe().Seq,", "return true,"},
+	{"a segment is deleted before its replacement is mirrored", "control/ledger/stores.go", "doomed && after <= safe", "doomed && after+safe >= 0"},
+	{"one mirror is enough", "control/ledger/mirroring.go", "min(l.racksWithout(nil), 2)", "1"},
+	{"a run ends where the readouts remember", "control/ledger/ending.go", "cut.End = max(cut.First, cut.End, r.reach[cut.Block])", "cut.End = max(cut.First, cut.End)"},
+	{"an all-clear ignores what is unclaimed", "control/ledger/allclear.go", "unknown := l.unswept()", "unknown := 0"},
+
 	// These undo the fixes of bugs that the simulation found.
+	{"an all-clear does not wait for a silent store", "control/ledger/allclear.go", " && len(l.sweepAwaits()) == 0", ""},
+	{"a new leader gives the all-clear before the inventories", "control/ledger/allclear.go", "if !l.allInventoried() {", "if false {"},
 	{"all weak verdicts rank alike", "format/parcel/winners.go", "case s.Weak && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},

@@ -118,11 +118,18 @@ func (r *readout) save() {
 }
 
 func (r *readout) heartbeat(seen uint64) {
-	ask(r.process, func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) { return l.Orders(), nil }, func(orders *api.Orders, _ error) {
-		if orders.Version != seen {
+	beat := func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) {
+		if !l.MayOrder() {
+			return nil, nil
+		}
+		return l.Orders(), nil
+	}
+	ask(r.process, beat, func(orders *api.Orders, _ error) {
+		if orders != nil && orders.Version != seen {
+			seen = orders.Version
 			r.act(func(n *succession.Node, now time.Time) { n.Obey(now, *orders) })
 		}
-		r.after(r.between(190*time.Millisecond, 250*time.Millisecond), func() { r.heartbeat(orders.Version) })
+		r.after(r.between(190*time.Millisecond, 250*time.Millisecond), func() { r.heartbeat(seen) })
 	})
 }
 
@@ -162,11 +169,12 @@ func (r *readout) reportBlocks() {
 		if len(report.Skipped) > 0 {
 			r.seen["readout skipped"]++
 		}
-		ask(r.process, func(l *ledger.Ledger, now time.Time) (uint64, error) { return l.ReportBlocks(report, now) }, func(lacking uint64, err error) {
-			if err != nil {
+		askDurably(r.process, func(l *ledger.Ledger, now time.Time) (uint64, error) { return l.ReportBlocks(report, now) }, func(lacking uint64, err error) {
+			if err == nil {
+				r.duty.Reported(report.Run, lacking)
+			} else if !r.mayRefuse(err) {
 				r.failf("the ledger refuses blocks: %v", err)
 			}
-			r.duty.Reported(report.Run, lacking)
 			r.reportBlocks()
 		})
 	})

@@ -59,14 +59,14 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
 
 // shape is the site and beam of one schedule.
 type shape struct {
-	rate                       float64
-	block, beam                time.Duration
-	runs, racks                int
-	markEvery, sealAfter       time.Duration
-	memoryEvents, spillEvents  uint64
-	bufferBytes                int64
-	timing                     dispatch.Timing
-	volumeBlocks, pageArchives int // so few that the ledger files during the faults; or 0, its default
+	rate                      float64
+	block, beam               time.Duration
+	runs, racks               int
+	markEvery, sealAfter      time.Duration
+	memoryEvents, spillEvents uint64
+	bufferBytes               int64
+	timing                    dispatch.Timing
+	volumeBlocks              int // so few that the ledger files during the faults; or 0, its default
 }
 
 // world is everything in one schedule.
@@ -82,6 +82,9 @@ type world struct {
 	operator                         *operator
 	checker                          *checker
 
+	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
+	lostAt   time.Duration // when they last did
+	darkRun  uint32        // whose boards did not come back after a power cut
 	calmAt   time.Duration // when the last fault so far is over
 	finished bool
 	failure  error
@@ -96,9 +99,7 @@ func (w *world) build() {
 		markEvery: pick(w, 50*time.Millisecond, 100*time.Millisecond), sealAfter: pick(w, 400*time.Millisecond, time.Second),
 		bufferBytes: pick[int64](w, 30_000, 1_000_000),
 	}
-	// These have a source of their own, so that a seed's site and faults do not depend on them.
-	filing := rand.New(rand.NewPCG(w.seed, 1))
-	w.volumeBlocks, w.pageArchives = filing.IntN(4), filing.IntN(5)
+	w.volumeBlocks = w.random.IntN(4)
 	w.memoryEvents = uint64(w.rate*readoutBuffer.Seconds()) + 2
 	w.spillEvents = pick[uint64](w, 1, 1, 100) * w.memoryEvents
 	w.readouts = w.addMachines(site.Readout, pick(w, 1, 2, 3, 3, 3, 4), startReadout)

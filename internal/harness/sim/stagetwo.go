@@ -19,6 +19,7 @@ type task struct {
 	*farmNode
 	*api.Task
 	inputs content
+	sheets []parcel.Sheet // of those, as far as they count in an archive
 	over   bool
 }
 
@@ -30,7 +31,7 @@ func (f *farmNode) leaseTask() {
 			return
 		}
 		f.logf("leases %+v", *leased)
-		f.checker.shown(leased.Inputs)
+		f.checker.counted(leased.Inputs)
 		t := &task{farmNode: f, Task: leased}
 		t.renew()
 		t.readFrom(0)
@@ -55,7 +56,7 @@ func (t *task) readFrom(input int) {
 			t.giveBack()
 			return
 		}
-		t.inputs = append(t.inputs, c...)
+		t.inputs, t.sheets = append(t.inputs, c...), append(t.sheets, stagetwo.Counting(c.sheets(), t.Inputs[input])...)
 		t.readFrom(input + 1)
 	})
 }
@@ -63,7 +64,7 @@ func (t *task) readFrom(input int) {
 // decide returns the kind and the sheets of the task's output.
 func (t *task) decide() (segment.Kind, []parcel.Sheet, error) {
 	if t.Kind == api.Archive {
-		shares, err := stagetwo.BlockSheets(t.Task, t.inputs.sheets())
+		shares, err := stagetwo.BlockSheets(t.Task, t.sheets)
 		return segment.Archive, shares, err
 	}
 	sheets, err := stagetwo.Winning(t.inputs.sheets(), t.Inputs[0].Lost)
@@ -78,7 +79,7 @@ func (t *task) decide() (segment.Kind, []parcel.Sheet, error) {
 
 // withEvents gives each sheet the events that it holds, from the parcels whose verdicts count.
 func (t *task) withEvents(sheets []parcel.Sheet) (output content) {
-	winners := parcel.Winners(t.inputs.sheets(), nil)
+	winners := parcel.Winners(t.sheets, nil)
 	for _, s := range sheets {
 		p, held := &parcel.Parcel{Sheet: s}, s.Held()
 		for i, input := range t.inputs {
@@ -120,6 +121,9 @@ func (t *task) put(id segment.ID, c content, candidates []*machine, sealed []str
 	}
 	to := candidates[0]
 	serve := func(p *process, reply func(struct{})) {
+		if p.store.account.Retired() {
+			return
+		}
 		p.after(p.syncTime(), func() { p.store.publish(id, c); reply(struct{}{}) })
 	}
 	call(t.process, to, 1500*time.Millisecond, serve, func(_ struct{}, ok bool) {

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/shelf"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
@@ -18,12 +19,14 @@ import (
 
 type store struct {
 	*process
-	disk    *storeDisk
-	account *account.Account
+	disk      *storeDisk
+	account   *account.Account
+	mirror    *mirror.Replica
+	manifests []api.Manifest
 }
 
 func startStore(p *process) {
-	s := &store{process: p, disk: &p.storeDisk, account: account.New()}
+	s := &store{process: p, disk: &p.storeDisk, account: account.New(), mirror: p.storeDisk.mirror.Open()}
 	p.store = s
 	if s.disk.sealed == nil {
 		s.disk.sealed = map[segment.ID]content{}
@@ -48,6 +51,7 @@ func (s *store) report() {
 	request := s.account.Request()
 	request.Node, request.Boot, request.Ledger = s.node, s.id, s.disk.ledger
 	request.Room = api.Room{BufferBytes: s.bufferBytes, UsedBytes: s.disk.bufferUsed(), Full: s.left(97) == 0}
+	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	sync := func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) { return l.StoreSync(request, now) }
 	ask(s.process, sync, func(orders api.StoreOrders, err error) {
 		if err != nil {
@@ -55,13 +59,42 @@ func (s *store) report() {
 			return
 		}
 		if len(request.Offers)+len(orders.Delete)+len(orders.Copy) > 0 || orders.Round+orders.Inventory != 0 {
-			s.logf("offers %v, round %x; is told %+v", request.Offers, request.Offered, orders)
+			s.logf("offers %v, round %x; is to delete %v, copy %v; round %x, inventory %x", request.Offers, request.Offered, orders.Delete, orders.Copy, orders.Round, orders.Inventory)
 		}
-		s.disk.ledger = orders.Ledger
+		if !orders.Held {
+			s.disk.ledger = orders.Ledger
+		}
 		s.account.Apply(request, orders)
 		s.after(s.between(0, 100*time.Millisecond), s.work)
-		s.after(s.between(api.SyncPeriod/4, api.SyncPeriod), s.report)
+		var writing time.Duration
+		if len(orders.Mirror.Frame) > 0 || orders.WriteManifest != nil {
+			writing = s.syncTime()
+		}
+		s.after(writing, func() { s.keepLedger(orders) })
 	})
+}
+
+// keepLedger does what a reply asks of the mirror and the manifests, and goes on to the next call.
+func (s *store) keepLedger(orders api.StoreOrders) {
+	if err := s.mirror.Apply(orders.Mirror); err != nil {
+		s.failf("%s: %v", s.node.Name(), err)
+	}
+	if m := orders.WriteManifest; m != nil {
+		c := content{{Events: []parcel.Stored{{Data: m.Text}}}}
+		s.publish(c.id(segment.Manifest, m.Name), c)
+	}
+	s.manifests = nil
+	for _, id := range orders.ReadManifests {
+		if c := s.disk.sealed[id]; c != nil {
+			s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: c[0].Events[0].Data})
+			s.seen["manifest read"]++
+		}
+	}
+	if len(orders.Mirror.Frame) > 0 || orders.Mirror.Read != nil {
+		s.after(s.between(api.SyncPeriod/10, api.SyncPeriod/2), s.report)
+	} else {
+		s.after(s.between(api.SyncPeriod/4, api.SyncPeriod), s.report)
+	}
 }
 
 // work does what the account hands out.
@@ -69,9 +102,14 @@ func (s *store) work() {
 	for _, id := range s.account.ToDelete() {
 		if c, ok := s.disk.sealed[id]; ok {
 			delete(s.disk.sealed, id)
+			s.logf("deletes %v", id)
+			s.checker.deleted(id)
 			s.disk.unlinked = append(s.disk.unlinked, sealedFile{id, c})
 		}
 		s.account.Deleted(id)
+	}
+	if number, due := s.account.Scrub(); due {
+		s.account.Scrubbed(number)
 	}
 	for _, id := range s.account.ToDescribe() {
 		s.account.Described(id, shelf.PartsOf(s.disk.sealed[id].sheets()))
@@ -156,6 +194,10 @@ type appender struct {
 
 // append takes a builder's segment, and seals it however the connection ends.
 func (s *store) append(far *socket, name uint64, need int64, acked func(int64, placement.Room)) *appender {
+	if s.account.Retired() {
+		far.close()
+		return nil
+	}
 	if s.left(94) < need {
 		s.seen["buffer full"]++
 		far.close()
@@ -176,7 +218,7 @@ func (a *appender) reply() {
 }
 
 func (a *appender) take(p *parcel.Parcel) {
-	if bytesOf(p) > a.left(100) || len(p.Events) > 0 && bytesOf(p) > a.left(96) {
+	if bytesOf(p) > a.left(100) || len(p.Events) > 0 && bytesOf(p) > a.left(96) || len(a.draft.parcels) == 0 && a.account.Retired() {
 		a.socket.close()
 		return
 	}

@@ -52,6 +52,8 @@ var (
 	CallSwitchMenu   = Call[MenuRef, Menu]{"/v1/menus/switch", ForOperators}
 	CallHoldStageTwo = Call[Hold, None]{"/v1/stage2/hold", ForOperators}
 	CallSetStanding  = Call[SetStanding, None]{"/v1/nodes/standing", ForOperators}
+	CallRecover      = Call[Recover, Recovery]{"/v1/recover", ForOperators}
+	CallCloseBlock   = Call[CloseBlock, None]{"/v1/blocks/close", ForOperators}
 	CallScrub        = Call[None, uint64]{"/v1/scrub", ForOperators}
 	CallPutNote      = Call[Note, None]{"/v1/notes/put", ForOperators}
 )

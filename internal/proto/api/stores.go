@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -18,6 +19,8 @@ const (
 	// MaxOffers bounds each of Offers, Damaged, Deleted and Failed. A store with
 	// more goes round them in successive calls.
 	MaxOffers = 1024
+	// MaxManifests bounds ReadManifests.
+	MaxManifests = 4
 	// MaxInventoryPage bounds one page of an inventory.
 	MaxInventoryPage = 4096
 )
@@ -27,7 +30,7 @@ const (
 // A store has one call in flight. It applies a reply before it builds the next
 // request, and never applies an older one. Both sides repeat themselves until
 // they are answered, so any request or reply may be lost, and the store keeps
-// nothing on disk for this protocol but Ledger.
+// nothing on disk for this protocol but Ledger and what package mirror does.
 //
 // In the store's memory each sealed segment, of any kind, is in one state:
 //
@@ -45,9 +48,13 @@ type StoreSync struct {
 	Seq  uint64    `json:"seq"` // rises with each request built; an older one is ignored
 	// Ledger is what the first reply ever gave, synced to the store's disk before
 	// that reply was applied; empty on an empty disk. Any other ledger refuses the
-	// store with ErrConflict, since it would take all its data for garbage.
+	// store with ErrConflict, or if it is new finds that it is stale.
 	Ledger string `json:"ledger"`
 	Room   Room   `json:"room"`
+
+	Mirror    mirror.Report `json:"mirror,omitzero"`
+	Manifests []Manifest    `json:"manifests,omitempty"` // answers the last reply's ReadManifests
+	Refusing  bool          `json:"refusing,omitempty"`  // the last reply said Retired, so it takes no writes
 
 	Offers    []Offer        `json:"offers,omitempty"`
 	Inventory *InventoryPage `json:"inventory,omitempty"`
@@ -78,6 +85,14 @@ type Room struct {
 type Offer struct {
 	Segment segment.ID `json:"segment"`
 	Parts   []Part     `json:"parts,omitempty"` // for a buffer segment: the IDs of all its sheets
+	// Described means that Parts is filled in for another kind, as Describe asked.
+	Described bool `json:"described,omitempty"`
+}
+
+// Manifest is the content of a segment of that kind, which only the ledger reads.
+type Manifest struct {
+	Name uint64 `json:"name"`
+	Text []byte `json:"text"`
 }
 
 // Part is the IDs that a segment has verdicts for in one block.
@@ -114,10 +129,23 @@ type CopyFailure struct {
 
 // StoreOrders is the reply to StoreSync.
 type StoreOrders struct {
+	Mirror mirror.Orders `json:"mirror,omitzero"`
+	// Held means that the ledger is stale, or cannot tell yet. Only Mirror is set, and
+	// the rest of the request counts as never sent.
+	Held bool `json:"held,omitempty"`
+
 	Ledger   string       `json:"ledger"`
 	Accepted []segment.ID `json:"accepted,omitempty"` // from this call's offers and inventory page
 	Delete   []segment.ID `json:"delete,omitempty"`   // repeated until named in Deleted
 	Copy     []CopyOrder  `json:"copy,omitempty"`     // repeated until offered or failed; most urgent first
+	// Describe names segments that the ledger has no record of, until they are offered
+	// with their Parts, or named in Damaged or Deleted.
+	Describe []segment.ID `json:"describe,omitempty"`
+	Retired  bool         `json:"retired,omitempty"`
+
+	// These are not repeated. A manifest that was written is offered like any segment.
+	WriteManifest *Manifest    `json:"write_manifest,omitempty"`
+	ReadManifests []segment.ID `json:"read_manifests,omitempty"`
 
 	// Each number below asks for something when it is not 0, and differs from the
 	// one that the store last began. A new number replaces work on an old one.

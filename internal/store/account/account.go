@@ -25,10 +25,11 @@ const (
 )
 
 type entry struct {
-	state   state
-	parts   []api.Part // while unsettled
-	changed uint64     // the last request built before its state was set
-	sent    uint64     // the last request that carried it in this state
+	state     state
+	parts     []api.Part // while unsettled
+	described bool       // it has parts though it is no buffer segment
+	changed   uint64     // the last request built before its state was set
+	sent      uint64     // the last request that carried it in this state
 }
 
 // Account is safe for concurrent use.
@@ -38,9 +39,10 @@ type Account struct {
 	segments map[segment.ID]*entry
 	// active is the segments that are neither listed nor accepted, so that a call
 	// costs nothing for the many that are.
-	active map[segment.ID]*entry
-	open   map[string]bool
-	news   bool // there is something to say that no request has carried
+	active  map[segment.ID]*entry
+	open    map[string]bool
+	retired bool // so it takes no writes
+	news    bool // there is something to say that no request has carried
 
 	inventory inventory
 	round     round
@@ -125,7 +127,15 @@ func (a *Account) Described(id segment.ID, parts []api.Part) {
 	defer a.mu.Unlock()
 	if a.is(id, undescribed) {
 		a.set(id, unsettled, parts)
+		a.segments[id].described = id.Kind != segment.Buffer
 	}
+}
+
+// Retired reports whether the store must refuse new segments from the farm.
+func (a *Account) Retired() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.retired
 }
 
 // Opened notes a file that may hold acknowledged parcels and is not yet sealed.

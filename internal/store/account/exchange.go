@@ -28,7 +28,7 @@ type round struct {
 	unsent           map[segment.ID]bool // nil until open is empty
 }
 
-// Request builds the next call. The caller fills in Node, Boot, Ledger and Room.
+// Request builds the next call. The caller fills in Node, Boot, Ledger, Room, Mirror and Manifests.
 func (a *Account) Request() api.StoreSync {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -39,7 +39,7 @@ func (a *Account) Request() api.StoreSync {
 		Seq: a.seq, Offers: a.offers(), Inventory: a.page(),
 		Damaged: a.next(damaged), Deleted: a.next(deleted),
 		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), api.MaxOffers)]),
-		Offered: a.round.finished, Scrubbed: a.scrubbed,
+		Offered: a.round.finished, Scrubbed: a.scrubbed, Refusing: a.retired,
 	}
 }
 
@@ -66,7 +66,7 @@ func (a *Account) offers() []api.Offer {
 			ranges += len(p.IDs)
 		}
 		e.sent = a.seq
-		offers = append(offers, api.Offer{Segment: id, Parts: e.parts})
+		offers = append(offers, api.Offer{Segment: id, Parts: e.parts, Described: e.described})
 	}
 	return offers
 }
@@ -95,6 +95,11 @@ func (a *Account) present(id segment.ID) bool {
 func (a *Account) Apply(sent api.StoreSync, orders api.StoreOrders) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if orders.Held {
+		a.news = true
+		return
+	}
+	a.retired = orders.Retired
 	// A reply says nothing of a segment that has changed since the request was built.
 	unchanged := func(id segment.ID, states ...state) bool {
 		return a.is(id, states...) && a.segments[id].changed < sent.Seq
@@ -114,6 +119,14 @@ func (a *Account) Apply(sent api.StoreSync, orders api.StoreOrders) {
 	}
 	if page := sent.Inventory; page != nil {
 		a.turnPage(page, settled)
+	}
+	for _, id := range orders.Describe {
+		switch e := a.segments[id]; {
+		case e == nil:
+			a.set(id, deleted, nil)
+		case !e.described && a.is(id, listed, unsettled, accepted):
+			a.set(id, undescribed, nil)
+		}
 	}
 	for _, id := range orders.Delete {
 		// One sealed anew since the request must be offered first: the order was about the old file.

@@ -1,0 +1,188 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func (r *rig) wantGone(block int, want ...ids.Range) {
+	r.Helper()
+	if gone := r.blocks(1)[block].Gone; !slices.Equal(gone, ids.Of(want...)) {
+		r.Fatalf("block %d lacks %v, want %v", block, gone, want)
+	}
+}
+
+func TestARunReachesAsFarAsAnyResultWhateverTheReadoutsRemember(t *testing.T) {
+	for name, report := range map[string]api.BlockReport{
+		"nothing":       {},
+		"one block":     {Total: 1, Blocks: []api.BlockCut{{End: 100}}},
+		"a short block": {Total: 2, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 120}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.park(span(0, 150), 0, 1)
+			r.drain(0, 1)
+			r.park(span(150, 210), 2) // its other copy is lost
+			r.park(span(230, 250), 0, 1)
+			report.Run, report.Ended = 1, true
+			_, err := r.ReportBlocks(report, r.clock)
+			r.must(err)
+			if r.elect(); r.Runs()[0].Ended || !r.Orders().Run.Ended {
+				t.Fatal("the run's end is told before the stores are asked, or kept from the readouts")
+			}
+			r.drain(0, 1)
+			r.wantStates(api.Complete, api.Complete, api.Damaged)
+			r.wantGone(2, ids.Range{First: 210, End: 230})
+			if run := r.Runs()[0]; !run.Drained || run.IDs != (ids.Range{End: 250}) || run.Totals.Rejected != 230 {
+				t.Fatalf("the run is %+v", run)
+			}
+			r.wantOnlyArchives()
+		})
+	}
+}
+
+func TestARunsEndWaitsForAStoreThatMayHaveItsLastResults(t *testing.T) {
+	r := newRig(t, 2)
+	r.park(span(0, 100), 0, 2)
+	r.disks[0].wipe()
+	r.disks[2].silent = true
+	r.end(0)
+	r.pass(time.Hour)
+	r.wantAwaited("store-2")
+	r.start("the next run need not wait")
+	r.disks[2].silent = false
+	r.drain(0, 1)
+	r.wantStates(api.Complete)
+}
+
+func TestAnOperatorClosesABlockWhoseResultsAreGone(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(span(40, 200), 0, 1)
+	r.drain(0, 1)
+	r.wantStates(api.Open, api.Complete)
+	r.park(span(30, 40), 2)
+	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.elect()
+	r.drain(0, 1)
+	r.wantStates(api.Damaged, api.Complete)
+	r.wantGone(0, ids.Range{End: 30})
+
+	r.park(span(0, 30), 4, 5)
+	r.drain(0, 1)
+	r.wantStates(api.Complete, api.Complete)
+	r.wantOnlyArchives()
+}
+
+func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
+	for _, judged := range []bool{false, true} {
+		t.Run(fmt.Sprint("judged ", judged), func(t *testing.T) {
+			r := newRig(t, 2)
+			r.park(span(50, 150), 0, 1)
+			if r.pass(time.Second); judged {
+				r.drain(0, 1)
+			}
+			r.disks[0].silent, r.disks[1].silent = true, true
+			r.pass(SilentAfter + time.Second)
+			r.stand("store-0", api.Absent)
+			r.stand("store-1", api.Absent)
+			r.cut(2, true)
+			r.park(append(span(0, 50), span(150, 200)...), 2, 3)
+			r.end(2)
+			r.drain(2, 3)
+			r.wantStates(api.Damaged, api.Damaged)
+			r.elect()
+			r.pass(time.Second)
+			r.wantAllFiledBut(1)
+
+			r.stand("store-1", api.Present)
+			r.disks[1].restart()
+			r.drain(2, 3)
+			r.elect()
+			r.drain(2, 3)
+			r.wantStates(api.Complete, api.Complete)
+			if run := r.Runs()[0]; run.Complete != 2 || run.Damaged != 0 || run.Totals.Rejected != 200 || run.Totals.DeadTime != 0 || len(r.gone) != 0 {
+				t.Fatalf("the run is %+v", run)
+			}
+			r.stand("store-0", api.Present)
+			r.disks[0].restart()
+			r.pass(2 * time.Second)
+			r.wantOnlyArchives()
+			r.wantInHistory("segments deleted", "fuller archive")
+		})
+	}
+}
+
+// wantAllFiledBut demands that only so many segments besides manifests have records.
+func (r *rig) wantAllFiledBut(segments int) {
+	r.Helper()
+	if left := len(r.segments) - len(r.runs[0].volumes); left != segments || len(r.runs[0].blocks) != 0 {
+		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.runs[0].blocks))
+	}
+}
+
+func TestAResultThatDeadTimeDidNotWaitForIsKept(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	released := r.park(span(0, 100), 0, 2)
+	r.disks[0].wipe()
+	r.disks[2].silent = true
+	r.park(weak(span(0, 100)), 1, 3)
+	r.pass(time.Minute)
+	r.stand("store-2", api.Absent)
+	r.deadTime = true
+	r.drain(1, 3)
+	r.wantStates(api.Damaged)
+	r.stand("store-2", api.Present)
+	r.disks[2].restart()
+	r.pass(time.Minute)
+	r.wantOn(released, 2)
+	r.wantInHistory("segment kept", released.String())
+}
+
+// The store is wiped while the only other copy of a released parcel is in a file that is still open.
+func TestNoAllClearComesBeforeUnclaimedDataIsOnTwoRacks(t *testing.T) {
+	for name, allClear := range map[string]func(r *rig) func() bool{
+		"the alarm": func(r *rig) func() bool {
+			r.disks[0].wipe()
+			return func() bool { return r.Status(r.clock).Storage.UnderReplicated == 0 }
+		},
+		"a scrub": func(r *rig) func() bool {
+			scrub := r.Scrub("op", r.clock)
+			return func() bool { return r.Status(r.clock).Storage.AllClear(scrub) }
+		},
+		"retiring": func(r *rig) func() bool {
+			r.stand("store-0", api.Retired)
+			return func() bool {
+				return slices.ContainsFunc(r.Members(), func(m Member) bool { return m.Node == r.disks[0].node && m.Segments == 0 })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.disks[1].unsealed = true
+			given := allClear(r)
+			for i := range 100 {
+				if r.pass(TickPeriod); i == 50 {
+					r.elect()
+				}
+				if given() {
+					t.Fatal("it came while a file was open")
+				}
+			}
+			released := r.park(span(0, 100), 1)
+			r.disks[1].unsealed = false
+			for i := 0; !given(); i++ {
+				if r.pass(TickPeriod); i == 100 {
+					t.Fatalf("it does not come: %+v", r.Status(r.clock).Storage)
+				}
+			}
+			r.wantTwoRacks(released)
+		})
+	}
+}

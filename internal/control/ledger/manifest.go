@@ -1,0 +1,93 @@
+package ledger
+
+// A manifest is the records of consecutive closed blocks of one run, with the run's own
+// and the stores of each block's archive. It is JSON, compressed with gzip.
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const manifestVersion = 1
+
+type manifest struct {
+	Version int          `json:"version"`
+	Run     api.Run      `json:"run"`
+	Blocks  []filedBlock `json:"blocks"`
+}
+
+type filedBlock struct {
+	block
+	// Stores has the archive's copies. If it is empty, the archive has a record of its own.
+	Stores []int `json:"stores,omitempty"`
+}
+
+func (m *manifest) encode() []byte {
+	var text bytes.Buffer
+	zip, _ := gzip.NewWriterLevel(&text, gzip.BestSpeed) // the level is valid, and a Buffer takes every write
+	_, _ = zip.Write(mustJSON(m))
+	_ = zip.Close()
+	return text.Bytes()
+}
+
+func decodeManifest(text []byte) (*manifest, error) {
+	m := &manifest{}
+	zip, err := gzip.NewReader(bytes.NewReader(text))
+	if err == nil {
+		err = json.NewDecoder(zip).Decode(m)
+	}
+	if err == nil && m.Version != manifestVersion {
+		err = fmt.Errorf("it has format version %d, and this program reads %d", m.Version, manifestVersion)
+	}
+	return m, err
+}
+
+// volumeRecord is all that the ledger keeps of a manifest's blocks: enough to count
+// them, to prove a deletion, and to check a store's inventory.
+type volumeRecord struct {
+	Manifest segment.ID `json:"manifest"`
+	Blocks   ids.Range  `json:"blocks"`
+	IDs      ids.Range  `json:"ids"`
+	Damaged  packedSet  `json:"damaged,omitzero"` // block numbers
+	Gone     packedSet  `json:"gone,omitzero"`    // IDs
+	closedSum
+	// Names spans those of its archives, and Holdings has them by store.
+	Names       ids.Range       `json:"names"`
+	Archives    int             `json:"archives"`
+	Holdings    map[int]holding `json:"holdings"`
+	Unreachable int             `json:"unreachable,omitempty"` // archives that were on silent stores only
+}
+
+// holding sums up a store's archives.
+type holding struct {
+	Count int
+	Sum   uint64
+	Rack  int
+}
+
+const holdingFormat = "%d %x %d"
+
+func (h holding) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, holdingFormat, h.Count, h.Sum, h.Rack), nil
+}
+
+func (h *holding) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), holdingFormat, &h.Count, &h.Sum, &h.Rack)
+	return err
+}
+
+func (h holding) with(id segment.ID) holding {
+	var text [16]byte
+	binary.LittleEndian.PutUint64(text[:], id.Name)
+	binary.LittleEndian.PutUint64(text[8:], uint64(id.Bytes))
+	hash := sha256.Sum256(text[:]) // a CRC is linear, and these names differ in few bits
+	return holding{h.Count + 1, h.Sum + binary.LittleEndian.Uint64(hash[:]), h.Rack}
+}

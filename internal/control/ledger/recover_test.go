@@ -1,0 +1,299 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
+)
+
+func (r *rig) backup() map[string][]byte {
+	r.flush()
+	return maps.Clone(r.stored)
+}
+
+// restore starts control on a backup, or with nil on empty disks.
+func (r *rig) restore(backup map[string][]byte) {
+	r.Ledger, r.stored, r.config.NewID = nil, map[string][]byte{}, r.config.NewID+"+"
+	maps.Copy(r.stored, backup)
+	r.elect()
+	r.pass(time.Second)
+}
+
+// tryRecover repeats the call for a while, as the command does, and returns the last answer.
+func (r *rig) tryRecover(request api.Recover) (state api.Recovery, err error) {
+	for range 100 {
+		if state, err = r.Recover("op", request, r.clock); state.Done {
+			break
+		}
+		if r.pass(TickPeriod); r.Recovered() != nil {
+			for _, batch := range Replace(r.stored, r.Recovered()) {
+				batch.Apply(r.stored)
+			}
+			r.Ledger = nil
+			r.elect()
+		}
+	}
+	return state, err
+}
+
+func (r *rig) recover() {
+	r.Helper()
+	if state, err := r.tryRecover(api.Recover{}); !state.Done {
+		r.Fatalf("the recovery stops at %+v, %v", state, err)
+	}
+}
+
+// answer makes calls for a user, and reports whether their answer may be given yet.
+func (r *rig) answer(calls func()) (given bool, refusal error) {
+	needed, refusal := r.Answer(r.clock, calls)
+	given, _ = r.Mirrored(needed, r.clock)
+	return given, refusal
+}
+
+func (r *rig) files() (all []string) {
+	for _, d := range r.disks {
+		for _, id := range d.sorted() {
+			all = append(all, fmt.Sprint(id, " on ", d.node.Name()))
+		}
+	}
+	return all
+}
+
+func (r *rig) wantInHistory(action, detail string) {
+	r.Helper()
+	if !slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == action && strings.Contains(c.Detail, detail) }) {
+		r.Fatalf("the history has no %q of %q: %+v", action, detail, r.History(0))
+	}
+}
+
+// story is all that users can learn, but for where the segments are.
+func (r *rig) story() []any {
+	story := []any{r.Runs(), r.Menus()}
+	for _, b := range r.blocks(1) {
+		for i := range b.Sources {
+			b.Sources[i].Stores = nil
+		}
+		if b.Archive != nil {
+			b.Archive.Stores = nil
+		}
+		story = append(story, b)
+	}
+	return story
+}
+
+// halfDone has a filed block, one with a result, and one in which the later of two attempts won.
+func halfDone(t *testing.T) (r *rig, backup map[string][]byte) {
+	r = newRig(t, 2)
+	backup = r.backup()
+	r.elect()
+	r.cut(3, true)
+	r.park(span(0, 150), 0, 1)
+	r.drain(0, 2)
+	r.park(span(200, 300), 3)
+	r.park(span(150, 300), 4, 5)
+	r.pass(time.Second)
+	r.start("two")
+	r.pass(time.Second)
+	return r, backup
+}
+
+func TestALostOrOldLedgerDeletesNothingAndIsRecoveredWithARackGone(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		for rack, lose := range []func(*disk){(*disk).wipe, func(d *disk) { d.wipe(); d.silent = true }, func(*disk) {}} {
+			t.Run(fmt.Sprint("old ", old, ", rack ", rack), func(t *testing.T) {
+				r, backup := halfDone(t)
+				story := r.story()
+				lose(r.disks[rack])
+				lose(r.disks[rack+3])
+				files := r.files()
+				if !old {
+					backup = nil
+				}
+				r.restore(backup)
+				for range 3 { // its terms pass those that named the segments
+					r.elect()
+					r.pass(10 * time.Second)
+				}
+				_, refusal := r.answer(func() { _, _ = r.StartRun("op", api.StartRun{Token: "three", Menu: "v1"}, nil, r.clock) })
+				if r.Stale() == "" || r.MayOrder() || r.HasTasks() || !errors.Is(refusal, api.ErrConflict) || !slices.Equal(r.files(), files) {
+					t.Fatalf("stale: %q; a start gives %v; the files were %v, and are %v", r.Stale(), refusal, files, r.files())
+				}
+				r.recover()
+				if got := r.story(); !reflect.DeepEqual(got, story) {
+					t.Fatalf("before: %+v\nafter:  %+v", story, got)
+				}
+				r.wantInHistory("recover", "")
+				r.pass(SilentAfter)
+				r.drain((rack+1)%3, (rack+2)%3)
+				r.wantStates(api.Complete, api.Complete, api.Complete)
+				r.wantOnlyArchives()
+			})
+		}
+	}
+}
+
+func TestRecoverLeavesACurrentLedgerAlone(t *testing.T) {
+	r, _ := halfDone(t)
+	before := r.backup()
+	if state, err := r.Recover("op", api.Recover{LoseData: true}, r.clock); !state.Done || err != nil || !reflect.DeepEqual(r.backup(), before) {
+		t.Fatalf("it gave %+v, %v, or changed the records", state, err)
+	}
+}
+
+func TestNothingIsToldOrDeletedBeforeItIsOnTwoRacks(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	parked := r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	commit, _ := r.perform(r.Lease("farm-0", r.clock), 0, 1)
+	for _, d := range r.disks {
+		d.silent = d.node.Rack != 0
+	}
+	r.must(r.Commit(commit, r.clock))
+	r.pass(time.Second)
+	if given, _ := r.answer(func() { _, _ = r.Blocks(api.BlockQuery{Run: 1, Sources: true}) }); given {
+		t.Fatal("a result is told while one rack knows that it won")
+	}
+	r.pass(time.Minute)
+	if _, err := r.Blocks(api.BlockQuery{Run: 1, Sources: true}); !errors.Is(err, api.ErrNotReady) {
+		t.Fatalf("with the mirrors stalled, the blocks gave %v", err)
+	}
+	r.wantOn(parked, 0, 1)
+	r.disks[1].silent = false
+	r.pass(2 * time.Second)
+	r.wantOn(parked)
+	r.wantWinners(0, commit.Segment)
+}
+
+func TestANewRunIsKeptFromUsersAndNodesUntilItIsOnTwoRacks(t *testing.T) {
+	r, _ := archived(t)
+	given, _ := r.answer(func() { r.start("two") })
+	if given || r.MayOrder() || r.Status(r.clock).Run.Number != 1 {
+		t.Fatal("the run's number is out at once")
+	}
+	if r.pass(time.Second); !r.MayOrder() || r.Status(r.clock).Run.Number != 2 {
+		t.Fatal("the run is still held back")
+	}
+}
+
+func TestFinishedRunsAreReadWithOneRackLeft(t *testing.T) {
+	r, _ := archived(t)
+	for _, d := range r.disks {
+		d.silent = d.node.Rack != 0
+	}
+	r.pass(time.Minute)
+	r.wantStates(api.Complete)
+}
+
+func TestARecoveryWaitsForTheRackThatMayKnowMore(t *testing.T) {
+	r, _ := halfDone(t)
+	r.disks[2].silent, r.disks[5].silent = true, true
+	r.pass(time.Second)
+	r.PutMenu("op", api.Menu{Version: "late"}, r.clock)
+	r.pass(time.Second)
+	story := r.story()
+	for _, d := range r.disks {
+		if d.silent = d.node.Rack == 1; d.node.Rack == 0 {
+			d.wipe()
+		}
+	}
+	r.restore(nil)
+	if state, _ := r.tryRecover(api.Recover{}); state.Done || !slices.Equal(state.Awaited, []string{"store-1", "store-4"}) {
+		t.Fatalf("the recovery is at %+v", state)
+	}
+	r.disks[1].silent, r.disks[4].silent = false, false
+	if r.recover(); !reflect.DeepEqual(r.story(), story) {
+		t.Fatalf("before: %+v\nafter:  %+v", story, r.story())
+	}
+}
+
+func TestADamagedMirrorGivesWayToAnother(t *testing.T) {
+	for rack := range 3 {
+		r, _ := halfDone(t)
+		story := r.story()
+		r.disks[rack].mirror.Damage()
+		r.disks[rack+3].mirror.Damage()
+		r.restore(nil)
+		if r.recover(); !reflect.DeepEqual(r.story(), story) {
+			t.Fatalf("before: %+v\nafter:  %+v", story, r.story())
+		}
+	}
+}
+
+func TestWithNoWholeMirrorAnOperatorDecidesAndNoNumberIsUsedAgain(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.pass(time.Second)
+	earlier := []mirrortest.Memory{r.disks[0].mirror.Clone(), r.disks[3].mirror.Clone()}
+	r.park(span(0, 100), 3, 4)
+	r.drain(3, 4)
+	archive := r.blocks(1)[0].Archive.Segment
+	r.start("two")
+	r.pass(time.Second)
+	for _, d := range r.disks {
+		d.mirror.Damage()
+	}
+	r.disks[0].mirror, r.disks[3].mirror = &earlier[0], &earlier[1]
+	r.disks[0].restart()
+	r.disks[3].restart()
+	r.restore(nil)
+	if _, err := r.tryRecover(api.Recover{}); !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), "--lose-data") {
+		t.Fatalf("it gave %v", err)
+	}
+	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+		t.Fatalf("it gave %+v, %v", state, err)
+	}
+	r.end(1)
+	r.drain(0, 1)
+	r.wantOn(archive, 3, 4)
+	r.wantInHistory("segment kept", archive.String())
+	if run := r.start("three"); run.Number != 3 {
+		t.Fatalf("the next run is number %d", run.Number)
+	}
+}
+
+func TestARecoveryThatIsCutShortIsMadeAgain(t *testing.T) {
+	r, backup := halfDone(t)
+	story := r.story()
+	r.restore(backup)
+	for r.Recovered() == nil {
+		_, _ = r.Recover("op", api.Recover{}, r.clock)
+		r.pass(TickPeriod)
+	}
+	batches := Replace(r.stored, r.Recovered())
+	for _, batch := range batches[:len(batches)-1] {
+		batch.Apply(r.stored)
+	}
+	if r.restore(r.stored); r.Stale() == "" {
+		t.Fatal("half a ledger is taken for a whole one")
+	}
+	if r.recover(); !reflect.DeepEqual(r.story(), story) {
+		t.Fatalf("before: %+v\nafter:  %+v", story, r.story())
+	}
+}
+
+func TestASegmentThatTheLedgerDoesNotKnowGoesOnlyOnceItsBlockIsArchived(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	abandoned, _ := r.perform(r.Lease("farm-0", r.clock), 2, 3)
+	stranger := segment.ID{Kind: segment.Archive, Name: 1, Bytes: 1}
+	r.write(stranger, []api.Part{{Run: 9, IDs: span(0, 100)[0].IDs}}, 2, 3)
+	r.pass(time.Minute)
+	r.wantOn(abandoned.Segment, 2, 3)
+	r.drain(0, 1)
+	r.wantOn(abandoned.Segment)
+	r.wantInHistory("segments deleted", abandoned.Segment.String())
+	r.wantOn(stranger, 2, 3)
+	r.wantInHistory("segment kept", stranger.String())
+}

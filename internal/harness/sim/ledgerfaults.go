@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+)
+
+// These faults are those that the stores alone must outlast.
+
+// leastRestore is longer than the machines' clocks differ by.
+const leastRestore = 200 * time.Millisecond
+
+// replaceControl restarts all of control on other records, often as a rack of stores is lost too.
+func replaceControl(w *world, down time.Duration, records map[string][]byte) {
+	crashAll(w.controls, down+4*leastRestore)
+	w.quorum = quorum{records: records, tampered: true}
+	w.operator.repeating = true
+	w.calmAt = max(w.calmAt, w.now+down+time.Second)
+	if w.oneIn(2) {
+		pick(w, wipeRack, destroyRack)(w, down)
+	}
+}
+
+func wipeControl(w *world, lasts time.Duration) { replaceControl(w, lasts, map[string][]byte{}) }
+
+func restoreControl(w *world, lasts time.Duration) {
+	backup := maps.Clone(w.quorum.records)
+	w.after(lasts*3/4, func() { replaceControl(w, lasts/4, backup) })
+}
+
+// stopAfterPowerCut has the boards stay off, so that the readouts never learn how far the run got.
+func stopAfterPowerCut(w *world, lasts time.Duration) {
+	if w.darkRun != 0 {
+		return
+	}
+	powerLoss(w, lasts)
+	if w.darkRun = w.operator.started; w.oneIn(2) {
+		for _, m := range w.readouts {
+			m.wipeReadout(lasts / 4)
+		}
+	}
+	w.operator.stopRun(w.darkRun)
+}
+
+// loseSecondRack wipes a rack, scrubs, and wipes another as soon as the scrub gives the all-clear.
+func loseSecondRack(w *world, lasts time.Duration) {
+	wipeRack(w, lasts/4)
+	o := w.operator
+	var scrub uint64
+	var poll func()
+	lostAt, until := w.lostAt, w.now+lasts+10*time.Second
+	poll = func() {
+		ask(o.process, takeGlance, func(g glance, _ error) {
+			switch {
+			case w.lostAt != lostAt || w.now > until || slices.ContainsFunc(w.stores, func(m *machine) bool { return m.destroyed }):
+			case g.stale || !g.Storage.AllClear(scrub):
+				o.after(20*time.Millisecond, poll)
+			default:
+				w.lostRack = (w.lostRack + 1 + w.random.IntN(w.racks-1)) % w.racks
+				w.logf("FAULT rack %d wiped after the all-clear", w.lostRack)
+				w.seen["rack lost after an all-clear"]++
+				wipeRack(w, lasts/4)
+				w.calmAt = max(w.calmAt, w.now+lasts/4+time.Second)
+			}
+		})
+	}
+	o.after(lasts/4, func() {
+		askDurably(o.process, func(l *ledger.Ledger, now time.Time) (uint64, error) { return l.Scrub("sim", now), nil }, func(number uint64, err error) {
+			if scrub = number; err == nil {
+				poll()
+			}
+		})
+	})
+}
