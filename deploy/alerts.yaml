@@ -11,12 +11,18 @@ groups:
           summary: "Data is being lost, or soon will be: {{ $labels.name }}"
           description: Run `kestrel status` for what to do.
       - alert: KestrelWarning
-        expr: max without (instance) (kestrel_alarm{severity="warning"}) == 1
+        expr: max without (instance) (kestrel_alarm{severity="warning"} unless ignoring (severity) kestrel_alarm_acknowledged == 1) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "A fault has not cleared by itself: {{ $labels.name }}"
           description: Run `kestrel status` for what to do.
+      - alert: KestrelLiveTimeLow
+        expr: max without (instance) (kestrel_live_time_ratio) < 0.99
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of events are taken whole."
+          description: kestrel_alarm_party names the board, feeder or node at fault.
       - alert: KestrelNoLeader
         expr: max without (instance) (kestrel_control_up) == 0 or absent(kestrel_control_up)
         for: 30s

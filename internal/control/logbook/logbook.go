@@ -2,6 +2,12 @@
 // trends, the last two thousand alarms, and the newest run's losses. Its records
 // are committed beside the ledger's, so a new leader goes on with them, and they
 // never outgrow a fixed set of keys. It does no I/O and reads no clock.
+//
+// Each record is JSON:
+//
+//	~logbook/head       the format's version, the alarms that have not ended, and the losses
+//	~logbook/trend/N    a page of 30 points, one for each 10 s; N goes round 145 pages
+//	~logbook/alarms/N   a page of 16 alarms that have ended; N goes round 129 pages
 package logbook
 
 import (

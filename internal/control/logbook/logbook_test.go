@@ -1,9 +1,11 @@
 package logbook
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"reflect"
 	"testing"
 	"time"
@@ -143,6 +145,26 @@ func TestLossesNeverFallWithinARun(t *testing.T) {
 	}
 	if got, _ := r.AtLeast(Losses{Run: 3}, r.now); got != (Losses{Run: 3}) {
 		t.Errorf("in the next run: %+v", got)
+	}
+}
+
+func TestVersion1IsRead(t *testing.T) {
+	r := newRig(t)
+	var records map[string]json.RawMessage
+	text, err := os.ReadFile("testdata/v1.json")
+	if err = errors.Join(err, json.Unmarshal(text, &records)); err != nil {
+		t.Fatal(err)
+	}
+	for key, record := range records {
+		r.stored[key] = record
+	}
+	r.elect()
+	points, _ := r.Trends(time.Hour, r.now)
+	alarms := r.AlarmsSince(time.Time{})
+	losses, _ := r.AtLeast(Losses{Run: 4}, r.now)
+	if len(points) != 1 || points[0].Figures["live"] != (api.Extent{0.5, 1}) || losses != (Losses{4, 120, 3}) ||
+		len(alarms) != 2 || alarms[0].Ended.Sub(alarms[0].Since) != time.Minute || alarms[1].AcknowledgedBy != "ada" {
+		t.Errorf("read %+v, %+v and %+v", points, alarms, losses)
 	}
 }
 
