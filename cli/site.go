@@ -19,7 +19,7 @@ func init() { commands = append(commands, newSiteCommand) }
 
 func newSiteCommand(o *options) *cobra.Command {
 	return commandGroup("site", "Set up and check a site of many machines, and admit its users",
-		newSiteInitCommand(o), newSiteCheckCommand(o), newSiteUserCommand(o))
+		newSiteInitCommand(o), newSiteCheckCommand(o), newSiteUserCommand(o), newSiteRevokeCommand(o))
 }
 
 // siteIn loads the site that the argument names, or else the one that the flags do.

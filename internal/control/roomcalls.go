@@ -23,9 +23,9 @@ func (l *leader) status(c caller, _ api.None) (api.Status, error) {
 	return status, l.await(c.ctx, committed)
 }
 
-// watching is durably for a function that also needs the watch.
+// watching is onceCommitted for a function that also needs the watch.
 func watching[Reply any](l *leader, c caller, fn func(*ledger.Ledger, *watch, time.Time) (Reply, error)) (Reply, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (Reply, error) {
+	return onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (Reply, error) {
 		l.watch.mu.Lock()
 		defer l.watch.mu.Unlock()
 		return fn(book, &l.watch, now)

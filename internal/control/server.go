@@ -61,6 +61,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
 	route(mux, s, api.CallSetStanding, (*leader).setStanding)
 	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)
+	route(mux, s, api.CallRevoke, (*leader).revoke)
 	route(mux, s, api.CallScrub, (*leader).scrub)
 	route(mux, s, api.CallRecover, (*leader).recover)
 	route(mux, s, api.CallCloseBlock, (*leader).closeBlock)
@@ -89,6 +90,9 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 		l := s.leader.Load()
 		if l == nil {
 			return nil, api.ErrNotLeader
+		}
+		if l.revoked(peer) {
+			return nil, api.ErrForbidden.With("the credentials of %s are revoked", peer.Name)
 		}
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil && len(body) > 0 {

@@ -49,7 +49,7 @@ func Run(ctx context.Context, env node.Env) error {
 	var beating sync.WaitGroup
 	defer beating.Wait()
 	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil) })
-	s.Serve(ctx, data, users)
+	s.Serve(ctx, data, env.Credentials.Admitting(users))
 	return nil
 }
 

@@ -82,8 +82,9 @@ type head struct {
 	Held          bool   `json:"held"`
 	Scrub         uint64 `json:"scrub"`
 	risk
-	Masked parcel.Set  `json:"masked,omitempty"`
-	Moved  []site.Node `json:"moved,omitempty"` // readouts on spare machines
+	Masked  parcel.Set  `json:"masked,omitempty"`
+	Moved   []site.Node `json:"moved,omitempty"`   // readouts on spare machines
+	Revoked []string    `json:"revoked,omitempty"` // users
 }
 
 // Open begins a new leader's term from the records that earlier Changes left.

@@ -27,6 +27,7 @@ func (l *Ledger) reviseOrders() {
 		Level:      l.head.Level,
 		Succession: l.succession(),
 		Moved:      l.head.Moved,
+		Revoked:    l.head.Revoked,
 		Absent:     l.indexes(site.Readout, false),
 		Retired:    l.indexes(site.Farm, false),
 	}

@@ -26,11 +26,11 @@ func (e Env) loadRevoked() error {
 
 // followRevoked takes control's list, on the nodes that serve users.
 func (e Env) followRevoked(users []string) {
-	if len(users) == 0 || e.Node.Role != site.Store && e.Node.Role != site.Control {
+	if e.Node.Role != site.Store && e.Node.Role != site.Control {
 		return
 	}
 	e.Credentials.Revoke(users)
-	path, text := filepath.Join(e.Dir, revokedFile), strings.Join(users, "\n")+"\n"
+	path, text := filepath.Join(e.Dir, revokedFile), strings.Join(users, "\n")
 	if kept, _ := os.ReadFile(path); string(kept) != text {
 		if err := durable.WriteFile(path, []byte(text), 0o640); err != nil {
 			e.Log.Warn("cannot keep the list of revoked users; after a restart it comes from control", "error", err)

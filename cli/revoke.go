@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func newSiteRevokeCommand(o *options) *cobra.Command {
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Shut out every certificate in a user's name, while the site runs",
+		Args:  cobra.ExactArgs(1),
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
+			all, err := c.Control.Revoke(cmd.Context(), api.Revocation{User: args[0], Revoked: !undo})
+			if err != nil {
+				return err
+			}
+			return o.say(cmd, map[string][]string{"revoked": all}, "revoked: %s", cmp.Or(strings.Join(all, ", "), "nobody"))
+		}),
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "let the user back in")
+	return cmd
+}
