@@ -23,6 +23,8 @@ Disks of earlier releases need no migration. A member that has moved works befor
 etcd sets deadlines on its streams through a dialer that Go ignores once `DialContext` is set, and offers no hook. So a cut of 60 s cost 48 s more, in TCP's backoff.
 Deadlines on the listening side would leave the dialling side stuck. A local relay would need the same URL on every machine, because snapshots carry the members' URLs.
 Instead a member restarts its etcd server, on its own disk, when it has had no leader for 3 s although new connections reach a majority.
+That rule alone passed its test and still cost 47 s after a real cut: one member heard the new leader, and was not heard. So after a cut a member must also prove that it is
+in the quorum. Six cuts of 60 s between all three members then cost 1.8 to 4.5 s, on a busy machine.
 
 ## The quota
 

@@ -113,7 +113,8 @@ type network struct {
 type cutListener struct {
 	net.Listener
 	*network
-	config *tls.Config
+	config   *tls.Config
+	recovers bool // its connections come back with the network
 }
 
 func (l cutListener) Accept() (net.Conn, error) {
@@ -121,25 +122,31 @@ func (l cutListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.Server(cutConn{conn, l.network, l.cuts.Load() &^ 1}, l.config), nil
+	return tls.Server(cutConn{conn, l.network, l.cuts.Load() &^ 1, l.recovers}, l.config), nil
 }
 
 type cutConn struct {
 	net.Conn
 	*network
-	born int32
+	born     int32
+	recovers bool
+}
+
+func (c cutConn) silent() bool {
+	cuts := c.cuts.Load()
+	return cuts%2 == 1 || cuts != c.born && !c.recovers
 }
 
 func (c cutConn) Read(p []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(p); err != nil || c.cuts.Load() == c.born {
+		if n, err := c.Conn.Read(p); err != nil || !c.silent() {
 			return n, err
 		}
 	}
 }
 
 func (c cutConn) Write(p []byte) (int, error) {
-	if c.cuts.Load() != c.born {
+	if c.silent() {
 		return len(p), nil
 	}
 	return c.Conn.Write(p)
@@ -156,17 +163,26 @@ func (c trio) awaitInQuorum(want bool) {
 }
 
 func TestMembersKnowThatTheyAreCutOffAndRedialAfterwards(t *testing.T) {
+	t.Parallel()
+	t.Run("all stay silent", func(t *testing.T) { cutAndHeal(t, -1) })
+	// One of these hears the new leader, and is not heard by it.
+	t.Run("those to control-0 stay silent", func(t *testing.T) { cutAndHeal(t, 0) })
+	t.Run("those to control-1 stay silent", func(t *testing.T) { cutAndHeal(t, 1) })
+}
+
+func cutAndHeal(t *testing.T, only int) {
 	n := &network{}
 	c := startTrio(t, func(m *Member) {
 		m.listen = func(addr string, config *tls.Config) (net.Listener, error) {
 			l, err := link.ListenTCP(addr)
-			return cutListener{l, n, config}, err
+			return cutListener{l, n, config, only >= 0 && m.config.Node.Index != only}, err
 		}
 	})
 	must(t, c.next().Commit(t.Context(), map[string][]byte{"key": {7}}, nil))
 	c.awaitInQuorum(true)
 	n.cuts.Add(1)
 	c.awaitInQuorum(false)
+	time.Sleep(surveyTimeout) // a long cut
 	n.cuts.Add(1)
 	c.awaitInQuorum(true)
 	for {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -79,11 +80,20 @@ func (m *Member) report(d disk) report {
 
 func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
 	m.mu.Lock()
-	raft := m.raft
+	raft, server := m.raft, m.server
 	m.mu.Unlock()
 	if raft == nil {
 		panic(http.ErrAbortHandler) // to etcd, a member that is still rejoining is simply down
 	}
+	defer func() {
+		select {
+		case <-server.StoppingNotify():
+			if recover() != nil { // etcd's way to drop a message that comes while it stops
+				panic(http.ErrAbortHandler)
+			}
+		default:
+		}
+	}()
 	raft.ServeHTTP(w, r)
 }
 
@@ -96,6 +106,9 @@ func (m *Member) serveCopy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not running", http.StatusServiceUnavailable)
 		return
 	}
+	m.donating.RLock()
+	begun := sync.OnceFunc(m.donating.RUnlock)
+	defer begun()
 	ctx, cancel := context.WithTimeout(r.Context(), barrierTimeout)
 	defer cancel()
 	if _, err := server.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
@@ -104,6 +117,7 @@ func (m *Member) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 	server.KV().Commit()
 	snapshot := server.Backend().Snapshot()
+	begun()
 	defer func() { _ = snapshot.Close() }()
 	w.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
 	// An open snapshot pins the database's pages, so a hung caller must not keep it.

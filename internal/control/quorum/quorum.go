@@ -49,6 +49,7 @@ type Member struct {
 
 	patience      time.Duration // see awaitStale
 	databaseBytes atomic.Int64
+	donating      sync.RWMutex // keeps the database open while a copy is begun
 
 	mu       sync.Mutex
 	before   report // what peers are told until the server runs
@@ -105,8 +106,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	if err != nil {
 		return err
 	}
-	// Stop would wait to hand leadership over, in vain when the whole cluster stops.
-	defer server.HardStop()
+	defer m.stopServer(server)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.tendFile(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
@@ -144,6 +144,17 @@ func (m *Member) startServer(c config.ServerConfig) (*etcdserver.EtcdServer, err
 	defer m.mu.Unlock()
 	m.server, m.raft = server, etcdhttp.NewPeerHandler(c.Logger, server)
 	return server, nil
+}
+
+// stopServer leaves the stopped server in place, so that reports still come from the disk.
+func (m *Member) stopServer(server *etcdserver.EtcdServer) {
+	m.mu.Lock()
+	m.raft = nil
+	m.mu.Unlock()
+	m.donating.Lock()
+	defer m.donating.Unlock()
+	// Stop would wait to hand leadership over, in vain when the whole cluster stops.
+	server.HardStop()
 }
 
 // serve calls lead for each term of leadership.

@@ -19,7 +19,7 @@ const (
 	firstPatience, lastPatience = 3 * time.Second, 24 * time.Second
 )
 
-var errRedial = errors.New("a majority answers, and yet there is no leader")
+var errRedial = errors.New("a majority answers, and yet this member is no part of a quorum")
 
 // InQuorum reports whether this member could stand in for another: it has lately
 // been heard by a leader, heard it, and applied all that it had committed.
@@ -65,13 +65,17 @@ func (m *Member) prove(ctx context.Context, server *etcdserver.EtcdServer) {
 // and etcd's own do not. Those have no deadlines, so after a long cut they would
 // wait out TCP's backoff, which is as long again. It returns nil when ctx ends.
 func (m *Member) awaitStale(ctx context.Context, server *etcdserver.EtcdServer) error {
+	wasCut := false
 	for since := time.Now(); pace.Sleep(ctx, watchPause); {
+		// After a cut a member may hear its leader and not be heard. At other times one
+		// that has a leader and no proof is catching up, and must be left to finish.
+		well := func() bool { return server.Lead() != 0 && (!wasCut || m.InQuorum()) }
 		switch {
-		case server.Lead() != 0:
-			since, m.patience = time.Now(), firstPatience
+		case well():
+			since, wasCut, m.patience = time.Now(), false, firstPatience
 		case !m.majorityVotes(ctx):
-			since = time.Now()
-		case server.Lead() == 0 && time.Since(since) > m.patience:
+			since, wasCut = time.Now(), true
+		case !well() && time.Since(since) > m.patience:
 			m.patience = min(2*m.patience, lastPatience)
 			return errRedial
 		}
