@@ -182,7 +182,7 @@ func (l *Ledger) unfiled(blocks ...blockKey) bool {
 	for _, k := range blocks {
 		if v := l.run(k.run()).volumeOf(k.block()); v != nil {
 			l.filing.queue(v)
-			all = false
+			v.isUrgent, all = true, false
 		}
 	}
 	return all

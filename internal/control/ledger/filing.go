@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -21,9 +22,9 @@ const (
 	defaultVolumeBlocks = 4096
 	// keptManifests is how many stay in memory for readers.
 	keptManifests = 16
-	// mendingVolumes is how many volumes' worth of archives may wait for a copy before
-	// no more are unfiled. It keeps the loss of a rack from filling the leader's memory.
-	mendingVolumes = 4
+	// maxUnfiled is how many volumes' worth of blocks may wait to be filed before no more are
+	// unfiled for repair. It keeps the loss of a store from bringing back every run at once.
+	maxUnfiled = 8
 	// filingPause is the number of pending changes at which filing waits for a commit.
 	filingPause = 16_384
 	// filingRest lets the stores repeat whatever a volume was unfiled for.
@@ -37,9 +38,10 @@ type volume struct {
 	run      *run
 	manifest *manifest // if it is in memory
 	// doubts has, for each store whose inventory does not add up, its archives in Names.
-	doubts  map[*store][]segment.ID
-	isDue   bool
-	failure error // why its manifest is of no use
+	doubts   map[*store][]segment.ID
+	isDue    bool
+	isUrgent bool  // a block in it is to be reopened
+	failure  error // why its manifest is of no use
 }
 
 type filing struct {
@@ -48,8 +50,7 @@ type filing struct {
 	kept         []*volume // whose manifests are in memory, the last used last
 	fetches      []*fetch
 	draft        *draft
-	mending      int       // archives that have a usable copy, and need another
-	restUntil    time.Time // nothing is filed before
+	resting      map[blockKey]time.Time // until when the volumes that begin with these are not filed
 }
 
 // fetch is the wait for a manifest.
@@ -71,38 +72,54 @@ type draft struct {
 // file does one tick's share of filing and unfiling.
 func (l *Ledger) file() {
 	f := &l.filing
+	if f.resting == nil {
+		f.resting = map[blockKey]time.Time{}
+	}
 	if l.Pending() >= filingPause {
 		return
 	}
-	readable := func(v *volume) bool { return v.manifest != nil || l.canFetch(v) }
-	if at := slices.IndexFunc(f.due, readable); at >= 0 && f.mending < mendingVolumes*f.volumeBlocks {
-		if v := f.due[at]; l.manifestOf(v) != nil {
-			l.unfile(v)
-		}
+	waiting, blocks := l.nextVolumes()
+	mayUnfile := func(v *volume) bool {
+		return (v.isUrgent || blocks < uint64(maxUnfiled*f.volumeBlocks)) && (v.manifest != nil || l.canFetch(v))
 	}
+	if at := slices.IndexFunc(f.due, mayUnfile); at >= 0 && l.manifestOf(f.due[at]) != nil {
+		l.unfile(f.due[at])
+	}
+	maps.DeleteFunc(f.resting, func(_ blockKey, until time.Time) bool { return l.now.After(until) })
 	switch {
 	case f.draft != nil:
 		l.finishDraft()
-	case l.mirror.established() && l.now.After(f.restUntil) && l.allInventoried():
-		l.beginDraft()
+	case l.mirror.established() && l.allInventoried():
+		l.beginDraft(waiting)
 	}
 }
 
-// nextVolumes lists the stretches of a run's closed blocks that could be filed.
-func (f *filing) nextVolumes(r *run) (stretches []ids.Range) {
-	unfiled := ids.Of(ids.Range{End: r.count()})
-	for _, v := range r.volumes {
-		unfiled.Remove(v.Blocks)
-	}
-	for _, gap := range unfiled {
-		for size := uint64(f.volumeBlocks); !gap.Empty(); gap.First += size {
-			next := gap.Clip(ids.Range{End: gap.First + size})
-			if next.End <= r.firstOpen && (next.Len() == size || next.End < r.count() || r.drained()) {
-				stretches = append(stretches, next)
+// stretch is consecutive blocks of a run.
+type stretch struct {
+	run *run
+	ids.Range
+}
+
+// nextVolumes lists the stretches of closed blocks that are to be filed, and counts their blocks.
+func (l *Ledger) nextVolumes() (stretches []stretch, blocks uint64) {
+	for _, r := range l.runs {
+		if len(r.blocks) == 0 {
+			continue
+		}
+		unfiled := ids.Of(ids.Range{End: r.count()})
+		for _, v := range r.volumes {
+			unfiled.Remove(v.Blocks)
+		}
+		for _, gap := range unfiled {
+			for size := uint64(l.filing.volumeBlocks); !gap.Empty(); gap.First += size {
+				next := gap.Clip(ids.Range{End: gap.First + size})
+				if gap.End < r.count() || next.End <= r.firstOpen && (next.Len() == size || r.drained()) {
+					stretches, blocks = append(stretches, stretch{r, next}), blocks+next.Len()
+				}
 			}
 		}
 	}
-	return stretches
+	return stretches, blocks
 }
 
 // gather makes the manifest of closed blocks, or nil if one of their archives needs work.
@@ -128,16 +145,14 @@ func (l *Ledger) gather(r *run, blocks ids.Range) *manifest {
 	return m
 }
 
-func (l *Ledger) beginDraft() {
-	for _, r := range l.runs {
-		if len(r.blocks) == 0 {
+func (l *Ledger) beginDraft(waiting []stretch) {
+	for _, next := range waiting {
+		if _, rests := l.filing.resting[keyOf(next.run.Number, next.First)]; rests {
 			continue
 		}
-		for _, blocks := range l.filing.nextVolumes(r) {
-			if m := l.gather(r, blocks); m != nil {
-				l.filing.draft = &draft{Manifest: api.Manifest{Name: l.next(), Text: m.encode()}, run: r, content: m, began: l.now, sent: map[*store]bool{}}
-				return
-			}
+		if m := l.gather(next.run, next.Range); m != nil {
+			l.filing.draft = &draft{Manifest: api.Manifest{Name: l.next(), Text: m.encode()}, run: next.run, content: m, began: l.now, sent: map[*store]bool{}}
+			return
 		}
 	}
 }
@@ -164,7 +179,7 @@ func (l *Ledger) finishDraft() {
 	waited := l.now.Sub(d.began)
 	if s := d.written; s == nil || !s.onTwoRacks(replica.lasting) || len(s.copies) < len(d.sent) && waited < manifestPatience || !l.allInventoried() {
 		if waited > SilentAfter {
-			f.draft, f.restUntil = nil, l.now.Add(SilentAfter)
+			f.draft, f.resting[keyOf(d.run.Number, d.content.Blocks[0].Block)] = nil, l.now.Add(SilentAfter)
 		}
 		return
 	}
@@ -239,7 +254,7 @@ func (l *Ledger) unfile(v *volume) {
 	f, r, blocks := &l.filing, v.run, v.manifest.Blocks
 	isIt := func(o *volume) bool { return o == v }
 	f.due, f.kept, r.volumes = slices.DeleteFunc(f.due, isIt), slices.DeleteFunc(f.kept, isIt), slices.DeleteFunc(r.volumes, isIt)
-	f.restUntil = l.now.Add(filingRest)
+	f.resting[keyOf(r.Number, v.Blocks.First)] = l.now.Add(filingRest)
 	l.countHoldings(v, -1)
 	l.dirty[volumeKey(v)] = nil
 	for _, b := range blocks {

@@ -268,9 +268,21 @@ func TestRepairTakesOutOnlyWhatItCanWorkOn(t *testing.T) {
 	lost := len(r.disks[0].files) - r.disks[0].count(segment.Manifest) // the others have those on two racks
 	r.disks[0].silent = true
 	r.pass(time.Minute)
-	if storage := r.Status(r.clock).Storage; r.filing.mending > (mendingVolumes+1)*volumeBlocks || storage.UnderReplicated != lost || storage.Unchecked == 0 {
+	if storage := r.Status(r.clock).Storage; len(r.runs[0].blocks) > (maxUnfiled+1)*volumeBlocks || storage.UnderReplicated != lost || storage.Unchecked == 0 {
 		t.Fatalf("of %d archives on a silent store %d are in memory; storage is %+v", lost, len(r.segments), storage)
 	}
+}
+
+func TestRepairOfOneStoreNeverUnfilesEverything(t *testing.T) {
+	r := oldRun(t)
+	r.disks[0].wipe()
+	for range 300 {
+		if r.pass(TickPeriod); len(r.runs[0].blocks) > (maxUnfiled+1)*volumeBlocks {
+			t.Fatalf("%d blocks are unfiled at once", len(r.runs[0].blocks))
+		}
+	}
+	r.wantAllFiled()
+	r.wantPlacesKnown()
 }
 
 func TestArchivesOnlyOnSilentStoresStayFiled(t *testing.T) {

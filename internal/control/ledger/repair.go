@@ -89,21 +89,10 @@ func (s *seg) assess() danger {
 	return lastRack
 }
 
-// mending is 1 for an archive that has a usable copy and needs another.
-func (s *seg) mending() int {
-	if s.id.Kind == segment.Archive && s.danger >= leaving && s.danger < unreachable {
-		return 1
-	}
-	return 0
-}
-
 func (l *Ledger) setDanger(s *seg, to danger) {
 	l.repairs.count[s.danger]--
 	l.repairs.count[to]++
-	l.filing.mending -= s.mending()
-	s.danger = to
-	l.filing.mending += s.mending()
-	if to == safe {
+	if s.danger = to; to == safe {
 		s.queuedAs = safe
 	}
 }

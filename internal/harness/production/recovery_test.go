@@ -79,6 +79,12 @@ func BenchmarkRecovery(b *testing.B) {
 		f.recoverOnEmptyDisks(b)
 	})
 	b.Run("fills", func(b *testing.B) {
-		takeMany(b, production, *pastFills, 12*3600, func(*fills) {}).recoverOnEmptyDisks(b)
+		f := newFills(b, production, time.Minute)
+		f.now = 2 * f.length // from then on stage two never waits
+		f.settle()
+		for range *pastFills {
+			f.hurry(12 * 3600)
+		}
+		f.recoverOnEmptyDisks(b)
 	})
 }
