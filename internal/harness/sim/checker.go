@@ -21,6 +21,7 @@ type checker struct {
 	schedule beam.Schedule
 	events   map[api.EventRef]*history
 	menus    map[sessionBlock]string
+	masks    map[uint32][]api.MaskChange // by run
 	parcels  map[*parcel.Parcel]rackSet
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
@@ -87,7 +88,7 @@ type history struct {
 
 func newChecker(w *world) *checker {
 	return &checker{
-		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{},
+		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
 		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{},
 	}
 }
@@ -122,6 +123,7 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 		c.w.failf("two menus: one dispatcher gave block %d of run %d both %s and %s", s.Block, s.Run, first, s.Menu)
 	}
 	c.menus[at] = s.Menu
+	c.masked(s)
 	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Run)
 	}

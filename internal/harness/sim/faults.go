@@ -26,6 +26,7 @@ var readoutFaults = []fault{
 	{"readout restart", func(w *world, lasts time.Duration) { pick(w, w.readouts...).crash(lasts/4, w.oneIn(2)) }},
 	{"readout absent", absentReadout},
 	{"readout cut off", cutOffReadout},
+	{"board masked", maskBoard},
 }
 
 var faults = append([]fault{

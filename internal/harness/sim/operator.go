@@ -48,7 +48,7 @@ func startOperator(p *process) {
 	for _, menu := range menus {
 		o.command("menu put", func(l *ledger.Ledger, now time.Time) error { l.PutMenu("sim", menu, now); return nil })
 	}
-	o.startRun(p.beam)
+	o.startRun(p.beam, false)
 	o.next()
 }
 
@@ -64,6 +64,7 @@ func (o *operator) command(what string, c command) {
 		}
 		o.done = number
 		o.logf("orders %s", what)
+		defer func() { o.checker.ordered(l.Orders()) }()
 		return c(l, now)
 	})
 }
@@ -76,16 +77,24 @@ func (o *operator) repeatWishes() {
 	}
 }
 
-func (o *operator) startRun(length time.Duration) {
+func (o *operator) startRun(length time.Duration, next bool) {
 	o.started++
 	number := o.started
 	request := api.StartRun{Token: strconv.Itoa(int(number)), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block}
-	o.command("run start", func(l *ledger.Ledger, now time.Time) error {
-		_, err := l.StartRun("sim", request, nil, now)
-		return err
-	})
+	if next {
+		o.command("run next", nextRun(request))
+	} else {
+		o.command("run start", func(l *ledger.Ledger, now time.Time) error {
+			_, err := l.StartRun("sim", request, nil, now)
+			return err
+		})
+	}
 	o.after(api.StartLead+length, func() {
-		o.stopRun(number)
+		if int(o.started) < o.runs && o.darkRun == 0 && o.started == number && o.oneIn(2) {
+			o.startRun(2*time.Second, true)
+		} else {
+			o.stopRun(number)
+		}
 	})
 }
 
@@ -213,7 +222,7 @@ func (o *operator) review(s survey, err error) {
 		o.seen["check of filed archives"]++
 	}
 	if len(s.runs) == int(o.started) && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
-		o.startRun(time.Second)
+		o.startRun(time.Second, false)
 	}
 	unfinished := o.unfinished(s)
 	switch {

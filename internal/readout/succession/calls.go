@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -139,7 +140,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	}
 	for _, t := range l.runs {
 		call.Runs = append(call.Runs, RunCall{
-			RunID: t.id, StopBlock: t.run().StopBlock, Released: t.released, GivenUp: l.session.givenUp(t), FromBlock: t.vote.wanted(), Count: count,
+			RunID: t.id, StopBlock: cmp.Or(t.run().StopBlock, t.proposed), Released: t.released, GivenUp: l.session.givenUp(t), FromBlock: t.vote.wanted(), Count: count,
 		})
 	}
 	return call, next, true

@@ -29,6 +29,9 @@ type tracker struct {
 	start    time.Time // on the monotonic clock
 	vote     vote
 	released ids.Set
+	// proposed is the stop that this dispatcher has chosen. It holds here only once another readout
+	// has it, so that a successor cannot choose a later one than this readout has ended at.
+	proposed uint64
 	readouts []follower
 	ballots  []*ballot // scratch
 	rate     meter
@@ -208,7 +211,7 @@ func (l *lead) chooseStop(now time.Time, t *tracker) {
 	if t.run().StopBlock != 0 || !asked.Stop && !l.abandoned(now, t) {
 		return
 	}
-	balance := l.balance(now, t)
+	balance, alone := l.balance(now, t), true
 	var reached time.Duration
 	if !asked.External {
 		reached = max(0, now.Sub(t.start))
@@ -218,12 +221,16 @@ func (l *lead) chooseStop(now time.Time, t *tracker) {
 		if balance < 0 || !silent && !t.readouts[i].heard || silent && balance == 0 && l.node.before(i, l.node.Self) && !l.skipped(i) {
 			return
 		}
-		reached = max(reached, time.Duration(t.readouts[i].BeamNs))
+		reached, alone = max(reached, time.Duration(t.readouts[i].BeamNs)), alone && (silent || i == l.node.Self)
 	}
-	if reached < time.Duration(asked.StopBlock)*asked.Block {
-		l.node.stopAt(asked.Number, asked.StopBlock)
-	} else {
-		l.node.stopAt(asked.Number, uint64((reached+stopNotice)/asked.Block)+1)
+	if t.proposed == 0 {
+		if t.proposed = asked.StopBlock; reached >= time.Duration(asked.StopBlock)*asked.Block {
+			t.proposed = uint64((reached+stopNotice)/asked.Block) + 1
+		}
+		l.node.out.CallAll = true
+	}
+	if alone {
+		l.node.stopAt(asked.Number, t.proposed)
 	}
 }
 
