@@ -9,9 +9,11 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/account"
 )
 
 const (
@@ -27,7 +29,8 @@ type rig struct {
 	now      time.Time
 	machines []*machine
 	ledger   *ledger.Ledger
-	down     bool // control
+	stores   []func() // each makes one store's call to the ledger
+	down     bool     // control
 	cut      map[[2]int]bool
 	builder  builder
 	built    []built
@@ -76,12 +79,36 @@ func newRig(t *testing.T, readouts int) *rig {
 }
 
 func (r *rig) resetLedger() {
+	nodes := r.nodes()
+	r.stores = nil
+	for rack := range 2 { // they hold no results, but the ledger needs them for its own records
+		store, files, replica := site.Node{Role: site.Store, Index: rack, Host: "h", Rack: rack}, account.New(), new(mirrortest.Memory).Open()
+		nodes, r.stores = append(nodes, store), append(r.stores, func() {
+			request := files.Request()
+			request.Node, request.Mirror = store, replica.Report()
+			orders, err := r.ledger.StoreSync(request, r.now)
+			r.must(err)
+			files.Apply(request, orders)
+			r.must(replica.Apply(orders.Mirror))
+		})
+	}
 	var err error
-	r.ledger, err = ledger.Open(ledger.Config{Nodes: r.nodes(), NewID: "test"}, nil, r.now)
+	r.ledger, err = ledger.Open(ledger.Config{Nodes: nodes, NewID: r.now.String()}, nil, r.now)
 	r.must(err)
+	for range 3 {
+		r.stepControl()
+	}
 	for _, version := range []string{"a", "b", "c"} {
 		r.ledger.PutMenu("op", api.Menu{Version: version, Text: []byte(version)}, r.now)
 	}
+}
+
+func (r *rig) stepControl() {
+	for _, call := range r.stores {
+		call()
+	}
+	r.ledger.Tick(r.now)
+	r.ledger.Changes()
 }
 
 func (r *rig) must(err error) {
@@ -186,7 +213,9 @@ func (r *rig) run(d time.Duration) {
 				r.step(i, m)
 			}
 		}
-		r.build()
+		if r.build(); !r.down {
+			r.stepControl()
+		}
 	}
 }
 
