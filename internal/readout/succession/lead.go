@@ -20,6 +20,7 @@ type lead struct {
 	// staffed is when it last had a builder, or no need of one.
 	staffed       time.Time
 	outnumberedAt time.Time
+	reminded      time.Time // when control was last told of a forgotten end
 }
 
 // tracker follows one run on all readouts.

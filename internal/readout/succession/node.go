@@ -73,8 +73,10 @@ type Node struct {
 	synced  State  // as last written
 	unsaved bool   // the last write failed
 	refused bool   // control's last orders were for an older run
-	line    []int  // the order of succession
-	stepped time.Time
+	// forgotten is a run that control's last orders have open, though it has ended; or 0.
+	forgotten uint32
+	line      []int // the order of succession
+	stepped   time.Time
 
 	// ledAt is the last sign of a dispatcher earlier in line.
 	ledAt time.Time
@@ -117,6 +119,10 @@ func (n *Node) Ready(now time.Time) bool {
 func (n *Node) Obey(now time.Time, orders api.Orders) {
 	n.adopt(now, &orders)
 	n.refused = orders.Epoch().Lacks(n.state.Orders.Epoch())
+	n.forgotten = 0
+	if open := orders.Open; len(open) > 0 && n.state.Over(open[0].Number) && !open[0].Start.After(n.state.Orders.Run.Start) {
+		n.forgotten = open[0].Number
+	}
 }
 
 // Step does all that depends on time, or on the readout's own progress.

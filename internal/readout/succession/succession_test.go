@@ -411,6 +411,19 @@ func TestOrdersFromALedgerThatLacksARunAreRefused(t *testing.T) {
 	}
 }
 
+func TestALedgerThatHasLostARunsEndIsToldAgain(t *testing.T) {
+	r := newRig(t, 2)
+	r.startRun()
+	before := *r.ledger.Orders()
+	r.finish(1)
+	m := r.machines[0]
+	m.Obey(r.now, before)
+	report, due := m.BlockReport(r.now)
+	if state, _ := m.State(); !due || report.Run != 1 || !report.Ended || len(state.Runs) > 0 {
+		t.Errorf("it takes %+v, and reports %+v", state.Runs, report)
+	}
+}
+
 func TestTheNextRunStartsWhereTheLastOneEnds(t *testing.T) {
 	r := newRig(t, 3)
 	first := r.startRun()
