@@ -11,6 +11,8 @@ const (
 	// Events are given up when a readout's memory passes giveUpAbove, down to giveUpTo. The
 	// rest is for the word to get round, and the gap keeps the ranges of dead time few.
 	giveUpAbove, giveUpTo = 0.90, 0.86
+	// Readouts that are slow to answer grants are slow to hear it, and get up to mostMargin more.
+	mostMargin = 0.15
 	// spillFull is the fill at which a spill is not counted on.
 	spillFull = 0.95
 	// windowSteps is in how many steps the live window moves by its own length. Each leaves one range to the spill.
@@ -81,9 +83,10 @@ func (m *memory) survey(now time.Duration, t Timing) {
 	}
 }
 
-// filledFrom is the ID from which the events up to the head fill so much of the fullest memory.
+// filledFrom is the ID from which the events up to the head fill so much of the fullest memory, less the margin.
 func (d *Dispatcher) filledFrom(share float64) uint64 {
 	head := d.beam.head()
+	share -= min(mostMargin, float64(d.sizer.fetching)/float64(d.timing.Buffer))
 	return head - min(head, uint64(math.Ceil(share*float64(d.memory.room))))
 }
 
