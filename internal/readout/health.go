@@ -13,6 +13,7 @@ import (
 // healthGauges publishes a node's health as the gauges from which control raises its alarms.
 type healthGauges struct {
 	last    succession.Health
+	slow    []string
 	updated time.Time
 }
 
@@ -31,7 +32,11 @@ func (g *healthGauges) update(env node.Env, n *succession.Node, now time.Time) {
 	flagReadouts(env, "readout_awaited", g.last.Awaited, h.Awaited)
 	flagReadouts(env, "readout_skipped", g.last.Skipped, h.Skipped)
 	flagReadouts(env, "readout_out_of_step", g.last.OutOfStep, h.OutOfStep)
-	g.last, g.updated = h, now
+	slow := n.SlowBuilders()
+	for _, name := range slices.Concat(g.slow, slow) {
+		env.Metrics.Gauge(telemetry.Labelled("builder_slow", name)).Set(oneIf(slices.Contains(slow, name)))
+	}
+	g.last, g.slow, g.updated = h, slow, now
 }
 
 // flagReadouts sets a family's gauge to 1 for the readouts that are in some condition now, and logs the changes.

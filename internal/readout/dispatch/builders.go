@@ -10,6 +10,8 @@ const (
 	// doubtedWeight is that of a builder that is new, has been silent or has dropped a slice.
 	// It gets the beam's slices only when all the others have two to build.
 	doubtedWeight = Depth
+	// A builder is named as slow when slowAttempts in a row leave it at slowWeight or more.
+	slowWeight, slowAttempts = 4, 3
 	// A slow builder's next trial is put off by restPerExcess times what it took over the typical, up to mostRest.
 	restPerExcess = 20
 	mostRest      = 5 * time.Second
@@ -34,6 +36,7 @@ type Builder struct {
 	// speed take turns, which matters because a machine that is never idle slows down.
 	weight  int
 	trialAt time.Duration
+	slow    int  // its attempts in a row that left it at slowWeight
 	listed  bool // in farm.doubted
 	place   int  // in the ranking
 }
@@ -125,6 +128,19 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, took time.Duration) {
 		b.pace = took
 	}
 	d.builders.setWeight(b, max(1, int((b.pace+usual/2)/usual)), now+min(restPerExcess*(b.pace-usual), mostRest))
+	if b.slow++; b.weight < slowWeight {
+		b.slow = 0
+	}
+}
+
+// Slow names the builders that keep taking several times as long as the others.
+func (d *Dispatcher) Slow() (names []string) {
+	for _, b := range d.builders.doubted {
+		if b.slow >= slowAttempts && !b.gone {
+			names = append(names, b.Name)
+		}
+	}
+	return names
 }
 
 // doubt forgets what a builder has shown so far.

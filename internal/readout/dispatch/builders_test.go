@@ -30,11 +30,15 @@ func TestASlowBuilderIsSparedUntilItRecovers(t *testing.T) {
 	if share := b.share(slow); share == 0 || share > 0.01 {
 		t.Errorf("the slow one of ten builders got %.1f%% of the slices", 100*share)
 	}
+	b.takes[slow] = 200 * ms
+	if b.run(20 * time.Second); len(b.Slow()) != 1 {
+		t.Errorf("%d builders are named as slow", len(b.Slow()))
+	}
 	b.takes[slow] = 20 * ms
 	b.run(10 * time.Second)
 	b.given = nil
 	b.run(time.Second)
-	if share := b.share(slow); share < 0.09 || share > 0.11 {
+	if share := b.share(slow); share < 0.09 || share > 0.11 || len(b.Slow()) > 0 {
 		t.Errorf("once it had recovered it got %.1f%%", 100*share)
 	}
 }

@@ -36,6 +36,7 @@ type model struct {
 	jobs     []*job
 	gone     ids.Set // from the readout, by release or as dead time
 	spilled  ids.Set
+	files    []spillFile
 	words    []ids.Set
 	overflow bool
 
@@ -43,11 +44,16 @@ type model struct {
 	deadRanges                            ids.Set
 }
 
+type spillFile struct {
+	ids.Range
+	events float64
+}
+
 type job struct {
 	Order
 	toFetch, toWork float64
 	unjudged        int
-	doneAt          time.Duration
+	fetched, doneAt time.Duration
 }
 
 func newModel(builders, levels int, farm, spill float64) *model {
@@ -108,13 +114,27 @@ func (m *model) keep() float64 {
 	budget := m.readout * modelRate / 1000
 	m.spilled = m.spilled.Minus(m.gone)
 	inMemory := m.gone.Missing(ids.Range{End: idAt(m.now)}).Minus(m.spilled)
-	room := min(m.spill*modelRate-float64(m.spilled.Len()), m.disk*modelRate/1000, budget)
+	// The spill is in 16 files, and one is deleted only when all of it is gone.
+	m.files = slices.DeleteFunc(m.files, func(f spillFile) bool { return !m.spilled.Overlaps(f.Range) })
+	used := 0.0
+	for _, f := range m.files {
+		used += f.events
+	}
+	room := min(m.spill*modelRate-used, m.disk*modelRate/1000, budget)
 	for _, r := range inMemory.Within(ids.Range{End: idAt(m.now - m.timing.Live)}) {
 		r.End = r.First + min(r.Len(), uint64(max(room, 0)))
+		if r.Empty() {
+			break
+		}
+		if len(m.files) == 0 || m.files[len(m.files)-1].events >= m.spill*modelRate/16 {
+			m.files = append(m.files, spillFile{Range: r})
+		}
+		file := &m.files[len(m.files)-1]
+		file.End, file.events = r.End, file.events+float64(r.Len())
 		m.spilled.Add(r)
 		room, budget = room-float64(r.Len()), budget-float64(r.Len())/2
 	}
-	l := Load{Oldest: idAt(m.now), SpillFill: min(1, float64(m.spilled.Len()+1)/(m.spill*modelRate))}
+	l := Load{Oldest: idAt(m.now), SpillFill: min(1, (used+1)/(m.spill*modelRate))}
 	if len(inMemory) > 0 {
 		l.Oldest = inMemory[0].First
 		l.MemoryFill = float64(idAt(m.now)-l.Oldest) / float64(idAt(modelBuffer))
@@ -160,6 +180,7 @@ func (m *model) work(b *Builder) {
 			report.Results = append(report.Results, result)
 			return true
 		case j.toFetch > 0:
+			j.fetched += ms
 		case j.toWork > 0:
 			if j.ParkAfter == ms && j.unjudged == 0 {
 				j.toWork, j.unjudged = j.toWork*(1-m.judging), int(j.Range.Len())
@@ -172,7 +193,7 @@ func (m *model) work(b *Builder) {
 		default:
 			result.Bytes, result.Unjudged = modelEventBytes*int(j.Range.Len()), j.unjudged
 			result.Judging = time.Duration(m.judging * float64(10*ms))
-			result.Fetching = 10*ms - result.Judging
+			result.Fetching = j.fetched + ms
 			report.Results = append(report.Results, result)
 			m.count(j)
 			return true

@@ -241,3 +241,11 @@ func (n *Node) Ladder() (rung dispatch.Rung) {
 	}
 	return rung
 }
+
+// SlowBuilders names the farm nodes that this readout's dispatcher finds slow.
+func (n *Node) SlowBuilders() []string {
+	if n.lead == nil {
+		return nil
+	}
+	return n.lead.session.dispatcher.Slow()
+}
