@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -29,7 +30,7 @@ const menuArgumentHelp = "\n\nMENU is a file, the version of a stored menu (or t
 func newMenuCommand(o *options) *cobra.Command {
 	return commandGroup("menu", "Check, try, compare and switch trigger menus",
 		newMenuCheckCommand(o), newMenuListCommand(o), newMenuShowCommand(o), newMenuSwitchCommand(o),
-		newMenuDiffCommand(o), newMenuTryCommand(o), newMenuAlgorithmsCommand(o))
+		newMenuLinesCommand(o, "off"), newMenuLinesCommand(o, "on"), newMenuDiffCommand(o), newMenuTryCommand(o), newMenuAlgorithmsCommand(o))
 }
 
 var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
@@ -63,7 +64,11 @@ func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, er
 	case err != nil:
 		return nil, err
 	case found.Version != "":
-		return menu.ParseStored(found.Version, found.Text)
+		m, err := menu.ParseStored(found.Version, found.Text)
+		if err == nil {
+			err = judge.Check(ctx, m)
+		}
+		return m, err
 	}
 	return parseNewMenu(argument, found.Text)
 }
@@ -212,7 +217,7 @@ func newMenuAlgorithmsCommand(o *options) *cobra.Command {
 		Short: "List this binary's algorithms, with their columns",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			for _, s := range trigger.All() {
+			for _, s := range slices.DeleteFunc(trigger.All(), func(s trigger.Spec) bool { return s.Drill }) {
 				value := map[string]any{
 					"name": s.Name, "version": s.Version, "stage": s.Stage, "doc": s.Doc,
 					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration,

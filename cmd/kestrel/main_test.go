@@ -117,6 +117,11 @@ func (s scratch) start(line string) *program {
 	if err != nil {
 		s.Fatal(err)
 	}
+	return s.startAs(self, line)
+}
+
+func (s scratch) startAs(self, line string) *program {
+	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
 	s.Cleanup(cancel)
 	p := &program{Cmd: exec.CommandContext(ctx, self, strings.Fields(line)...)}

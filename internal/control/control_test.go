@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -120,7 +121,7 @@ func (c *cluster) want(err, want error) {
 
 func (c *cluster) beat(role site.Role, metrics telemetry.Snapshot) {
 	for _, n := range c.site.Of(role) {
-		must(c.node.Heartbeat(c.Context(), api.Heartbeat{Node: n, Ready: true, Metrics: metrics}))
+		must(c.node.Heartbeat(c.Context(), api.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}))
 	}
 }
 
@@ -152,8 +153,8 @@ func TestEachCredentialMayDoOnlyItsPart(t *testing.T) {
 		func(c *api.Client) error { _, err := c.Heartbeat(ctx, api.Heartbeat{}); return err },
 		func(c *api.Client) error { _, err := c.ReportBlocks(ctx, api.BlockReport{}); return err },
 		func(c *api.Client) error { _, err := c.StoreSync(ctx, api.StoreSync{}); return err },
-		func(c *api.Client) error { _, err := c.Lease(ctx, "farm-0"); return err },
-		func(c *api.Client) error { return c.Renew(ctx, 1) },
+		func(c *api.Client) error { _, err := c.Lease(ctx, api.LeaseRequest{Node: "farm-0"}); return err },
+		func(c *api.Client) error { return c.Renew(ctx, api.Renewal{Lease: 1}) },
 		func(c *api.Client) error { return c.Commit(ctx, api.Commit{}) },
 		func(c *api.Client) error { return c.Fail(ctx, api.Failure{}) },
 	} {
@@ -234,7 +235,7 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 	go func() {
 		defer close(tasks)
 		for {
-			if task, err := c.node.Lease(ctx, "farm-1"); task != nil || err != nil {
+			if task, err := c.node.Lease(ctx, api.LeaseRequest{Node: "farm-1"}); task != nil || err != nil {
 				tasks <- task
 				return
 			}
@@ -251,7 +252,7 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 	if task := <-tasks; task == nil || task.Inputs[0].Segment != offer.Segment {
 		t.Fatalf("the task is %+v", task)
 	}
-	c.want(c.node.Renew(ctx, 1), api.ErrLeaseLost)
+	c.want(c.node.Renew(ctx, api.Renewal{Lease: 1}), api.ErrLeaseLost)
 }
 
 func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {

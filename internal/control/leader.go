@@ -22,13 +22,14 @@ const commitSpacing = 5 * time.Millisecond
 
 // leader is one term of leadership: the ledger, and the goroutines around it.
 type leader struct {
-	site   *site.Site
-	name   string
-	log    *slog.Logger
-	ended  <-chan struct{}
-	roster *roster
-	watch  watch
-	notes  notes
+	site       *site.Site
+	name       string
+	log        *slog.Logger
+	ended      <-chan struct{}
+	roster     *roster
+	watch      watch
+	notes      notes
+	algorithms algorithms
 
 	commitWanted chan struct{}
 	tasksWaiting chan struct{} // wakes one caller of Lease, which wakes the next
@@ -72,6 +73,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	defer s.leader.Store(nil)
 	go l.tick()
 	go l.keepWatch()
+	go l.watchAlgorithms(ctx)
 	recovered, err := l.commitAll(ctx, store)
 	if recovered != nil { // the next term, on this member or another, opens them
 		s.leader.Store(nil)

@@ -49,6 +49,9 @@ func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error
 	}
 }
 
+// suspectsPoll is how often a waiting request for suspects looks again. They are rare, and in no hurry.
+const suspectsPoll = time.Second
+
 // lease waits for a task. Callers queue on tasksWaiting, so a new task wakes one
 // or two of them, and not the whole farm.
 func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
@@ -58,14 +61,16 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 		var task *api.Task
 		var passedOver bool
 		committed := l.apply(func(book *ledger.Ledger, now time.Time) {
-			task = book.Lease(request.Node, now)
+			task = book.Lease(request, now)
 			passedOver = book.HasTasks()
 		})
 		if task != nil {
 			return task, l.await(c.ctx, committed)
 		}
 		wake, retry := l.tasksWaiting, (<-chan time.Time)(nil)
-		if passedOver { // the tasks are not for this node, which would only wake itself
+		if request.Suspects {
+			wake, retry = nil, time.After(suspectsPoll)
+		} else if passedOver { // the tasks are not for this node, which would only wake itself
 			wake, retry = nil, time.After(ledger.TickPeriod)
 		}
 		select {
@@ -84,7 +89,7 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 // renew waits for no commit. A renewal promises nothing, since the task's own
 // commit is what is fenced.
 func (l *leader) renew(_ caller, renewal api.Renewal) (_ api.None, err error) {
-	l.apply(func(book *ledger.Ledger, now time.Time) { err = book.Renew(renewal.Lease, now) })
+	l.apply(func(book *ledger.Ledger, now time.Time) { err = book.Renew(renewal, now) })
 	return api.None{}, err
 }
 
@@ -95,7 +100,7 @@ func (l *leader) commit(c caller, commit api.Commit) (api.None, error) {
 }
 
 func (l *leader) fail(c caller, failure api.Failure) (api.None, error) {
-	l.log.Info("task failed", "lease", failure.Lease, "reason", failure.Reason, "strikes", len(failure.Strikes))
+	l.log.Info("task failed", "lease", failure.Lease, "reason", failure.Reason, "crashes", len(failure.Crashes))
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
 		book.Fail(failure, now)
 		return api.None{}, nil

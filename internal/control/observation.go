@@ -23,8 +23,10 @@ type observation struct {
 	pulses      []pulse        // of Status.Nodes, by index
 	raised      []api.Alarm
 
-	lines  *linerates.Meter
-	causes *causes
+	inForce api.Menu
+	failing []failing
+	lines   *linerates.Meter
+	causes  *causes
 	// Why events wait in the readouts, and why in the buffer. Only symptoms have them.
 	holdingUpBuilding, holdingUpStageTwo []api.Party
 	stageTwoIdle                         time.Duration // with work waiting

@@ -44,6 +44,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallRenew, (*leader).renew)
 	route(mux, s, api.CallCommit, (*leader).commit)
 	route(mux, s, api.CallFail, (*leader).fail)
+	route(mux, s, api.CallTryMenus, (*leader).tryMenus)
 
 	s.routeRoom(mux)
 	route(mux, s, api.CallRuns, (*leader).runs)
@@ -58,6 +59,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallStopRun, (*leader).stopRun)
 	route(mux, s, api.CallPutMenu, (*leader).putMenu)
 	route(mux, s, api.CallSwitchMenu, (*leader).switchMenu)
+	route(mux, s, api.CallSwitchLines, (*leader).switchLines)
 	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
 	route(mux, s, api.CallSetStanding, (*leader).setStanding)
 	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)

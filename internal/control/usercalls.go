@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/selection/menu"
 )
 
 const (
@@ -42,48 +41,6 @@ func (l *leader) menu(c caller, ref api.MenuRef) (api.Menu, error) {
 	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.Menu, error) { return book.Menu(ref.Version) })
 }
 
-func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
-	if len(file.Text) > api.MaxMenuBytes {
-		return api.Menu{}, api.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), api.MaxMenuBytes)
-	}
-	parsed, err := menu.Parse(cmp.Or(file.Name, "menu"), file.Text)
-	if err != nil {
-		return api.Menu{}, api.ErrInvalid.With("%v", err)
-	}
-	stored := api.Menu{Version: parsed.Version, Name: parsed.Name, Text: parsed.Text, Levels: parsed.Levels()}
-	for _, stream := range parsed.Streams {
-		stored.Streams = append(stored.Streams, stream.Name)
-	}
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
-		return book.PutMenu(c.who, stored, now), nil
-	})
-}
-
-func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
-		if err := checkRunnable(book, ref.Version); err != nil {
-			return api.Menu{}, err
-		}
-		return book.SwitchMenu(c.who, ref.Version, now)
-	})
-}
-
-// checkRunnable refuses a menu that was stored by a program with other algorithms.
-func checkRunnable(book *ledger.Ledger, version string) error {
-	stored, err := book.Menu(version)
-	if err != nil {
-		return err
-	}
-	parsed, err := menu.Parse(stored.Name, stored.Text)
-	if err != nil {
-		return api.ErrConflict.With("this program cannot run menu %s: %v", stored.Version, err)
-	}
-	if parsed.Version != stored.Version {
-		return api.ErrConflict.With("the algorithms of menu %s have changed since it was stored; put its file again", stored.Version)
-	}
-	return nil
-}
-
 func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	sc := l.site.Scenario
 	request.Detector = api.DetectorOf(l.site)
@@ -113,8 +70,10 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 		return api.Run{}, api.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
 			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}
+	version, unrunnable := l.runnable(c, request.Menu)
+	request.Menu = cmp.Or(version, request.Menu)
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
-		notReady := checkRunnable(book, request.Menu)
+		notReady := unrunnable
 		if !request.Next { // which needs no more nodes than the run before it
 			notReady = cmp.Or(notReady, l.roster.checkReady(book.Members(), request.Partial, now))
 		}

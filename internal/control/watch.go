@@ -70,6 +70,7 @@ func (l *leader) look() (status api.Status, committed <-chan struct{}) {
 		inForce, _ = book.Menu("") // zero if there is none
 	})
 	o := &observation{Status: &status, causes: &w.causes, pulses: l.roster.pulses(members, status.Time)}
+	o.inForce, o.failing = inForce, l.algorithms.nowFailing()
 	l.describe(o, members, inForce)
 	w.buffer.forecast(&status.Buffer, status.Time)
 	o.stageTwoIdle = w.stageTwo.idle(o)

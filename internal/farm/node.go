@@ -36,7 +36,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { return b.Run(ctx) })
 	group.Go(func() error {
 		return stagetwo.Run(ctx, stagetwo.Config{
-			Site: env.Site, Node: env.Node, Control: env.Control, Stores: stores, Workers: workers, Metrics: env.Metrics,
+			Node: env.Node, Control: env.Control, Stores: stores, Workers: workers, Metrics: env.Metrics,
 		})
 	})
 	group.Go(func() error {

@@ -137,7 +137,7 @@ func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
 		return nil, false
 	}
 	for _, s := range w.segments {
-		if s.id.Kind == segment.Buffer && !s.Gone {
+		if s.awaitsJudging() {
 			return nil, false
 		}
 		destroyed = destroyed || s.Gone

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 		return nil // a repeat
 	}
 	held := l.tasks.leases[commit.Lease]
-	if held == nil || held.seg != nil && held.seg.Gone || !l.mirror.current() {
+	if held == nil || held.seg != nil && !l.toJudge(held.seg) || !l.mirror.current() {
 		return api.ErrLeaseLost
 	}
 	emptied := func(name string) bool { return l.members[name] != nil && l.members[name].Emptied }
@@ -41,7 +42,7 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 		l.attachWritten(s, st, commit.Lease)
 	}
 	if held.seg != nil {
-		l.commitResult(s, held.seg, written)
+		l.commitResult(s, held.seg, written, commit.Suspects)
 	} else {
 		l.commitArchive(s, held, commit)
 	}
@@ -69,7 +70,7 @@ func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([
 	if commit.Segment.Kind != kind || commit.Segment.Name != commit.Lease {
 		return nil, api.ErrInvalid.With("%v is not the %v segment of lease %x", commit.Segment, kind, commit.Lease)
 	}
-	if err := checkParts(commit.Parts); err != nil {
+	if err := cmp.Or(checkParts(commit.Parts), checkParts(commit.Suspects)); err != nil {
 		return nil, err
 	}
 	for _, p := range commit.Parts {
@@ -77,6 +78,11 @@ func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([
 	}
 	if len(written) == 0 || written.sum() != want {
 		return nil, api.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
+	}
+	for _, p := range commit.Suspects {
+		if held.seg == nil || held.seg.id.Kind != segment.Buffer || len(p.IDs.Minus(written[keyOf(p.Run, p.Block)])) > 0 {
+			return nil, api.ErrInvalid.With("%v may not leave %v undecided", commit.Segment, p.IDs)
+		}
 	}
 	var stores []*store
 	racks := map[int]bool{}
@@ -104,13 +110,27 @@ func (l *Ledger) attachWritten(s *seg, st *store, lease uint64) {
 	}
 }
 
-func (l *Ledger) commitResult(result, buffer *seg, written byBlock) {
+// commitResult frees a buffer segment, or settles the suspects of an earlier result.
+func (l *Ledger) commitResult(result, input *seg, written byBlock, undecided []api.Part) {
+	suspects := byBlock{}
+	for _, p := range undecided {
+		suspects.add(keyOf(p.Run, p.Block), p.IDs)
+	}
+	if len(suspects) > 0 {
+		result.WonSum = suspects.sum()
+	}
 	for _, k := range result.Blocks {
-		result.IDs = append(result.IDs, written[k])
+		result.IDs = append(result.IDs, written[k].Minus(suspects[k]))
 	}
 	l.admit(result)
 	l.saveSegment(result)
-	l.discard(buffer)
+	if input.id.Kind == segment.Buffer {
+		l.discard(input)
+	} else {
+		input.WonSum, input.Crashes, input.Avoid = 0, nil, ""
+		l.saveSegment(input)
+		l.eachWork(input, func(r *run, _ *work, i int) { l.considerArchive(r, input.Blocks[i].block()) })
+	}
 	l.eachWork(result, func(r *run, _ *work, i int) { l.considerArchive(r, result.Blocks[i].block()) })
 	l.dropIfSpent(result)
 }

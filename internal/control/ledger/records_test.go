@@ -31,7 +31,7 @@ func everyKindOfRecord(t testing.TB) *rig {
 	r.drain(1, 2)
 	r.park(span(140, 200), 3, 4)
 	r.pass(time.Second)
-	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Strikes: []api.EventRef{{Run: 1, ID: 160}}}, r.clock)
+	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Crashes: []api.EventRef{{Run: 1, ID: 160}}}, r.clock)
 	r.flush()
 	return r
 }
@@ -117,7 +117,7 @@ func checkSample(t *testing.T, r *rig) {
 		t.Errorf("the menu is %q", got)
 	}
 	task := r.Lease("farm-7", r.clock)
-	if in := task.Inputs[0]; in.Lost[1].Len() != 10 || !slices.Equal(in.Stores, []string{"store-3", "store-4"}) || len(task.Strikes) != 1 {
+	if in := task.Inputs[0]; in.Lost[1].Len() != 10 || !slices.Equal(in.Stores, []string{"store-3", "store-4"}) || len(task.Crashes) != 1 {
 		t.Fatalf("the task is %+v", task)
 	}
 	commit, _ := r.perform(task, 0, 1)
@@ -163,7 +163,7 @@ func FuzzOpen(f *testing.F) {
 		if l, _ := Open(r.config, stored, r.clock); l != nil {
 			l.Tick(r.clock)
 			l.Status(r.clock)
-			l.Lease("farm-1", r.clock)
+			l.Lease(api.LeaseRequest{Node: "farm-1"}, r.clock)
 		}
 	})
 }

@@ -126,7 +126,7 @@ func (r *rig) Lease(node string, _ time.Time) *api.Task {
 	for i := 0; i < 5 && !r.mirror.established(); i++ {
 		r.pass(TickPeriod)
 	}
-	return r.Ledger.Lease(node, r.clock)
+	return r.Ledger.Lease(api.LeaseRequest{Node: node}, r.clock)
 }
 
 // pass lets time go by, with the stores calling.

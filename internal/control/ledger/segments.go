@@ -28,16 +28,16 @@ type seg struct {
 type segRecord struct {
 	Order  uint64 // serial of its arrival; older ones are served first
 	Blocks []blockKey
-	WonSum uint64    // buffer: fingerprint of the IDs that it won
-	IDs    []ids.Set // result, or archive of a reopened block: its IDs in each of Blocks
+	WonSum uint64    // fingerprint of the IDs to judge: those that a buffer segment won, or a result's suspects
+	IDs    []ids.Set // result, or archive of a reopened block: its decided IDs in each of Blocks
 	segMishaps
 }
 
 // segMishaps is the part of a record that is nearly always empty.
 type segMishaps struct {
 	Lost    map[uint32]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
-	Strikes []api.Strike         `json:"strikes,omitempty"`
-	Avoid   string               `json:"avoid,omitempty"` // the node of the last strike
+	Crashes []api.Crash          `json:"strikes,omitempty"`
+	Avoid   string               `json:"avoid,omitempty"` // the node of the last crash
 	Gone    bool                 `json:"gone,omitempty"`  // no copy can be read
 }
 
@@ -134,6 +134,9 @@ func (l *Ledger) forgetCopy(s *seg, st *store) {
 	}
 }
 
+// awaitsJudging reports whether the segment holds undecided events that can be read.
+func (s *seg) awaitsJudging() bool { return !s.Gone && (s.id.Kind == segment.Buffer || s.WonSum != 0) }
+
 // admit enters an accepted segment into its blocks and the queues.
 func (l *Ledger) admit(s *seg) {
 	l.segments[s.id] = s
@@ -141,7 +144,9 @@ func (l *Ledger) admit(s *seg) {
 		l.gone[s] = struct{}{}
 	} else if s.id.Kind == segment.Buffer {
 		l.unjudged++
-		l.tasks.judges.add(&task{seg: s})
+	}
+	if s.awaitsJudging() {
+		l.tasks.add(&task{seg: s})
 	}
 	if s.id.Kind == segment.Buffer || len(s.IDs) > 0 {
 		l.joinWork(s)

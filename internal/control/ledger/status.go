@@ -48,6 +48,7 @@ func (l *Ledger) buffer() (b api.Buffer, complete bool) {
 
 func (l *Ledger) backlog(now time.Time) api.Backlog {
 	b := api.Backlog{Held: l.head.Held, Offers: len(l.offers), Segments: l.unjudged, Leases: len(l.tasks.leases), Awaited: l.awaited()}
+	l.describeLeases(&b)
 	for _, r := range l.runs {
 		if open := r.count() - r.complete - r.damaged; open > 0 {
 			b.OpenBlocks += open

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -16,25 +16,25 @@ const (
 	maxSkips = 256
 )
 
-// task is a buffer segment to judge, or else a block to archive.
+// task is a segment to judge, or else a block to archive.
 type task struct {
 	seg      *seg
 	block    blockKey
 	failures int
-}
-
-type lease struct {
-	*task
-	node    string
-	expires time.Time
-	gone    ids.Set // as the archive task was told
+	menus    []string // that it needs and some node has refused
+	// How often it has stopped advancing, and where and when last.
+	stalls    int
+	stalledOn string
+	stalledAt time.Time
 }
 
 type tasks struct {
-	judges, archives queue[*task] // oldest first
-	later            timers[*task]
-	leases           map[uint64]*lease
-	trouble          Trouble
+	judges, suspects, archives queue[*task] // oldest first
+	later                      timers[*task]
+	leases                     map[uint64]*lease
+	trouble                    Trouble
+	stalls                     map[string]stall     // by node
+	refused                    map[string]time.Time // when a task was last kept from a node, by menu
 }
 
 // Trouble is the last failure of a task that has failed several times.
@@ -45,19 +45,23 @@ type Trouble struct {
 }
 
 func newTasks() tasks {
+	bySegment := queue[*task]{before: func(a, b *task) bool { return a.seg.Order < b.seg.Order }}
 	return tasks{
-		judges:   queue[*task]{before: func(a, b *task) bool { return a.seg.Order < b.seg.Order }},
+		judges: bySegment, suspects: bySegment,
 		archives: queue[*task]{before: func(a, b *task) bool { return a.block.compare(b.block) < 0 }},
 		later:    newTimers[*task](),
-		leases:   map[uint64]*lease{},
+		leases:   map[uint64]*lease{}, stalls: map[string]stall{}, refused: map[string]time.Time{},
 	}
 }
 
 func (q *tasks) add(t *task) {
-	if t.seg != nil {
-		q.judges.add(t)
-	} else {
+	switch {
+	case t.seg == nil:
 		q.archives.add(t)
+	case t.seg.id.Kind == segment.Buffer:
+		q.judges.add(t)
+	default:
+		q.suspects.add(t)
 	}
 }
 
@@ -72,9 +76,12 @@ func (l *Ledger) considerArchive(r *run, number uint64) {
 
 // nextQueue is the queue to serve, or nil. Archiving goes first: it is what
 // completes blocks, and there is little of it.
-func (l *Ledger) nextQueue() *queue[*task] {
+func (l *Ledger) nextQueue(suspects bool) *queue[*task] {
 	switch {
 	case !l.mirror.established():
+	case suspects && l.tasks.suspects.Len() > 0 && !l.head.Held:
+		return &l.tasks.suspects
+	case suspects:
 	case l.tasks.archives.Len() > 0:
 		return &l.tasks.archives
 	case l.tasks.judges.Len() > 0 && !l.head.Held:
@@ -83,11 +90,12 @@ func (l *Ledger) nextQueue() *queue[*task] {
 	return nil
 }
 
-// HasTasks reports whether Lease may have something for some node.
-func (l *Ledger) HasTasks() bool { return l.nextQueue() != nil }
+// HasTasks reports whether Lease may have something other than suspects for some node.
+func (l *Ledger) HasTasks() bool { return l.nextQueue(false) != nil }
 
 // Lease gives a farm node the most urgent task that it may do, or nil.
-func (l *Ledger) Lease(node string, now time.Time) *api.Task {
+func (l *Ledger) Lease(request api.LeaseRequest, now time.Time) *api.Task {
+	node := request.Node
 	l.now = now
 	if m := l.members[node]; m == nil || m.Node.Role != site.Farm || m.Standing != api.Present {
 		return nil
@@ -99,7 +107,7 @@ func (l *Ledger) Lease(node string, now time.Time) *api.Task {
 		}
 	}()
 	for range maxSkips {
-		q := l.nextQueue()
+		q := l.nextQueue(request.Suspects)
 		if q == nil {
 			break
 		}
@@ -107,18 +115,38 @@ func (l *Ledger) Lease(node string, now time.Time) *api.Task {
 		out, inputs := l.describeTask(t)
 		switch {
 		case out == nil:
-		case t.seg != nil && t.seg.Avoid == node && !out.OneNode:
+		case l.refuses(request, t):
+			forOthers = append(forOthers, t)
+		case t.seg != nil && t.seg.Avoid == node && !out.OneNode, t.stalledOn == node && now.Sub(t.stalledAt) < api.LeaseWait:
 			forOthers = append(forOthers, t)
 		case slices.ContainsFunc(inputs, (*seg).silent):
 			l.tasks.later.set(now.Add(repairPause), t)
 		default:
 			out.Lease = l.next()
-			l.tasks.leases[out.Lease] = &lease{task: t, node: node, expires: now.Add(api.LeaseLife), gone: out.Gone}
+			l.tasks.leases[out.Lease] = &lease{task: t, node: node, expires: now.Add(api.LeaseLife), gone: out.Gone, advanced: now}
 			return out
 		}
 	}
+	if len(forOthers) == maxSkips { // they may be for no node at all, and must not hide those behind them
+		for _, t := range forOthers {
+			l.tasks.later.set(now.Add(maxBackoff), t)
+		}
+		forOthers = nil
+	}
 	return nil
 }
+
+// refuses reports whether a task needs a menu that the node cannot run.
+func (l *Ledger) refuses(request api.LeaseRequest, t *task) bool {
+	at := slices.IndexFunc(t.menus, func(version string) bool { return slices.Contains(request.Refused, version) })
+	if at >= 0 {
+		l.tasks.refused[t.menus[at]] = l.now
+	}
+	return at >= 0
+}
+
+// toJudge reports whether a task on the segment still has work to do.
+func (l *Ledger) toJudge(s *seg) bool { return s.awaitsJudging() && l.segments[s.id] == s }
 
 // silent reports whether no store with a copy answers.
 func (s *seg) silent() bool {
@@ -128,11 +156,11 @@ func (s *seg) silent() bool {
 // describeTask returns a task as a node is to get it, or nil if it is void.
 func (l *Ledger) describeTask(t *task) (*api.Task, []*seg) {
 	if s := t.seg; s != nil {
-		if s.Gone {
+		if !l.toJudge(s) {
 			return nil, nil
 		}
-		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Strikes: s.Strikes}
-		out.OneNode = len(s.Strikes) > 0 && len(l.indexes(site.Farm, true)) == 1
+		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes}
+		out.OneNode = len(s.Crashes) > 0 && len(l.indexes(site.Farm, true)) == 1
 		return out, []*seg{s}
 	}
 	r, number := l.run(t.block.run()), t.block.block()
@@ -149,67 +177,4 @@ func (l *Ledger) describeTask(t *task) (*api.Task, []*seg) {
 		}
 	}
 	return out, inputs
-}
-
-// Renew extends a lease.
-func (l *Ledger) Renew(number uint64, now time.Time) error {
-	held := l.tasks.leases[number]
-	if held == nil {
-		return api.ErrLeaseLost
-	}
-	held.expires = now.Add(api.LeaseLife)
-	return nil
-}
-
-func (l *Ledger) expireLeases() {
-	l.tasks.later.fire(l.now, l.tasks.add)
-	for number, held := range l.tasks.leases {
-		if l.now.After(held.expires) {
-			delete(l.tasks.leases, number)
-			l.tasks.add(held.task)
-		}
-	}
-}
-
-// Fail takes a task back. It does nothing if the lease has ended already.
-func (l *Ledger) Fail(failure api.Failure, now time.Time) {
-	l.now = now
-	held := l.tasks.leases[failure.Lease]
-	if held == nil {
-		return
-	}
-	delete(l.tasks.leases, failure.Lease)
-	if held.seg != nil && l.strike(held.seg, failure.Strikes, held.node) {
-		l.tasks.add(held.task)
-		return
-	}
-	l.tasks.later.set(now.Add(min(firstBackoff<<min(held.failures, 8), maxBackoff)), held.task)
-	if held.failures++; held.failures >= 3 {
-		l.tasks.trouble = Trouble{now, held.node, failure.Reason[:min(len(failure.Reason), 500)]}
-	}
-}
-
-// strike records the events that struck on a node, and reports whether any is news.
-func (l *Ledger) strike(s *seg, events []api.EventRef, node string) (news bool) {
-	if len(events) == 0 {
-		return false
-	}
-	strikes := slices.Clone(s.Strikes) // tasks already given out share the old list
-	places := make(map[api.EventRef]int, len(strikes))
-	for i, strike := range strikes {
-		places[strike.EventRef] = i
-	}
-	for _, event := range events {
-		at, ok := places[event]
-		if !ok {
-			at, places[event] = len(strikes), len(strikes)
-			strikes = append(strikes, api.Strike{EventRef: event})
-		}
-		if !slices.Contains(strikes[at].Nodes, node) {
-			strikes[at].Nodes, news = append(slices.Clip(strikes[at].Nodes), node), true
-		}
-	}
-	s.Strikes, s.Avoid = strikes, node
-	l.saveSegment(s)
-	return news
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -43,9 +44,9 @@ func TestAResultIsHiddenAndKeptUntilItsCommitFreesTheBuffer(t *testing.T) {
 	r, task := leased(t, 2)
 	buffer := task.Inputs[0].Segment
 	commit, _ := r.perform(task, 2, 3)
-	for range 20 {
+	for i := range uint64(20) {
 		r.pass(api.RenewPeriod)
-		r.must(r.Renew(task.Lease, r.clock))
+		r.must(r.Renew(api.Renewal{Lease: task.Lease, Progress: i / 4}, r.clock))
 	}
 	r.wantWinners(0, buffer)
 	r.wantOn(buffer, 0, 1)
@@ -88,16 +89,16 @@ func TestAnEventIsConvictedOnlyOnASecondNode(t *testing.T) {
 	r, _ := leased(t, 2)
 	r.pass(api.LeaseLife + time.Second) // the node's own death convicts nothing
 	task := r.Lease("farm-1", r.clock)
-	if task.Convicts(killer, "farm-1") {
+	if task.Confirms(killer, "farm-1") {
 		t.Fatal("an expired lease counted as a strike")
 	}
-	r.Ledger.Fail(api.Failure{Lease: task.Lease, Strikes: []api.EventRef{killer}}, r.clock)
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
 	r.elect()
 	if r.Lease("farm-1", r.clock) != nil {
 		t.Fatal("the segment went back to the node on which it struck")
 	}
 	task = r.Lease("farm-0", r.clock)
-	if !task.Convicts(killer, "farm-0") || task.Convicts(api.EventRef{Run: 1, ID: 8}, "farm-0") {
+	if !task.Confirms(killer, "farm-0") || task.Confirms(api.EventRef{Run: 1, ID: 8}, "farm-0") {
 		t.Fatalf("the second node should convict event 7 alone: %+v", task)
 	}
 }
@@ -105,8 +106,8 @@ func TestAnEventIsConvictedOnlyOnASecondNode(t *testing.T) {
 func TestALoneFarmNodeConvictsOnItsSecondTry(t *testing.T) {
 	killer := api.EventRef{Run: 1, ID: 7}
 	r, task := leased(t, 1)
-	r.Ledger.Fail(api.Failure{Lease: task.Lease, Strikes: []api.EventRef{killer}}, r.clock)
-	if task = r.Lease("farm-0", r.clock); task == nil || !task.Convicts(killer, "farm-0") {
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
+	if task = r.Lease("farm-0", r.clock); task == nil || !task.Confirms(killer, "farm-0") {
 		t.Fatalf("got %+v", task)
 	}
 }
@@ -140,5 +141,69 @@ func TestAHoldStopsJudgingButNotArchiving(t *testing.T) {
 	r.pass(time.Second)
 	if task = r.Lease("farm-0", r.clock); task != nil || r.Status(r.clock).Backlog.Segments != 1 {
 		t.Fatalf("got %+v, want the other segment to wait", task)
+	}
+}
+
+// Rule 9.
+func TestALeaseThatStopsAdvancingIsTakenOver(t *testing.T) {
+	r, task := leased(t, 2)
+	stall := func(task *api.Task) time.Duration {
+		began := r.clock
+		for r.Renew(api.Renewal{Lease: task.Lease, Step: api.Judging}, r.clock) == nil && r.clock.Sub(began) < time.Minute {
+			r.pass(api.RenewPeriod)
+		}
+		return r.clock.Sub(began)
+	}
+	if took := stall(task); took > api.StallLimit+time.Second || r.Status(r.clock).Backlog.Stalled["farm-0"] != api.Judging {
+		t.Fatalf("after %v the backlog is %+v", took, r.Status(r.clock).Backlog)
+	}
+	if r.Lease("farm-0", r.clock) != nil {
+		t.Fatal("the task went straight back to the node on which it stalled")
+	}
+	if took := stall(r.Lease("farm-1", r.clock)); took < 2*api.StallLimit {
+		t.Errorf("a task that may be only slow got %v at its second try", took)
+	}
+	r.drain(0, 1)
+	r.wantStates(api.Complete)
+	if r.pass(troubleMemory); len(r.Status(r.clock).Backlog.Stalled) > 0 {
+		t.Error("the stall is never forgotten")
+	}
+}
+
+func TestSuspectsWaitInTheirOwnQueueAndFreeTheBuffer(t *testing.T) {
+	r, task := leased(t, 2)
+	buffer, suspects := task.Inputs[0].Segment, span(7, 9)
+	first, _ := r.perform(task, 2, 3)
+	first.Suspects = suspects
+	r.must(r.Commit(first, r.clock))
+	r.elect()
+	r.drain(0, 1)
+	r.wantOn(buffer)
+	r.wantStates(api.Open)
+
+	task = r.Ledger.Lease(api.LeaseRequest{Node: "farm-1", Suspects: true}, r.clock)
+	if task == nil || !task.Suspects || task.Inputs[0].Segment != first.Segment {
+		t.Fatalf("got %+v", task)
+	}
+	second := api.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}, Parts: suspects}
+	second.Stores = r.write(second.Segment, suspects, 2, 3)
+	r.must(r.Commit(second, r.clock))
+	r.elect()
+	if task = r.Lease("farm-0", r.clock); task == nil || task.Kind != api.Archive || len(task.Inputs) != 2 || r.Status(r.clock).Backlog.Suspects > 0 {
+		t.Fatalf("got %+v, want the archive of both results", task)
+	}
+}
+
+func TestATaskGoesOnlyToNodesThatCanRunItsMenu(t *testing.T) {
+	r, task := leased(t, 2)
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Menu: "new"}, r.clock)
+	behind := r.park(span(100, 200), 0, 1)
+	r.pass(time.Second)
+	unable := api.LeaseRequest{Node: "farm-0", Refused: []string{"new"}}
+	if got := r.Ledger.Lease(unable, r.clock); got == nil || got.Inputs[0].Segment != behind || r.Ledger.Lease(unable, r.clock) != nil {
+		t.Errorf("a node that cannot run the first task's menu got %+v", got)
+	}
+	if got := r.Lease("farm-1", r.clock); got == nil || got.Inputs[0].Segment != task.Inputs[0].Segment || len(r.Status(r.clock).Backlog.RefusedMenus) != 1 {
+		t.Errorf("a node that can got %+v", got)
 	}
 }

@@ -47,7 +47,7 @@ func (m *measures) record(r *result, b *Batch) {
 
 // recordDeath counts a child's death against the algorithm that it was in.
 func (m *measures) recordDeath(r *result, b *Batch) {
-	if r.culprit == noAlgorithm || r.death == frozen {
+	if r.culprit == noAlgorithm {
 		return
 	}
 	if !b.alone {

@@ -53,9 +53,10 @@ type Pipeline struct {
 	// Progress rises while the pipeline's events are being judged.
 	Progress atomic.Uint64
 
-	pool   *Pool
-	chunks []chunk // a ring
-	next   int
+	waiting atomic.Bool
+	pool    *Pool
+	chunks  []chunk // a ring
+	next    int
 }
 
 // chunk is a batch's place in the arena: its table of offsets, then its events.
@@ -116,6 +117,8 @@ func (p *Pipeline) Judge(ctx context.Context, produce func(add func(Case) error)
 	advance := func() error {
 		p.send(ctx, &p.chunks[p.next])
 		p.next = (p.next + 1) % len(p.chunks)
+		p.waiting.Store(true)
+		defer p.waiting.Store(false)
 		return p.chunks[p.next].unload(consume)
 	}
 	err := produce(func(next Case) error {
@@ -143,6 +146,9 @@ func (p *Pipeline) Judge(ctx context.Context, produce func(add func(Case) error)
 	}
 	return err
 }
+
+// Waiting reports whether Judge is waiting for the children, and not for events. Any goroutine may call it.
+func (p *Pipeline) Waiting() bool { return p.waiting.Load() }
 
 func (c *chunk) takes(next *Case) bool {
 	n := len(c.IDs)

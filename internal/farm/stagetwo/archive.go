@@ -11,17 +11,18 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
+func (l *lane) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
 	inputs, parts := make([]input, len(task.Inputs)), make([][]parcel.Sheet, len(task.Inputs))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, source := range task.Inputs {
 		group.Go(func() error {
-			sheets, err := w.Stores.Sheets(reading, source.Segment, source.Stores)
+			sheets, err := l.Stores.Sheets(reading, source.Segment, source.Stores)
 			for _, s := range Counting(sheets, source) {
 				parts[i] = append(parts[i], partOf(task, s))
 			}
 			inputs[i] = input{Source: source, held: heldBy(parts[i])}
+			l.advance()
 			return err
 		})
 	}
@@ -32,7 +33,7 @@ func (w *worker) archive(ctx context.Context, task *api.Task) (api.Commit, error
 	if err != nil {
 		return api.Commit{}, err
 	}
-	return w.write(ctx, task, segment.Archive, shares, inputs)
+	return l.write(ctx, task, segment.Archive, shares, inputs)
 }
 
 // Counting leaves out the dead time of an earlier archive of the block that has been made good.

@@ -47,7 +47,7 @@ type input struct {
 }
 
 // scan calls fn once for each wanted event, with the record that counts.
-func (in *input) scan(ctx context.Context, stores Stores, want byRun, fn func(run uint32, e parcel.Stored) error) error {
+func (l *lane) scan(ctx context.Context, in *input, want byRun, fn func(run uint32, e parcel.Stored) error) error {
 	var anyRun ids.Set
 	for _, set := range want {
 		anyRun.AddSet(set)
@@ -56,7 +56,8 @@ func (in *input) scan(ctx context.Context, stores Stores, want byRun, fn func(ru
 		return nil
 	}
 	seen := map[api.EventRef]int{}
-	return stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
+	return l.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
+		l.advance()
 		event := api.EventRef{Run: run, ID: e.ID}
 		if seen[event]++; !want[run].Has(e.ID) || seen[event] != in.shadowed[event]+1 {
 			return nil
@@ -66,10 +67,11 @@ func (in *input) scan(ctx context.Context, stores Stores, want byRun, fn func(ru
 }
 
 // write puts sheets, and the events that they hold, on two racks.
-func (w *worker) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
-	id, stores, err := w.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
+func (l *lane) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
+	l.enter(api.Writing)
+	id, stores, err := l.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
 		for i := range sheets {
-			if err := w.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
+			if err := l.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
 				return err
 			}
 		}
@@ -80,7 +82,7 @@ func (w *worker) write(ctx context.Context, task *api.Task, kind segment.Kind, s
 
 // writeSheet adds a sheet with its events in ID order. It makes one parcel,
 // unless the events are too many to hold: then one for each range of IDs.
-func (w *worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
+func (l *lane) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
 	var (
 		events []parcel.Stored
 		bytes  int
@@ -89,6 +91,7 @@ func (w *worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 	cut := func(end uint64) error {
 		p := parcel.Parcel{Sheet: s.Restrict(ids.Set{{First: from, End: end}}), Events: events}
 		events, bytes, from = nil, 0, end
+		defer l.advance()
 		return add(&p)
 	}
 	for window := range slices.Chunk(slices.Collect(each(s.Held())), windowEvents) {
@@ -97,7 +100,7 @@ func (w *worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 				return err
 			}
 		}
-		fetched, err := w.fetch(ctx, inputs, s.Run, window)
+		fetched, err := l.fetch(ctx, inputs, s.Run, window)
 		if err != nil {
 			return err
 		}
@@ -109,7 +112,7 @@ func (w *worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 }
 
 // fetch returns copies of the events with the given IDs, which are sorted.
-func (w *worker) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
+func (l *lane) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
 	var want ids.Set
 	for _, id := range window {
 		want.Add(ids.One(id))
@@ -120,7 +123,7 @@ func (w *worker) fetch(ctx context.Context, inputs []input, run uint32, window [
 	for i := range inputs {
 		if share := inputs[i].held[run].Intersect(want); len(share) > 0 {
 			group.Go(func() error {
-				return inputs[i].scan(ctx, w.Stores, byRun{run: share}, func(_ uint32, e parcel.Stored) error {
+				return l.scan(ctx, &inputs[i], byRun{run: share}, func(_ uint32, e parcel.Stored) error {
 					found[i] = append(found[i], parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
 					return nil
 				})

@@ -7,123 +7,118 @@ import (
 
 	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/farm/tally"
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/program"
 )
 
-// strikes is the error of a task that needs another node's word on these events.
-type strikes []api.EventRef
+// crashesError ends a task that needs another node's word on these events.
+type crashesError []api.EventRef
 
-func (s strikes) Error() string {
-	return fmt.Sprintf("%d events killed or hung a process of their own, the first being %d of run %d", len(s), s[0].ID, s[0].Run)
+func (c crashesError) Error() string {
+	return fmt.Sprintf("%d events killed or hung a process of their own, the first being %d of run %d", len(c), c[0].ID, c[0].Run)
 }
 
-// hearing is a judge task under way. It remembers verdicts and no event's
+// judging is a judge task under way. It remembers verdicts and no event's
 // bytes: the few that are kept are read again to be written.
-type hearing struct {
-	*worker
+type judging struct {
+	*lane
 	task     *api.Task
 	input    input
 	sheets   []parcel.Sheet
-	menus    []*menu.Menu // for each sheet
-	verdicts map[api.EventRef]judge.Judged
+	menus    []*menu.Menu   // for each sheet that has events to judge
 	boards   map[uint32]int // by run
-	struck   strikes
+	verdicts map[api.EventRef]judge.Judged
+	crashes  crashesError
 }
 
-func (w *worker) judge(ctx context.Context, task *api.Task, conveyor *judge.Pipeline) (api.Commit, error) {
-	h, err := w.open(ctx, task)
+func (l *lane) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
+	j := &judging{lane: l, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
+	undecided, err := j.open(ctx)
 	if err != nil {
 		return api.Commit{}, err
 	}
-	// Suspects go first: if one must go to another node, no other work is wasted.
-	suspects, others, err := h.docket(ctx)
-	if err == nil {
-		err = h.hear(ctx, conveyor, suspects, true)
+	l.enter(api.Judging)
+	if err := l.pipeline.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
+		return api.Commit{}, err
 	}
-	if err == nil {
-		err = h.hear(ctx, conveyor, others, false)
+	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, l.Node.Name()) }) {
+		return api.Commit{}, j.crashes
 	}
-	parked := slices.Clone(h.sheets)
-	for i := 0; i < len(h.sheets) && err == nil; i++ {
-		run := h.sheets[i].Run
-		h.sheets[i], err = Decide(h.sheets[i], func(id uint64) parcel.Verdict { return h.verdicts[api.EventRef{Run: run, ID: id}].Verdict })
-		h.sheets[i] = h.sheets[i].WithSamples(func(id uint64) int { return h.verdicts[api.EventRef{Run: run, ID: id}].Bytes })
-	}
+	decided, err := j.decide()
 	if err != nil {
 		return api.Commit{}, err
 	}
-	commit, err := w.write(ctx, task, segment.Result, h.sheets, []input{h.input})
+	commit, err := l.write(ctx, task, segment.Result, decided, []input{j.input})
 	if err == nil {
-		w.Metrics.Counter("stage2_events").Add(int64(len(h.verdicts)))
-		for i := range parked {
-			tally.StageTwo(w.Metrics, h.menus[i], &parked[i], &h.sheets[i])
+		l.Metrics.Counter("stage2_events").Add(int64(len(j.verdicts)))
+		for i := range decided {
+			tally.StageTwo(l.Metrics, j.menus[i], &j.sheets[i], new(decided[i].Final()))
 		}
 	}
 	return commit, err
 }
 
-func (w *worker) open(ctx context.Context, task *api.Task) (*hearing, error) {
-	source := task.Inputs[0]
-	all, err := w.Stores.Sheets(ctx, source.Segment, source.Stores)
+// open reads the task's sheets and their menus, and lists the events to judge.
+func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
+	source := j.task.Inputs[0]
+	all, err := j.Stores.Sheets(ctx, source.Segment, source.Stores)
 	if err != nil {
 		return nil, err
 	}
-	sheets, err := Winning(all, source.Lost)
-	return &hearing{
-		worker: w, task: task, sheets: sheets, menus: make([]*menu.Menu, len(sheets)), verdicts: map[api.EventRef]judge.Judged{}, boards: map[uint32]int{},
-		input: input{Source: source, held: heldBy(sheets), shadowed: shadowed(all, source.Lost)},
-	}, err
-}
-
-// docket lists the events to judge, and fetches their menus.
-func (h *hearing) docket(ctx context.Context) (suspects, others byRun, err error) {
-	suspects, others = byRun{}, byRun{}
-	for _, strike := range h.task.Strikes {
-		suspects.add(strike.Run, ids.Of(ids.One(strike.ID)))
+	if j.sheets, err = ToJudge(j.task, all); err != nil {
+		return nil, err
 	}
-	for i, s := range h.sheets {
-		undecided := s.Select(func(v *parcel.Verdict) bool { return !v.Reason.Final() })
-		if len(undecided) == 0 {
+	j.input = input{Source: source, held: heldBy(j.sheets), shadowed: shadowed(all, source.Lost)}
+	undecided, j.menus = byRun{}, make([]*menu.Menu, len(j.sheets))
+	for i, s := range j.sheets {
+		waiting := s.Undecided()
+		if len(waiting) == 0 {
 			continue
 		}
-		if h.menus[i], err = h.menu(ctx, s.Menu); err != nil {
-			return nil, nil, err
+		if j.menus[i], err = j.lane.menus.get(ctx, s.Menu); err != nil {
+			return nil, err
 		}
-		suspects.add(s.Run, s.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect }))
-		others.add(s.Run, undecided)
+		if !j.task.Suspects { // they wait for a task of their own
+			waiting = waiting.Minus(s.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect }))
+		}
+		undecided.add(s.Run, waiting)
 	}
-	for run := range suspects {
-		suspects[run], others[run] = suspects[run].Intersect(others[run]), others[run].Minus(suspects[run])
-	}
-	return suspects, others, nil
+	return undecided, nil
 }
 
-// hear judges events, and fails with every strike so far if any does not convict.
-func (h *hearing) hear(ctx context.Context, conveyor *judge.Pipeline, want byRun, suspect bool) error {
-	err := conveyor.Judge(ctx, func(add func(judge.Case) error) error {
-		return h.input.scan(ctx, h.Stores, want, func(run uint32, e parcel.Stored) error {
-			i := slices.IndexFunc(h.sheets, func(s parcel.Sheet) bool {
-				_, ok := s.Find(e.ID)
-				return ok && s.Run == run
-			})
-			if h.boards[run] == 0 {
-				h.boards[run] = h.sheets[i].Boards(e)
-			}
-			return add(judge.Case{Stored: e, Run: run, Menu: h.menus[i], Setting: h.sheets[i].Setting, Boards: h.boards[run], Suspect: suspect})
+func (j *judging) produce(ctx context.Context, undecided byRun, add func(judge.Case) error) error {
+	return j.scan(ctx, &j.input, undecided, func(run uint32, e parcel.Stored) error {
+		i := slices.IndexFunc(j.sheets, func(s parcel.Sheet) bool {
+			_, ok := s.Find(e.ID)
+			return ok && s.Run == run
 		})
-	}, func(j judge.Judged) {
-		event := api.EventRef{Run: j.Run, ID: j.First}
-		if j.Fatal {
-			h.struck = append(h.struck, event)
+		if j.boards[run] == 0 {
+			j.boards[run] = j.sheets[i].Boards(e)
 		}
-		h.verdicts[event] = j
+		return add(judge.Case{Stored: e, Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: j.task.Suspects})
 	})
-	if err == nil && slices.ContainsFunc(h.struck, func(e api.EventRef) bool { return !h.task.Convicts(e, h.Node.Name()) }) {
-		return h.struck
+}
+
+func (j *judging) consume(judged judge.Judged) {
+	event := api.EventRef{Run: judged.Run, ID: judged.First}
+	if j.verdicts[event] = judged; judged.Fatal {
+		j.crashes = append(j.crashes, event)
 	}
-	return err
+}
+
+func (j *judging) decide() (decided []parcel.Sheet, err error) {
+	for _, s := range j.sheets {
+		of := func(id uint64) judge.Judged { return j.verdicts[api.EventRef{Run: s.Run, ID: id}] }
+		if len(s.Undecided()) > 0 {
+			s.JudgedBy(program.ID())
+		}
+		if s, err = Decide(s, func(id uint64) parcel.Verdict { return of(id).Verdict }); err != nil {
+			return nil, err
+		}
+		decided = append(decided, s.WithSamples(func(id uint64) int { return of(id).Bytes }))
+	}
+	return decided, nil
 }

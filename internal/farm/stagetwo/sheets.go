@@ -34,6 +34,22 @@ func Winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, er
 	return merged, nil
 }
 
+// ToJudge is the sheets that a judge task is to decide, given all those of its input.
+func ToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
+	if task.Suspects {
+		all = slices.Clone(all)
+		for i := range all {
+			all[i] = all[i].Restrict(all[i].Undecided())
+			for j := range all[i].Verdicts {
+				if v := &all[i].Verdicts[j]; !v.Late {
+					v.Reason = parcel.Parked // as it was when stage two set it aside
+				}
+			}
+		}
+	}
+	return Winning(all, task.Inputs[0].Lost)
+}
+
 // shadowed counts, for each event that a segment holds more than once, the
 // records that come before the one whose verdict counts. They may differ, as
 // when a weak sheet quarantines part of an event that a later one has whole.
@@ -51,8 +67,8 @@ func shadowed(sheets []parcel.Sheet, lost map[uint32]ids.Set) map[api.EventRef]i
 }
 
 // Decide returns the sheet with each undecided verdict replaced by what judged
-// says of the event, which must be final. Only what is saved or quarantined
-// stays held.
+// says of the event, which must be final unless the event is or becomes Suspect.
+// Only suspects and what is saved or quarantined stay held.
 func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
 	out := s
 	out.Verdicts = nil
@@ -63,15 +79,20 @@ func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 		}
 		for id := before.First; id < before.End; id++ {
 			v := judged(id)
-			if !v.Reason.Final() {
+			if v.Reason == parcel.Unjudged && before.Reason == parcel.Suspect {
+				v.Reason = parcel.Suspect
+			}
+			if !v.Reason.Final() && v.Reason != parcel.Suspect {
 				return parcel.Sheet{}, fmt.Errorf("event %d of run %d is parked, but its segment does not hold it", id, s.Run)
 			}
-			v.Range = ids.One(id)
+			v.Range, v.Held = ids.One(id), true
 			v.Late = before.Reason != parcel.Parked && v.Reason != parcel.Debug
 			if len(before.Boards) > 0 {
 				v.Boards = before.Boards
 			}
-			v.Finish()
+			if v.Reason.Final() {
+				v.Finish()
+			}
 			out.Add(v)
 		}
 	}
@@ -108,7 +129,7 @@ func partOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
 	if s.Run != task.Run {
 		return parcel.Sheet{}
 	}
-	return s.Restrict(task.Gone.Missing(task.Cut.Range()))
+	return s.Restrict(task.Gone.Missing(task.Cut.Range()).Minus(s.Undecided())) // another result has decided its suspects
 }
 
 // CommitOf describes a task's output from the sheets that were written, and not
@@ -116,7 +137,11 @@ func partOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
 func CommitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []string) api.Commit {
 	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
 	for _, s := range sheets {
+		suspects := s.Undecided()
 		commit.Parts = append(commit.Parts, api.Part{Run: s.Run, Block: s.Block, IDs: s.IDs()})
+		if len(suspects) > 0 {
+			commit.Suspects = append(commit.Suspects, api.Part{Run: s.Run, Block: s.Block, IDs: suspects})
+		}
 		if task.Kind == api.Archive {
 			commit.Shares = append(commit.Shares, api.ShareOf(&s))
 		}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/judge"
@@ -27,8 +28,9 @@ import (
 )
 
 const (
-	// lanes is the number of tasks at once. While one waits for a disk or the
-	// ledger, the other keeps the workers busy.
+	// lanes is the number of ordinary tasks at once. While one waits for a disk or the
+	// ledger, the other keeps the workers busy. One more lane takes suspect events,
+	// one at a time, so they never have more than a core.
 	lanes = 2
 	// troublePause keeps a node that cannot work from failing every task in turn.
 	troublePause = 200 * time.Millisecond
@@ -36,11 +38,12 @@ const (
 
 // Ledger is the part of an [api.Client] that stage two uses.
 type Ledger interface {
-	Lease(ctx context.Context, node string) (*api.Task, error)
-	Renew(ctx context.Context, lease uint64) error
+	Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, error)
+	Renew(ctx context.Context, renewal api.Renewal) error
 	Commit(ctx context.Context, commit api.Commit) error
 	Fail(ctx context.Context, failure api.Failure) error
 	Menu(ctx context.Context, version string) (api.Menu, error)
+	TryMenus(ctx context.Context, answers api.MenuAnswers) ([]string, error)
 }
 
 // Stores is the part of a store client that stage two uses.
@@ -52,7 +55,6 @@ type Stores interface {
 
 // Config is what stage two needs of its node.
 type Config struct {
-	Site    *site.Site
 	Node    site.Node
 	Control Ledger
 	Stores  Stores
@@ -60,34 +62,38 @@ type Config struct {
 	Metrics *telemetry.Set
 }
 
-type worker struct {
+// lane does one task after another.
+type lane struct {
 	Config
-	menus sync.Map // of *menu.Menu, by version
+	menus    *menus
+	pipeline *judge.Pipeline // its Progress counts the lane's reading and writing too
+	step     atomic.Value    // an api.Step
 }
 
 // Run does tasks until ctx ends, and then returns nil. It fails only if it
 // cannot start its judging processes.
 func Run(ctx context.Context, config Config) error {
-	pipelines, err := judge.NewPipelines(judge.PoolConfig{Workers: config.Workers, Idle: true, Metrics: config.Metrics},
-		slices.Repeat([]int{min(config.Workers, 16) + 2}, lanes)...)
+	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, lanes), 1)
+	pipelines, err := judge.NewPipelines(judge.PoolConfig{Workers: config.Workers, Idle: true, Metrics: config.Metrics}, chunks...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)
 	}
-	w := &worker{Config: config}
+	pipelines.All[lanes].Isolate = true
+	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: map[string]*menu.Menu{}, refusals: map[string]string{}}
 	var running sync.WaitGroup
-	for _, conveyor := range pipelines.All {
-		conveyor.Isolate = true
-		running.Go(func() { w.lane(ctx, conveyor) })
+	running.Go(func() { ms.answerControl(ctx) })
+	for _, pipeline := range pipelines.All {
+		running.Go(func() { (&lane{Config: config, menus: ms, pipeline: pipeline}).run(ctx) })
 	}
 	running.Wait()
 	return pipelines.Close()
 }
 
-func (w *worker) lane(ctx context.Context, conveyor *judge.Pipeline) {
+func (l *lane) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		task, err := w.Control.Lease(ctx, w.Node.Name())
+		task, err := l.Control.Lease(ctx, api.LeaseRequest{Node: l.Node.Name(), Suspects: l.pipeline.Isolate, Refused: l.menus.refused()})
 		if task != nil && err == nil {
-			err = w.hold(ctx, task, conveyor)
+			err = l.doLeased(ctx, task)
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("stage two will try again", "error", err)
@@ -96,59 +102,61 @@ func (w *worker) lane(ctx context.Context, conveyor *judge.Pipeline) {
 	}
 }
 
-// hold does a task while renewing its lease, and commits it or gives it back.
-func (w *worker) hold(ctx context.Context, task *api.Task, conveyor *judge.Pipeline) error {
+// doLeased does a task while renewing its lease, and commits it or gives it back.
+func (l *lane) doLeased(ctx context.Context, task *api.Task) error {
 	leased, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	go func() { end(w.renew(leased, task.Lease)) }()
+	l.enter(api.Reading)
+	go func() { end(l.renew(leased, task.Lease)) }()
 
-	commit, err := w.do(leased, task, conveyor)
+	commit, err := l.do(leased, task)
 	if err == nil {
+		l.enter(api.Committing)
 		// Not under leased: the commit itself ends the lease.
-		return w.Control.Commit(ctx, commit)
+		return l.Control.Commit(ctx, commit)
 	}
 	if leased.Err() != nil {
 		return fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, context.Cause(leased))
 	}
 	failure := api.Failure{Lease: task.Lease, Reason: err.Error()}
-	if struck, ok := errors.AsType[strikes](err); ok {
-		failure.Strikes = struck
+	if crashes, ok := errors.AsType[crashesError](err); ok {
+		failure.Crashes = crashes
+		return l.Control.Fail(ctx, failure)
 	}
-	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), w.Control.Fail(ctx, failure))
+	if refusal, ok := errors.AsType[refusalError](err); ok {
+		failure.Menu = refusal.version
+	}
+	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), l.Control.Fail(ctx, failure))
 }
+
+func (l *lane) enter(step api.Step) {
+	l.step.Store(step)
+	l.advance()
+}
+
+func (l *lane) advance() { l.pipeline.Progress.Add(1) }
 
 // renew returns when the lease is lost or ctx ends. While control is out of
 // reach the work goes on, since only the commit needs a live lease.
-func (w *worker) renew(ctx context.Context, lease uint64) error {
+func (l *lane) renew(ctx context.Context, lease uint64) error {
 	for pace.Sleep(ctx, api.RenewPeriod) {
-		if err := w.Control.Renew(ctx, lease); errors.Is(err, api.ErrLeaseLost) {
+		renewal := api.Renewal{Lease: lease, Progress: l.pipeline.Progress.Load(), Step: l.step.Load().(api.Step)}
+		if renewal.Step == api.Judging && !l.pipeline.Waiting() {
+			renewal.Step = api.Reading
+		}
+		if err := l.Control.Renew(ctx, renewal); errors.Is(err, api.ErrLeaseLost) {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (w *worker) do(ctx context.Context, task *api.Task, conveyor *judge.Pipeline) (api.Commit, error) {
+func (l *lane) do(ctx context.Context, task *api.Task) (api.Commit, error) {
 	switch {
 	case task.Kind == api.Judge && len(task.Inputs) == 1:
-		return w.judge(ctx, task, conveyor)
+		return l.judge(ctx, task)
 	case task.Kind == api.Archive:
-		return w.archive(ctx, task)
+		return l.archive(ctx, task)
 	}
 	return api.Commit{}, fmt.Errorf("this binary cannot do a %q task with %d inputs", task.Kind, len(task.Inputs))
-}
-
-func (w *worker) menu(ctx context.Context, version string) (*menu.Menu, error) {
-	if m, ok := w.menus.Load(version); ok {
-		return m.(*menu.Menu), nil
-	}
-	stored, err := w.Control.Menu(ctx, version)
-	if err != nil {
-		return nil, err
-	}
-	m, err := menu.ParseStored(version, stored.Text)
-	if err == nil {
-		w.menus.Store(version, m)
-	}
-	return m, err
 }

@@ -41,27 +41,29 @@ var (
 
 // node is stage two on real stores, under a ledger that the test plays.
 type node struct {
-	t       *testing.T
-	cluster *storetest.Cluster
-	stores  *storeclient.Client
-	menu    *menu.Menu
-	tasks   chan *api.Task
-	answers chan any // a Commit or a Failure
-	serial  uint64
-	renewed atomic.Bool // and so told that the lease is lost, if revoke is set
-	revoke  atomic.Bool
+	t        *testing.T
+	cluster  *storetest.Cluster
+	stores   *storeclient.Client
+	menu     *menu.Menu
+	tasks    map[bool]chan *api.Task // by Suspects
+	answers  chan any                // a Commit or a Failure
+	serial   uint64
+	renewed  atomic.Bool // and so told that the lease is lost, if revoke is set
+	revoke   atomic.Bool
+	progress atomic.Uint64
 }
 
-func (n *node) Lease(ctx context.Context, _ string) (*api.Task, error) {
+func (n *node) Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, error) {
 	select {
-	case task := <-n.tasks:
+	case task := <-n.tasks[request.Suspects]:
 		return task, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (n *node) Renew(context.Context, uint64) error {
+func (n *node) Renew(_ context.Context, renewal api.Renewal) error {
+	n.progress.Store(renewal.Progress)
 	if n.renewed.Store(true); n.revoke.Load() {
 		return api.ErrLeaseLost
 	}
@@ -70,6 +72,11 @@ func (n *node) Renew(context.Context, uint64) error {
 
 func (n *node) Commit(_ context.Context, c api.Commit) error { n.answers <- c; return nil }
 func (n *node) Fail(_ context.Context, f api.Failure) error  { n.answers <- f; return nil }
+
+func (n *node) TryMenus(ctx context.Context, _ api.MenuAnswers) ([]string, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
 
 func (n *node) Menu(_ context.Context, version string) (api.Menu, error) {
 	if version == n.menu.Version {
@@ -81,13 +88,11 @@ func (n *node) Menu(_ context.Context, version string) (api.Menu, error) {
 // start runs the node farm-0.
 func start(t *testing.T) *node {
 	t.Parallel()
-	n := &node{t: t, cluster: storetest.Start(t, 3), menu: menutest.Parse(t, menutest.Text), tasks: make(chan *api.Task), answers: make(chan any, 8)}
+	n := &node{t: t, cluster: storetest.Start(t, 3), menu: menutest.Parse(t, menutest.Text), tasks: map[bool]chan *api.Task{false: make(chan *api.Task), true: make(chan *api.Task)}, answers: make(chan any, 8)}
 	n.stores = n.cluster.Client()
-	s := &site.Site{}
-	s.Scenario.Detector.Boards = menutest.Boards
 	ended := make(chan error)
 	go func() {
-		ended <- Run(t.Context(), Config{Site: s, Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2})
+		ended <- Run(t.Context(), Config{Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2})
 	}()
 	t.Cleanup(func() { n.check(<-ended) })
 	return n
@@ -131,7 +136,7 @@ func do[Answer api.Commit | api.Failure](n *node, task api.Task) Answer {
 	n.t.Helper()
 	n.serial++
 	task.Lease = n.serial
-	n.tasks <- &task
+	n.tasks[task.Suspects] <- &task
 	got := <-n.answers
 	answer, ok := got.(Answer)
 	if !ok {
@@ -140,8 +145,13 @@ func do[Answer api.Commit | api.Failure](n *node, task api.Task) Answer {
 	return answer
 }
 
-func judging(source api.Source, strikes ...api.Strike) api.Task {
-	return api.Task{Kind: api.Judge, Inputs: []api.Source{source}, Strikes: strikes}
+func toJudge(source api.Source) api.Task {
+	return api.Task{Kind: api.Judge, Inputs: []api.Source{source}}
+}
+
+// suspectsOf is the task that follows a commit with suspects.
+func suspectsOf(c api.Commit, crashes ...api.Crash) api.Task {
+	return api.Task{Kind: api.Judge, Inputs: []api.Source{{Segment: c.Segment, Stores: c.Stores}}, Suspects: true, Crashes: crashes}
 }
 
 // output is a committed segment, as read from a store.
@@ -199,7 +209,7 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	source.Lost = map[uint32]ids.Set{1: {span(4, 7)}}
 	n.cluster.Stop(slices.IndexFunc(n.cluster.Nodes, func(s site.Node) bool { return s.Name() == source.Stores[0] }))
 
-	commit := do[api.Commit](n, judging(source))
+	commit := do[api.Commit](n, toJudge(source))
 	want := []api.Part{
 		{Run: 1, Block: 0, IDs: ids.Set{span(0, 4), span(7, 20)}}, {Run: 1, Block: 1, IDs: ids.Set{span(40, 43)}}, {Run: 2, IDs: ids.Set{span(0, 10)}},
 	}
@@ -216,11 +226,12 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
 	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
 	o.expect(1, 41, saved, false, keeper.Bytes(1, 41))
+	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Run: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
+		t.Errorf("the result holds events %v, and its suspects are %v", o.order, commit.Suspects)
+	}
+	o = n.read(do[api.Commit](n, suspectsOf(commit)))
 	o.expect(2, 1, failed, true, nil)
 	o.expect(2, 5, saved, true, keeper.Bytes(2, 5))
-	if len(o.order) != 6 {
-		t.Errorf("the result holds events %v", o.order)
-	}
 }
 
 // Rule 6, and field reports 4 and 5.
@@ -229,28 +240,42 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
 			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, api.EventRef{Run: 1, ID: 3}
-			source := n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: keeper, 3: killer, 4: dud}))
-			for _, task := range []api.Task{judging(source), judging(source, api.Strike{EventRef: event, Nodes: []string{"farm-0"}})} {
-				if failure := do[api.Failure](n, task); !slices.Equal(failure.Strikes, []api.EventRef{event}) {
+			first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: keeper, 3: killer, 4: dud}))))
+			o := n.read(first) // its neighbours do not wait
+			o.expect(1, 2, saved, false, keeper.Bytes(1, 2))
+			o.expect(1, 3, parcel.Outcome{Reason: parcel.Suspect}, false, killer.Bytes(1, 3))
+			o.expect(1, 4, failed, false, nil)
+			for _, task := range []api.Task{suspectsOf(first), suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-0"}})} {
+				if failure := do[api.Failure](n, task); !slices.Equal(failure.Crashes, []api.EventRef{event}) {
 					t.Errorf("one node reported %+v", failure)
 				}
 			}
-			elsewhere := []string{"farm-1"}
-			o := n.read(do[api.Commit](n, judging(source, api.Strike{EventRef: event, Nodes: elsewhere}, api.Strike{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: elsewhere})))
+			second := do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-1"}}))
+			o = n.read(do[api.Commit](n, api.Task{
+				Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
+			}))
 			o.expect(1, 2, saved, false, keeper.Bytes(1, 2))
 			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
-			o.expect(1, 4, failed, false, nil) // one strike is not enough
+			if fault == menutest.Sleep && n.progress.Load() < 10 {
+				t.Errorf("waiting out a hang showed progress %d, so the lease would be lost", n.progress.Load())
+			}
 		})
 	}
+}
+
+func TestOneCrashElsewhereSendsNothingToDebug(t *testing.T) {
+	n := start(t)
+	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{4: dud}))))
+	n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
 }
 
 func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
 	n := start(t)
 	n.revoke.Store(true)
 	source := n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{3: {Fault: menutest.Sleep}}))
-	for range lanes + 1 { // the last is taken only when a lane has given up
-		task := judging(source)
-		n.tasks <- &task
+	for range 2 { // the last is taken only when the lane has given up
+		task := suspectsOf(api.Commit{Segment: source.Segment, Stores: source.Stores})
+		n.tasks[task.Suspects] <- &task
 	}
 	time.Sleep(api.RenewPeriod / 2)
 	if !n.renewed.Load() || len(n.answers) > 0 {
@@ -263,8 +288,8 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 	foreign, hollow := n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper}), n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper})
 	foreign.Sheet.Menu, hollow.Events = "0123456789abcdef", nil
 	for want, task := range map[string]api.Task{
-		"which this binary lacks": judging(n.put(foreign)),
-		"does not hold it":        judging(n.put(hollow)),
+		"which this binary lacks": toJudge(n.put(foreign)),
+		"does not hold it":        toJudge(n.put(hollow)),
 		"no final verdict on [9,10)": {
 			Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
 		},
@@ -273,7 +298,7 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 			Inputs: []api.Source{n.put(n.built(1, 0, span(0, 5), 0, nil)), n.put(n.built(1, 0, span(4, 9), 0, nil))},
 		},
 	} {
-		if failure := do[api.Failure](n, task); !strings.Contains(failure.Reason, want) || len(failure.Strikes) > 0 {
+		if failure := do[api.Failure](n, task); !strings.Contains(failure.Reason, want) || len(failure.Crashes) > 0 || (failure.Menu != "") != strings.Contains(want, "lacks") {
 			t.Errorf("got %+v, want %q", failure, want)
 		}
 	}
@@ -293,7 +318,7 @@ func TestArchiveMergesInIDOrder(t *testing.T) {
 			}
 			task := api.Task{Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
 			for _, parcels := range [][]*parcel.Parcel{halves[1], halves[0][1:], {n.built(2, 0, span(0, 700), parcel.Parked, map[uint64]toy{200: keeper})}} {
-				result := do[api.Commit](n, judging(n.put(parcels...)))
+				result := do[api.Commit](n, toJudge(n.put(parcels...)))
 				task.Inputs = append(task.Inputs, api.Source{Segment: result.Segment, Stores: result.Stores})
 			}
 			commit := do[api.Commit](n, task)
@@ -317,7 +342,7 @@ func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
 	events := map[uint64]toy{1: keeper, 4: keeper, 8: keeper}
 	middle := n.built(1, 0, span(3, 5), parcel.Parked, events)
 	middle.Sheet.Level = 1
-	result := do[api.Commit](n, judging(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
+	result := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
 	commit := do[api.Commit](n, api.Task{
 		Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version, Level: 1},
 		Inputs: []api.Source{{Segment: result.Segment, Stores: result.Stores}},

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // statusTimeout keeps the progress line alive while control is down.
@@ -17,8 +18,9 @@ const statusTimeout = 3 * time.Second
 // only finitely often, so a cluster that goes round in circles makes none.
 type headway struct {
 	blocks, closed uint64
-	backlog        int // the last count; only newly decided IDs can raise it
-	repairs, level int // the lowest counts
+	backlog        int   // the last count; only newly decided IDs can raise it
+	crashes        int64 // confirmed, up to a few for each suspect event
+	repairs, level int   // the lowest counts
 }
 
 func newHeadway() headway { return headway{repairs: math.MaxInt, level: math.MaxInt} }
@@ -30,12 +32,20 @@ func (h *headway) note(s api.Status) bool {
 		h.blocks, h.closed = max(h.blocks, s.Run.Blocks), max(h.closed, s.Run.Complete+s.Run.Damaged)
 	}
 	h.backlog = s.Backlog.Segments
+	h.crashes = max(h.crashes, min(sumOf(s, api.AlgorithmFatal), 4*sumOf(s, api.AlgorithmStops)))
 	h.level = min(h.level, s.Level)
 	h.repairs = min(h.repairs, s.Storage.UnderReplicated+s.Storage.Chores)
 	if s.Storage.Scrubbed < s.Storage.ScrubAsked { // the scrub may yet find more
 		h.repairs, was.repairs = math.MaxInt, math.MaxInt
 	}
 	return *h != was
+}
+
+func sumOf(s api.Status, family string) (sum int64) {
+	for _, n := range telemetry.Family(s.Metrics.Counters, family) {
+		sum += n
+	}
+	return sum
 }
 
 // await polls control until missing returns "". Once the beam and the scenario's
@@ -91,8 +101,8 @@ func (l *lead) undrained(s api.Status) string {
 	case s.Backlog.Held:
 		return fmt.Sprintf("stage two is held, with %d blocks open", s.Backlog.OpenBlocks)
 	}
-	return fmt.Sprintf("%d blocks are open, with %d segments offered and %d waiting for stage two",
-		s.Backlog.OpenBlocks, s.Backlog.Offers, s.Backlog.Segments)
+	return fmt.Sprintf("%d blocks are open, with %d segments offered, %d waiting for stage two and %d with suspect events",
+		s.Backlog.OpenBlocks, s.Backlog.Offers, s.Backlog.Segments, s.Backlog.Suspects)
 }
 
 // unsettled says which steps are still to come, and which nodes that they hit

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -84,7 +85,7 @@ func usualMetrics() telemetry.Snapshot {
 func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
 	client := api.NewClient(l.site, l.creds, n)
 	context.AfterFunc(l.ctx, client.Close)
-	beat := api.Heartbeat{Node: n, Ready: true, Metrics: metrics}
+	beat := api.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}
 	l.every(1750*time.Millisecond, func() {
 		l.timed("heartbeat", func() error {
 			orders, err := client.Heartbeat(l.ctx, beat)
@@ -112,12 +113,15 @@ func (l *load) sync(client *api.Client, n site.Node) (err error) {
 
 func (l *load) lane(client *api.Client, n site.Node) {
 	for pace.Sleep(l.ctx, rand.N(4*time.Second)); l.ctx.Err() == nil; {
-		task, err := client.Lease(l.ctx, n.Name())
+		task, err := client.Lease(l.ctx, api.LeaseRequest{Node: n.Name()})
 		if task == nil || err != nil {
 			continue
 		}
 		for end := time.Now().Add(sped(taskTime)); err == nil && task.Kind == api.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(api.RenewPeriod)); {
-			l.timed("renew", func() error { err = client.Renew(l.ctx, task.Lease); return err })
+			l.timed("renew", func() error {
+				err = client.Renew(l.ctx, api.Renewal{Lease: task.Lease, Progress: uint64(time.Now().UnixNano())})
+				return err
+			})
 		}
 		if err != nil {
 			continue

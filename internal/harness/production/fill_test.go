@@ -206,7 +206,7 @@ func (f *fills) work(takeMore bool) {
 	}
 	for i := range f.lanes {
 		l := &f.lanes[i]
-		if l.task != nil && f.book.Renew(l.task.Lease, now) != nil {
+		if l.task != nil && f.book.Renew(api.Renewal{Lease: l.task.Lease, Progress: uint64(f.now)}, now) != nil {
 			l.task = nil
 		}
 		if l.task != nil && f.now >= l.done {
@@ -214,7 +214,7 @@ func (f *fills) work(takeMore bool) {
 			l.task = nil
 		}
 		if l.task == nil && takeMore && f.book.HasTasks() {
-			l.task, l.done = f.book.Lease(l.node, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
+			l.task, l.done = f.book.Lease(api.LeaseRequest{Node: l.node}, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (c *checker) shown(sources []api.Source, gone ids.Set) {
 	for _, source := range sources {
 		if s := c.segments[source.Segment]; c.w.failure == nil && !s.shown {
 			s.shown = true
-			for i, sheet := range parcel.Winners(s.content.sheets(), source.Lost) {
+			for i, sheet := range source.Counting(s.content.sheets()) {
 				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
 					if !gone.Has(id) {
 						c.verdict(&sheet, id, v, e)

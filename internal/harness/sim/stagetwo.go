@@ -15,6 +15,9 @@ import (
 // This file mirrors farm/stagetwo and storeclient/put.go. A task goes on after
 // its lease is lost, which the product's may too if it has not heard yet.
 
+// suspectOneIn is how many parked events there are to one that stage two sets aside.
+const suspectOneIn = 97
+
 type task struct {
 	*farmNode
 	*api.Task
@@ -25,7 +28,12 @@ type task struct {
 
 func (f *farmNode) leaseTask() {
 	name := f.node.Name()
-	ask(f.process, func(l *ledger.Ledger, now time.Time) (*api.Task, error) { return l.Lease(name, now), nil }, func(leased *api.Task, _ error) {
+	ask(f.process, func(l *ledger.Ledger, now time.Time) (*api.Task, error) {
+		if suspects := l.Lease(api.LeaseRequest{Node: name, Suspects: true}, now); suspects != nil {
+			return suspects, nil
+		}
+		return l.Lease(api.LeaseRequest{Node: name}, now), nil
+	}, func(leased *api.Task, _ error) {
 		if leased == nil {
 			f.after(f.between(100*time.Millisecond, 400*time.Millisecond), f.leaseTask)
 			return
@@ -41,7 +49,9 @@ func (f *farmNode) leaseTask() {
 func (t *task) renew() {
 	t.after(api.RenewPeriod, func() {
 		if !t.over {
-			ask(t.process, func(l *ledger.Ledger, now time.Time) (api.None, error) { return api.None{}, l.Renew(t.Lease, now) }, func(api.None, error) { t.renew() })
+			ask(t.process, func(l *ledger.Ledger, now time.Time) (api.None, error) {
+				return api.None{}, l.Renew(api.Renewal{Lease: t.Lease, Progress: uint64(len(t.inputs))}, now)
+			}, func(api.None, error) { t.renew() })
 		}
 	})
 }
@@ -67,10 +77,14 @@ func (t *task) decide() (segment.Kind, []parcel.Sheet, error) {
 		shares, err := stagetwo.BlockSheets(t.Task, t.sheets)
 		return segment.Archive, shares, err
 	}
-	sheets, err := stagetwo.Winning(t.inputs.sheets(), t.Inputs[0].Lost)
+	sheets, err := stagetwo.ToJudge(t.Task, t.inputs.sheets())
 	for i := 0; i < len(sheets) && err == nil; i++ {
 		s := sheets[i]
 		sheets[i], err = stagetwo.Decide(s, func(id uint64) parcel.Verdict {
+			if id%suspectOneIn == 0 && !t.Suspects {
+				t.seen["suspect"]++
+				return parcel.Verdict{Outcome: parcel.Outcome{Reason: parcel.Suspect}}
+			}
 			return parcel.Verdict{Outcome: decision(s.Run, id, s.Menu, s.Level)}
 		})
 	}

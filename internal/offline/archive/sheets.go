@@ -10,7 +10,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -78,12 +77,7 @@ func (r *Reader) readSource(ctx context.Context, b api.Block, source api.Source,
 	if err != nil {
 		return nil, err
 	}
-	if source.Segment.Kind == segment.Result { // a later result decides its suspects
-		for i := range all {
-			all[i] = all[i].Final()
-		}
-	}
-	return slices.DeleteFunc(parcel.Winners(all, source.Lost), func(s parcel.Sheet) bool { return s.Run != b.Run || s.Block != b.Block }), nil
+	return slices.DeleteFunc(source.Counting(all), func(s parcel.Sheet) bool { return s.Run != b.Run || s.Block != b.Block }), nil
 }
 
 // join makes sheets into shares. It fails unless the record of a closed block has each one's setting.

@@ -13,6 +13,9 @@ const (
 	AlgorithmFatal = "algorithm_fatal"
 )
 
+// FrozenChildren counts the judging processes that a farm node found stopped, and replaced.
+const FrozenChildren = "judge_frozen"
+
 // These are by stage, from 0.
 var (
 	// AlgorithmPanics is the families that count its panics.

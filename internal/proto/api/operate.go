@@ -40,7 +40,7 @@ func (c *Client) StartRun(ctx context.Context, request StartRun) (Run, error) {
 	if request.Token == "" {
 		request.Token = rand.Text()
 	}
-	return call(ctx, c, CallStartRun, request, 0)
+	return call(ctx, c, CallStartRun, request, MenuWait)
 }
 
 // StopRun names the run to stop.
@@ -52,9 +52,6 @@ type StopRun struct {
 func (c *Client) StopRun(ctx context.Context, run uint32) (Run, error) {
 	return call(ctx, c, CallStopRun, StopRun{run}, 0)
 }
-
-// MaxMenuBytes bounds a menu's text.
-const MaxMenuBytes = 256 << 10
 
 // MenuFile is a menu as its author wrote it.
 type MenuFile struct {
@@ -78,16 +75,19 @@ type Menu struct {
 	Added   time.Time `json:"added"`
 	AddedBy string    `json:"added_by"`
 	InForce bool      `json:"in_force"`
+	// Off is the lines that are switched off, and Failing the algorithms for which control did that.
+	Off     []string `json:"off,omitempty"`
+	Failing []string `json:"failing,omitempty"`
 }
 
 // PutMenu checks and stores a menu, without putting it in force.
 func (c *Client) PutMenu(ctx context.Context, name string, text []byte) (Menu, error) {
-	return call(ctx, c, CallPutMenu, MenuFile{name, text}, 0)
+	return call(ctx, c, CallPutMenu, MenuFile{name, text}, MenuWait)
 }
 
 // SwitchMenu puts a stored menu in force from a coming block boundary.
 func (c *Client) SwitchMenu(ctx context.Context, version string) (Menu, error) {
-	return call(ctx, c, CallSwitchMenu, MenuRef{version}, 0)
+	return call(ctx, c, CallSwitchMenu, MenuRef{version}, MenuWait)
 }
 
 // Menu returns a stored menu with its text. See MenuRef for version.

@@ -103,12 +103,17 @@ type Backlog struct {
 	Held        bool    `json:"stage2_held"`
 	Offers      int     `json:"offers"`   // buffer segments that have not won or lost yet
 	Segments    int     `json:"segments"` // buffer segments that await stage two
+	Suspects    int     `json:"suspects"` // results whose suspect events await a node
 	Leases      int     `json:"leases"`
 	OpenBlocks  uint64  `json:"open_blocks"`
 	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended
 	// Awaited names silent or stalled stores that may have the only result on events which a readout
 	// no longer has. Their blocks stay open until these return, or are recorded absent.
 	Awaited []string `json:"awaited_stores,omitempty"`
+	// Stalled is the farm nodes whose leases have lately been taken back, and at which step.
+	Stalled map[string]Step `json:"stalled,omitempty"`
+	// RefusedMenus is the menus whose tasks have lately been kept from a node that cannot run them.
+	RefusedMenus []string `json:"refused_menus,omitempty"`
 }
 
 // Storage is the health of what the stores hold.

@@ -14,7 +14,10 @@ import (
 const (
 	LeaseLife   = 3 * time.Second        // from the grant or the last renewal
 	RenewPeriod = 500 * time.Millisecond // how often a holder renews
-	LeaseWait   = 2 * time.Second        // how long Lease waits for work
+	// StallLimit is how long a lease is renewed with no progress. It doubles each
+	// time that a task stalls, so that one which is merely slow gets done.
+	StallLimit = 4 * time.Second
+	LeaseWait  = 2 * time.Second // how long Lease waits for work
 )
 
 // TaskKind says what a task is to do.
@@ -24,10 +27,12 @@ type TaskKind string
 const (
 	// Judge has one input, a buffer segment. The node gives a final verdict to
 	// each of the segment's IDs that is not in Source.Lost, and writes those
-	// verdicts, with the events they hold, as a Result segment.
+	// verdicts, with the events they hold, as a Result segment. Events that kill or hold
+	// up their process stay Suspect in it, so that the others need not wait. That result
+	// is later the input of a task with Suspects set, which makes a result of those alone.
 	Judge TaskKind = "judge"
 	// Archive has as inputs the result segments with verdicts in one block. The
-	// node merges their verdicts and events that are of Run and lie in Cut's
+	// node merges their final verdicts and events that are of Run and lie in Cut's
 	// range, and writes them as an Archive segment, whose sheets are in ID order.
 	Archive TaskKind = "archive"
 )
@@ -52,9 +57,10 @@ type Task struct {
 	// The node adds them to the sheet as dead time. Inputs may then be empty.
 	Gone ids.Set `json:"gone,omitempty"`
 
-	// For Judge only: what earlier leases on this segment reported.
-	Strikes []Strike `json:"strikes,omitempty"`
-	OneNode bool     `json:"one_node,omitempty"` // the site has no second farm node to ask
+	// For Judge only.
+	Suspects bool    `json:"suspects,omitempty"`
+	Crashes  []Crash `json:"crashes,omitempty"`  // what earlier leases on this segment reported
+	OneNode  bool    `json:"one_node,omitempty"` // the site has no second farm node to ask
 }
 
 // Source is a segment, where to read it, and which of its verdicts count.
@@ -67,48 +73,76 @@ type Source struct {
 	Lost    map[uint32]ids.Set `json:"lost,omitempty"` // by run; only in buffer segments
 }
 
+// Counting is the verdicts that a reader is to take from the segment's sheets. A result's
+// suspects are left out, since another result decides them.
+func (s Source) Counting(sheets []parcel.Sheet) []parcel.Sheet {
+	counting := parcel.Winners(sheets, s.Lost)
+	for i := 0; i < len(counting) && s.Segment.Kind == segment.Result; i++ {
+		counting[i] = counting[i].Final()
+	}
+	return counting
+}
+
 // EventRef names one event.
 type EventRef struct {
 	Run uint32 `json:"run"`
 	ID  uint64 `json:"id"`
 }
 
-// Strike records the nodes on which an event, judged alone in a supervised
+// Crash records the nodes on which an event, judged alone in a supervised
 // child, killed that child or passed the CPU limit.
-type Strike struct {
+type Crash struct {
 	EventRef
 	Nodes []string `json:"nodes"`
 }
 
-// Convicts reports whether an event that has just struck on the named node has
-// now done so on two nodes, and so goes to the debug stream. If any event that
-// struck is not convicted, the node finishes the rest of the segment to find
-// them all, and calls Fail with every event that struck.
-func (t *Task) Convicts(event EventRef, node string) bool {
-	return slices.ContainsFunc(t.Strikes, func(s Strike) bool {
-		return s.EventRef == event && (t.OneNode || slices.ContainsFunc(s.Nodes, func(n string) bool { return n != node }))
+// Confirms reports whether an event that has just crashed on the named node has
+// now done so on two nodes, and so goes to the debug stream. If any crash is not
+// confirmed, the node calls Fail with every event that crashed.
+func (t *Task) Confirms(event EventRef, node string) bool {
+	return slices.ContainsFunc(t.Crashes, func(c Crash) bool {
+		return c.EventRef == event && (t.OneNode || slices.ContainsFunc(c.Nodes, func(n string) bool { return n != node }))
 	})
 }
 
 // LeaseRequest asks for a task.
 type LeaseRequest struct {
 	Node string `json:"node"`
+	// Suspects asks for a task of suspect events, which no other request gets.
+	Suspects bool `json:"suspects,omitempty"`
+	// Refused is the menus that the node has found it cannot run.
+	Refused []string `json:"refused,omitempty"`
 }
 
 // Lease waits up to LeaseWait for a task, and returns nil if there is none.
 // A node may hold several leases.
-func (c *Client) Lease(ctx context.Context, node string) (*Task, error) {
-	return call(ctx, c, CallLease, LeaseRequest{node}, LeaseWait)
+func (c *Client) Lease(ctx context.Context, request LeaseRequest) (*Task, error) {
+	return call(ctx, c, CallLease, request, LeaseWait)
 }
+
+// Step is what a task is doing.
+type Step string
+
+// The steps.
+const (
+	Reading    Step = "reading"
+	Judging    Step = "judging"
+	Writing    Step = "writing"
+	Committing Step = "committing"
+)
 
 // Renewal asks for more time.
 type Renewal struct {
 	Lease uint64 `json:"lease"`
+	// Progress changes whenever the task gets further.
+	Progress uint64 `json:"progress"`
+	Step     Step   `json:"step"`
 }
 
-// Renew extends a lease by LeaseLife, or returns ErrLeaseLost.
-func (c *Client) Renew(ctx context.Context, lease uint64) error {
-	return tell(ctx, c, CallRenew, Renewal{lease})
+// Renew extends a lease by LeaseLife, or returns ErrLeaseLost. Being alive is not
+// enough: a lease is lost too once its Progress has stood for StallLimit.
+func (c *Client) Renew(ctx context.Context, renewal Renewal) error {
+	return tell(ctx, c, CallRenew, renewal)
 }
 
 // Commit hands in a task's output, which is sealed and synced on Stores.
@@ -119,9 +153,10 @@ type Commit struct {
 	// Parts is the IDs of the sheets written, by run and block, taken from the
 	// sheets themselves. The ledger checks them against what the task was given,
 	// as a set, and refuses a mismatch with ErrInvalid.
-	Parts  []Part        `json:"parts"`
-	Counts parcel.Counts `json:"counts,omitzero"`  // for Archive: the sum of Shares
-	Shares []Share       `json:"shares,omitempty"` // for Archive: of its sheets
+	Parts    []Part        `json:"parts"`
+	Suspects []Part        `json:"suspects,omitempty"` // those of Parts that are still undecided
+	Counts   parcel.Counts `json:"counts,omitzero"`    // for Archive: the sum of Shares
+	Shares   []Share       `json:"shares,omitempty"`   // for Archive: of its sheets
 }
 
 // Commit makes the output visible and frees the inputs, in one step that only a
@@ -134,12 +169,14 @@ func (c *Client) Commit(ctx context.Context, commit Commit) error {
 type Failure struct {
 	Lease  uint64 `json:"lease"`
 	Reason string `json:"reason"`
-	// Strikes are kept with the segment, whose next lease goes to another node.
-	// A lease that merely runs out strikes nothing.
-	Strikes []EventRef `json:"strikes,omitempty"`
+	// Crashes are kept with the segment, whose next lease goes to another node.
+	// A lease that merely runs out blames no event.
+	Crashes []EventRef `json:"crashes,omitempty"`
+	// Menu, if set, is one that the task needs and the node cannot run.
+	Menu string `json:"menu,omitempty"`
 }
 
-// Fail ends a lease. The task is given out again: at once if there are strikes,
+// Fail ends a lease. The task is given out again: at once if there are crashes or a menu,
 // otherwise after a pause that grows with each failure.
 func (c *Client) Fail(ctx context.Context, failure Failure) error {
 	return tell(ctx, c, CallFail, failure)

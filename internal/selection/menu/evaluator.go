@@ -29,12 +29,12 @@ type line struct {
 	stages [2][]*requirement
 }
 
-// group is the lines that begin with the same algorithm. Most events give it too
-// few candidates for any of them, and then cost the same however many there are.
+// group is the lines that begin with the same algorithm. A rejected event costs one look
+// at each group and at each different first requirement, however many lines there are.
 type group struct {
-	first *table // nil for the lines with no stage one
-	least int    // candidates
-	lines []int
+	first *table  // nil for the lines with no stage one
+	least int     // candidates
+	lines [][]int // by first requirement
 }
 
 // Result is a [parcel.Outcome] with lists in place of sets, so that making one
@@ -91,7 +91,12 @@ func (ev *Evaluator) addToGroup(line int, stageOne []*requirement) {
 		at, ev.groups = len(ev.groups), append(ev.groups, own)
 	}
 	g := &ev.groups[at]
-	g.least, g.lines = min(g.least, own.least), append(g.lines, line)
+	g.least = min(g.least, own.least)
+	at = slices.IndexFunc(g.lines, func(lines []int) bool { return g.first == nil || ev.lines[lines[0]].stages[0][0] == stageOne[0] })
+	if at < 0 {
+		at, g.lines = len(g.lines), append(g.lines, nil)
+	}
+	g.lines[at] = append(g.lines[at], line)
 }
 
 // StageOne makes e the current event and rejects or parks it. An event that some
@@ -195,13 +200,24 @@ func (ev *Evaluator) Passing(stage int, lines parcel.Set) parcel.Set {
 
 // examine runs stage one of the lines whose streams' early prescales drop the event, or of the others.
 func (ev *Evaluator) examine(dropped bool) {
-	for _, g := range ev.groups {
-		for _, i := range g.lines {
+	for i := range ev.groups {
+		ev.examineGroup(&ev.groups[i], dropped)
+	}
+}
+
+func (ev *Evaluator) examineGroup(g *group, dropped bool) {
+	for _, alike := range g.lines {
+		for _, i := range alike {
 			if ev.dropped[ev.lines[i].stream] != dropped || !ev.samples(i) {
 				continue
 			}
-			if g.first != nil && ev.fill(g.first) && g.first.Len() < g.least {
-				break
+			if g.first != nil && ev.fill(g.first) {
+				if g.first.Len() < g.least {
+					return
+				}
+				if !ev.lines[i].stages[0][0].holds() {
+					break
+				}
 			}
 			ev.try(i, 1, &ev.result.Passed)
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -165,5 +166,20 @@ func TestTrapBreaksOnlyAMenuThatAsksForIt(t *testing.T) {
 		if got := plain.Full(trapped(kind), parcel.Setting{}); got.Reason != parcel.Stage1 {
 			t.Errorf("without the trap algorithm, %q gave %v", kind, got.Reason)
 		}
+	}
+}
+
+// Stored menus hold these, and are refused by a program or processor that gives others.
+func TestFingerprintsNeverChange(t *testing.T) {
+	m, got := referenceMenu(t, 0, false), map[string]uint64{}
+	for i, spec := range m.Algorithms {
+		got[spec.Name] = menu.NewEvaluator(m, menu.FixedBoards).Fingerprint(i)
+	}
+	if want := (map[string]uint64{
+		"cluster_tracks": 0x6a4dc63bcc827576, "clusters": 0x43ca0ed9a724ab85, "dimuons": 0xd4bb9a8af19b6b33,
+		"jets": 0xdca5ffec8fa24968, "kaon_pions": 0x50d58286821ff0d6, "muon_stubs": 0xff4fe7d1b382625a,
+		"muons": 0xb3b0f4e33e850b5a, "tracks": 0xccecdf32d6a25f2c, "vertices": 0xcabf0a036f086a1c,
+	}); !maps.Equal(got, want) {
+		t.Errorf("the fingerprints are %#v", got)
 	}
 }

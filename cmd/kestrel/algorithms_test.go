@@ -1,0 +1,194 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/trigger"
+)
+
+// A copy of the test binary under one of these names stands for another build of a user's program.
+const lacksAlgorithm, changedAlgorithm = "kestrel-lacking", "kestrel-changed"
+
+func init() {
+	if strings.HasSuffix(os.Args[0], lacksAlgorithm) {
+		return
+	}
+	scale := 1.0
+	if strings.HasSuffix(os.Args[0], changedAlgorithm) {
+		scale = 1.001
+	}
+	trigger.Register(trigger.Spec{
+		Name: "first_muon", Version: 1, Stage: 1, Columns: []string{"pt"}, Needs: []string{"muons"},
+		New: func(trigger.Setup) trigger.Algorithm {
+			// It panics on an event without a muon.
+			return trigger.Func(func(in *trigger.Input, out *trigger.Table) { out.Add(scale * in.Needs[0].Values[0]) })
+		},
+	})
+}
+
+// firstMuonMenu has a sound protected line, and a broken one of this priority.
+func firstMuonMenu(priority string) string {
+	return `name: ` + priority + `
+streams: {jets: {priority: protected}, study: {priority: ` + priority + `}}
+lines:
+  - {name: jet, stream: jets, stage1: [{algorithm: clusters, cuts: [et > 50]}]}
+  - {name: broken, stream: study, stage1: [{algorithm: first_muon, cuts: [pt > 1e6]}]}
+`
+}
+
+func (s scratch) statusNow() (status api.Status) {
+	if err := json.Unmarshal([]byte(s.run("status --json --dir data", 0)), &status); err != nil {
+		s.Fatal(err)
+	}
+	return status
+}
+
+func (s scratch) awaitAlarmOn(name string, party api.Party) {
+	s.Helper()
+	s.eventually(fmt.Sprint("the alarm ", name, " on ", party), func() bool {
+		return slices.ContainsFunc(s.statusNow().Alarms, func(a api.Alarm) bool { return a.Name == name && slices.Contains(a.Parties, party) })
+	})
+}
+
+func (s scratch) upWith(scenario string) (stop func()) {
+	s.write("site.yaml", scenario)
+	up := s.start("up site.yaml --dir data")
+	s.await(up, "ready: ")
+	return func() {
+		s.signal(up, syscall.SIGTERM)
+		s.finish(up, 0)
+	}
+}
+
+func (s scratch) stopAndAudit() api.RunInfo {
+	s.run("run stop --dir data", 0)
+	s.eventually("the run drained", func() bool { return s.newestRun().Drained })
+	s.run("replay --dir data", 0)
+	return s.newestRun()
+}
+
+func TestBrokenLineCostsOnlyItself(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	defer s.upWith(small)()
+	s.write("protected.yaml", firstMuonMenu("protected"))
+	s.write("low.yaml", firstMuonMenu("low"))
+	algorithm := api.Party{Kind: api.PartyAlgorithm, Name: "first_muon"}
+
+	s.run("run start --dir data --menu protected.yaml", 0)
+	before := s.statusNow().Menu
+	s.awaitAlarmOn("algorithm_failing", algorithm)
+	s.eventually("a jet in debug and in its stream", func() bool {
+		return strings.Contains(s.run("events --json --dir data", 0), `"streams":["jets","debug"]`)
+	})
+	if s.statusNow().Menu != before {
+		t.Error("a protected line went off by itself")
+	}
+	if out := s.run("menu off brokne --dir data", 1); !strings.Contains(out, "it has jet, broken") {
+		t.Errorf("a wrong name gave %s", out)
+	}
+	s.run("menu off broken --dir data", 0)
+	s.awaitAlarmOn("lines_off", api.Party{Kind: api.PartyLine, Name: "broken"})
+
+	s.run("menu switch low.yaml --dir data", 0)
+	s.awaitAlarmOn("lines_off", algorithm)
+	if history := s.run("history --dir data", 0); !strings.Contains(history, "off: broken; algorithm first_muon keeps failing") {
+		t.Errorf("the history is\n%s", history)
+	}
+	off := s.statusNow().Menu
+	s.eventually("decisions with the line off", func() bool { return len(s.rejectedUnder(off)) > 0 })
+	if totals := s.stopAndAudit().Totals; totals.Unexamined["study"] == 0 || totals.Unexamined["jets"] > 0 || totals.Debug == 0 {
+		t.Errorf("the totals are %+v", totals)
+	}
+}
+
+func TestEventsThatKillOrHangCostOtherStreamsNothing(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	s.write("clean.yaml", small+"beam: [{for: 3s}]\n")
+	s.write("bad.yaml", small+"beam: [{for: 3s}]\nbad: {fatal: 0.01, poison: 0.2}\n")
+	s.run("fill clean.yaml --report clean.json", 0)
+	s.run("fill bad.yaml --report bad.json", 0)
+	clean, bad := s.report("clean.json"), s.report("bad.json")
+	for _, stream := range []string{"muons", "jets", "charm"} {
+		if bad.Streams[stream] != clean.Streams[stream] || bad.Debug == 0 {
+			t.Errorf("%s has %d events beside %d in debug, and %d with none", stream, bad.Streams[stream], bad.Debug, clean.Streams[stream])
+		}
+	}
+}
+
+// joinAs starts one more farm node, from a copy of this program that differs from it.
+func (s scratch) joinAs(name string, index int) *program {
+	self, err := os.ReadFile("/proc/self/exe")
+	if err == nil {
+		err = os.WriteFile(s.path(name), append(self, name...), 0o700)
+	}
+	var free net.Listener
+	if err == nil {
+		free, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	if err != nil || free.Close() != nil {
+		s.Fatal(err)
+	}
+	node := s.startAs(s.path(name), fmt.Sprintf("farm --dir data --index %d --port %d", index, free.Addr().(*net.TCPAddr).Port))
+	s.eventually(name+" in the status", func() bool {
+		return slices.ContainsFunc(s.statusNow().Nodes, func(n api.NodeStatus) bool { return n.Name == fmt.Sprint("farm-", index) && n.Alive })
+	})
+	return node
+}
+
+func TestFarmNodesThatCannotRunAMenuAreNamedAndGetNoneOfItsWork(t *testing.T) {
+	s := newScratch(t) // not parallel: a file that any process has open for writing cannot be run
+	defer s.upWith(small)()
+	s.write("menu.yaml", strings.Replace(firstMuonMenu("protected"), "stage1: [{algorithm: first_muon", "stage1: [{algorithm: muons}, {algorithm: first_muon", 1))
+	s.run("run start --dir data", 0)
+	others := []*program{s.joinAs(lacksAlgorithm, 7), s.joinAs(changedAlgorithm, 8)}
+	versions := map[string]bool{}
+	for _, n := range s.statusNow().Nodes {
+		versions[n.Version] = true
+	}
+	if len(versions) != 3 || versions[""] {
+		t.Errorf("the nodes have versions %v", versions)
+	}
+	out := s.run("menu switch menu.yaml --dir data", 1)
+	for _, want := range []string{"farm-7 (", `no algorithm "first_muon"`, "farm-8 (version 1 of algorithm first_muon gives other rows"} {
+		if !strings.Contains(out, want) || strings.Contains(out, "farm-0") {
+			t.Errorf("the refusal lacks %q: %s", want, out)
+		}
+	}
+
+	s.run("node retire farm-7 --dir data", 0)
+	s.run("node retire farm-8 --dir data", 0)
+	s.run("menu switch menu.yaml --dir data", 0)
+	s.run("node present farm-7 --dir data", 0)
+	s.run("node present farm-8 --dir data", 0)
+	s.awaitAlarmOn("menu_unrunnable", api.Party{Kind: api.PartyNode, Name: "farm-8"})
+	switched := s.statusNow()
+	s.eventually("decisions under the new menu", func() bool { return len(s.rejectedUnder(switched.Menu)) > 20 })
+	s.stopAndAudit()
+	for line := range strings.Lines(s.run("blocks --programs --json --dir data", 0)) {
+		var b struct {
+			Menu             string
+			Events           int
+			Programs, Shares []any
+		}
+		if err := json.Unmarshal([]byte(line), &b); err != nil || b.Menu == switched.Menu && b.Events > 0 && b.Shares == nil && !slices.Equal(b.Programs, []any{switched.Nodes[0].Version}) {
+			t.Errorf("%v: %s", err, line)
+		}
+	}
+	if out := s.finish(s.startAs(s.path(changedAlgorithm), "replay --dir data"), 1); !strings.Contains(out, "gives other rows") {
+		t.Errorf("a replay by the changed program gave %s", out)
+	}
+	for _, node := range others {
+		s.signal(node, syscall.SIGTERM)
+		s.finish(node, 0)
+	}
+}

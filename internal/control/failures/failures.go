@@ -1,0 +1,109 @@
+// Package failures works out from farm nodes' counters which algorithms keep failing.
+// It has no clock and does no I/O.
+package failures
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const (
+	// memory is the time over which counts fade to 1/e.
+	memory = 20 * time.Second
+	// An algorithm keeps failing if it has done so leastFailures times, one of them within
+	// quiet, and on leastShare of a stage's events. A rare failure is left to the debug
+	// stream: switching its lines off would lose more than it does.
+	leastFailures = 10
+	leastShare    = 0.002
+	quiet         = 5 * time.Second
+	// leastStopsPerNode does in place of the share for events that end their process. A
+	// hang takes seconds to confirm, so at this pace the farm would soon fall behind.
+	leastStopsPerNode = 2
+)
+
+// Meter follows the counters. Its zero value is ready.
+type Meter struct {
+	now    time.Time
+	nodes  map[string]node
+	recent map[string]count // by counter, over all nodes
+}
+
+type node struct {
+	boot     uint64
+	counters map[string]int64
+}
+
+type count struct {
+	faded float64
+	rose  time.Time
+}
+
+// Tick lets time pass.
+func (m *Meter) Tick(now time.Time) {
+	fade := math.Exp(-now.Sub(m.now).Seconds() / memory.Seconds())
+	for name, c := range m.recent {
+		c.faded *= fade
+		if m.recent[name] = c; c.faded < 0.01 {
+			delete(m.recent, name)
+		}
+	}
+	m.now = now
+}
+
+// Hear takes a farm node's counters, which the caller must not change. What it
+// had counted when it was first heard may be old, and is left out.
+func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
+	if m.nodes == nil {
+		m.nodes, m.recent = map[string]node{}, map[string]count{}
+	}
+	before, known := m.nodes[name]
+	if m.nodes[name] = (node{boot, counters}); !known || before.boot != boot {
+		return
+	}
+	for counter, n := range counters {
+		followed := strings.HasPrefix(counter, "algorithm_") || slices.Contains(api.JudgedEvents[:], counter)
+		if followed && n > before.counters[counter] {
+			m.recent[counter] = count{m.recent[counter].faded + float64(n-before.counters[counter]), m.now}
+		}
+	}
+}
+
+// Failing is an algorithm that keeps crashing or hanging, as one menu runs it.
+type Failing struct {
+	Menu, Algorithm string
+	Panics          bool // and does not kill or hang its process
+	Events          int  // about how many it has lately failed on
+}
+
+// Failing lists them in order. farm is the number of farm nodes at work.
+func (m *Meter) Failing(farm int) (list []Failing) {
+	found := map[string]Failing{}
+	for stage, family := range api.AlgorithmPanics {
+		for label, c := range telemetry.Family(m.recent, family) {
+			if m.persists(c) && c.faded >= leastShare*m.recent[api.JudgedEvents[stage]].faded {
+				found[label] = Failing{Panics: true, Events: int(c.faded)}
+			}
+		}
+	}
+	for label, c := range telemetry.Family(m.recent, api.AlgorithmStops) {
+		// Being set aside proves only that an event was slow, or that someone killed its process.
+		_, confirmed := m.recent[telemetry.Labelled(api.AlgorithmFatal, label)]
+		if confirmed && m.persists(c) && c.faded >= min(leastShare*m.recent[api.JudgedEvents[0]].faded, leastStopsPerNode*float64(farm)) {
+			found[label] = Failing{Events: found[label].Events + int(c.faded)}
+		}
+	}
+	for _, label := range slices.Sorted(maps.Keys(found)) {
+		f := found[label]
+		f.Menu, f.Algorithm = api.SplitAlgorithmLabel(label)
+		list = append(list, f)
+	}
+	return list
+}
+
+func (m *Meter) persists(c count) bool { return c.faded >= leastFailures && m.now.Sub(c.rose) < quiet }

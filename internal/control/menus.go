@@ -1,0 +1,154 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/program"
+)
+
+func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
+	if len(file.Text) > menu.MaxTextBytes {
+		return api.Menu{}, api.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), menu.MaxTextBytes)
+	}
+	parsed, err := menu.Parse(cmp.Or(file.Name, "menu"), file.Text)
+	if err != nil {
+		return api.Menu{}, api.ErrInvalid.With("%v", err)
+	}
+	for _, spec := range parsed.Algorithms {
+		if spec.Drill && !l.site.Synthetic() {
+			return api.Menu{}, api.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
+		}
+	}
+	if err := l.checkUnchanged(c, parsed); err != nil {
+		return api.Menu{}, err
+	}
+	if parsed, err = withFingerprints(c.ctx, parsed); err != nil {
+		return api.Menu{}, err
+	}
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
+		return book.PutMenu(c.who, toStore(parsed), now), nil
+	})
+}
+
+func withFingerprints(ctx context.Context, m *menu.Menu) (*menu.Menu, error) {
+	if len(m.Algorithms) == 0 {
+		return m, nil
+	}
+	fingerprints, err := judge.Fingerprints(ctx, m)
+	if err == nil {
+		m, err = m.WithFingerprints(program.ID(), fingerprints)
+	}
+	return m, refusal(ctx, err)
+}
+
+// refusal makes err one that the caller does not try again.
+func refusal(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return api.ErrConflict.With("%v", err)
+}
+
+func toStore(m *menu.Menu) api.Menu {
+	stored := api.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels()}
+	if len(m.Streams) > 0 {
+		stored.Streams = m.StreamNames(m.AllStreams())
+	}
+	if off := m.OffLines(); !off.Empty() {
+		stored.Off = m.LineNames(off)
+	}
+	return stored
+}
+
+// checkUnchanged refuses a new menu if one of its algorithms has changed since the
+// newest stored menu with the same version of it.
+func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
+	stored, err := l.menus(c, api.None{})
+	if err != nil {
+		return err
+	}
+	unchecked := map[string]int{}
+	for _, spec := range m.Algorithms {
+		unchecked[spec.Name] = spec.Version
+	}
+	for i := len(stored) - 1; i >= 0 && len(unchecked) > 0; i-- {
+		old, err := l.parseStored(stored[i].Version)
+		if err != nil {
+			continue // this program lacks some of its algorithms, so it cannot compare the others
+		}
+		var shared []string
+		for _, spec := range old.Algorithms {
+			if unchecked[spec.Name] == spec.Version && old.Fingerprints[spec.Name] != "" {
+				shared = append(shared, spec.Name)
+				delete(unchecked, spec.Name)
+			}
+		}
+		if len(shared) == 0 || old.FingerprintedBy == program.ID() {
+			continue
+		}
+		own, err := judge.Fingerprints(c.ctx, old)
+		if err != nil {
+			return refusal(c.ctx, err)
+		}
+		for _, changed := range old.Changed(own) {
+			if slices.Contains(shared, changed.Algorithm) {
+				return refusal(c.ctx, changed)
+			}
+		}
+	}
+	return nil
+}
+
+// parseStored finds a menu as api.MenuRef says, and parses it.
+func (l *leader) parseStored(version string) (*menu.Menu, error) {
+	var stored api.Menu
+	var err error
+	if l.apply(func(book *ledger.Ledger, _ time.Time) { stored, err = book.Menu(version) }); err != nil {
+		return nil, err
+	}
+	m, err := l.algorithms.parsed.ParseStored(stored.Version, stored.Text)
+	if err != nil {
+		return nil, api.ErrConflict.With("%s cannot run %v", l.name, err)
+	}
+	return m, nil
+}
+
+// runnable is the version to put in force for a stored menu, if control and every
+// farm node can run it. It is another only if the menu has the old rules for failures.
+func (l *leader) runnable(c caller, version string) (string, error) {
+	m, err := l.parseStored(version)
+	if err != nil {
+		return "", err
+	}
+	if m.Rules == 1 {
+		renewed, err := l.putMenu(c, api.MenuFile{Name: m.Name, Text: m.Text})
+		if err != nil {
+			return "", err
+		}
+		return l.runnable(c, renewed.Version)
+	}
+	if err := judge.Check(c.ctx, m); errors.As(err, new(menu.ChangedError)) {
+		return "", api.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
+	} else if err != nil {
+		return "", refusal(c.ctx, err)
+	}
+	return m.Version, l.askFarm(c.ctx, m.Version)
+}
+
+func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
+	version, err := l.runnable(c, ref.Version)
+	if err != nil {
+		return api.Menu{}, err
+	}
+	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
+		return book.SwitchMenu(c.who, version, now)
+	})
+}

@@ -1,0 +1,93 @@
+package stagetwo
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/program"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// menus is those that this node has met, and whether it can run each.
+type menus struct {
+	control Ledger
+	metrics *telemetry.Set
+
+	mu       sync.Mutex
+	runnable map[string]*menu.Menu
+	refusals map[string]string // why not, or "", by version
+}
+
+// refusalError says that this program can never run a menu.
+type refusalError struct{ version, reason string }
+
+func (r refusalError) Error() string { return r.reason }
+
+func (ms *menus) get(ctx context.Context, version string) (*menu.Menu, error) {
+	ms.mu.Lock()
+	m, refusal := ms.runnable[version], ms.refusals[version]
+	ms.mu.Unlock()
+	if m != nil {
+		return m, nil
+	} else if refusal != "" {
+		return nil, refusalError{version, refusal}
+	}
+	stored, err := ms.control.Menu(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	if m, err = menu.ParseStored(version, stored.Text); err == nil {
+		if err = judge.Check(ctx, m); err != nil && !errors.As(err, new(menu.ChangedError)) {
+			return nil, err
+		}
+	}
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	if err != nil {
+		slog.Error("this program cannot run a menu", "menu", version, "error", err)
+		ms.metrics.Gauge(telemetry.Labelled(api.MenuRefused, version)).Set(1)
+		ms.refusals[version] = err.Error()
+		return nil, refusalError{version, err.Error()}
+	}
+	ms.runnable[version], ms.refusals[version] = m, ""
+	return m, nil
+}
+
+func (ms *menus) answers() map[string]string {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	return maps.Clone(ms.refusals)
+}
+
+// refused lists the versions that this node cannot run.
+func (ms *menus) refused() (versions []string) {
+	for version, refusal := range ms.answers() {
+		if refusal != "" {
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}
+
+// answerControl tries each menu that control asks about, until ctx ends.
+func (ms *menus) answerControl(ctx context.Context) {
+	for ctx.Err() == nil {
+		asked, err := ms.control.TryMenus(ctx, api.MenuAnswers{Program: program.ID(), Refusals: ms.answers()})
+		for i := 0; i < len(asked) && err == nil; i++ {
+			if _, err = ms.get(ctx, asked[i]); errors.As(err, new(refusalError)) {
+				err = nil
+			}
+		}
+		if err != nil {
+			pace.Sleep(ctx, time.Second)
+		}
+	}
+}
