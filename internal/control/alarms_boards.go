@@ -33,7 +33,7 @@ func boardAlarms(o *observation) {
 		}
 		slices.Sort(boards)
 		o.raise(api.Alarm{
-			Name: fault.name, Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyBoard, boards...),
+			Name: fault.name, Severity: api.Critical, Losing: true, EventsPerS: worst, Parties: api.Parties(api.PartyBoard, boards...),
 			Message: fmt.Sprintf("%s from %s: %.0f events a second are incomplete", fault.symptom, boardsText(boards), worst),
 			Action: fault.repair + " It is taken back when it recovers, and quarantine keeps what the menu selects meanwhile. " +
 				"To save events without it, use `kestrel board mask`.",

@@ -71,8 +71,8 @@ func (e *episode) follow(a api.Alarm) (worse bool) {
 			e.Parties, worse = append(slices.Clip(e.Parties), party), true
 		}
 	}
-	if a.Severity == api.Critical || e.Severity != api.Critical {
-		e.Severity, e.Message = a.Severity, a.Message[:min(len(a.Message), mostMessageBytes)]
+	if (a.Severity == api.Critical || e.Severity != api.Critical) && (a.Severity != e.Severity || a.EventsPerS >= e.EventsPerS) {
+		e.Severity, e.EventsPerS, e.Message = a.Severity, a.EventsPerS, a.Message[:min(len(a.Message), mostMessageBytes)]
 	}
 	e.Raised, e.Named, e.Losing = true, len(a.Parties), e.Losing || a.Losing
 	return worse

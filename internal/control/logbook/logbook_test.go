@@ -110,6 +110,16 @@ func TestAnAlarmIsOneRecordFromStartToEnd(t *testing.T) {
 	}
 }
 
+func TestARecordHasTheHighestRateThatItsAlarmCost(t *testing.T) {
+	r := newRig(t)
+	for _, rate := range []float64{300, 2000, 40} {
+		r.raise(2, api.Alarm{Name: "a", Severity: api.Critical, Message: fmt.Sprint(rate), EventsPerS: rate})
+	}
+	if got := r.AlarmsSince(time.Time{}); len(got) != 1 || got[0].Message != "2000" {
+		t.Errorf("the records are %+v", got)
+	}
+}
+
 func TestAnAcknowledgementHoldsUntilTheAlarmEndsOrGetsWorse(t *testing.T) {
 	one := api.Alarm{Name: "a", Severity: api.Warning, Parties: api.Parties(api.PartyBoard, 1)}
 	for name, c := range map[string]struct {

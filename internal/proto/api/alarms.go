@@ -23,6 +23,8 @@ type Alarm struct {
 	Parties  []Party  `json:"parties,omitempty"` // at fault; never those that only suffer from it
 	// Losing means that this fault costs physics now, so the banner names it.
 	Losing bool `json:"losing,omitempty"`
+	// EventsPerS is the rate that it costs, if that is known. The record keeps the message of the highest.
+	EventsPerS float64 `json:"events_per_s,omitempty"`
 
 	Since          time.Time `json:"since,omitzero"`
 	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
