@@ -34,7 +34,6 @@ type Builder struct {
 	pool     *judge.Pool
 	stores   *storeclient.Client
 	writer   *storeclient.Writer
-	samples  sampleBudget
 
 	ready, retired atomic.Bool
 

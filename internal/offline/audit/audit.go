@@ -176,8 +176,8 @@ func (a *auditor) firstID(block uint64) uint64 {
 	return a.schedule.IDAt(int64(block) * int64(a.run.Block))
 }
 
-// released reports whether the run was taken by a release that recorded no detector, and compared no beam times.
-func (a *auditor) released() bool { return a.run.Detector.Boards == 0 }
+// unrecorded reports whether the run was taken by a program that recorded no detector, and compared no beam times.
+func (a *auditor) unrecorded() bool { return a.run.Detector.Boards == 0 }
 
 // live reports whether the run may still be taking data, so that blocks are open by right.
 func (a *auditor) live() bool { return a.Live && !a.run.Ended }

@@ -74,7 +74,7 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 	switch missing := setting.Mask(e.Offsets); {
 	case !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
-	case !b.released() && e.Outvote() != nil:
+	case !b.unrecorded() && e.Outvote() != nil:
 		b.violate("event %d on %s has fragments whose beam times disagree", e.ID, store)
 	case b.Source != nil && !b.asGenerated(&e, &v, setting):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
