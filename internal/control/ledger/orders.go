@@ -119,8 +119,11 @@ func (l *Ledger) notice() time.Duration {
 // ahead is where a run's beam will be after a time. Feeders need not keep to the clock,
 // so it goes by the dispatcher's word if there is one.
 func (l *Ledger) ahead(r *run, after time.Duration) (beamTime time.Duration, nextID uint64) {
-	if r.front.heard.IsZero() || r.front.BeamNs == 0 {
-		return max(l.now.Sub(r.Start)+after, time.Duration(r.count())*r.Block), max(r.span().End, r.claimed.Span().End)
+	if r.front.BeamNs == 0 {
+		if beamTime = l.now.Sub(r.Start) + after; r.External && !r.front.heard.IsZero() {
+			beamTime = min(beamTime, after) // its feeders have yet to begin
+		}
+		return max(beamTime, time.Duration(r.count())*r.Block), max(r.span().End, r.claimed.Span().End)
 	}
 	after += min(l.now.Sub(r.front.heard), time.Second)
 	return time.Duration(r.front.BeamNs) + after, r.front.NextID + uint64(r.front.Rate*after.Seconds())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
@@ -28,7 +29,8 @@ type connection struct {
 
 // workFor serves the dispatcher at the given readout, and returns the readout to try next.
 func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync.WaitGroup) site.Node {
-	next := b.fetcher.Address((readout.Index + 1) % len(b.readouts))
+	following := b.fetcher.Address((readout.Index + 1) % len(b.readouts))
+	next, silent := following, new(atomic.Bool)
 	hello := wire.Hello{Purpose: wire.ForSlices, SliceBytes: b.limits.SliceBytes}
 	conn, err := wire.Dial(ctx, b.Node, readout, b.Credentials.DataKey, hello)
 	if err != nil {
@@ -36,7 +38,8 @@ func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync
 	}
 	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn), cancels: map[uint64]context.CancelFunc{}}
 	c.session = NewSession(b.now(), b.limits.Timing, Link{
-		Able: c.able, BufferFill: b.writer.Fill, Close: c.out.Close,
+		Able: c.able, BufferFill: b.writer.Fill,
+		Close:     func() { silent.Store(true); c.out.Close() },
 		Obstacles: func() wire.Obstacles { return wire.Obstacles{Menus: c.refused, Unreached: b.fetcher.Unreached()} },
 		Hinder:    func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
 		Ping:      func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
@@ -48,7 +51,9 @@ func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync
 	attempts.Go(func() { c.keepTime(ctx) })
 	for in := wire.NewReader(conn); ; next = readout {
 		kind, body, err := in.Next()
-		if err != nil {
+		if silent.Load() { // to dial it again would take until the timeout
+			return following
+		} else if err != nil {
 			return next
 		}
 		if kind == wire.KindRedirect {

@@ -80,7 +80,8 @@ func (f *farmNode) workFor(readout int) {
 	c.socket = f.connect(f.readouts[readout], func(far *socket) { far.owner.readout.accept(far, c) })
 	c.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(c.next) }) }
 	c.session = builder.NewSession(f.now, f.timing, builder.Link{
-		Able: c.able, BufferFill: f.writer.machine.Fill, Close: c.socket.close,
+		Able: c.able, BufferFill: f.writer.machine.Fill,
+		Close:     func() { c.next = (readout + 1) % len(f.readouts); c.socket.close() },
 		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
 		Obstacles: c.obstacles,
 		Hinder:    func(o wire.Obstacles) { c.socket.send(func() { c.link.hinder(o) }) },

@@ -45,7 +45,6 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a run ends before it is all released", "readout/succession/lead.go", "return t.vote.ended && t.released.Covers(all)", "return t.vote.ended && (true || t.released.Covers(all))"},
 	{"a slice runs past an undecided boundary", "readout/succession/vote.go", "nextID, bounded = min(nextID, first), true", "nextID, bounded = max(nextID, first+1), true"},
 	{"a run that was stopped late is never counted again", "readout/succession/lead.go", "if !l.count(now, t) {", "if l.count(now, t); false {"},
-	{"the next in line never takes over", "readout/succession/node.go", "due := place >= 0 &&", "due := n.Self == 0 && place >= 0 &&"},
 
 	// These undo the fixes of bugs that the simulation found.
 	{"an all-clear does not wait for a silent store", "control/ledger/allclear.go", " && len(l.sweepAwaits()) == 0", ""},

@@ -46,6 +46,8 @@ type Call struct {
 	// Orders is attached if the readout is known to have older ones.
 	Orders *api.Orders `json:"orders,omitempty"`
 	Runs   []RunCall   `json:"runs"`
+	// Brief means that only marks are wanted: neither side sends what is released.
+	Brief bool `json:"brief,omitempty"`
 	// Idle means that events wait, and that no builder has come to this dispatcher for them.
 	Idle bool `json:"idle,omitempty"`
 }
@@ -106,7 +108,11 @@ func (n *Node) Answer(now time.Time, call Call) Status {
 			n.Buffers.Free(r.Number, about.Released, about.GivenUp)
 			n.stopAt(r.Number, about.StopBlock)
 		}
-		status.Runs = append(status.Runs, n.statusOf(r.Number, about.FromBlock, about.Count))
+		s := n.statusOf(r.Number, about.FromBlock, about.Count)
+		if call.Brief {
+			s.Released = nil
+		}
+		status.Runs = append(status.Runs, s)
 	}
 	return status
 }
@@ -129,19 +135,26 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 		return call, 0, false
 	}
 	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter()}
-	if p := &l.peers[readout]; p.answered && call.Epoch.After(p.epoch) {
+	p := &l.peers[readout]
+	if p.answered && call.Epoch.After(p.epoch) {
 		call.Orders = new(n.state.Orders)
 	}
 	count, next := fewBoundaries, n.slowPeriod()
-	if l.isWitness(now, readout) {
-		count, next = manyBoundaries, n.Dispatch.Timing.Gather/3
-	} else if n.place(readout) < nextInLine {
-		next = callEvery
+	switch {
+	case readout == l.witness(now):
+		count, next, call.Brief = manyBoundaries, n.Dispatch.Timing.Gather/2, now.Sub(p.told) < callEvery && p.news == l.news
+	case n.place(readout) < nextInLine:
+		count, next = manyBoundaries, callEvery
+	}
+	if !call.Brief {
+		p.told, p.news = now, l.news
 	}
 	for _, t := range l.runs {
-		call.Runs = append(call.Runs, RunCall{
-			RunID: t.id, StopBlock: cmp.Or(t.run().StopBlock, t.proposed), Released: t.released, GivenUp: l.session.givenUp(t), FromBlock: t.vote.wanted(), Count: count,
-		})
+		about := RunCall{RunID: t.id, StopBlock: cmp.Or(t.run().StopBlock, t.proposed), FromBlock: t.vote.wanted(), Count: count}
+		if !call.Brief {
+			about.Released, about.GivenUp = t.released, l.session.givenUp(t)
+		}
+		call.Runs = append(call.Runs, about)
 	}
 	return call, next, true
 }

@@ -20,6 +20,7 @@ type lead struct {
 	// staffed is when it last had a builder, or no need of one.
 	staffed       time.Time
 	outnumberedAt time.Time
+	news          uint64    // counts the times that all readouts were to be called at once
 	reminded      time.Time // when control was last told of a forgotten end
 }
 

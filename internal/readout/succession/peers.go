@@ -15,8 +15,6 @@ const (
 	memoryPressed = 0.75
 	// mostUnnoticed is how long a stuck readout may go without an alarm, however large the buffer.
 	mostUnnoticed = 2 * time.Second
-	// witnesses is how many other readouts are asked for their marks as they come.
-	witnesses = 2
 )
 
 // peer is what a dispatcher knows of a readout, whatever the run.
@@ -25,6 +23,9 @@ type peer struct {
 	heard    time.Time
 	reached  time.Time // when some builder last could, or none had said
 	epoch    api.Epoch
+	// told is its last call that was not brief, and news the lead's count then.
+	told time.Time
+	news uint64
 	// givenUp means that it was stuck until waiting would have lost events, and has not caught up since.
 	givenUp bool
 }
@@ -87,8 +88,8 @@ func (l *lead) judgePeers(now time.Time) {
 	}
 	spillFill, memoryFill := l.fills(now)
 	sure := now.Sub(l.outnumberedAt) > l.stuckAfter()
-	// Whatever the spills hold, memory lasts for a readout that is back within half of the buffer's time.
-	halfBufferAgo := now.Add(min(l.stuckAfter()-l.node.Dispatch.Timing.Buffer/2, 0))
+	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
+	graceAgo := now.Add(min(l.stuckAfter()-l.node.Dispatch.Timing.Buffer*7/10, 0))
 	for i := range l.peers {
 		p := &l.peers[i]
 		if s := l.session; s.reaching[i] > 0 || s.said == 0 && now.Sub(p.reached) <= 2*l.stuckAfter() {
@@ -100,7 +101,7 @@ func (l *lead) judgePeers(now time.Time) {
 		case !l.stuck(now, t, i):
 			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || !p.answered)
 		case !p.givenUp && len(l.session.builders) > 0:
-			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(halfBufferAgo, t, i))
+			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
 		}
 	}
 }
@@ -149,21 +150,17 @@ func allMasked(readout site.Node, masked parcel.Set) bool {
 	return true
 }
 
-// isWitness reports whether a readout is one of the first in line whose marks are coming.
-func (l *lead) isWitness(now time.Time, readout int) bool {
-	t, found := l.session.run, 0
-	if t == nil || t.vote.ended || now.Before(t.start.Add(-2*callEvery)) {
-		return false
-	}
-	for _, i := range l.node.line {
-		if i == l.node.Self || l.skipped(i) || l.stuck(now, t, i) || t.readouts[i].Ended {
-			continue
-		}
-		if found++; i == readout || found == witnesses {
-			return i == readout
+// witness is the readout that is asked for its marks as they come, to second this one's:
+// the first in line whose marks are coming, or -1.
+func (l *lead) witness(now time.Time) int {
+	if t := l.session.run; t != nil && !t.vote.ended && now.After(t.start.Add(-2*callEvery)) {
+		for _, i := range l.node.line {
+			if i != l.node.Self && !l.skipped(i) && !l.stuck(now, t, i) && !t.readouts[i].Ended {
+				return i
+			}
 		}
 	}
-	return false
+	return -1
 }
 
 // Health is what a readout has to tell control's alarms.

@@ -30,6 +30,9 @@ type Message struct {
 // Output returns what has become due since it was last called. It is valid until the next call of any method.
 func (n *Node) Output() Output {
 	out := n.out
+	if out.CallAll && n.lead != nil {
+		n.lead.news++
+	}
 	n.out = Output{Messages: out.Messages[:0]}
 	return out
 }

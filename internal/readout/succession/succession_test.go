@@ -226,7 +226,7 @@ func TestAReadoutThatIsBackWithinHalfTheBufferIsNotSkippedHoweverFullTheRestAre(
 			m.spillFill = 1
 		}
 		r.kill(killed)
-		r.run(850 * ms)
+		r.run(1200 * ms) // and the time that it takes to be heard
 		r.start(killed)
 		r.run(time.Second)
 		r.finish(1)

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+func TestTheSiteFileSaysWhoIsFirstInLine(t *testing.T) {
+	r := newRig(t, 1)
+	r.config.Nodes = append(r.config.Nodes, site.Node{Role: site.Readout, Index: 2, Host: "h", Dispatcher: true})
+	before := r.Orders().Epoch()
+	r.elect()
+	if o := r.Orders(); !slices.Equal(o.Succession, []int{2, 0, 1}) || !o.Epoch().After(before) {
+		t.Errorf("the order of succession is %v, in epoch %+v", o.Succession, o.Epoch())
+	}
+}
+
+func TestAMaskIsRecordedAheadOfTheBeamAndOutlivesItsLeader(t *testing.T) {
+	r := newRig(t, 1)
+	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{NextID: 5000, BeamNs: 5e9, Rate: 1000}}, r.clock)
+	r.must(err)
+	for _, refused := range [][]int{{-1}, {4}, {0, 1, 2, 3}} {
+		if _, err := r.MaskBoards("op", api.MaskBoards{Boards: refused, Masked: true}, 4, r.clock); err == nil {
+			t.Errorf("boards %v of 4 were masked", refused)
+		}
+	}
+	request := api.MaskBoards{Boards: []int{2}, Masked: true}
+	mask, err := r.MaskBoards("op", request, 4, r.clock)
+	r.must(err)
+	r.elect()
+	r.pass(time.Second)
+	repeated, err := r.MaskBoards("op", request, 4, r.clock)
+	r.must(err)
+	want := []api.MaskChange{{FromID: mask.FromID, Boards: parcel.SetOf(2)}}
+	if got := r.Orders().Open[0].Masks; mask.FromID < 5500 || mask.FromID > 5700 || repeated != mask || !slices.Equal(got, want) {
+		t.Errorf("the mask was %+v, then %+v, and the orders have %v", mask, repeated, got)
+	}
+}
+
+func TestRunNextNeedsOneRunThatGoesOn(t *testing.T) {
+	r := newRig(t, 1)
+	first := *r.Orders().Run
+	next, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+	r.must(err)
+	stop := r.Orders().Open[0].StopBlock
+	if again, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock); err != nil || again.Number != 2 ||
+		!next.Start.Equal(first.Start.Add(time.Duration(stop)*first.Block)) || next.Start.Sub(r.clock) < api.StartLead || next.Stop {
+		t.Errorf("run 1 stops at block %d, and the next is %+v; asked again: %+v, %v", stop, next, again, err)
+	}
+	r.pass(time.Second)
+	if _, err := r.StartRun("op", api.StartRun{Token: "three", Next: true}, nil, r.clock); !errors.Is(err, api.ErrConflict) {
+		t.Errorf("a third run, while the first has not ended: %v", err)
+	}
+}
+
+func TestBlocksFromADispatcherThatMissedTheStopDoNotCount(t *testing.T) {
+	r := newRig(t, 1)
+	_, err := r.StopRun("op", 1, r.clock)
+	r.must(err)
+	for _, unstopped := range []bool{true, false} {
+		lacking, err := r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{End: 10}}, Unstopped: unstopped}, r.clock)
+		if err != nil || (lacking == 0) != unstopped {
+			t.Errorf("unstopped: %v; the ledger lacks block %d, %v", unstopped, lacking, err)
+		}
+	}
+}
+
+func TestAReadoutMovesToASpareAndBack(t *testing.T) {
+	r := newRig(t, 1)
+	listed, _ := r.ReadoutAt("readout-1")
+	spare := listed
+	spare.Host = "spare"
+	r.must(r.Join(spare, r.clock))
+	r.elect()
+	if moved := r.Orders().Moved; !slices.Equal(moved, []site.Node{spare}) {
+		t.Errorf("the orders have %v as moved", moved)
+	}
+	if r.must(r.Join(listed, r.clock)); len(r.Orders().Moved) > 0 {
+		t.Errorf("the orders still have %v as moved", r.Orders().Moved)
+	}
+}

@@ -1,0 +1,49 @@
+# Succession in place of consensus
+
+## The problem
+
+The readouts ran a consensus of their own (terms, promises, a majority, a copy in control) so that every block had one menu and level.
+No promise needs that: the result that wins has the last word on its setting. And it cost beam. The dispatcher changed only at 80% spill,
+a level only at a boundary agreed with control up, and one readout's marks were believed whatever they said. It is last in `d14cf90`.
+
+## Who fixes where a change begins
+
+| Option | Verdict |
+|---|---|
+| The dispatcher, which writes it to its disk and tells the others | Not built. A successor that lacks the note picks another block, and may mask an earlier ID than the one in the history |
+| The dispatcher, which waits for control to record it | Not built. The beam would wait for control |
+| Control, a little ahead of where the dispatcher last said the beam was | Built. A stamp is then a function of the orders, and the dispatcher keeps nothing of its own |
+
+Orders that come late cost exactness, not safety: a menu waits for the next boundary, and a mask begins at a later ID than recorded.
+
+## Who dispatches
+
+With nothing to fence, terms are needless. A readout dispatches while none earlier in line has called it for 0.2 s plus 0.3 s for each place,
+so the first in line takes its duty back on return. With the dispatcher paused and control down, the second took over after 0.5 s, and built
+without it after 1.15 s, with no dead time (three readouts, 2,000 events/s, one run on a machine with a load of 90).
+Ten kills of 300 ms, two of them of the dispatcher with control down, gave a worst residence of 0.92 s.
+
+"Two dispatchers cost only work" proved too simple. The simulation found a lone, cut-off readout with one builder that gave up on all the
+others, and built their events as incomplete. So one that hears fewer than half of the readouts still gives out whole events, but decides no loss, no stop and no block.
+The first version of that rule failed twice in tests: readouts that fall silent together are not called together, and when a cut heals they do not answer together.
+
+## The end of a run
+
+The dispatcher chooses the stop, since control cannot know how far the beam will be when its order arrives. A readout that has ended refuses grants past its end,
+so a dispatcher that missed the stop gets no result. Where two stops are chosen the later counts, and the events between are incomplete. Three rules make that rare: the chooser first hears the others,
+it applies its stop only once another has it, and of two equal halves the earlier in line chooses. The simulation found two stops on a site of two readouts that were cut apart.
+
+## Marks
+
+An ID exists once two readouts have marked it, and a block begins where two agree. The dispatcher polls one witness for that.
+The first version polled two, every 3.5 ms, with the released set in each call. That took 20 to 25% of a readout's CPU at 20,000 events/s.
+One wrong mark never gets this far: the readout keeps a mark that covers no fragment provisional until the next.
+
+The new package is not smaller. It has about 1,600 lines and its shell 440, against 1,400 for the old, since it also has the vote, masks, two open runs and spares.
+But the simulation runs it as it is, where it ran a copy of the old shell.
+
+## The fed run that did not drain
+
+One fed run in 97 had stayed open on a busy machine. With eight sites of `6fac9ee` on two cores it happened five times in the first three runs of each, always when the feeders
+closed their sockets straight after `end`, and each time the readouts lacked the last batch or few. A socket that is closed with statuses unread is reset, and what it had not yet sent, `end` included, is dropped.
+That fits all five, but no packets were captured. The dispatcher now stops a run by itself once half of the readouts have ended it and the rest stand still.
