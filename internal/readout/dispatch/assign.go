@@ -107,7 +107,8 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 	block, inBlock, _ := d.beam.blockOf(r.First)
 	stamp := d.config.Stamp(block, r.First)
 	r.End = min(r.End, inBlock.End, stamp.Until)
-	a := wire.Assign{Range: r, Block: block, Skip: stamp.Skip, Dead: from == fromDead, Age: max(0, now-d.beam.timeOf(r.First))}
+	a := wire.Assign{Range: r, Block: block, Skip: stamp.Skip, Age: max(0, now-d.beam.timeOf(r.First))}
+	a.Dead = from == fromDead || len(a.Skip) > 0 && len(a.Skip) == d.config.Readouts
 	a.Setting.Menu, a.Setting.Masked = stamp.Menu, stamp.Masked
 	size := uint64(wire.MaxSliceEvents)
 	if !a.Dead {

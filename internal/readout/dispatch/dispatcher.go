@@ -42,7 +42,7 @@ type Stamp struct {
 	// Levels is how many prescale levels the menu has: 0 if it has no lines.
 	Levels int
 	Masked parcel.Set
-	// Skip lists the readouts that are not to be asked.
+	// Skip lists the readouts that are not to be asked. If that is all of them, the IDs are dead time.
 	Skip []int
 	// Until is the ID at which the stamp ends. If that is not past first, those IDs must wait.
 	Until uint64

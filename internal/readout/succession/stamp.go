@@ -27,9 +27,6 @@ func (s *session) stamp(block, first uint64) dispatch.Stamp {
 			stamp.Until = min(stamp.Until, unasked)
 		}
 	}
-	if len(stamp.Skip) == len(s.unasked) { // only a readout can say that an event is lost
-		stamp.Skip = slices.DeleteFunc(stamp.Skip, func(i int) bool { return i == n.Self })
-	}
 	return stamp
 }
 
