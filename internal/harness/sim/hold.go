@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/readout/hold/book"
 )
 
-// This file mirrors readout/hold and readout/feed/generate.go.
+// This file stands in for readout/hold, and for boards that write a ring.
 
 // readoutDisk is what a readout has synced of one run.
 type readoutDisk struct {
@@ -56,10 +56,16 @@ func (r *readout) openHolding(run api.Run) *holding {
 		h.book.Add(&book.Batch{Range: r, Place: h.place(r)})
 		h.taken.Add(r)
 	}
-	h.floor, h.missedNs = h.book.Floor(), max(int64(r.started.Sub(run.Start)), h.nowNs()-int64(readoutBuffer))
-	if marks.Head.Started || len(disk.spill) > 0 {
-		h.missedNs = h.nowNs()
+	h.book.Rewind()
+	h.floor, h.missedNs = h.book.Floor(), h.nowNs()-int64(r.now-r.ringSince)
+	if last := r.rings[run.Number]; last != nil {
+		h.missedNs = max(last.missedNs, h.schedule.TimeOf(last.load().Oldest))
+		h.seen["ring read again"]++
 	}
+	if r.rings == nil {
+		r.rings = map[uint32]*holding{}
+	}
+	r.rings[run.Number] = h
 	h.whileOpen(h.markEvery, h.generate)
 	h.whileOpen(100*time.Millisecond, h.spill)
 	h.whileOpen(500*time.Millisecond, h.saveJournal)
@@ -99,7 +105,7 @@ func (h *holding) generate() {
 	if !k.Head.Started {
 		k.Mark(0, 0)
 	}
-	for k.Head.BeamNs < h.nowNs() && !h.end() {
+	for k.Head.BeamNs < h.nowNs() && !k.Head.Ended && !h.end() {
 		h.round()
 	}
 }
@@ -118,18 +124,14 @@ func (h *holding) end() bool {
 
 // round moves the mark towards the present, but not past a block boundary.
 func (h *holding) round() {
-	k, staleNs := h.book, h.nowNs()-int64(readoutBuffer)
+	k := h.book
 	atNs, toNs := k.Head.BeamNs, min(h.nowNs(), k.NextBoundaryNs())
 	until := func(ns int64) ids.Range {
 		return ids.Range{First: max(k.Head.NextID, h.floor), End: h.schedule.IDAt(ns)}
 	}
-	switch {
-	case atNs < h.missedNs:
+	if atNs < h.missedNs {
 		toNs = min(toNs, h.missedNs)
-	case atNs < staleNs:
-		toNs = min(toNs, staleNs)
-		h.overflow(until(toNs))
-	default:
+	} else {
 		toNs = min(toNs, atNs+int64(h.markEvery))
 		h.add(until(toNs), atNs)
 	}
@@ -152,8 +154,7 @@ func (h *holding) add(r ids.Range, firstNs int64) {
 }
 
 func (h *holding) overflow(r ids.Range) {
-	if dead := h.book.Released.Missing(r); len(dead) > 0 {
-		h.book.Overflow.AddSet(dead)
+	if h.book.Overflowed(r) > 0 {
 		h.seen["overflow"]++
 	}
 }
@@ -195,7 +196,7 @@ func (h *holding) saveJournal() {
 		return
 	}
 	h.saving = true
-	marks, released := h.book.Marks, h.book.Released.Clone()
+	marks, released := h.book.Furthest(), h.book.Released.Clone()
 	h.afterSync(func() {
 		disk := h.disk
 		h.saving, disk.marks, disk.released = false, marks, released

@@ -25,7 +25,10 @@ type machine struct {
 
 	readoutState succession.State
 	readoutDisks map[uint32]*readoutDisk // by run
-	storeDisk    storeDisk
+	// A readout's ring outlasts its process, but not its power. It has what each run's last holding had not freed.
+	rings     map[uint32]*holding
+	ringSince time.Duration
+	storeDisk storeDisk
 }
 
 // process is one start of a machine's program. Nothing scheduled in it happens once it is dead.
@@ -57,7 +60,7 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 	m.logf("is down for %v; power lost: %v", down, powerLost)
 	m.downUntil = max(m.downUntil, m.now+down)
 	if powerLost {
-		m.darkUntil = m.downUntil
+		m.darkUntil, m.rings, m.ringSince = m.downUntil, nil, m.downUntil
 		m.storeDisk.loseUnsynced(m.world)
 	}
 	if p := m.running; p != nil {

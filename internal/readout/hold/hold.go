@@ -48,13 +48,11 @@ type Hold struct {
 
 	eventsIn, bytesIn *telemetry.Counter
 
-	mu   sync.Mutex
-	book *book.Book
-	// recalled is the marks that the journal had, until the head has come back to them.
-	recalled book.Marks
-	files    spillFiles
-	changed  chan struct{} // made when someone asks, closed at the next mark
-	closed   bool
+	mu      sync.Mutex
+	book    *book.Book
+	files   spillFiles
+	changed chan struct{} // made when someone asks, closed at the next mark
+	closed  bool
 
 	wakeSpill, wakeJournal chan struct{}
 	stop                   context.CancelFunc
@@ -102,8 +100,6 @@ func (h *Hold) recover() error {
 	for _, b := range spilled {
 		h.book.Add(b)
 	}
-	h.book.Head.Filled = h.book.Head.NextID
-	h.recalled = h.book.Marks
 	h.book.Rewind()
 	return err
 }
@@ -118,15 +114,7 @@ func (h *Hold) Buffer() time.Duration { return h.config.Buffer }
 func (h *Hold) Resumed() (resumed, ended bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.recalled.Head.Started, h.recalled.Head.Ended
-}
-
-// furthest is the marks, or those recalled while they are ahead.
-func (h *Hold) furthest() book.Marks {
-	if head := h.book.Head; !head.Ended && head.BeamNs < h.recalled.Head.BeamNs {
-		return h.recalled
-	}
-	return h.book.Marks
+	return h.book.Recalled().Started, h.book.Recalled().Ended
 }
 
 // Head returns the newest mark, and a channel that closes at the next one, or
@@ -182,9 +170,6 @@ func (h *Hold) Mark(beamNs int64, nextID uint64, batches []*book.Batch, overflow
 		wake(h.wakeJournal)
 	}
 	h.book.Mark(beamNs, nextID)
-	if was := h.recalled.Head; was.Ended && beamNs >= was.BeamNs {
-		h.endAt(func() { h.book.Marks = h.recalled })
-	}
 	h.announce()
 	if oldest, _ := h.book.Oldest(); oldest.Fill >= book.SpillAtFill {
 		wake(h.wakeSpill)
@@ -229,12 +214,7 @@ func (h *Hold) countDead(events uint64) {
 }
 
 // End ends the run at the furthest mark that the readout has had, in this process or before.
-func (h *Hold) End() {
-	h.end(func() {
-		h.book.Marks = h.furthest()
-		h.book.End()
-	})
-}
+func (h *Hold) End() { h.end(h.book.End) }
 
 // EndAt ends the run at the start of a block that has begun. If the marks have
 // gone further, the head moves back and the events since then are dropped: they
@@ -244,12 +224,9 @@ func (h *Hold) EndAt(block uint64) { h.end(func() { h.book.EndAt(block) }) }
 func (h *Hold) end(apply func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.closed {
-		h.endAt(apply)
+	if h.closed {
+		return
 	}
-}
-
-func (h *Hold) endAt(apply func()) {
 	apply()
 	if h.book.Head.Ended {
 		h.book.DropFrom(h.book.Head.NextID)

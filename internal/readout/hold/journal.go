@@ -44,7 +44,7 @@ func (h *Hold) journalLoop(ctx context.Context) {
 		}
 		h.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
-		c := checkpoint{h.furthest(), h.book.Released.Clone()}
+		c := checkpoint{h.book.Furthest(), h.book.Released.Clone()}
 		spent := h.files.spent()
 		h.mu.Unlock()
 

@@ -29,6 +29,9 @@ type Book struct {
 	// GivenUp is the events that the dispatcher has made dead time.
 	GivenUp ids.Set
 
+	// recalled is the marks that a restart found, which may be ahead of the head.
+	recalled Marks
+
 	hooks   Hooks
 	gone    ids.Set  // released or given up
 	batches []*Batch // sorted and disjoint; each has an unreleased event
@@ -45,17 +48,6 @@ func New(marks Marks, released ids.Set, hooks Hooks) *Book {
 // Floor is the lowest ID that a new batch may have. After a restart it can lie
 // beyond the head, where the spill has events that are marked anew.
 func (k *Book) Floor() uint64 { return max(k.Head.NextID, k.spilledTo) }
-
-// Rewind moves a restarted readout's head back to the last boundary before the
-// first event that died with its memory, so that its feeders send it again.
-func (k *Book) Rewind() {
-	if !k.Head.Started {
-		return
-	}
-	if missing := k.Released.Missing(ids.Range{First: max(k.Boundaries[0], k.spilledTo), End: k.Head.NextID}); len(missing) > 0 {
-		k.rewind(missing[0].First)
-	}
-}
 
 // MemoryEvents is the number of events in batches that are in memory.
 func (k *Book) MemoryEvents() uint64 { return k.memoryEvents }
