@@ -8,6 +8,8 @@ supervisor clears it, as Kestrel does. Kestrel also has to ride out outages far 
 
 ## Pages, not a ring
 
+This held up to `6fac9ee`, which has the benchmarks named here. [Rings](the-way-in.md) have since replaced the pages, and the spill frees a ring's tail.
+
 A ring frees from its tail, so one slice held by a hung builder would keep everything after it. Records are instead laid
 end to end in pages, each with a count of users, and listed in batches of about 256 KiB. A page is free when its own
 batches are released. In `TestAnOldEventPinsOnlyItsOwnPages`, three held events keep at most three pages while four times

@@ -1,0 +1,45 @@
+# How fragments reach a readout
+
+## The problem
+
+The generator ran inside the readout, so every rate had been measured on a path that no real board could take, and a killed readout
+lost all that it held. The path for real boards, one TCP message for each event, reached 7 million fragments a second of the 30 million needed.
+
+## Whose memory
+
+The memory has to outlive the readout's process, and nothing else. One GiB, on a kernel whose `shmem_enabled` is `never`, one run each:
+
+| Memory | Mapped again and read, s | Unmapped, s | When every process is killed |
+|---|---|---|---|
+| A file in `/dev/shm` | 0.134 | 0.128 | Stays until someone deletes it |
+| The same, after `MADV_COLLAPSE` | 0.006 | 0.0003 | Likewise |
+| A memfd | 0.142 | 0.136 | Goes |
+| **A memfd, after `MADV_COLLAPSE`** | 0.005 | 0.0002 | Goes |
+
+I expected that shared memory would get no huge pages here, and that the two kinds would differ. Neither was so. `MADV_HUGEPAGE` does nothing under that setting, but a
+collapse works, given one page in each range and a mapping aligned by hand. With small pages, the death and return of a readout with 7.5 GB would take two seconds, all of its buffer.
+
+So speed did not decide. A memfd cannot leak, cannot outlive a reboot, and is not bound by a container's 64 MB of `/dev/shm`. The price: a driver must pass a descriptor, and if
+it dies together with its readout, the ring is gone. Each packet has its run's start time, so a ring that outlives a wipe is still of use, and one from another site is passed over.
+
+## Marks on a socket, not in the ring
+
+The first plan had marks in the ring. A full ring then could not say that the beam goes on, and a wiped readout could not learn of boundaries that the ring no longer held. Both needed
+a second channel. With marks on a Unix socket, the ring and TCP are one protocol with one implementation, and a mark is also the wake-up, so nobody polls. None of the alternatives was built.
+
+## Joining before the buffer
+
+Several rings or lanes are joined into one record for each event before the buffer sees them. The buffer's index, the spill's format and the grants stayed as they were. Keeping each
+feeder's data apart would let a waiting feeder's data spill, but the wait is at most half of the buffer's time, before any spill would start.
+
+Two mistakes were found by reading, not by a run. Lateness was counted by the clock, so after a pause of the readout every lane but the first looked overdue; it is now counted in the readout's own ticks.
+And after a restart one ring may have freed an event that another still has. Such an event reads as lost, since half of it would be judged `incomplete`.
+
+## Sending again
+
+A restarted readout could have kept its head, with a list of holes that feeders may fill. Instead the head goes back to the boundary before the first event that it lacks. Grants beyond the head
+are answered "not yet" anyway, and feeders of version 1 that go on from `taken_id` send the right events without knowing why.
+
+## When the synthetic boards end
+
+At first they ended 11 s after their readout. A fill that killed a readout for 12 s then lost every event of the outage, though the ring had room for all. They now wait for a minute while any control node answers.
