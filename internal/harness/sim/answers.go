@@ -46,12 +46,12 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
-	case e.decided && e.setting != setting{s.Menu, s.Level}:
-		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %s, %d", id, s.Run, e.setting, s.Menu, s.Level)
-	case v.Reason.Final() && lossOf(v) == nothingLost && v.Outcome != decision(s.Run, id, s.Menu, s.Level):
+	case e.decided && e.setting != s.Setting:
+		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %v", id, s.Run, e.setting, s.Setting)
+	case v.Reason.Final() && lossOf(v) == nothingLost && asIfWhole(v.Outcome) != decision(s.Run, id, s.Setting):
 		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Run, v.Reason)
 	case v.Reason.Final():
-		e.decided, e.outcome, e.setting = true, v.Outcome, setting{s.Menu, s.Level}
+		e.decided, e.outcome, e.setting = true, v.Outcome, s.Setting
 	}
 }
 

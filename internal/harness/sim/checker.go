@@ -38,11 +38,6 @@ type sessionBlock struct {
 	blockRef
 }
 
-type setting struct {
-	menu  string
-	level int
-}
-
 // rackSet is the racks that have ever synced something.
 type rackSet uint
 
@@ -83,7 +78,7 @@ type history struct {
 	worst   loss
 	decided bool
 	outcome parcel.Outcome // that a reader was given
-	setting setting        // likewise
+	setting parcel.Setting // likewise
 }
 
 func newChecker(w *world) *checker {

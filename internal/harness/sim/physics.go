@@ -29,13 +29,15 @@ func hashOf(run uint32, id uint64, menu string) uint64 {
 	return rand.NewPCG(id, uint64(run)<<8|uint64(menu[0])).Uint64()
 }
 
-// decision is an event's one right outcome under a menu and level.
-func decision(run uint32, id uint64, menu string, level int) parcel.Outcome {
-	hash := hashOf(run, id, menu)
+// decision is an event's one right outcome under a setting, were it built whole.
+func decision(run uint32, id uint64, s parcel.Setting) parcel.Outcome {
+	hash := hashOf(run, id, s.Menu)
 	switch kind := hash % 8; {
+	case kind != 0 && kind != 2 && !examinesLow(run, id, s):
+		return parcel.Outcome{Reason: parcel.Stage1, Unexamined: parcel.SetOfWord(2)}
 	case kind == 0:
 		return parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(1), Fired: parcel.SetOfWord(1), Streams: parcel.SetOfWord(1)}
-	case kind == 1 && hash>>8%(1<<level) == 0:
+	case kind == 1 && hash>>8%(1<<s.Level) == 0:
 		return parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(2), Fired: parcel.SetOfWord(2), Streams: parcel.SetOfWord(2)}
 	case kind == 1:
 		return parcel.Outcome{Reason: parcel.Prescaled, Passed: parcel.SetOfWord(2), Streams: parcel.SetOfWord(2)}
@@ -52,12 +54,19 @@ func examinesLow(run uint32, id uint64, s parcel.Setting) bool {
 
 // stageOne leaves Unjudged what it cannot reject on a part of the event.
 func stageOne(run uint32, id uint64, s parcel.Setting, partly bool) parcel.Outcome {
-	full := decision(run, id, s.Menu, s.Level)
+	full := decision(run, id, s)
 	switch kept := full.Reason == parcel.Saved || full.Reason == parcel.Stage2; {
 	case partly && (kept || hashOf(run, id, s.Menu)%8 == 3):
 		return parcel.Outcome{}
 	case kept:
 		return parcel.Outcome{Reason: parcel.Parked, Passed: full.Passed}
 	}
+	full.Partly = partly
 	return full
+}
+
+// asIfWhole is an outcome without the mark of how it was reached.
+func asIfWhole(o parcel.Outcome) parcel.Outcome {
+	o.Partly = false
+	return o
 }

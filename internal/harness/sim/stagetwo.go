@@ -85,7 +85,7 @@ func (t *task) decide() (segment.Kind, []parcel.Sheet, error) {
 				t.seen["suspect"]++
 				return parcel.Verdict{Outcome: parcel.Outcome{Reason: parcel.Suspect}}
 			}
-			return parcel.Verdict{Outcome: decision(s.Run, id, s.Menu, s.Level)}
+			return parcel.Verdict{Outcome: decision(s.Run, id, s.Setting)}
 		})
 	}
 	return segment.Result, sheets, err
