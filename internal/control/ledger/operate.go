@@ -71,8 +71,7 @@ func (l *Ledger) Menus() []api.Menu {
 	return list
 }
 
-// SwitchMenu puts a stored menu in force. The prescale level carries over, as far
-// as the new menu declares it.
+// SwitchMenu puts a stored menu in force.
 func (l *Ledger) SwitchMenu(who, version string, now time.Time) (api.Menu, error) {
 	l.now = now
 	menu, err := l.Menu(version)
@@ -83,25 +82,12 @@ func (l *Ledger) SwitchMenu(who, version string, now time.Time) (api.Menu, error
 	l.saveHead()
 	l.scheduleMenu()
 	l.record(who, "menu switch", menu.Name+" "+menu.Version)
-	l.setLevel(who, min(l.head.Level, l.topLevel()))
 	l.reviseOrders()
 	return l.menu(menu.Version), nil
 }
 
 // topLevel is the highest prescale level of the menu in force.
 func (l *Ledger) topLevel() int { return max(l.menu(l.head.Menu).Levels-1, 0) }
-
-func (l *Ledger) setLevel(who string, level int) {
-	if level == l.head.Level {
-		return
-	}
-	move := api.LevelChange{From: l.head.Level, To: level, Fill: l.governor.Fill(), FillPerS: l.governor.FillPerS()}
-	detail := fmt.Sprintf("%d to %d, with the buffer %.1f%% full and changing by %+.2f%% a second", move.From, move.To, 100*move.Fill, 100*move.FillPerS)
-	l.append(api.Change{Who: who, Action: "prescale level", Detail: detail, Level: &move})
-	l.head.Level = level
-	l.saveHead()
-	l.reviseOrders()
-}
 
 // HoldStageTwo stops or resumes the leasing of judge tasks.
 func (l *Ledger) HoldStageTwo(who string, held bool, now time.Time) {

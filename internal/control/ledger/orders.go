@@ -24,7 +24,6 @@ func (l *Ledger) Orders() *api.Orders { return l.orders }
 func (l *Ledger) reviseOrders() {
 	orders := &api.Orders{
 		Menu:       l.head.Menu,
-		Level:      l.head.Level,
 		Succession: l.succession(),
 		Moved:      l.head.Moved,
 		Revoked:    l.head.Revoked,

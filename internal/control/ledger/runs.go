@@ -102,7 +102,7 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 		return api.Run{}, err
 	}
 	started := l.newRun(who, request)
-	started.Number, started.Menu, started.Level = uint32(len(l.runs))+1, menu.Version, l.head.Level
+	started.Number, started.Menu = uint32(len(l.runs))+1, menu.Version
 	r := l.addRun(runRecord{Token: request.Token, StartedBy: who, Run: started, Schedule: l.firstSchedule()})
 	l.noteAbsent(r)
 	l.announce(uint64(r.Number))

@@ -9,10 +9,10 @@ import (
 // Status fills in the parts of a status that come from the ledger.
 func (l *Ledger) Status(now time.Time) api.Status {
 	status := api.Status{
-		Time: now, Menu: l.head.Menu, MenuName: l.menu(l.head.Menu).Name, Level: l.head.Level, MaxLevel: l.topLevel(),
+		Time: now, Menu: l.head.Menu, MenuName: l.menu(l.head.Menu).Name, MaxLevel: l.topLevel(),
 		Backlog: l.backlog(now), Storage: l.storage(),
 	}
-	status.Buffer, _ = l.buffer()
+	status.Buffer = l.buffer()
 	if r := l.run(uint32(len(l.announcedRuns()))); r != nil {
 		status.Run = new(l.info(r))
 		status.DeadTimeEvents = r.Totals.DeadTime
@@ -23,27 +23,16 @@ func (l *Ledger) Status(now time.Time) api.Status {
 // Trouble is the last failure of a task that keeps failing, or zero.
 func (l *Ledger) Trouble() Trouble { return l.tasks.trouble }
 
-// buffer adds up the stores that take writes, and reports whether all have told
-// their room.
-func (l *Ledger) buffer() (b api.Buffer, complete bool) {
-	complete = true
+// buffer adds up the stores that take writes.
+func (l *Ledger) buffer() (b api.Buffer) {
 	for _, st := range l.stores {
 		if st.takesWrites() {
-			complete = complete && st.begun
 			b.Bytes += st.room.BufferBytes
 			b.UsedBytes += st.room.UsedBytes
 		}
 	}
-	if b.Bytes <= 0 {
-		return b, false
-	}
-	b.Fill, b.FillPerS = min(float64(b.UsedBytes)/float64(b.Bytes), 1), l.governor.FillPerS()
-	if b.FillPerS > 0 {
-		b.FullInS = (1 - b.Fill) / b.FillPerS
-	} else if b.FillPerS < 0 {
-		b.EmptyInS = b.Fill / -b.FillPerS
-	}
-	return b, complete
+	b.Fill = min(float64(b.UsedBytes)/float64(max(b.Bytes, 1)), 1)
+	return b
 }
 
 func (l *Ledger) backlog(now time.Time) api.Backlog {

@@ -32,7 +32,6 @@ type taking struct {
 	number    uint32
 	disks     *disks
 	sealAfter time.Duration
-	level     int // halves the low-priority half of the parked bytes, this many times
 	drafts    []draft
 	sealed    uint64
 }
@@ -62,7 +61,7 @@ func (t *taking) park(builder int, a wire.Assign) {
 	}
 	open.file.ids.Add(a.Range)
 	half := int64(a.Range.Len()) * parkedPerEvent / 2
-	open.bytes += half + half>>t.level
+	open.bytes += half + half>>a.Setting.Level // each level halves the low-priority half
 }
 
 // advanceTo runs the beam, and seals the segments that are due.
@@ -91,7 +90,7 @@ func (t *taking) over() bool { return t.Now > t.Beam.Length+time.Minute }
 func (t *taking) blocks(from uint64, menu string) api.BlockReport {
 	report := api.BlockReport{Run: t.number, Ended: t.Now >= t.Beam.Length, Total: uint64(t.Beam.Length / time.Second)}
 	for b := from; b < min(uint64(t.Now/time.Second), report.Total); b++ {
-		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * t.Beam.Rate, End: (b + 1) * t.Beam.Rate, Menu: menu, Level: t.level})
+		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * t.Beam.Rate, End: (b + 1) * t.Beam.Rate, Menu: menu})
 	}
 	return report
 }

@@ -121,7 +121,7 @@ func (f *fills) startRun(length time.Duration) {
 	f.must(err)
 	f.began, f.told = f.now, 0
 	f.taking = newTaking(run.Number, dispatchtest.Config{
-		Builders: len(f.lanes) / 2, EventBytes: dispatchtest.EventBytes / coarseness, Step: beamStep, FaultEvery: 5 * time.Second,
+		Builders: len(f.lanes) / 2, EventBytes: dispatchtest.EventBytes / coarseness, Levels: 6, Step: beamStep, FaultEvery: 5 * time.Second,
 	}, length, f.sealAfter, f.disks)
 }
 
@@ -161,7 +161,6 @@ func (f *fills) serve() api.Status {
 		var err error
 		f.told, err = f.book.ReportBlocks(t.blocks(f.told, "v1"), now)
 		f.must(err)
-		t.level = f.book.Orders().Level
 	}
 	for _, s := range f.disks.stores {
 		for urgent, calls := !s.down, 0; urgent && calls < 4; calls++ {
@@ -173,7 +172,13 @@ func (f *fills) serve() api.Status {
 	f.book.Tick(now)
 	status := f.book.Status(now)
 	f.work(f.now > f.length || status.Backlog.OldestOpenS > (f.length/3).Seconds())
-	f.mostFill, f.mostLevel = max(f.mostFill, status.Buffer.Fill), max(f.mostLevel, status.Level)
+	if t := f.taking; t != nil && t.Now < t.Beam.Length {
+		level := t.Dispatcher.Ladder().Level
+		if t.BufferFill, f.mostLevel = status.Buffer.Fill, max(f.mostLevel, level); level > 0 && t.BufferFill < 0.5 {
+			f.Errorf("at %v the level is %d, with the buffer %.2f full", f.now, level, t.BufferFill)
+		}
+	}
+	f.mostFill = max(f.mostFill, status.Buffer.Fill)
 	f.mostLagS = max(f.mostLagS, status.Backlog.OldestOpenS)
 	f.commit()
 	return status
@@ -272,8 +277,8 @@ func (f *fills) check() {
 	if f.mostLagS < (f.length/3).Seconds() || f.lagAtSecondRun == 0 {
 		f.Errorf("stage two was at most %.0f s behind, and %.0f s when the second fill began", f.mostLagS, f.lagAtSecondRun)
 	}
-	if level := f.book.Orders().Level; f.mostLevel == 0 || level != 0 || f.mostFill > 0.9 || f.worstWait > time.Second {
-		f.Errorf("the level rose to %d and ends at %d, the buffer filled to %.2f, and an event waited %v", f.mostLevel, level, f.mostFill, f.worstWait)
+	if f.mostLevel == 0 || f.mostFill > 0.9 || f.worstWait > time.Second {
+		f.Errorf("the level rose to %d, the buffer filled to %.2f, and an event waited %v", f.mostLevel, f.mostFill, f.worstWait)
 	}
 	f.Logf("%d blocks from %d segments by %v; %d farm faults, %d store deaths, %d changes of leader, %d history entries",
 		blocks, f.segments, f.now, f.faults, f.storeDeaths, len(f.elections), f.book.HistoryLen())

@@ -90,6 +90,10 @@ type Plan struct {
 	// lose events after OutageS.
 	SpillAfterS float64 `json:"spill_after_s"`
 	OutageS     float64 `json:"outage_s"`
+	// FarmMayLose is the share of the farm that can go with no protected event lost: the rest then
+	// builds in two steps, with the top prescales and no stage two. Up to FarmSpare, nothing is shed.
+	FarmSpare   float64 `json:"farm_spare"`
+	FarmMayLose float64 `json:"farm_may_lose"`
 	// With stage two held, prescales rise after ShedAfterS. An empty buffer would be
 	// full after FullAfterS if they did not. Both are 0 if nothing is parked.
 	ShedAfterS float64 `json:"shed_after_s"`

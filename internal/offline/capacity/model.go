@@ -71,6 +71,7 @@ func Make(n Needs) (Plan, error) {
 	p.CeilingRate = m.rate / max(p.Readout.busiest(), p.Farm.busiest(), p.Store.busiest())
 	p.SliceBytes, p.SlicesPerS = float64(p.SliceEvents)*m.bytes/m.rate, m.rate/float64(p.SliceEvents)
 	m.addOutage(&p)
+	m.addFarmLoss(&p)
 	m.addBacklog(&p)
 	m.warn(&p)
 	return p, nil
@@ -150,6 +151,25 @@ func (m model) addOutage(p *Plan) {
 	if disk < bytes {
 		p.OutageS = min(p.OutageS, p.SpillAfterS+(memoryS-p.SpillAfterS)*bytes/(bytes-disk))
 	}
+}
+
+// The reference menu's protected lines start from startBytes of an event, and take protectedWork of stage one.
+const startBytes, protectedWork = 0.12, 0.5
+
+// addFarmLoss compares the farm with what the beam needs of it, without stage two. In two steps, the events
+// that protected lines keep are fetched whole and judged again, and each readout is asked up to twice.
+func (m model) addFarmLoss(p *Plan) {
+	m.keepUp = 0
+	p.FarmSpare = max(0, 1-m.farm(p.Readout.Nodes, p.Farm.Nodes).busiest())
+	if p.FarmMayLose = p.FarmSpare; m.Scenario.Menu.None {
+		return
+	}
+	kept := m.Scenario.Menu.Stage1Pass * (1 - m.Scenario.Menu.LowPriority)
+	messages := (1 + startBytes) * p.SlicesPerS * float64(p.Readout.Nodes)
+	bytes := m.bytes * min(1, startBytes+kept)
+	cores := farmCost.cores(bytes, messages, 0) + m.rate*m.stage1S*(protectedWork+kept)
+	link := max(bytes, 2*kept*m.bytes) / (m.Farm.LinkGbitS * bytesPerGbit)
+	p.FarmMayLose = max(p.FarmSpare, 1-max(cores/float64(m.Farm.Cores), link)/float64(p.Farm.Nodes))
 }
 
 // addBacklog sizes the buffer so that the lag, and the segments on their way in and out, shed nothing.

@@ -22,7 +22,7 @@ func span(seconds float64) time.Duration {
 func (p Plan) String() string {
 	var text strings.Builder
 	line := func(label, format string, args ...any) {
-		fmt.Fprintf(&text, "\n  %-9s"+format, append([]any{label}, args...)...)
+		fmt.Fprintf(&text, "\n  %-10s"+format, append([]any{label}, args...)...)
 	}
 	fmt.Fprintf(&text, "At %s events/s, with a ceiling of %s:", count(p.Rate), count(p.CeilingRate))
 	for i, r := range []Role{p.Readout, p.Farm, p.Store} {
@@ -32,6 +32,7 @@ func (p Plan) String() string {
 	line("slices", "%s a second, of %s events (%s)", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes))
 	line("memory", "%s on the busiest readout", size(p.ReadoutMemoryBytes))
 	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
+	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", 100*p.FarmSpare, 100*p.FarmMayLose)
 	if p.BufferBytesPerS > 0 {
 		line("buffer", "%s on each store; together they fill by %s a second", size(p.BufferBytes), size(p.BufferBytesPerS))
 		line("backlog", "with no stage two, prescales after %v; with no prescales, full after %v", span(p.ShedAfterS), span(p.FullAfterS))

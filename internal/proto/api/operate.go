@@ -151,16 +151,6 @@ type Change struct {
 	Action string    `json:"action"`
 	Detail string    `json:"detail"`
 	Run    uint32    `json:"run,omitempty"` // the newest at the time
-	// Level is set when the prescale level moved.
-	Level *LevelChange `json:"level,omitempty"`
-}
-
-// LevelChange is a move of the prescale level, and what caused it.
-type LevelChange struct {
-	From     int     `json:"from"`
-	To       int     `json:"to"`
-	Fill     float64 `json:"fill"`       // of the buffer, from 0 to 1
-	FillPerS float64 `json:"fill_per_s"` // negative while it drains
 }
 
 // MaxHistoryPage is the most changes in one reply.

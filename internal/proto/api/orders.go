@@ -65,7 +65,6 @@ type Orders struct {
 	Succession []int `json:"succession,omitempty"`
 	// Moved is the readouts that run on spare machines.
 	Moved []site.Node `json:"moved,omitempty"`
-	Level int         `json:"prescale_level"`
 	// Stores take writes. A silent store stays listed, since writers notice
 	// silence sooner than control does, and may reach what control cannot.
 	Stores []site.Node `json:"stores"`

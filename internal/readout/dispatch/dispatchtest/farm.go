@@ -45,6 +45,8 @@ type Link interface {
 type Config struct {
 	Builders   int
 	EventBytes int
+	// Levels is how many prescale levels the menu has.
+	Levels int
 	// Step is the time that one Advance covers.
 	Step time.Duration
 	// FaultEvery is the time between faults, which kill and hang a builder in turn.
@@ -59,6 +61,8 @@ type Farm struct {
 	Config
 	Now    time.Duration
 	Faults int
+	// BufferFill is what the builders report.
+	BufferFill float64
 
 	link     Link
 	random   *rand.Rand
@@ -184,5 +188,5 @@ func (f *Farm) written(h happening) {
 
 func (f *Farm) report(b *builder, results ...wire.Result) {
 	b.offered, b.spoke = dispatch.Depth+b.writing, f.Now
-	f.link.Report(b.number, wire.Report{Credit: b.offered, Results: results})
+	f.link.Report(b.number, wire.Report{Credit: b.offered, BufferFill: f.BufferFill, Results: results})
 }

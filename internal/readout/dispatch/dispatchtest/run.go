@@ -1,6 +1,7 @@
 package dispatchtest
 
 import (
+	"math"
 	"strconv"
 	"time"
 
@@ -67,7 +68,10 @@ type Run struct {
 func NewRun(c Config, beam Beam) *Run {
 	r := &Run{
 		Beam: beam, records: make([]*dispatch.Builder, c.Builders), numbers: map[*dispatch.Builder]int{},
-		Dispatcher: dispatch.New(dispatch.Config{Timing: Timing, Readouts: Readouts, EventBytes: c.EventBytes}),
+		Dispatcher: dispatch.New(dispatch.Config{
+			Timing: Timing, Readouts: Readouts, EventBytes: c.EventBytes,
+			Stamp: func(_, _ uint64) dispatch.Stamp { return dispatch.Stamp{Levels: c.Levels, Until: math.MaxUint64} },
+		}),
 	}
 	r.Farm = &Farm{} // time zero, while the builders join
 	r.Farm = NewFarm(c, (*directLink)(r))
