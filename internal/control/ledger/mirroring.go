@@ -9,8 +9,8 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -214,10 +214,18 @@ func (l *Ledger) hearMirror(st *store, sync api.StoreSync) bool {
 // checkCurrent begins the leader's era if the stores that have answered show that it may.
 func (l *Ledger) checkCurrent() {
 	m := &l.mirror
-	if m.current() || m.Stale != "" || len(l.unheard(m.reports)) > 0 {
+	if m.current() || m.Stale != "" {
+		return
+	}
+	if missing := l.unheard(m.reports); len(missing) > 0 {
+		if slices.ContainsFunc(missing, func(st *store) bool { return st.live }) {
+			m.moved = l.now // answers wait for as long as stores are given to call
+		}
 		return
 	}
 	m.At = m.lineage.Begin(m.At, l.now)
+	// A leader that was lost with control's disks may have had this term, and told the stores its first serials.
+	l.serial += uint64(m.At.Era) % (1 << (termShift - 2))
 	m.sender, m.reports, m.moved = mirror.NewSender(m.At, l.snapshot), map[int]storeWord{}, l.now
 	l.dirty[lineageKey] = &m.lineage
 	l.nextCommit()
@@ -321,24 +329,27 @@ func (m *mirroring) keep(records map[string][]byte) {
 	}
 }
 
-// snapshot lists what is stored now, and reads each record when its turn comes.
+// snapshot goes through what is stored, a little at a time. It starts at once, however large the backlog.
 func (l *Ledger) snapshot() mirror.Snapshot {
-	keys, segments := slices.Collect(maps.Keys(l.mirror.records)), slices.Collect(maps.Values(l.segments))
+	// Unlike iter.Pull, these need not be stopped. The maps may change between their steps.
+	records, segments := reflect.ValueOf(l.mirror.records).MapRange(), reflect.ValueOf(l.segments).MapRange()
 	return func(put func(string, []byte)) bool {
 		const weight = 8 // of a block's record against a segment's
-		few := min(len(keys), snapshotRecords/weight)
-		for _, key := range keys[:few] {
-			if value := l.mirror.records[key]; value != nil {
-				put(key, value)
+		for left := snapshotRecords; left > 0; left-- {
+			switch {
+			case records != nil && records.Next():
+				put(records.Key().String(), records.Value().Bytes())
+				left -= weight
+			case records != nil:
+				records = nil
+			case !segments.Next():
+				return false
+			default:
+				if s := segments.Value().Interface().(*seg); s.offer == nil {
+					put(segmentKey(s.id), seal(segmentKey(s.id), s.appendRecord(nil)))
+				}
 			}
 		}
-		many := min(len(segments), snapshotRecords)
-		for _, s := range segments[:many] {
-			if key := segmentKey(s.id); l.segments[s.id] == s && s.offer == nil {
-				put(key, seal(key, s.appendRecord(nil)))
-			}
-		}
-		keys, segments = keys[few:], segments[many:]
-		return len(keys)+len(segments) > 0
+		return true
 	}
 }

@@ -194,6 +194,21 @@ func TestFinishedRunsAreReadWithOneRackLeft(t *testing.T) {
 	r.wantStates(api.Complete)
 }
 
+func TestAfterAPowerCutAnswersWaitForARackThatStaysDown(t *testing.T) {
+	r, _ := archived(t)
+	for _, d := range r.disks {
+		d.restart()
+		d.silent = d.node.Rack == 0
+	}
+	r.elect()
+	for given, refusal := false, error(nil); !given; r.pass(TickPeriod) {
+		if given, refusal = r.answer(func() { r.Runs() }); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	r.wantStates(api.Complete)
+}
+
 func TestARecoveryWaitsForTheRackThatMayKnowMore(t *testing.T) {
 	r, _ := halfDone(t)
 	r.disks[2].silent, r.disks[5].silent = true, true

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/web"
@@ -56,7 +57,11 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 	} else if err != nil {
 		return err
 	}
-	config.Ready(fmt.Sprintf("ready: %d nodes in %s; control room at %s", len(h.own), s.Dir, web.URL(s.Of(site.Control)[0])))
+	line := fmt.Sprintf("ready: %d nodes in %s; control room at %s", len(h.own), s.Dir, web.URL(s.Of(site.Control)[0]))
+	if status, err := h.control.Status(ctx); err == nil && isStale(status) {
+		line += "; control's ledger is older than the stores, so run `kestrel recover` first"
+	}
+	config.Ready(line)
 	<-ctx.Done()
 	return nil
 }
@@ -87,6 +92,9 @@ func (h *host) checkUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if isStale(status) {
+		return nil // the nodes get no orders, and so may not be ready, until it is recovered
+	}
 	if err := checkNodesUp(h.own, status); err != nil || status.Menu != "" {
 		return err
 	}
@@ -95,6 +103,10 @@ func (h *host) checkUp(ctx context.Context) error {
 		_, err = h.control.SwitchMenu(ctx, stored.Version)
 	}
 	return err
+}
+
+func isStale(status api.Status) bool {
+	return slices.ContainsFunc(status.Alarms, func(a api.Alarm) bool { return a.Name == "ledger_stale" })
 }
 
 // checkNodesUp names the first node that is not up. No run waits for one

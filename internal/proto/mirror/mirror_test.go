@@ -142,6 +142,20 @@ func TestAStoreThatFailsOrFallsSilentGivesWayToAnotherInItsRack(t *testing.T) {
 	}
 }
 
+func TestTheStoresOfASlowLeaderFinishTheirSnapshots(t *testing.T) {
+	s := newSite(6)
+	for key := range 10 {
+		s.commit(fmt.Sprint(key), "value", "")
+	}
+	for call := range 6 * 15 {
+		s.now = s.now.Add(time.Second)
+		_ = s.replicas[call%6].Apply(s.call(call % 6)) // the disk has room
+	}
+	if s.sender.Safe() != s.at {
+		t.Errorf("only %+v is safe", s.sender.Safe())
+	}
+}
+
 func TestAFileIsWrittenAfreshBeforeItGrowsLarge(t *testing.T) {
 	s := newSite(1)
 	for range 10_000 {

@@ -8,8 +8,9 @@ import (
 const (
 	// maxFeeds bounds the mirrors of a site with many racks.
 	maxFeeds = 5
-	// lateAfter is how long a store may leave its feed unread before another of its rack takes over.
-	lateAfter = time.Second
+	// A store loses its feed to another that has called so often, and for so long, while it has not.
+	// Time alone would have the stores of a busy leader take feeds from each other, and none finish.
+	lateCalls, lateAfter = 4, time.Second
 	// failurePause keeps a store whose disk has refused a feed from the next.
 	failurePause = time.Second
 	// frameBytes is the size at which a frame takes no further commit.
@@ -41,12 +42,13 @@ type feed struct {
 	id          uint64
 	store, rack int
 	heard       time.Time
-	snapshot    Snapshot // nil once it is all sent
-	sent        uint64   // the last commit that is in a frame, or before the snapshot
-	whole       bool     // a frame with a position has been made
-	frames      int      // that the store has synced
-	pending     []byte   // the next of them
-	reached     Position // of the store's mirror
+	rivals      map[int]int // the calls of other stores since then
+	snapshot    Snapshot    // nil once it is all sent
+	sent        uint64      // the last commit that is in a frame, or before the snapshot
+	whole       bool        // a frame with a position has been made
+	frames      int         // that the store has synced
+	pending     []byte      // the next of them
+	reached     Position    // of the store's mirror
 	bytes       int
 	limit       int // of bytes
 }
@@ -110,6 +112,7 @@ func (s *Sender) Serve(store, rack int, report Report, racks int, now time.Time)
 		return Orders{Mark: s.safe}
 	}
 	f.heard, f.reached = now, report.Copy
+	clear(f.rivals)
 	if report.Feed == f.id && report.Frames == f.frames+1 {
 		f.frames, f.pending = f.frames+1, nil
 	}
@@ -145,10 +148,11 @@ func (s *Sender) feedOf(store, rack int, report Report, now time.Time) *feed {
 		rival = slices.Index(s.feeds, slices.MinFunc(s.feeds, func(a, b *feed) int { return a.heard.Compare(b.heard) }))
 	}
 	if rival >= 0 {
-		if now.Sub(s.feeds[rival].heard) < lateAfter {
+		late := s.feeds[rival]
+		if late.rivals[store]++; late.rivals[store] < lateCalls || now.Sub(late.heard) < lateAfter {
 			return nil
 		}
-		s.Drop(s.feeds[rival].store)
+		s.Drop(late.store)
 	}
 	f := &feed{store: store, rack: rack}
 	s.begin(f)
@@ -160,7 +164,7 @@ func (s *Sender) begin(f *feed) {
 	s.begun++
 	*f = feed{
 		id: uint64(s.at.Era)<<16 + s.begun, store: f.store, rack: f.rack, heard: f.heard, reached: f.reached,
-		snapshot: s.snapshot(), sent: s.at.Seq, limit: slackBytes,
+		snapshot: s.snapshot(), sent: s.at.Seq, limit: slackBytes, rivals: map[int]int{},
 	}
 }
 
