@@ -116,7 +116,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		c.session.Report(now, wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped})
 		return
 	}
-	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.readouts), menu: c.setup.menus[assign.Setting.Menu]}
+	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menu: c.setup.menus[assign.Setting.Menu]}
 	building, cancel := context.WithCancel(ctx)
 	c.cancels[assign.Attempt] = cancel
 	c.session.Open(now, w.Attempt)

@@ -3,17 +3,35 @@ package builder
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
 )
 
 // setup is a wire.Setup, made ready for use.
 type setup struct {
 	wire.Setup
-	menus map[string]*menu.Menu
+	menus    map[string]*menu.Menu
+	readouts []site.Node // with the run's boards
+}
+
+// cabled is the site's readouts with a run's cabling. A run that records none has the site's.
+func cabled(readouts []site.Node, cabling []int) ([]site.Node, error) {
+	if len(cabling) == 0 {
+		return readouts, nil
+	}
+	if len(cabling) != len(readouts) {
+		return nil, fmt.Errorf("the run has %d readouts and the site file %d: put the file back until the run is built", len(cabling), len(readouts))
+	}
+	readouts, first := slices.Clone(readouts), 0
+	for i, boards := range cabling {
+		readouts[i].FirstBoard, readouts[i].Boards, first = first, boards, first+boards
+	}
+	return readouts, nil
 }
 
 // prepare reads a setup. It gives nil, and their versions, if this node cannot run some of its menus: the
@@ -21,6 +39,9 @@ type setup struct {
 func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refused []string, err error) {
 	s = &setup{menus: map[string]*menu.Menu{}}
 	if err := json.Unmarshal(body, &s.Setup); err != nil {
+		return nil, nil, err
+	}
+	if s.readouts, err = cabled(c.readouts, s.Cabling); err != nil {
 		return nil, nil, err
 	}
 	if len(s.Stores) > 0 {

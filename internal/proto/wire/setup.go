@@ -7,6 +7,8 @@ type Setup struct {
 	// Session differs for each dispatcher and run.
 	Session uint64 `json:"session"`
 	Run     uint32 `json:"run"` // 0 between runs
+	// Cabling is how many boards each readout has in the run, which counts even if the site file has changed.
+	Cabling []int `json:"cabling,omitempty"`
 	// Menus has, by version, the texts of those that a slice may yet be stamped with.
 	Menus  map[string][]byte `json:"menus,omitempty"`
 	Stores []site.Node       `json:"stores"`

@@ -149,6 +149,9 @@ func (s *session) revise() {
 	setup := wire.Setup{Session: s.number, Stores: orders.Stores, Moved: orders.Moved}
 	if s.run != nil {
 		setup.Run, setup.Menus = s.run.id.Number, s.neededMenus()
+		if run := s.lead.node.state.run(setup.Run); run != nil {
+			setup.Cabling = run.Detector.Cabling
+		}
 	}
 	for i := range s.unasked {
 		if s.lead.skipped(i) || s.run != nil && s.notNeeded(i) {
