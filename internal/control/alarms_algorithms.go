@@ -27,10 +27,13 @@ func failingAlarm(o *observation) {
 		if f.Panics {
 			how = "panicking"
 		}
-		if f.inForce {
+		switch {
+		case !f.inForce:
+			when = ", under the earlier menu " + f.Menu
+		case f.Unconfirmed:
+			how, when = "holding up its process", ", which wait to be judged alone"
+		default:
 			alarm.Severity, alarm.Losing = api.Critical, true
-		} else {
-			when = ", all judged under the earlier menu " + f.Menu
 		}
 		messages = append(messages, fmt.Sprintf("Algorithm %s keeps %s: lines %s could not judge some %d recent events%s", f.Algorithm, how, someOf(f.lines), f.Events, when))
 		for _, party := range append(api.Parties(api.PartyAlgorithm, f.Algorithm), api.Parties(api.PartyLine, f.lines...)...) {

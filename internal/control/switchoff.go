@@ -70,7 +70,7 @@ func (l *leader) respondTo(ctx context.Context, f failures.Failing, inForce bool
 		return failing{Failing: f, inForce: inForce}
 	}
 	lines := m.LinesNeeding(f.Algorithm)
-	if off := lines.Intersect(m.SwitchableLines()); inForce && !off.Empty() {
+	if off := lines.Intersect(m.SwitchableLines()); inForce && !f.Unconfirmed && !off.Empty() {
 		ctx, cancel := context.WithTimeout(ctx, api.MenuWait) // it is tried again
 		defer cancel()
 		if _, err := l.switchOff(caller{ctx, "control"}, m, m.OffLines().Union(off), f.Algorithm); err != nil {

@@ -78,7 +78,10 @@ func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 type Failing struct {
 	Menu, Algorithm string
 	Panics          bool // and does not kill or hang its process
-	Events          int  // about how many it has lately failed on
+	// Unconfirmed means that it holds up its process, but has not yet been seen to crash or hang.
+	// Its events may only be slow, or someone may have killed the process.
+	Unconfirmed bool
+	Events      int // about how many it has lately failed on
 }
 
 // Failing lists them in order. farm is the number of farm nodes at work.
@@ -92,10 +95,9 @@ func (m *Meter) Failing(farm int) (list []Failing) {
 		}
 	}
 	for label, c := range telemetry.Family(m.recent, api.AlgorithmStops) {
-		// Being set aside proves only that an event was slow, or that someone killed its process.
 		_, confirmed := m.recent[telemetry.Labelled(api.AlgorithmFatal, label)]
-		if confirmed && m.persists(c) && c.faded >= min(leastShare*m.recent[api.JudgedEvents[0]].faded, leastStopsPerNode*float64(farm)) {
-			found[label] = Failing{Events: found[label].Events + int(c.faded)}
+		if m.persists(c) && c.faded >= min(leastShare*m.recent[api.JudgedEvents[0]].faded, leastStopsPerNode*float64(farm)) {
+			found[label] = Failing{Unconfirmed: !confirmed && !found[label].Panics, Events: found[label].Events + int(c.faded)}
 		}
 	}
 	for _, label := range slices.Sorted(maps.Keys(found)) {

@@ -21,7 +21,7 @@ func TestOnlyAnAlgorithmThatKeepsCrashingOrHangingIsFailing(t *testing.T) {
 		"hangs":                         {rates{api.AlgorithmStops: 20, api.AlgorithmFatal: 1}, 1},
 		"hangs more than can be proved": {rates{api.AlgorithmStops: 1, api.AlgorithmFatal: 1}, 14},
 		"hangs rarely":                  {rates{api.AlgorithmStops: 0.1, api.AlgorithmFatal: 0.2}, 0},
-		"is only slow":                  {rates{api.AlgorithmStops: 20}, 0},
+		"is only slow":                  {rates{api.AlgorithmStops: 20}, 1},
 		"runs out of steps":             {rates{api.AlgorithmExhausted: 5000}, 0},
 	} {
 		var m Meter
@@ -37,7 +37,7 @@ func TestOnlyAnAlgorithmThatKeepsCrashingOrHangingIsFailing(t *testing.T) {
 				if last = s; first == 0 {
 					first = s
 				}
-				if f.Menu != "v" || f.Algorithm != "a" {
+				if f.Menu != "v" || f.Algorithm != "a" || f.Unconfirmed != (name == "is only slow") {
 					t.Errorf("%s: named %+v", name, f)
 				}
 			}

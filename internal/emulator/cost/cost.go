@@ -56,7 +56,7 @@ func open(path string) (*[2]stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // the mapping outlives it
 	memory, err := unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof([2]stage{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err

@@ -102,7 +102,7 @@ func (e evidence) checkShares(f *findings, r *Report) {
 	if r.shed() > 0 { // any of the saved may have been among those dropped
 		kept = 0
 	}
-	if total(r.Unexamined) > 0 {
+	if total(r.Unexamined) > r.Unexamined["trap"] { // which selects nothing
 		passed = 1 - sc.Menu.LowPriority
 	}
 	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed, passed)

@@ -2,6 +2,7 @@
 package program
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,8 +20,8 @@ var ID = sync.OnceValue(func() string {
 	hash := xxh3.New()
 	file, err := os.Open("/proc/self/exe")
 	if err == nil {
-		defer file.Close()
 		_, err = io.Copy(hash, file)
+		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		panic(fmt.Sprintf("a program must be able to read its own executable: %v", err))
