@@ -1,0 +1,24 @@
+# What the farm can run
+
+## Problem
+
+An algorithm that was changed without a new version gave two sets of decisions under one menu version. And `menu switch` checked only control's own program, so a menu that the farm lacked stopped all building.
+
+## Detecting a change
+
+| Option (only the last was built) | Outcome |
+|---|---|
+| Pin the executable's hash | Any rebuild, and any other processor, would refuse every stored menu |
+| Hash the algorithm's machine code | The same with any new compiler, and it misses what the algorithm calls |
+| Put a fingerprint of its output in the version | A change would pass in silence as a new menu, and a version could not be computed without running algorithms |
+| **Store that fingerprint beside the version, in the text** | Chosen. It travels wherever the text does: to builders, raw files and recovery |
+
+The fixed events are 33 synthetic collisions, three of each process, in 166 KB. Rows are hashed as text, since processors give a NaN different bits, and the built-in algorithms' fingerprints are the same on amd64 v1, v3 and emulated arm64. Work is left out, so an algorithm may be made faster. A crash or hang on those events is itself the fingerprint, which is why they are taken in a child.
+
+A change that leaves all 33 events alone is missed. So sheets also name the programs that judged them.
+
+The text names the program that took the fingerprints, and that program skips the check. On a site that runs one executable, a switch therefore starts no process on the farm.
+
+## Asking the farm
+
+We first meant each heartbeat to list the node's algorithms. But a fingerprint depends on the menu's calibration and on the versions of what the algorithm needs, and a list says nothing of a menu key that an older program cannot read. So control asks nodes to try the menu itself. An answer holds for every node with that executable, and nodes that share control's are not asked.
