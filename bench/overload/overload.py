@@ -2,8 +2,8 @@
 
 overload.py KESTREL excess farm|readout|both [FACTOR...]
     Finds what the short party can build, then takes beams of so many times that, with nothing to prescale.
-overload.py KESTREL remedies RATE [REMEDY...]
-    Takes one beam with one farm core, which has only spill, only parking unjudged, or only two steps to fall back on.
+overload.py KESTREL remedies cpu|bytes
+    Takes one beam with one farm core, with room to spill, with room to park unjudged, and with neither.
 """
 import json
 import os
@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 CORES = sorted(os.sched_getaffinity(0))
-SECONDS = 30
+SECONDS = 25
 EXPECT = "expect: {dead_time: 1000000000, max_residence: 1h, shed: allowed, spill: allowed}"
 SITE = """dir: data
 readout: [{{hosts: {net}.1, nodes: 4}}]
@@ -40,7 +40,7 @@ def pin(pid: int, cores: dict[str, list[int]], inherited: list[int]) -> None:
 
 
 def fill(kestrel: str, scenario: str, farm: int, cores: dict[str, list[int]]) -> dict[str, Any]:
-    rest = CORES[10:]
+    rest = CORES[12:]
     with tempfile.TemporaryDirectory(prefix="kestrel-overload-") as folder:
         net = f"127.62.{random.randrange(1, 255)}"
         Path(folder, "site.yaml").write_text(SITE.format(net=net, farm=farm))
@@ -49,7 +49,7 @@ def fill(kestrel: str, scenario: str, farm: int, cores: dict[str, list[int]]) ->
         command = [kestrel, "fill", "fill.yaml", "--site", "site.yaml", "--host", f"{net}.1", "--report", "report.json"]
         process = subprocess.Popen(command, cwd=folder, stdout=sys.stderr)
         while process.poll() is None:
-            pin(process.pid, {"detector": CORES[6:10], **cores}, rest)
+            pin(process.pid, {"detector": CORES[6:12], **cores}, rest)
             time.sleep(0.25)
         report: dict[str, Any] = json.loads(Path(folder, "report.json").read_text())
         return report
@@ -70,28 +70,27 @@ def excess(kestrel: str, party: str, factors: list[float]) -> None:
         r = fill(kestrel, f"rate: {round(capacity * factor)}\nmenu: none\nspill_bytes: 256MiB\nbeam: [{{for: {SECONDS}s}}]", farm, cores)
         lost = (r["dead_time_events"] + r["incomplete"]) / r["events"]
         print(f"  x{factor}: excess {1 - 1 / factor:.1%}, lost {lost:.1%} ({r['incomplete']} incomplete), "
-              f"{r['retried_events']} retried, {len(r['violations'])} violations", flush=True)
+              f"{r['beam_cpu_s']['farm']:.0f}+{r['beam_cpu_s']['readout']:.0f} CPU-s, {r['retried_events']} retried, {len(r['violations'])} violations", flush=True)
 
 
-REMEDIES = {
-    # Each has room for only one remedy. Prescales are the last, so the time to the first is what the others bought.
-    "none": "",
-    "spill": "spill_bytes: 1GiB\nbuffer_bytes: 512MiB",
-    "two-steps": "spill_bytes: 0\nbuffer_bytes: 512MiB",
-    "parking": "spill_bytes: 0\nbuffer_bytes: 8GiB",
+# For each workload: a beam too large for one core, and the room that lets each remedy carry all of it.
+WORKLOADS = {
+    "cpu": ("rate: 950\nmenu: {saved: 0.01}\ncost: {stage1: 1ms}", {
+        "spill": ("8GiB", "256MiB"), "parking": ("0", "8GiB"), "two steps": ("0", "256MiB")}),
+    "bytes": ("rate: 20000\nmenu: {saved: 0.001}", {"spill": ("8GiB", "8GiB"), "two steps": ("0", "8GiB")}),
 }
 
 
-def remedies(kestrel: str, keys: str, names: list[str]) -> None:
-    for name in names:
-        scenario = f"seed: 13\n{keys.replace(';', chr(10))}\n{REMEDIES[name]}\nbeam: [{{for: {SECONDS}s}}]"
-        farm = CORES[:5] if name == "none" else CORES[:1]
-        r = fill(kestrel, scenario, len(farm), {"farm": farm, "readout": CORES[5:6] + CORES[10:]})
-        built = r["counters"].get("bytes_built", 0) / r["events"]
-        print(f"{name}: dead {r['dead_time_events']}, spilled {r['spilled_events']} (parked {r['counters'].get('events_unjudged', 0)}), "
-              f"partly {r['partly_built'] / r['events']:.0%}, unexamined {sum(r['unexamined'].values()) / r['events']:.0%}, {built / 1000:.0f} KB/event, "
-              f"saved {r['streams']}, buffer {r['buffer_peak']:.0%}, worst {r['residence_ms']['max']:.0f} ms, drain {r['drain_s']:.0f} s, "
-              f"{len(r['violations'])} violations", flush=True)
+def remedies(kestrel: str, workload: str) -> None:
+    beam, rooms = WORKLOADS[workload]
+    for name, (spill, buffer) in rooms.items():
+        scenario = f"seed: 13\n{beam}\nspill_bytes: {spill}\nbuffer_bytes: {buffer}\nbeam: [{{for: 20s}}]"
+        r = fill(kestrel, scenario, 1, {"farm": CORES[:1], "readout": CORES[1:6]})
+        events, parked = r["events"], r["counters"].get("events_unjudged", 0)
+        print(f"{workload}, {name}: dead {r['dead_time_events']}, spilled {(r['spilled_events'] - parked) / events:.0%}, parked {parked / events:.0%}, "
+              f"partly {r['partly_built'] / events:.0%}, unexamined {sum(r['unexamined'].values()) / events:.0%}, "
+              f"{r['counters']['bytes_built'] / events / 1000:.0f} KB/event, saved {list(r['streams'].items())}, buffer {r['buffer_peak']:.0%}, "
+              f"worst {r['residence_ms']['max']:.0f} ms, drain {r['drain_s']:.0f} s, {len(r['violations'])} violations", flush=True)
 
 
 if __name__ == "__main__":
@@ -99,4 +98,4 @@ if __name__ == "__main__":
     if sys.argv[2] == "excess":
         excess(program, sys.argv[3], [float(f) for f in sys.argv[4:]] or [1.1, 1.3, 2])
     else:
-        remedies(program, sys.argv[3], sys.argv[4:] or list(REMEDIES))
+        remedies(program, sys.argv[3])
