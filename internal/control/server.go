@@ -67,6 +67,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallScrub, (*leader).scrub)
 	route(mux, s, api.CallRecover, (*leader).recover)
 	route(mux, s, api.CallCloseBlock, (*leader).closeBlock)
+	route(mux, s, api.CallFree, (*leader).free)
 	route(mux, s, api.CallPutNote, (*leader).putNote)
 	return mux
 }

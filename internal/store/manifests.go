@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/shelf"
 )
 
 // A manifest is kept as a segment with one record, so that it is scrubbed, copied and
@@ -17,7 +16,7 @@ import (
 // exchangeManifests writes and reads those that a reply names, and returns the ones read.
 func (s *Store) exchangeManifests(ctx context.Context, orders api.StoreOrders) (read []api.Manifest, err error) {
 	if m := orders.WriteManifest; m != nil {
-		err = s.writeManifest(*m)
+		err = s.writeWhole(segment.Manifest, m.Name, segment.AppendParcel(nil, &parcel.Parcel{Events: []parcel.Stored{{Data: m.Text}}}))
 	}
 	for _, id := range orders.ReadManifests {
 		err = errors.Join(err, s.inspect(ctx, id, unpaced, func(r *segment.Reader) error {
@@ -31,16 +30,3 @@ func (s *Store) exchangeManifests(ctx context.Context, orders api.StoreOrders) (
 }
 
 func unpaced(context.Context, int) error { return nil }
-
-func (s *Store) writeManifest(m api.Manifest) error {
-	draft, err := s.shelf.Create(segment.Manifest, m.Name, shelf.Whole)
-	if err != nil {
-		return err
-	}
-	if _, err := draft.Write(segment.AppendParcel(nil, &parcel.Parcel{Events: []parcel.Stored{{Data: m.Text}}})); err != nil {
-		draft.Discard()
-		return err
-	}
-	_, err = draft.Seal()
-	return err
-}

@@ -35,6 +35,9 @@ var errUnmendable = errors.New("no intact copy can be put together")
 
 // obtain leaves the store with an intact copy, which the account then offers.
 func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
+	if order.StripAs != 0 {
+		return s.strip(ctx, order.Segment, order.StripAs)
+	}
 	id, intact := order.Segment, false
 	err := s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
 		if err := r.Verify(); err != nil {

@@ -28,6 +28,7 @@ type block struct {
 	Shares  []api.Share   `json:"shares,omitempty"`
 	Archive *segment.ID   `json:"archive,omitempty"`
 	Gone    packedSet     `json:"gone,omitzero"`
+	Freed   *api.Freed    `json:"freed,omitempty"`
 }
 
 func (b *block) closed() bool { return !b.Closed.IsZero() }

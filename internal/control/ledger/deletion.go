@@ -123,6 +123,8 @@ func (l *Ledger) dismiss(s *seg) {
 		case p.Grade == parcel.WeakDead:
 		case l.hasGone(keyOf(p.Run, p.Block)) || overruled && !r.takes(p.Block) && !r.closedWhole(p.Block):
 			verdict = wanting
+		case r.isFreed(p.Block) && len(p.IDs.Minus(r.claimed)) > 0: // past the end of the run
+			verdict = wanting
 		case overruled && r.takes(p.Block):
 			verdict = max(verdict, notYet)
 		}

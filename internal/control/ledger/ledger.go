@@ -66,6 +66,8 @@ type Ledger struct {
 	deletions deletions
 	sweep     sweep
 
+	replacements []*replacement // of archives that are being freed
+
 	tasks    tasks
 	repairs  repairs
 	governor Governor
@@ -134,6 +136,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.settleRuns()
 	l.expireLeases()
 	l.file()
+	l.advanceFreeing()
 	l.repair()
 	l.advanceSweep()
 	l.noteAllClear()

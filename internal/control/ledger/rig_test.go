@@ -246,6 +246,12 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 		d.next.Failed = append(d.next.Failed, api.CopyFailure{Segment: order.Segment})
 		return
 	}
+	if order.StripAs != 0 {
+		if f := d.files[order.Segment]; f != nil && !f.rotten {
+			d.files[segment.ID{Kind: segment.Archive, Name: order.StripAs, Bytes: 1}] = &file{parts: f.parts, unsettled: true}
+		}
+		return
+	}
 	failure := api.CopyFailure{Segment: order.Segment, Unmendable: true}
 	for _, node := range append(order.From, d.node) {
 		from := r.disks[node.Index]

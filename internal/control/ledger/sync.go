@@ -181,7 +181,7 @@ func (l *Ledger) takeOffer(st *store, o api.Offer) (accepted bool) {
 	case s != nil:
 	case l.deletions.kept[o.Segment]:
 		return true
-	case st.isDoomed(o.Segment) || l.filing.takeDraftCopy(st, o.Segment) || l.mayBeFiled(o.Segment):
+	case st.isDoomed(o.Segment) || l.filing.takeDraftCopy(st, o.Segment) || l.takeReplacement(st, o.Segment) || l.mayBeFiled(o.Segment):
 		return false // the store will offer it again
 	case o.Segment.Kind != segment.Buffer:
 		return l.takeOrphan(st, o)
@@ -294,6 +294,7 @@ func (l *Ledger) giveOrders(st *store, reply *api.StoreOrders) {
 		}
 		reply.Copy = append(reply.Copy, order)
 	}
+	l.orderReplacements(st, reply)
 	if !st.inventoried {
 		reply.Inventory = st.inventory
 	}

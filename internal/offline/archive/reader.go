@@ -31,8 +31,9 @@ type Reader struct {
 	Ledger Ledger
 	Stores *storeclient.Client
 
-	silent    sync.Map // when each store last timed out
-	detectors sync.Map // of api.Detector, by run
+	silent       sync.Map // when each store last timed out
+	detectors    sync.Map // of api.Detector, by run
+	destinations sync.Map // by URL
 
 	mu    sync.Mutex
 	racks map[string]int        // by store name

@@ -51,7 +51,7 @@ func (r *Reader) Read(ctx context.Context, b api.Block, want ids.Range) (*Conten
 	for i, source := range from {
 		group.Go(func() (err error) {
 			sheets[i], err = r.readSource(reading, b, source, want)
-			c.parts[i].Source = source
+			c.parts[i].Source = EventSource(b, source)
 			for _, s := range sheets[i] {
 				c.parts[i].held.AddSet(s.Held())
 			}
@@ -136,7 +136,7 @@ func (r *Reader) scan(ctx context.Context, run uint32, source api.Source, want i
 		return nil, nil
 	}
 	var seen ids.Set
-	err := r.Stores.Scan(ctx, source.Segment, source.Stores, want, func(of uint32, e parcel.Stored) error {
+	err := r.ScanSegment(ctx, source, want, func(of uint32, e parcel.Stored) error {
 		if of != run || seen.Has(e.ID) {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // digests holds the hash of each event on the first store that gave it.
@@ -24,6 +25,9 @@ func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []
 	}
 	first := digests{}
 	b.result.Kept = held.Len()
+	if b.block.Freed != nil {
+		stores = []string{b.block.Freed.URL}
+	}
 	for _, store := range stores {
 		before := b.result.Found
 		if b.checkCopy(ctx, store, held, first); b.result.Found == before {
@@ -33,10 +37,14 @@ func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []
 	return sound
 }
 
+func (b *blockAudit) eventsOn(stores ...string) api.Source {
+	return archive.EventSource(b.block, api.Source{Segment: b.block.Archive.Segment, Stores: stores})
+}
+
 func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, first digests) {
 	var seen ids.Set
 	var savedBytes, sampleBytes int
-	err := b.Reader.Stores.Scan(ctx, b.block.Archive.Segment, []string{store}, nil, func(run uint32, e parcel.Stored) error {
+	err := b.Reader.ScanSegment(ctx, b.eventsOn(store), nil, func(run uint32, e parcel.Stored) error {
 		switch {
 		case run != b.block.Run || !held.Has(e.ID):
 			b.violate("%s holds event %d of run %d, which the sheet does not keep", store, e.ID, run)

@@ -60,7 +60,7 @@ func (b *shareAudit) stored(ctx context.Context, stores []string, add func(parce
 	if len(stores) == 0 || len(held) == 0 {
 		return nil
 	}
-	return b.Reader.Stores.Scan(ctx, b.block.Archive.Segment, stores, held, func(_ uint32, e parcel.Stored) error { return add(e) })
+	return b.Reader.ScanSegment(ctx, b.eventsOn(stores...), held, func(_ uint32, e parcel.Stored) error { return add(e) })
 }
 
 // regenerate is all that the boards sent for an event, valid until the next call.

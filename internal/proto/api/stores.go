@@ -163,6 +163,9 @@ type CopyOrder struct {
 	// Unblocks means that the segment's claim, and any that wait for it, need this
 	// copy. No room can be freed without them, so it may pass the buffer's limit.
 	Unblocks bool `json:"unblocks,omitempty"`
+	// StripAs asks instead for a new archive of this name, made from the store's own
+	// copy, with the same verdicts and no events.
+	StripAs uint64 `json:"strip_as,omitempty"`
 }
 
 // StoreSync reports a store's state and returns what it is to do.

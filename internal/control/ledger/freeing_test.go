@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// transferred has a finished run of three blocks, and the request that frees them.
+func transferred(t *testing.T) (*rig, api.Free) {
+	r := newRig(t, 2)
+	r.cut(3, true)
+	r.park(span(0, 300), 0, 1)
+	r.drain(0, 2)
+	request := api.Free{Run: 1, Blocks: map[uint64]api.Freed{}}
+	for _, b := range r.blocks(1) {
+		request.Blocks[b.Block] = api.Freed{URL: "file:///tape/run-1", Segment: b.Archive.Segment, SHA256: strings.Repeat("ab", 32)}
+	}
+	return r, request
+}
+
+// tryFree repeats the call for a while, as the command does.
+func (r *rig) tryFree(request api.Free, d time.Duration) (done bool) {
+	r.Helper()
+	for range d / TickPeriod {
+		waiting, err := r.Free("op", request, r.clock)
+		if !errors.Is(err, ErrFetching) && !errors.Is(err, api.ErrNotReady) {
+			r.must(err)
+		}
+		if r.pass(TickPeriod); waiting == 0 && err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *rig) wantFreed(request api.Free) {
+	r.Helper()
+	r.pass(10 * time.Second)
+	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantOnlyArchives()
+	for _, b := range r.blocks(1) {
+		if want := request.Blocks[b.Block]; b.Freed == nil || *b.Freed != want || len(r.holders(want.Segment)) > 0 {
+			r.Fatalf("block %d is freed as %+v, want %+v; the stores have %v", b.Block, b.Freed, want, r.files())
+		}
+	}
+}
+
+func TestAFreedRunOutlivesControlAndARackAndItsOldArchivesStayDeleted(t *testing.T) {
+	r, request := transferred(t)
+	old := map[segment.ID]file{}
+	for _, freed := range request.Blocks {
+		old[freed.Segment] = *r.disks[2].files[freed.Segment]
+	}
+	if !r.tryFree(request, 10*time.Second) || len(r.holders(request.Blocks[2].Segment)) > 0 {
+		t.Fatalf("the stores have %v", r.files())
+	}
+	r.disks[0].wipe()
+	r.disks[3].wipe()
+	r.restore(nil)
+	r.recover()
+	for id, f := range old { // a store comes back with an old disk
+		r.disks[2].files[id] = &f
+	}
+	r.disks[2].restart()
+	r.wantFreed(request)
+	r.wantInHistory("transfer free", "run 1 to file:///tape/run-1")
+	if slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == "data destroyed" }) {
+		t.Errorf("the history has a loss: %+v", r.History(0))
+	}
+
+	for number, freed := range request.Blocks {
+		freed.URL = "file:///elsewhere/run-1"
+		request.Blocks[number] = freed
+	}
+	r.tryFree(request, 10*time.Second)
+	r.wantFreed(request)
+}
+
+func TestAnArchiveStaysUntilItsReplacementIsOnTwoRacks(t *testing.T) {
+	r, request := transferred(t)
+	r.disks[2].failing = true
+	if r.tryFree(request, 10*time.Second) {
+		t.Fatal("freed with one replacement")
+	}
+	r.pass(2 * freePatience)
+	r.wantOnlyArchives()
+	r.wantOn(request.Blocks[0].Segment, 0, 2)
+	r.disks[2].failing = false
+	r.tryFree(request, 10*time.Second)
+	r.wantFreed(request)
+}
+
+func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
+	r, request := transferred(t)
+	good := request.Blocks[0]
+	for _, bad := range []api.Freed{
+		request.Blocks[1],
+		{URL: "s3://key:secret@bucket", Segment: good.Segment, SHA256: good.SHA256},
+		{URL: good.URL, Segment: good.Segment},
+	} {
+		if _, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: bad}}, r.clock); !errors.As(err, new(*api.Error)) {
+			t.Errorf("%+v: %v", bad, err)
+		}
+	}
+
+	r = newRig(t, 2)
+	r.cut(2, false)
+	r.park(span(0, 50), 0, 1)
+	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.drain(0, 2)
+	r.wantStates(api.Damaged, api.Open)
+	good.Segment = r.blocks(1)[0].Archive.Segment
+	for number := range uint64(2) {
+		if _, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{number: good}}, r.clock); !errors.Is(err, api.ErrConflict) {
+			t.Errorf("block %d: %v", number, err)
+		}
+	}
+}
+
+func TestAResultPastTheEndOfAFreedRunIsKeptAndOpensNothing(t *testing.T) {
+	r, request := transferred(t)
+	r.tryFree(request, 10*time.Second)
+	r.stores[5].Overruled = 1
+	late := r.park([]api.Part{{Run: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+	r.drain(0, 2)
+	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantOn(late, 4, 5)
+	r.wantInHistory("segment kept", late.String())
+}
+
+// One fault at each step of a freeing, and every block stays readable as the ledger names it.
+func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
+	faults := map[string]func(*rig, *disk){
+		"election":     func(r *rig, _ *disk) { r.elect() },
+		"restart":      func(_ *rig, d *disk) { d.restart() },
+		"wipe":         func(_ *rig, d *disk) { d.wipe() },
+		"silence":      func(r *rig, d *disk) { d.silent = true; r.pass(2 * SilentAfter); d.silent = false },
+		"control lost": func(r *rig, _ *disk) { r.restore(nil); r.recover() },
+	}
+	for name, fault := range faults {
+		for step := range 12 {
+			t.Run(fmt.Sprint(name, step), func(t *testing.T) {
+				r, request := transferred(t)
+				random := rand.New(rand.NewPCG(uint64(step), 0))
+				for tick := range 300 {
+					if tick == step {
+						fault(r, r.disks[2*random.IntN(2)])
+					}
+					done := r.tryFree(request, TickPeriod)
+					for number, b := range r.run(1).blocks {
+						if len(r.holders(*b.Archive)) == 0 {
+							t.Fatalf("tick %d: block %d has no copy of %v", tick, number, b.Archive)
+						}
+					}
+					if done && tick >= step {
+						break
+					}
+				}
+				r.wantFreed(request)
+			})
+		}
+	}
+}

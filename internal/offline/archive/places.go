@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// EventSource is the segment that has the events on which source has the verdicts. That is
+// source itself, unless the block is freed: then its one place is a URL, and not a store.
+func EventSource(b api.Block, source api.Source) api.Source {
+	if b.Freed == nil {
+		return source
+	}
+	return api.Source{Segment: b.Freed.Segment, Stores: []string{b.Freed.URL}}
+}
+
+// ReadSegment lends use a reader of a segment, on the stores or where it was transferred.
+func (r *Reader) ReadSegment(ctx context.Context, source api.Source, use func(*segment.Reader) error) error {
+	if len(source.Stores) != 1 || !strings.Contains(source.Stores[0], "://") {
+		return r.Stores.Read(ctx, source.Segment, source.Stores, use)
+	}
+	place, err := r.destination(source.Stores[0])
+	if err == nil {
+		err = use(destination.Segment(ctx, place, source.Segment))
+	}
+	if err != nil {
+		return fmt.Errorf("reading events that were freed from the stores, at %s: %w", source.Stores[0], err)
+	}
+	return nil
+}
+
+// ScanSegment calls fn for each event of a segment that is in want, or for all if want is nil.
+func (r *Reader) ScanSegment(ctx context.Context, source api.Source, want ids.Set, fn func(run uint32, e parcel.Stored) error) error {
+	return r.ReadSegment(ctx, source, func(s *segment.Reader) error { return s.Scan(want, fn) })
+}
+
+// destination opens each once, so that its connections are used again.
+func (r *Reader) destination(url string) (destination.Destination, error) {
+	place, known := r.destinations.Load(url)
+	if !known {
+		opened, err := destination.Open(url)
+		if err != nil {
+			return nil, err
+		}
+		place, _ = r.destinations.LoadOrStore(url, opened)
+	}
+	return place.(destination.Destination), nil
+}

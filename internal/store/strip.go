@@ -1,0 +1,39 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/store/shelf"
+)
+
+// strip writes a new archive with the verdicts of one that is here, and none of its events.
+func (s *Store) strip(ctx context.Context, id segment.ID, name uint64) error {
+	var stream []byte
+	err := s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) (err error) {
+		stream, err = r.WithoutEvents()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(stream) == 0 {
+		return fmt.Errorf("%v is damaged or gone", id)
+	}
+	return s.writeWhole(segment.Archive, name, stream)
+}
+
+// writeWhole seals a segment whose records are at hand.
+func (s *Store) writeWhole(kind segment.Kind, name uint64, stream []byte) error {
+	draft, err := s.shelf.Create(kind, name, shelf.Whole)
+	if err != nil {
+		return err
+	}
+	if _, err := draft.Write(stream); err != nil {
+		draft.Discard()
+		return err
+	}
+	_, err = draft.Seal()
+	return err
+}
