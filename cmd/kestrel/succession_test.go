@@ -153,6 +153,20 @@ func TestASpareTakesTheDispatchersPlaceUnderBeam(t *testing.T) {
 	m.do("audit")
 }
 
+func TestARunStartsWithoutADeadReadoutThatIsMasked(t *testing.T) {
+	t.Parallel()
+	m := startMachines(t, small, false)
+	m.do("run stop --drain")
+	m.kill("readout-1")
+	m.do("board mask readout-1")
+	m.eventually("a successor", func() bool { return strings.Contains(m.nodes["readout-0"].String(), "msg=dispatching") })
+	m.do("run start --for 1s --wait 2m")
+	m.eventually("the run drained", func() bool { return m.runs()[1].Drained })
+	if run := m.runs()[1]; run.Totals.Saved+run.Totals.Rejected != 200 || run.Totals.Incomplete > 0 {
+		t.Errorf("the run ended as %+v", run)
+	}
+}
+
 func TestADeadReadoutIsBuiltWithoutThenMaskedThenTakenBack(t *testing.T) {
 	t.Parallel()
 	m := startMachines(t, strings.Replace(small, "readout_buffer: 2m", "readout_buffer: 4s\nspill_bytes: 1MiB", 1), false)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -75,7 +76,8 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
 		notReady := unrunnable
 		if !request.Next { // which needs no more nodes than the run before it
-			notReady = cmp.Or(notReady, l.roster.checkReady(book.Members(), request.Partial, now))
+			needed := slices.DeleteFunc(book.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, book.Orders().Masked) })
+			notReady = cmp.Or(notReady, l.roster.checkReady(needed, request.Partial, now))
 		}
 		run, err := book.StartRun(c.who, request, notReady, now)
 		if err == nil {

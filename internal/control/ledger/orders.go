@@ -24,6 +24,7 @@ func (l *Ledger) Orders() *api.Orders { return l.orders }
 func (l *Ledger) reviseOrders() {
 	orders := &api.Orders{
 		Menu:       l.head.Menu,
+		Masked:     l.head.Masked,
 		Succession: l.succession(),
 		Moved:      l.head.Moved,
 		Revoked:    l.head.Revoked,

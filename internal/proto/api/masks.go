@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/site"
 )
 
 // CallMaskBoards is described at Client.MaskBoards.
@@ -29,6 +30,16 @@ func (m Mask) Since() string {
 		return "from the next run on"
 	}
 	return fmt.Sprintf("from ID %d of run %d on", m.FromID, m.Run)
+}
+
+// AllMasked reports whether a node is a readout whose boards are all masked, so that nothing needs it.
+func AllMasked(n site.Node, masked parcel.Set) bool {
+	for board := range n.Boards {
+		if !masked.Has(n.FirstBoard + board) {
+			return false
+		}
+	}
+	return n.Boards > 0
 }
 
 // MaskBoards changes the mask, from an ID that the beam is about to reach. It holds in later runs too.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -61,6 +62,8 @@ type Orders struct {
 	Menu string    `json:"menu"` // empty until a menu is put in force
 	// Menus has, by version, the menu in force and those of the open runs.
 	Menus map[string]MenuText `json:"menus,omitempty"`
+	// Masked is the boards that the next run will begin without.
+	Masked parcel.Set `json:"masked,omitempty"`
 	// Succession is the order in which the readouts take over as dispatcher.
 	Succession []int `json:"succession,omitempty"`
 	// Moved is the readouts that run on spare machines.

@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/site"
 )
 
 const (
@@ -138,16 +136,7 @@ func (l *lead) balance(now time.Time, t *tracker) (balance int) {
 
 // masked reports whether all of a readout's boards are masked, or soon will be.
 func (l *lead) masked(t *tracker, readout int) bool {
-	return allMasked(l.node.Readouts[readout], l.node.ordered(t.id.Number).LastMask())
-}
-
-func allMasked(readout site.Node, masked parcel.Set) bool {
-	for board := range readout.Boards {
-		if !masked.Has(readout.FirstBoard + board) {
-			return false
-		}
-	}
-	return true
+	return api.AllMasked(l.node.Readouts[readout], l.node.ordered(t.id.Number).LastMask())
 }
 
 // witness is the readout that is asked for its marks as they come, to second this one's:

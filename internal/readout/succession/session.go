@@ -154,7 +154,7 @@ func (s *session) revise() {
 		}
 	}
 	for i := range s.unasked {
-		if s.lead.skipped(i) || s.run != nil && s.notNeeded(i) {
+		if s.lead.skipped(i) || s.notNeeded(i) {
 			setup.Skipped = append(setup.Skipped, i)
 		}
 	}

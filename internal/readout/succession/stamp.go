@@ -21,7 +21,7 @@ func (s *session) stamp(block, first uint64) dispatch.Stamp {
 	stamp.Levels = n.state.Orders.Menus[stamp.Menu].Levels
 	stamp.Masked, stamp.Until = s.ordered().MaskAt(first)
 	for i, unasked := range s.unasked {
-		if first >= unasked || !stamp.Masked.Empty() && allMasked(n.Readouts[i], stamp.Masked) {
+		if first >= unasked || api.AllMasked(n.Readouts[i], stamp.Masked) {
 			stamp.Skip = append(stamp.Skip, i)
 		} else {
 			stamp.Until = min(stamp.Until, unasked)
@@ -64,9 +64,12 @@ func (s *session) firstUnreleased() uint64 {
 
 // notNeeded reports whether no slice will ask a readout for anything, as things stand.
 func (s *session) notNeeded(readout int) bool {
+	if s.run == nil {
+		return api.AllMasked(s.lead.node.Readouts[readout], s.lead.node.state.Orders.Masked)
+	}
 	first := s.firstUnreleased()
 	masked, until := s.ordered().MaskAt(first)
-	return first >= s.unasked[readout] || until == never && !masked.Empty() && allMasked(s.lead.node.Readouts[readout], masked)
+	return first >= s.unasked[readout] || until == never && api.AllMasked(s.lead.node.Readouts[readout], masked)
 }
 
 // menuOf is a block's menu. One that no builder could run gives way to the next that was ordered.
