@@ -2,9 +2,11 @@ package production
 
 import (
 	"context"
+	"flag"
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
@@ -12,6 +14,8 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
+
+var thinning = flag.Int("thinning", 1, "by how much BenchmarkRecovery shrinks each fill and each manifest, which leaves as many records")
 
 // park takes a run with stage two held, in as many segments as production makes.
 func (f *fills) park(blocks uint64) {
@@ -80,10 +84,12 @@ func BenchmarkRecovery(b *testing.B) {
 	})
 	b.Run("fills", func(b *testing.B) {
 		f := newFills(b, production, time.Minute)
+		f.commit()
+		f.book = must(ledger.Open(ledger.Config{Nodes: f.site.Nodes, VolumeBlocks: 4096 / *thinning}, f.stored, f.clock()))
 		f.now = 2 * f.length // from then on stage two never waits
 		f.settle()
 		for range *pastFills {
-			f.hurry(12 * 3600)
+			f.hurry(12 * 3600 / uint64(*thinning))
 		}
 		f.recoverOnEmptyDisks(b)
 	})

@@ -37,7 +37,7 @@ type Orders struct {
 }
 
 // Urgent reports whether the ledger waits for the store's next call.
-func (o Orders) Urgent() bool { return o.Feed != 0 || o.Read != nil }
+func (o Orders) Urgent() bool { return len(o.Frame) > 0 || o.Read != nil }
 
 // Files is where a Replica keeps its mirror and its mark.
 type Files interface {

@@ -1,0 +1,58 @@
+# Outliving control's disks
+
+## The problem
+
+Restoring a minute-old backup of control deleted 11,912 of 12,486 saved events from intact stores in 2 s. The old ledger took every
+archive that it did not know for the output of a dead lease. With no ledger at all, nothing could be read.
+
+Two attempts at an event can differ, and a block that is still open already answers lookups. So the files alone do not say what users were told.
+
+## Options
+
+Only the last was built. The others were dropped on paper.
+
+| Option | Verdict |
+|---|---|
+| Scan the segments, and choose winners again | Reads every sheet of a year, and may choose another winner in an open block. Needs a rule for each kind of record: menus, masks, strikes, run numbers |
+| Mark each winner on its own two stores | One more sync on two stores for each segment, and still no place for menus or numbers |
+| Send every commit to every store | 200 times the traffic, and each leader's snapshot of a backlog to all of them |
+| A fixed set of stores as a second quorum | Two dead stores stop all deletion, and so in the end the beam. Changing the set is consensus again |
+| bbolt on those stores | No compaction to write, but a bad sector under its map kills the store, and it cannot use the test disk |
+| **Every commit, as opaque records, to any one store in each rack; a mark on all** | Built |
+
+The mirror knows nothing of what is in a record, so fields that were added in the meantime were recovered without a line of code.
+It rides on the stores' existing call. A new leader always starts a new file, which removes appending after a crash, and makes that one path serve for compaction and scrubbing too.
+
+Recovery is no separate judgement either: it opens the newest mirror, and applies to it the check that every new leader applies to itself.
+
+The price is in availability. With stores in only one rack, no run starts and the newest decisions are not told. A new leader waits for the stores of all racks but one.
+
+## Manifests
+
+[Filing](filing-closed-blocks.md) had rejected records on the stores, because the list of what to repair would be on the stores that had failed, and every step that reads would have to pause.
+A copy in every rack answers the first. The second goes if a volume is only ever filed or unfiled whole: repair, reopening and deletion see ordinary records, and a store simply repeats its offer until they are back.
+That also replaced two packed formats with the records' own JSON.
+
+FIGURES
+
+## What went wrong
+
+The simulation found these within its first 25,000 schedules:
+
+- A scrub gave the all-clear while the only copy of released data was on a silent store, and again under a new leader that had yet to see the wiped store's inventory.
+- An archive with one copy, on a silent store, was filed. The next leader never saw that store silent, and left it with one copy.
+- A store took the ledger's name before any mirror existed, so a site that lost control in its first second could never recover.
+- A leader whose term was lost with control's disks had told a store the same inventory number as its successor, and the store ignored the second.
+- A restored control and a rolled-back rack agreed with each other before the other rack had called. A leader that meets a restarted store now gives the rest their 5 s.
+
+The benchmarks found two more. A store lost its feed after a second's silence; with 1.7 million segments, calls queued for longer than that, each
+takeover began a snapshot, and no mirror ever finished. Lateness is now counted in a rival's calls, and a snapshot starts in constant time.
+And one lost store has a few archives in every volume, so a limit on archives under repair let its repair unfile every run at once.
+
+An upgrade by hand showed that `kestrel up` gave up on a stale ledger after a minute, and so stopped the nodes that `recover` needs.
+
+## Weak verdicts
+
+Reporting lost IDs as unavailable, and closing the holes after a round of the stores, is how runs now end, and it keeps the rule that dead time is provisional.
+It would replace the grade of dead time. It would not replace the other: an event that a restarted readout lacks is still judged on the other boards, and may be kept in quarantine.
+That is a result, which must lose to a whole one that was released earlier, and so still has to wait for the round.
