@@ -41,7 +41,13 @@ func (l *Ledger) Recover(who string, request api.Recover, now time.Time) (api.Re
 				l.record(who, "recover", "goes on without a word from "+name)
 			}
 		}
-		done := m.established() || m.current() && m.stalled(now)
+		racks := map[int]bool{}
+		for _, st := range l.stores {
+			if st.takesWrites() {
+				racks[st.Node.Rack] = true
+			}
+		}
+		done := m.established() || m.current() && len(racks) < l.mirrorRacks() // then there is no more to wait for
 		return api.Recovery{Done: done, Awaited: l.unchecked(), Runs: len(l.runs)}, nil
 	}
 	if l.recovery == nil {
