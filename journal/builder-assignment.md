@@ -61,6 +61,19 @@ at three times the usual left too little of the second; it now starts at twice.
 ran out of processor, owed that long to everyone, and had all their work thrown away again and again. The limit is now 3 s.
 A slice could also be larger than a store's whole buffer, and was then retried for ever; the outside checker found that.
 
+## From seven responses to two
+
+By `6fac9ee` a late slice had seven responses, and a hole between two of them. The dispatcher left a slice in stage one alone because the builder would park it,
+and past half a buffer the builder parked nothing. Builders now report counters, and the dispatcher sets the time for stage one, so one party knows both.
+A silent builder's slices are given out again, and a late slice gets a hedge. What [the-tail.md](the-tail.md) learned stays: turns among builders of about one pace,
+retries in halves to the quickest, half the time for a retry, and a rest after a drop.
+
+**What we got wrong.** We first kept only the budget, and dropped the test of being overtaken. On the test bench a slow readout then drew a needless hedge at once,
+so the test came back. We also expected hedges to cure `straggler-in-a-full-buffer`. By arithmetic they cannot: its trains are 3.2 s of work for four cores, and a hedge adds to that.
+What passes it is letting stragglers be parked up to 85% of the buffer. Four runs had a worst residence of 551 to 633 ms, and no retry at all.
+
+A new or returning builder first gets copies of other builders' slices, paid from the same budget. That is meant for the return of a rack, and has been tried only on the test bench.
+
 ## Releases
 
 Telling 480 readouts of each slice would double the packets. The dispatcher puts the cumulative released set on each

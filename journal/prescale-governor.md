@@ -1,5 +1,7 @@
 # Choosing the prescale level
 
+This is step 3 of the ladder. It has since moved from control to the dispatcher, with the same band ([the-ladder.md](the-ladder.md)).
+
 ## The problem
 
 Prescales may rise only when the buffer is over 60% full and still filling, and no further than needed. But "needed"
@@ -17,7 +19,7 @@ nothing. Computing the level from each stream's rate needs those rates in bytes,
 The governor instead makes the level proportional to the fill over a band above 60%, looking ahead by the delay. It stops
 rising at the first level that lets stage two keep up, with no model of what a level saves.
 
-The band and the look-ahead were chosen on a model (`overload` in `internal/control/ledger/governor_test.go`) that drives the real
+The band and the look-ahead were chosen on a model (`overload` in `internal/ledger/governor_test.go` at `6fac9ee`) that drove the real
 ledger with the reference menu's twelve levels and a delay of two blocks. *Held* is the scenario above, followed by a drain.
 *Behind* is ten minutes in which stage two keeps up only if 45% of the low-priority stream is dropped.
 
