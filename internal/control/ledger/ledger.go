@@ -68,9 +68,8 @@ type Ledger struct {
 
 	replacements []*replacement // of archives that are being freed
 
-	tasks    tasks
-	repairs  repairs
-	governor Governor
+	tasks   tasks
+	repairs repairs
 }
 
 // head is the record of what belongs to no run, node or segment.
@@ -80,7 +79,6 @@ type head struct {
 	OrdersVersion uint64 `json:"orders_version"`
 	OrdersSum     uint64 `json:"orders_sum"`
 	Menu          string `json:"menu"`
-	Level         int    `json:"level"`
 	Held          bool   `json:"held"`
 	Scrub         uint64 `json:"scrub"`
 	risk
@@ -141,7 +139,6 @@ func (l *Ledger) Tick(now time.Time) {
 	l.advanceSweep()
 	l.noteAllClear()
 	l.noteEmptied()
-	l.govern()
 }
 
 // next returns a number above all that this or any earlier leader has used.
