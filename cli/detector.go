@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func init() { commands = append(commands, newDetectorCommand) }
@@ -55,7 +56,7 @@ func newDetectorCommand(o *options) *cobra.Command {
 				return err
 			}
 			if owned {
-				c.GiveUp = frontend.Abandoned(s, o.otherBoards(s))
+				c.GiveUp = frontend.Abandoned(s.Site, o.otherBoards(s))
 			}
 			return frontend.Run(cmd.Context(), c)
 		},
@@ -102,7 +103,7 @@ func dialRing(folder string, there bool) frontend.Dialer {
 }
 
 // otherBoards reports whether the site file has come to describe other boards than s.
-func (o *options) otherBoards(s *site.Site) func() bool {
+func (o *options) otherBoards(s *sitefile.File) func() bool {
 	read, _ := os.Stat(s.Path) // it has just been loaded
 	return func() bool {
 		if now, err := os.Stat(s.Path); err != nil || read != nil && now.ModTime().Equal(read.ModTime()) {
@@ -113,13 +114,13 @@ func (o *options) otherBoards(s *site.Site) func() bool {
 	}
 }
 
-func sameBoards(a, b *site.Site) bool {
+func sameBoards(a, b *sitefile.File) bool {
 	x, y := a.Scenario, b.Scenario
 	x.Cluster, x.Steps, x.Expect = y.Cluster, y.Steps, y.Expect
 	return reflect.DeepEqual(x, y) && reflect.DeepEqual(a.Config, b.Config) && reflect.DeepEqual(cabling(a), cabling(b))
 }
 
-func cabling(s *site.Site) (boards []int) {
+func cabling(s *sitefile.File) (boards []int) {
 	for _, n := range s.Of(site.Readout) {
 		boards = append(boards, n.Boards)
 	}

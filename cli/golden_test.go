@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestMain(m *testing.M) {
@@ -19,7 +20,7 @@ func TestMain(m *testing.M) {
 // The files in testdata/v1 were left by a fill, and are never written again.
 
 func TestGoldenClusterFolderOpens(t *testing.T) {
-	s, err := site.Load("testdata/v1/site.yaml")
+	s, err := sitefile.Load("testdata/v1/site.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store"
 )
 
@@ -66,8 +67,8 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 	}
 }
 
-func runNode(ctx context.Context, s *site.Site, n site.Node, run func(context.Context, node.Env) error) error {
-	env, err := node.Start(s, n)
+func runNode(ctx context.Context, s *sitefile.File, n site.Node, run func(context.Context, node.Env) error) error {
+	env, err := node.Start(s.Site, n)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (o *options) withReader(cmd *cobra.Command, fn func(*archive.Reader) error)
 		return err
 	}
 	answered := noticeIfSlow(cmd, "waiting for control to answer; if the cluster is not running, `kestrel up` starts it")
-	r, err := archive.Open(cmd.Context(), s)
+	r, err := archive.Open(cmd.Context(), s.Site)
 	answered()
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ func newRoomCommand(o *options) *cobra.Command {
 		Long:  "Serve the control room on this machine until interrupted. With an operator's credentials it has the controls. The address holds a secret: do not share it.",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			config := web.Config{Site: c.Site, Credentials: c.Credentials, Control: c.Control, Log: slog.Default()}
+			config := web.Config{Site: c.Site.Site, Credentials: c.Credentials, Control: c.Control, Log: slog.Default()}
 			return web.ServeOwn(cmd.Context(), port, config, func(url string) {
 				_ = o.say(cmd, map[string]string{"url": url}, "control room for %s: %s", c.Credentials.Name, url) // nobody is left to tell
 			})

@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/program"
 )
 
@@ -103,15 +104,15 @@ func (o *options) localDir() string {
 
 // loadSite returns the site that --site or --dir names. Given both, --dir
 // replaces the folder in which the site's nodes keep their files.
-func (o *options) loadSite() (*site.Site, error) {
+func (o *options) loadSite() (*sitefile.File, error) {
 	if o.siteFile == "" {
-		s, err := site.Load(filepath.Join(o.localDir(), site.FileName))
+		s, err := sitefile.Load(filepath.Join(o.localDir(), site.FileName))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("no cluster in %s: name one with --dir or --site, or start one with `kestrel up`", o.localDir())
 		}
 		return s, err
 	}
-	s, err := site.Load(o.siteFile)
+	s, err := sitefile.Load(o.siteFile)
 	if err == nil && o.dir != "" {
 		s.Dir, err = filepath.Abs(o.dir)
 	}
@@ -120,7 +121,7 @@ func (o *options) loadSite() (*site.Site, error) {
 
 // connection is a user's way into a cluster.
 type connection struct {
-	Site        *site.Site
+	Site        *sitefile.File
 	Credentials *credentials.Set
 	Control     *api.Client
 }
@@ -136,7 +137,7 @@ func (o *options) connect() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Site: s, Credentials: creds, Control: api.NewClient(s, creds, site.Node{})}, nil
+	return &connection{Site: s, Credentials: creds, Control: api.NewClient(s.Site, creds, site.Node{})}, nil
 }
 
 // printJSON writes value as one line of the command's output.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
 )
@@ -32,7 +32,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) (err error) {
 			if length != 0 {
-				request.Beam = []scenario.Phase{{For: length, Rate: 1}}
+				request.Beam = []profile.Phase{{For: length, Rate: 1}}
 			}
 			if request.Menu, err = menuForRun(cmd.Context(), c, menuName); err != nil {
 				return err

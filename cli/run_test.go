@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/storetest"
 )
@@ -24,7 +25,7 @@ func startControlAlone(t *testing.T) (dir string) {
 	sc := scenario.Default()
 	sc.Cluster = scenario.Cluster{Readout: 1, Farm: 1, Store: 2, Control: 1, Racks: 2}
 	dir = t.TempDir()
-	s := site.Local(sc, dir)
+	s := sitefile.Local(sc, dir)
 	if err := credentials.Create(s.Credentials); err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +35,7 @@ func startControlAlone(t *testing.T) (dir string) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for _, n := range s.Nodes {
-		env, err := node.Start(s, n)
+		env, err := node.Start(s.Site, n)
 		if err != nil {
 			t.Fatal(err)
 		}

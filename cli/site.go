@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/control/web"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func init() { commands = append(commands, newSiteCommand) }
@@ -23,7 +24,7 @@ func newSiteCommand(o *options) *cobra.Command {
 }
 
 // siteIn loads the site that the argument names, or else the one that the flags do.
-func (o *options) siteIn(args []string) (*site.Site, error) {
+func (o *options) siteIn(args []string) (*sitefile.File, error) {
 	if len(args) > 0 {
 		o.siteFile = args[0]
 	}
@@ -40,7 +41,7 @@ func newSiteInitCommand(o *options) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[0]
 			if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-				if err := os.WriteFile(path, site.Example, 0o644); err != nil {
+				if err := os.WriteFile(path, sitefile.Example, 0o644); err != nil {
 					return err
 				}
 				return o.say(cmd, map[string]string{"site": path}, "wrote %s; put your hosts in it, then run this again to make the credentials", path)
@@ -101,7 +102,7 @@ func layoutRow(n site.Node) []any {
 	return []any{n.Name(), n.Host, fmt.Sprintf("%d-%d", n.Port, n.Port+site.PortsPerNode-1), n.Rack, boards}
 }
 
-func printSiteSummary(o *options, cmd *cobra.Command, s *site.Site) error {
+func printSiteSummary(o *options, cmd *cobra.Command, s *sitefile.File) error {
 	err := printRows(o, cmd, site.Roles, "ROLE\tNODES\tHOSTS\tRACKS", func(role site.Role) []any {
 		nodes, hosts, racks := s.Of(role), map[string]bool{}, map[int]bool{}
 		for _, n := range nodes {
@@ -165,7 +166,7 @@ func newSiteUserCommand(o *options) *cobra.Command {
 	return cmd
 }
 
-func issueKit(s site.Site, user credentials.Identity, life time.Duration, out string) (err error) {
+func issueKit(s sitefile.File, user credentials.Identity, life time.Duration, out string) (err error) {
 	if entries, _ := os.ReadDir(out); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty", out)
 	}

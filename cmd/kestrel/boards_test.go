@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // feed gives a readout one event each 100 ms of beam time, and ends its run after so many.
@@ -60,12 +61,12 @@ func TestAFedRunEndsWhereItsFurthestReadoutDoes(t *testing.T) {
 	up := s.start("up small.yaml --dir data")
 	s.await(up, "ready: ")
 	s.run("run start --boards --dir data", 0)
-	cluster, err := site.Load(s.path("data/" + site.FileName))
+	cluster, err := sitefile.Load(s.path("data/" + site.FileName))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.feed(cluster, 0, 7)
-	s.feed(cluster, 1, 12)
+	s.feed(cluster.Site, 0, 7)
+	s.feed(cluster.Site, 1, 12)
 	var run api.RunInfo
 	s.eventually("the run drained", func() bool {
 		return json.Unmarshal([]byte(s.run("run list --json --dir data", 0)), &run) == nil && run.Drained

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
@@ -59,7 +60,7 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 
 // storeAnswers connects to a store as a user. Each call of the result asks it for a segment.
 func (s scratch) storeAnswers(folder string) func() bool {
-	layout, err := site.Load(s.path(folder + "/" + site.FileName))
+	layout, err := sitefile.Load(s.path(folder + "/" + site.FileName))
 	if err != nil {
 		s.Fatal(err)
 	}

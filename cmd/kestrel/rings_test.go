@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // Every readout is killed, the dispatcher's included, while the farm is behind.
@@ -42,7 +43,7 @@ type handSite struct {
 }
 
 func (s scratch) startByHand(keys string) handSite {
-	local := site.Local(smallScenario(s.T), s.dir)
+	local := sitefile.Local(smallScenario(s.T), s.dir)
 	text := keys
 	for _, role := range site.Roles {
 		var hosts []string
@@ -53,7 +54,7 @@ func (s scratch) startByHand(keys string) handSite {
 	}
 	s.write("site.yaml", text)
 	s.run("site init site.yaml", 0)
-	h := handSite{s, local, map[string]*program{}}
+	h := handSite{s, local.Site, map[string]*program{}}
 	for _, n := range local.Nodes {
 		h.startNode(n)
 	}

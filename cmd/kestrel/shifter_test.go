@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // shifter watches a fill through the status, the metrics and the page.
@@ -46,11 +47,11 @@ func takeShift(t *testing.T, scenario string, chromium *browser.Tab) *shifter {
 	}
 	s.fill = s.start("fill s.yaml --dir data")
 	s.await(s.fill, "Run 1 starts")
-	layout, err := site.Load(s.path("data/" + site.FileName))
+	layout, err := sitefile.Load(s.path("data/" + site.FileName))
 	s.must(err)
 	creds, err := credentials.Load(layout.Credentials, credentials.Reader)
 	s.must(err)
-	s.control = api.NewClient(layout, creds, site.Node{})
+	s.control = api.NewClient(layout.Site, creds, site.Node{})
 	t.Cleanup(s.control.Close)
 	status, err := s.control.Status(t.Context())
 	s.must(err)

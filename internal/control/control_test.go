@@ -18,8 +18,10 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/util/program"
@@ -81,7 +83,7 @@ func must[T any](value T, err error) T {
 func newCluster(t *testing.T) *cluster {
 	sc := scenario.Default()
 	sc.Cluster = scenario.Cluster{Readout: 2, Farm: 2, Store: 2, Control: 3, Racks: 2}
-	c := &cluster{T: t, site: site.Local(sc, t.TempDir()), store: &memory{records: map[string][]byte{}}}
+	c := &cluster{T: t, site: sitefile.Local(sc, t.TempDir()).Site, store: &memory{records: map[string][]byte{}}}
 	c.want(credentials.Create(c.site.Credentials), nil)
 	client := func(role credentials.Role) *api.Client {
 		client := api.NewClient(c.site, must(credentials.Load(c.site.Credentials, role)), site.Node{})
@@ -173,7 +175,7 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 		"bad.yaml":                   errOf(c.operator.PutMenu(ctx, "bad.yaml", []byte("nonsense: 1"))),
 		"rate":                       errOf(c.operator.StartRun(ctx, api.StartRun{Rate: -1})),
 		"rate of 1000000000 is over": errOf(c.operator.StartRun(ctx, api.StartRun{Rate: 1e9})),
-		"have memory for":            errOf(c.operator.StartRun(ctx, api.StartRun{Beam: []scenario.Phase{{For: time.Second, Rate: 50}}})),
+		"have memory for":            errOf(c.operator.StartRun(ctx, api.StartRun{Beam: []profile.Phase{{For: time.Second, Rate: 50}}})),
 		"no menu":                    errOf(c.operator.StartRun(ctx, api.StartRun{})),
 		"no run":                     errOf(c.reader.Blocks(ctx, api.BlockQuery{Run: 1})),
 		"farm-9":                     c.operator.SetStanding(ctx, "farm-9", api.Retired),

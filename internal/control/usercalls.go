@@ -7,6 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 const (
@@ -43,31 +45,20 @@ func (l *leader) menu(c caller, ref api.MenuRef) (api.Menu, error) {
 }
 
 func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
-	sc := l.site.Scenario
 	request.Detector = api.DetectorOf(l.site)
-	request.Rate, request.Block = cmp.Or(request.Rate, sc.Rate), cmp.Or(request.Block, sc.Block)
-	sc.Rate, sc.Block, sc.Steps = request.Rate, request.Block, nil
-	if len(request.Beam) > 0 {
-		sc.Beam = request.Beam
-	}
+	request.Rate, request.Block = cmp.Or(request.Rate, l.site.Rate), cmp.Or(request.Block, l.site.Block)
 	if len(request.Token) > maxTokenBytes || max(len(request.Beam), len(request.Faults)) > maxPhases {
 		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)
 	}
 	request.External = request.External || !l.site.Synthetic() // a site with its own boards has no other beam
-	if !request.External && l.site.Synthetic() {
-		text, err := l.site.Scenario.Marshal()
-		if err != nil {
-			return api.Run{}, err
-		}
-		request.Scenario = string(text)
+	if !request.External {
+		request.Scenario = l.site.ScenarioText
 	}
-	if err := sc.Check(); err != nil {
-		return api.Run{}, api.ErrInvalid.With("%v", err)
+	var limits yamlfile.Checker
+	if profile.Check(&limits, request.Rate, request.Block, request.Beam); limits.Err != nil {
+		return api.Run{}, api.ErrInvalid.With("%v", limits.Err)
 	}
-	if len(request.Beam) == 0 {
-		sc.Beam = nil // the run is constant, whatever the site's phases
-	}
-	if peak, sized := max(sc.Rate, sc.PeakRate()), l.site.Scenario.PeakRate(); peak > mostOverload*max(sized, l.site.Scenario.Rate) {
+	if peak, sized := request.Rate*max(1, profile.Peak(request.Beam)), l.site.PeakRate; peak > mostOverload*max(sized, l.site.Rate) {
 		return api.Run{}, api.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
 			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}

@@ -28,6 +28,7 @@ import (
 	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site"
@@ -172,7 +173,7 @@ func serveOneBoard(b *testing.B, lanes int) {
 		return stat.CPUTime()
 	}
 	boardCPU, readoutCPU := cpu(boards.Process.Pid), cpu(os.Getpid())
-	run := api.Run{Number: 1, Start: time.Now().Add(time.Second), Block: time.Second, Rate: boardRate, Beam: []scenario.Phase{{For: boardFor, Rate: 1}}}
+	run := api.Run{Number: 1, Start: time.Now().Add(time.Second), Block: time.Second, Rate: boardRate, Beam: []profile.Phase{{For: boardFor, Rate: 1}}}
 	r.duty.state.Store(&succession.State{Runs: []succession.Run{{Run: run}}})
 	must(r.intake.take([]api.Run{run}))
 	builders := start("builders")

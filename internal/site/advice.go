@@ -1,16 +1,10 @@
 package site
 
 import (
-	_ "embed" // for Example
 	"fmt"
 	"maps"
 	"slices"
 )
-
-// Example is a commented site file that runs on one machine.
-//
-//go:embed example.yaml
-var Example []byte
 
 // Warnings lists the ways in which a valid site survives less than it could.
 func (s *Site) Warnings() []string {

@@ -4,52 +4,12 @@ import (
 	"fmt"
 	"net"
 	"regexp"
-	"strconv"
-	"strings"
 )
-
-// maxNodes bounds what a file can make the parser allocate.
-const maxNodes = 50_000
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
-// expandHosts turns a pattern such as "farm[0-3,07-09].example" into its hosts.
-// A pattern has at most one pair of brackets; leading zeros set the width.
-func expandHosts(pattern string) ([]string, error) {
-	prefix, rest, found := strings.Cut(pattern, "[")
-	if !found {
-		return []string{pattern}, nil
-	}
-	spans, suffix, closed := strings.Cut(rest, "]")
-	if !closed {
-		return nil, fmt.Errorf("host pattern %q lacks its closing bracket", pattern)
-	}
-	var hosts []string
-	for span := range strings.SplitSeq(spans, ",") {
-		from, to, isRange := strings.Cut(strings.TrimSpace(span), "-")
-		if !isRange {
-			to = from
-		}
-		first, err1 := strconv.ParseUint(from, 10, 31)
-		last, err2 := strconv.ParseUint(to, 10, 31)
-		if err1 != nil || err2 != nil || last < first || len(from) > 10 {
-			return nil, fmt.Errorf("host pattern %q: %q is not a number or a rising range such as 0-479", pattern, span)
-		}
-		if len(hosts)+int(last-first) >= maxNodes {
-			return nil, fmt.Errorf("host pattern %q names more than %d hosts", pattern, maxNodes)
-		}
-		for i := first; i <= last; i++ {
-			host := fmt.Sprintf("%s%0*d%s", prefix, len(from), i, suffix)
-			if err := checkHost(host); err != nil {
-				return nil, err
-			}
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts, nil
-}
-
-func checkHost(host string) error {
+// CheckHost fails unless other nodes could reach one at that name or address.
+func CheckHost(host string) error {
 	ip := net.ParseIP(host)
 	switch {
 	case ip.IsUnspecified():
@@ -60,28 +20,29 @@ func checkHost(host string) error {
 	return nil
 }
 
-func checkNode(n Node) error {
+// CheckNode checks a node's host, rack and workers.
+func CheckNode(n Node) error {
 	switch {
 	case n.Rack < 0:
 		return fmt.Errorf("rack %d is negative", n.Rack)
 	case n.Workers < 0 || n.Workers > 0 && n.Role != Farm:
 		return fmt.Errorf("workers must be a positive number, and is only for farm nodes")
 	}
-	return checkHost(n.Host)
+	return CheckHost(n.Host)
 }
 
-// portMap records which node owns each port of each host.
-type portMap map[hostPort]string
+// Ports records which node owns each port of each host.
+type Ports map[hostPort]string
 
 type hostPort struct {
 	host string
 	port int
 }
 
-// claim reserves n's ports, first choosing them if n.Port is 0.
-func (m portMap) claim(n Node) (Node, error) {
+// Claim reserves n's ports, first choosing them if n.Port is 0.
+func (m Ports) Claim(n Node) (Node, error) {
 	if n.Port == 0 {
-		n.Port = defaultPort[n.Role]
+		n.Port = DefaultPort[n.Role]
 		for m.owner(n) != "" {
 			n.Port += PortsPerNode
 		}
@@ -98,7 +59,7 @@ func (m portMap) claim(n Node) (Node, error) {
 	return n, nil
 }
 
-func (m portMap) owner(n Node) string {
+func (m Ports) owner(n Node) string {
 	for i := range PortsPerNode {
 		if name := m[hostPort{n.Host, n.Port + i}]; name != "" {
 			return name

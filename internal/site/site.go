@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-
-	"valmont.example/kestrel/internal/harness/scenario"
 )
 
 // Role is the job of one process.
@@ -33,10 +31,10 @@ const FileName = "site.yaml"
 // PortsPerNode is how many consecutive ports a node owns, from Node.Port.
 const PortsPerNode = 4
 
-// defaultPort is the first port of a role on each host. All lie below the
+// DefaultPort is the first port of a role on each host. All lie below the
 // kernel's ephemeral range, so that no outgoing connection can take the port of
 // a node that is restarting.
-var defaultPort = map[Role]int{Control: 11300, Store: 11400, Readout: 12000, Farm: 14000}
+var DefaultPort = map[Role]int{Control: 11300, Store: 11400, Readout: 12000, Farm: 14000}
 
 // Node is one process. It listens on Host's address only, and dials from it.
 type Node struct {
@@ -87,10 +85,8 @@ type Site struct {
 	// Nodes is ordered by role, as in Roles, and then by index.
 	Nodes []Node
 	Config
-	// Scenario is for the synthetic detector and the harness. No node reads it.
-	Scenario scenario.Scenario
-	stated   stated
-	cabling  []cable // by readout; nil if the file states none
+	// ScenarioText is the YAML that makes a synthetic detector's events. Control records it with each run.
+	ScenarioText string
 	// Path is the file that the site was read from, if any.
 	Path string
 	// Dir holds one folder for each node on this machine.
@@ -148,17 +144,17 @@ func (s *Site) Join(n Node) (Node, error) {
 	if n.Loopback() != s.Nodes[0].Loopback() {
 		return Node{}, fmt.Errorf("%s on %s could not reach the nodes on %s: give its own host", n.Name(), n.Host, s.Nodes[0].Host)
 	}
-	ports := portMap{}
+	ports := Ports{}
 	for _, listed := range s.OnHost(n.Host) {
 		if n.Role == Store && !n.Loopback() && listed.Rack != n.Rack {
 			return Node{}, fmt.Errorf("%s is in rack %d, not %d", n.Host, listed.Rack, n.Rack)
 		}
-		if _, err := ports.claim(listed); err != nil {
+		if _, err := ports.Claim(listed); err != nil {
 			return Node{}, err
 		}
 	}
-	if err := checkNode(n); err != nil {
+	if err := CheckNode(n); err != nil {
 		return Node{}, err
 	}
-	return ports.claim(n)
+	return ports.Claim(n)
 }

@@ -16,5 +16,5 @@ func (s *Site) Spare(asked Node) (Node, error) {
 	if n.Loopback() != s.Nodes[0].Loopback() {
 		return Node{}, fmt.Errorf("%s on %s could not reach the nodes on %s", n.Name(), n.Host, s.Nodes[0].Host)
 	}
-	return n, checkNode(n)
+	return n, CheckNode(n)
 }

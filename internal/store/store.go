@@ -40,7 +40,7 @@ func Run(ctx context.Context, env node.Env) error {
 	peers := storeclient.New(storeclient.ForCopies(env))
 	defer peers.Close()
 	s, err := Open(Config{
-		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: int64(env.Site.Scenario.BufferBytes),
+		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: env.Site.BufferBytes,
 		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
 	})
 	if err != nil {

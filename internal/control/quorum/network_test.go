@@ -68,18 +68,18 @@ func TestLoneMemberMovesToIPv6ButCannotBecomeThree(t *testing.T) {
 	}
 	must(t, free.Close())
 	s := newSite(t, 1)
-	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
+	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"key": {7}}, nil))
 	})
 	n := &s.Nodes[len(s.Nodes)-1]
 	n.Host, n.Port = "::1", free.Addr().(*net.TCPAddr).Port-2
-	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
+	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		if value, err := store.Get(ctx, "key"); string(value) != "\x07" {
 			t.Errorf("got %v, %v", value, err)
 		}
 	})
 	s.Nodes = append(s.Nodes, site.Node{Role: site.Control, Index: 1}, site.Node{Role: site.Control, Index: 2})
-	if err := newLoneMember(t, s).Run(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "their number is fixed") {
+	if err := newLoneMember(t, s.Site).Run(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "their number is fixed") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -94,7 +94,7 @@ func TestRaftGoesThroughNoProxy(t *testing.T) {
 		}
 		return
 	}
-	c, err := newLoneMember(t, newSite(t, 1)).serverConfig()
+	c, err := newLoneMember(t, newSite(t, 1).Site).serverConfig()
 	must(t, err)
 	transport, err := rafthttp.NewRoundTripper(c.PeerTLSInfo, time.Second)
 	must(t, err)

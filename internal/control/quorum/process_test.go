@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // TestMain doubles as a member process. While it leads, a member commits a counter
@@ -31,7 +32,7 @@ func TestMain(m *testing.M) {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	s, err := site.Load(path)
+	s, err := sitefile.Load(path)
 	if err != nil {
 		panic(err)
 	}
@@ -40,7 +41,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	n, _ := s.Find(os.Args[1])
-	panic(New(Config{Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds}).Run(context.Background(), count))
+	panic(New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds}).Run(context.Background(), count))
 }
 
 func count(ctx context.Context, store Store) error {
@@ -63,7 +64,7 @@ func count(ctx context.Context, store Store) error {
 // that a commit was lost, or that two members led at once.
 type cluster struct {
 	t       *testing.T
-	site    *site.Site
+	site    *sitefile.File
 	members []site.Node
 	procs   []*process
 
@@ -78,11 +79,11 @@ type process struct {
 	readers sync.WaitGroup
 }
 
-func newSite(t *testing.T, members int) *site.Site {
+func newSite(t *testing.T, members int) *sitefile.File {
 	t.Helper()
 	sc := scenario.Default()
 	sc.Cluster.Control = members
-	s := site.Local(sc, t.TempDir())
+	s := sitefile.Local(sc, t.TempDir())
 	must(t, credentials.Create(s.Credentials))
 	must(t, s.Save(filepath.Join(s.Dir, site.FileName)))
 	return s
@@ -234,7 +235,7 @@ func (c *cluster) awaitVoting() {
 	c.t.Helper()
 	creds, err := credentials.Load(c.site.Credentials, credentials.Node)
 	must(c.t, err)
-	observer := New(Config{Site: c.site, Credentials: creds})
+	observer := New(Config{Site: c.site.Site, Credentials: creds})
 	defer observer.client.CloseIdleConnections()
 	for i, p := range c.procs {
 		c.await("a member to follow", func() bool { return p == nil || observer.ask(c.t.Context(), c.members[i]).State == led })

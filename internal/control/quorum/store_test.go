@@ -47,7 +47,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 	for i := range 20_001 {
 		want[fmt.Sprint("key/", i)] = []byte{byte(i)}
 	}
-	m := newLoneMember(t, s)
+	m := newLoneMember(t, s.Site)
 	spells(t, m, func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"gone": {1}, "big": {1}}, nil))
 		must(t, store.Commit(ctx, want, []string{"gone", "big", "never there"}))
@@ -56,7 +56,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 			t.Errorf("leader is %q", m.Leader())
 		}
 	})
-	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
+	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		got, err := store.Load(ctx, pastAllKeys)
 		must(t, err)
 		if !maps.EqualFunc(got, want, bytes.Equal) {
@@ -67,7 +67,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 
 func TestKeysThatAreNotLoadedCanBeFetched(t *testing.T) {
 	t.Parallel()
-	spells(t, newLoneMember(t, newSite(t, 1)), func(ctx context.Context, store Store) {
+	spells(t, newLoneMember(t, newSite(t, 1).Site), func(ctx context.Context, store Store) {
 		for value := range byte(50) {
 			must(t, store.Commit(ctx, map[string][]byte{"a": {1}, "m": {value}}, nil))
 			if got, err := store.Get(ctx, "m"); err != nil || !bytes.Equal(got, []byte{value}) {
@@ -85,7 +85,7 @@ func TestKeysThatAreNotLoadedCanBeFetched(t *testing.T) {
 
 func TestALaterFenceStopsEveryCall(t *testing.T) {
 	t.Parallel()
-	m := newLoneMember(t, newSite(t, 1))
+	m := newLoneMember(t, newSite(t, 1).Site)
 	deposed := func(puts map[string][]byte) func(context.Context, Store) {
 		return func(ctx context.Context, store Store) {
 			_, err := raiseFence(ctx, func(error) {}, m.running())
@@ -117,11 +117,11 @@ func TestALaterFenceStopsEveryCall(t *testing.T) {
 func TestPeerPortRefusesUsers(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	m := newLoneMember(t, s)
+	m := newLoneMember(t, s.Site)
 	spells(t, m, func(ctx context.Context, _ Store) {
 		creds, err := credentials.Load(s.Credentials, credentials.Operator)
 		must(t, err)
-		user := New(Config{Site: s, Credentials: creds})
+		user := New(Config{Site: s.Site, Credentials: creds})
 		if _, err := user.request(ctx, http.MethodPost, m.config.Node, copyPath); err == nil || !strings.Contains(err.Error(), "403") {
 			t.Errorf("an operator asking for the database got %v", err)
 		}
@@ -133,7 +133,7 @@ func TestPeerPortRefusesUsers(t *testing.T) {
 func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	m := newLoneMember(t, s)
+	m := newLoneMember(t, s.Site)
 	spells(t, m, func(ctx context.Context, _ Store) {
 		copier := newLoneMember(t, s)
 		copier.config.Dir = t.TempDir()

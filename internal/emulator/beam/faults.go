@@ -8,20 +8,21 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 // WithFaults is the same source with boards that fail. A fault goes by the beam
 // time of a collision, not by the clock, so an audit knows just which events it hit.
-func (s *Source) WithFaults(faults []scenario.BoardFault, schedule Schedule) *Source {
+func (s *Source) WithFaults(faults []profile.BoardFault, schedule Schedule) *Source {
 	sick := *s
 	sick.schedule = schedule
-	sick.faults = slices.DeleteFunc(slices.Clone(faults), func(f scenario.BoardFault) bool { return !s.serves(f.Board) })
-	slices.SortStableFunc(sick.faults, func(a, b scenario.BoardFault) int { return cmp.Compare(a.Board, b.Board) })
+	sick.faults = slices.DeleteFunc(slices.Clone(faults), func(f profile.BoardFault) bool { return !s.serves(f.Board) })
+	slices.SortStableFunc(sick.faults, func(a, b profile.BoardFault) int { return cmp.Compare(a.Board, b.Board) })
 	return &sick
 }
 
 // faultsAt lists the faults in force, by board. Of several on one board, the first counts.
-func (s *Source) faultsAt(beamNs int64) (faults []scenario.BoardFault) {
+func (s *Source) faultsAt(beamNs int64) (faults []profile.BoardFault) {
 	for _, f := range s.faults {
 		if f.InForce(time.Duration(beamNs)) && (faults == nil || faults[len(faults)-1].Board != f.Board) {
 			faults = append(faults, f)
@@ -42,8 +43,8 @@ func (s *Source) Sick(id uint64) (boards []uint16) {
 }
 
 // sicken applies a fault to the fragment data[at:end], of an event that ends data.
-func (s *Source) sicken(data []byte, at, end int, f scenario.BoardFault, run uint32, id uint64) []byte {
-	switch f.Do {
+func (s *Source) sicken(data []byte, at, end int, f profile.BoardFault, run uint32, id uint64) []byte {
+	switch scenario.Action(f.Do) {
 	case scenario.GarbleBoard:
 		noise := rand.NewPCG(s.spoiler.hash(id, drawBits), uint64(f.Board))
 		for word := at; word < end; word += 8 {

@@ -9,15 +9,16 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 func TestABoardsFaultHitsJustThatBoardAndItsStretchOfBeam(t *testing.T) {
 	sc := smallScenario()
 	schedule, healthy := beam.NewSchedule(100, nil), newSource(t, sc, 0, testBoards)
-	faults := []scenario.BoardFault{
-		{Do: scenario.SlipBoard, Board: 23, At: 2 * time.Second},
-		{Do: scenario.SilenceBoard, Board: 0, At: time.Second, For: 500 * time.Millisecond, Every: 2 * time.Second},
-		{Do: scenario.GarbleBoard, Board: 11, At: 1200 * time.Millisecond, For: 2 * time.Second},
+	faults := []profile.BoardFault{
+		{Do: string(scenario.SlipBoard), Board: 23, At: 2 * time.Second},
+		{Do: string(scenario.SilenceBoard), Board: 0, At: time.Second, For: 500 * time.Millisecond, Every: 2 * time.Second},
+		{Do: string(scenario.GarbleBoard), Board: 11, At: 1200 * time.Millisecond, For: 2 * time.Second},
 	}
 	sick := healthy.WithFaults(faults, schedule)
 	halves := []*beam.Source{newSource(t, sc, 0, 12).WithFaults(faults, schedule), newSource(t, sc, 12, 12).WithFaults(faults, schedule)}

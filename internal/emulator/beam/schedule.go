@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 const (
@@ -39,9 +39,9 @@ type step struct {
 
 // NewSchedule lays out the phases, whose rates are multiples of rate. With no
 // phases the rate is constant and the schedule is Endless.
-func NewSchedule(rate float64, phases []scenario.Phase) Schedule {
+func NewSchedule(rate float64, phases []profile.Phase) Schedule {
 	if len(phases) == 0 {
-		phases = []scenario.Phase{{For: Endless, Rate: 1}}
+		phases = []profile.Phase{{For: Endless, Rate: 1}}
 	}
 	var s Schedule
 	var owed float64 // events so far, before rounding

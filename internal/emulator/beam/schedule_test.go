@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/emulator/beam"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
-var fill = []scenario.Phase{
+var fill = []profile.Phase{
 	{For: 3 * time.Second, Rate: 0.1, To: new(1.0)},
 	{For: 2 * time.Second},
 	{For: 17 * time.Second, Rate: 1},
@@ -35,7 +35,7 @@ func TestScheduleFollowsItsPhases(t *testing.T) {
 
 func TestTimesAndIDsAreExactInverses(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, phases := range [][]scenario.Phase{fill, nil} {
+	for _, phases := range [][]profile.Phase{fill, nil} {
 		for _, rate := range []float64{0.01, 1, 3333.3, 30e6} {
 			s := beam.NewSchedule(rate, phases)
 			for i := range 20000 {

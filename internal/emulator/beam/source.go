@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 // Source makes the fragments of a range of boards. They depend only on the
@@ -20,8 +21,8 @@ type Source struct {
 	blanks             *blanks
 	spoiler            spoiler
 	meanBytes          float64
-	faults             []scenario.BoardFault // of its own boards, in their order
-	schedule           Schedule              // set with faults
+	faults             []profile.BoardFault // of its own boards, in their order
+	schedule           Schedule             // set with faults
 }
 
 // NewSource simulates the scenario's collisions for these boards.

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 func must(t testing.TB, err error) {
@@ -54,9 +55,9 @@ func newRig(t *testing.T, ringBytes int64) rig {
 	return rig{t, f}
 }
 
-func (g rig) welcome(number uint32, in time.Duration, rate float64, phases ...scenario.Phase) (r *run) {
+func (g rig) welcome(number uint32, in time.Duration, rate float64, phases ...profile.Phase) (r *run) {
 	settings := api.Run{Number: number, Start: time.Now().Add(in), Block: time.Second, Rate: rate, Beam: phases,
-		Faults: []scenario.BoardFault{{Do: scenario.SilenceBoard, Board: 1, At: time.Millisecond, For: 20 * time.Millisecond}}}
+		Faults: []profile.BoardFault{{Do: string(scenario.SilenceBoard), Board: 1, At: time.Millisecond, For: 20 * time.Millisecond}}}
 	g.update(func() {
 		r = g.admit(settings, board.Welcome{Run: number, StartUnixNs: settings.Start.UnixNano()}, g.runs)
 	})
@@ -101,7 +102,7 @@ func (g rig) want(r *run, first, end uint64) {
 func TestTheBeamFollowsTheClockThroughAGapToAShortLastBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newRig(t, 4<<20)
-		r := g.welcome(3, 0, 1000, scenario.Phase{For: time.Second, Rate: 1}, scenario.Phase{For: 2 * time.Second}, scenario.Phase{For: 500 * time.Millisecond, Rate: 2})
+		r := g.welcome(3, 0, 1000, profile.Phase{For: time.Second, Rate: 1}, profile.Phase{For: 2 * time.Second}, profile.Phase{For: 500 * time.Millisecond, Rate: 2})
 		for range 500 {
 			time.Sleep(7 * time.Millisecond)
 			if now, mark := time.Since(r.Start), g.mark(r); now < mark || now > mark+maxTick {
@@ -116,7 +117,7 @@ func TestTheBeamFollowsTheClockThroughAGapToAShortLastBlock(t *testing.T) {
 func TestAFastBeamIsSharedOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newRig(t, 128<<20)
-		r := g.welcome(3, time.Second, 30e6, scenario.Phase{For: 3 * time.Millisecond, Rate: 1})
+		r := g.welcome(3, time.Second, 30e6, profile.Phase{For: 3 * time.Millisecond, Rate: 1})
 		time.Sleep(2 * time.Second)
 		g.want(r, 0, 90000)
 	})
@@ -127,7 +128,7 @@ func TestARunGivesWayToTheNextWithNoEventLost(t *testing.T) {
 		g := newRig(t, 4<<20)
 		first := g.welcome(3, 0, 500)
 		time.Sleep(time.Second)
-		next := g.welcome(4, time.Second, 500, scenario.Phase{For: time.Second, Rate: 1})
+		next := g.welcome(4, time.Second, 500, profile.Phase{For: time.Second, Rate: 1})
 		time.Sleep(3 * time.Second)
 		g.want(first, 0, 1000)
 		g.want(next, 0, 500)
@@ -142,7 +143,7 @@ func TestAGeneratorCatchesUpAsFarAsTheBufferAndItsOwnLifeReach(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			g := newRig(t, 8<<20)
 			time.Sleep(c.lived)
-			r := g.welcome(3, -c.late, 1000, scenario.Phase{For: 6 * time.Second, Rate: 1})
+			r := g.welcome(3, -c.late, 1000, profile.Phase{For: 6 * time.Second, Rate: 1})
 			time.Sleep(6 * time.Second)
 			g.want(r, c.first, 6000)
 		})
@@ -152,7 +153,7 @@ func TestAGeneratorCatchesUpAsFarAsTheBufferAndItsOwnLifeReach(t *testing.T) {
 func TestAFullRingNeverHoldsUpTheBeam(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newRig(t, 256<<10)
-		r := g.welcome(3, 0, 1000, scenario.Phase{For: 2200 * time.Millisecond, Rate: 1})
+		r := g.welcome(3, 0, 1000, profile.Phase{For: 2200 * time.Millisecond, Rate: 1})
 		time.Sleep(2 * time.Second)
 		if kept := g.written(r); !kept.Covers(ids.Range{End: 100}) || kept.Len() > 1000 || g.mark(r) != 2*time.Second {
 			t.Errorf("at %v the ring has %v", g.mark(r), kept)

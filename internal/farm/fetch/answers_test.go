@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // answer is a readout's record of an event, and what the network makes of it. With none, the event is released.
@@ -63,7 +64,7 @@ func fetchFrom(t *testing.T, answers ...answer) (*Job, error) {
 	sc := scenario.Default()
 	sc.Detector.Boards = 1
 	readout := site.Node{Role: site.Readout, Host: "127.0.0.1", Port: l.Addr().(*net.TCPAddr).Port, Boards: 1}
-	f := New(node.Env{Site: &site.Site{Nodes: []site.Node{readout}, Config: site.ConfigOf(sc)}, Credentials: &credentials.Set{DataKey: key}, Log: slog.Default()})
+	f := New(node.Env{Site: &site.Site{Nodes: []site.Node{readout}, Config: sitefile.ConfigOf(sc)}, Credentials: &credentials.Set{DataKey: key}, Log: slog.Default()})
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup

@@ -21,6 +21,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -87,7 +88,7 @@ func startRig(t *testing.T, readouts int, busy ids.Range, tamper func(*exchange)
 	r := &rig{t: t, tamper: tamper, busy: busy}
 	sc := scenario.Default()
 	sc.Detector = scenario.Detector{Boards: readouts * boardsEach, EventBytes: readouts * boardsEach * fragmentBytes}
-	s := &site.Site{Config: site.ConfigOf(sc)}
+	s := &site.Site{Config: sitefile.ConfigOf(sc)}
 	key := bytes.Repeat([]byte{1}, 32)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

@@ -199,7 +199,7 @@ func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
 	// An audit shows no progress, so it gets far longer than it should ever need.
 	ctx, cancel := context.WithTimeout(ctx, 10*(time.Minute+a.site.Scenario.Length()))
 	defer cancel()
-	reader, err := archive.NewReader(ctx, a.site, api.NewClient(a.site, a.creds, site.Node{}), storeclient.ForReader(a.site, a.creds))
+	reader, err := archive.NewReader(ctx, a.site.Site, api.NewClient(a.site.Site, a.creds, site.Node{}), storeclient.ForReader(a.site.Site, a.creds))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 // modest is full-size events on a small cluster, at a rate that leaves most of
@@ -30,7 +31,7 @@ func modest(name string, cores int, memory uint64) scenario.Scenario {
 func Demonstration() scenario.Scenario {
 	sc := modest("demonstration", cores(), availableMemory())
 	full := 1.0
-	sc.Beam = []scenario.Phase{{For: 2 * time.Second, Rate: 0.1, To: &full}, {For: 14 * time.Second, Rate: 1}}
+	sc.Beam = []profile.Phase{{For: 2 * time.Second, Rate: 0.1, To: &full}, {For: 14 * time.Second, Rate: 1}}
 	sc.Steps = []scenario.Step{
 		{At: 4 * time.Second, Do: scenario.Kill, Role: "farm", For: 3 * time.Second},
 		{At: 8 * time.Second, Do: scenario.SwitchMenu},

@@ -24,6 +24,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // Config describes a fill.
@@ -122,7 +123,7 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 	if err != nil {
 		return err
 	}
-	if f.plan, err = fault.NewPlan(s.Scenario, s); err != nil {
+	if f.plan, err = fault.NewPlan(s.Scenario, s.Site); err != nil {
 		return err
 	}
 	f.firewall = firewall.New(table)
@@ -144,7 +145,7 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 }
 
 // fingerprint is equal on machines that mean the same fill.
-func fingerprint(s *site.Site) (string, error) {
+func fingerprint(s *sitefile.File) (string, error) {
 	sc := s.Scenario
 	sc.Signal = make([]string, len(sc.Signal)) // the files may lie elsewhere on each machine
 	text, err := json.Marshal([]any{sc, s.Nodes})

@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -22,7 +23,7 @@ func goodFill(t *testing.T) evidence {
 	metrics.Histogram("residence_us").Record(40_000, 300_000)
 	start := time.Unix(1e9, 0)
 	return evidence{
-		site: site.Local(scenario.Default(), t.TempDir()),
+		site: sitefile.Local(scenario.Default(), t.TempDir()),
 		run: api.RunInfo{
 			Run: api.Run{Number: 1, Start: start}, IDs: ids.Range{End: 300_000},
 			Blocks: 30, Complete: 30, Drained: true, LastClosed: start.Add(32 * time.Second),
@@ -141,7 +142,7 @@ func TestSearchReportsOnlyARateThatAlwaysPassed(t *testing.T) {
 }
 
 func TestMemoryIsCheckedAgainstThePeakRate(t *testing.T) {
-	s := site.Local(scenario.Default(), t.TempDir()) // 2.4 GB of buffers
+	s := sitefile.Local(scenario.Default(), t.TempDir()) // 2.4 GB of buffers
 	if err := checkMemory(s, s.Nodes, 8<<30); err != nil {
 		t.Error(err)
 	}
@@ -154,7 +155,7 @@ func TestMemoryIsCheckedAgainstThePeakRate(t *testing.T) {
 func TestBuiltInScenariosFitSmallAndLargeMachines(t *testing.T) {
 	for _, cores := range []int{1, 2, 32, 256} {
 		sc := modest("test", cores, 2<<30)
-		s := site.Local(sc, t.TempDir())
+		s := sitefile.Local(sc, t.TempDir())
 		if err := errors.Join(sc.Check(), checkMemory(s, s.Nodes, 2<<30)); err != nil {
 			t.Errorf("%d cores: %v", cores, err)
 		}

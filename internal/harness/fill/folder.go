@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // Place says where a fill's nodes run: all on this machine, or on a site.
@@ -18,7 +19,7 @@ type Place struct {
 	// Dir holds a local cluster, new or as it was left.
 	Dir string
 	// Site and Host, instead, name this machine's part of a site.
-	Site *site.Site
+	Site *sitefile.File
 	Host string
 }
 
@@ -26,23 +27,23 @@ type Place struct {
 const localHost = "local"
 
 // layOut returns the site that takes the scenario.
-func (p Place) layOut(sc scenario.Scenario) (*site.Site, error) {
+func (p Place) layOut(sc scenario.Scenario) (*sitefile.File, error) {
 	if p.Site != nil {
 		if len(p.Site.OnHost(p.Host)) == 0 {
 			return nil, fmt.Errorf("the site has no node on host %q; spell it as the site file does", p.Host)
 		}
 		return withScenario(*p.Site, sc)
 	}
-	old, err := site.Load(filepath.Join(p.Dir, site.FileName))
+	old, err := sitefile.Load(filepath.Join(p.Dir, site.FileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return site.Local(sc, p.Dir), nil
+		return sitefile.Local(sc, p.Dir), nil
 	} else if err != nil {
 		return nil, err
 	}
 	// Control's members know each other by address, and stored events by board.
 	was, now := old.Scenario.Cluster, sc.Cluster
 	was.Racks, now.Racks = 0, 0
-	if was != now || old.Scenario.Detector.Boards != sc.Detector.Boards || !sameRacks(old, site.Local(sc, p.Dir)) {
+	if was != now || old.Scenario.Detector.Boards != sc.Detector.Boards || !sameRacks(old, sitefile.Local(sc, p.Dir)) {
 		return nil, fmt.Errorf("%s holds a cluster of %s, and this scenario needs %s; use another --dir",
 			p.Dir, describeCluster(old.Scenario), describeCluster(sc))
 	}
@@ -51,7 +52,7 @@ func (p Place) layOut(sc scenario.Scenario) (*site.Site, error) {
 
 // withScenario returns the site's nodes under another scenario. It goes through
 // a file, so that the result is checked and laid out just as the nodes will find it.
-func withScenario(s site.Site, sc scenario.Scenario) (_ *site.Site, err error) {
+func withScenario(s sitefile.File, sc scenario.Scenario) (_ *sitefile.File, err error) {
 	dir, err := os.MkdirTemp("", "kestrel-site-")
 	if err != nil {
 		return nil, err
@@ -62,10 +63,10 @@ func withScenario(s site.Site, sc scenario.Scenario) (_ *site.Site, err error) {
 	if err := s.Save(path); err != nil {
 		return nil, err
 	}
-	return site.Load(path)
+	return sitefile.Load(path)
 }
 
-func sameRacks(a, b *site.Site) bool {
+func sameRacks(a, b *sitefile.File) bool {
 	for i, n := range a.Nodes {
 		if n.Rack != b.Nodes[i].Rack {
 			return false
@@ -97,7 +98,7 @@ func (p Place) hostOf(n site.Node) string {
 }
 
 // nodes returns those that this machine runs.
-func (p Place) nodes(s *site.Site) []site.Node {
+func (p Place) nodes(s *sitefile.File) []site.Node {
 	if p.Site == nil {
 		return s.Nodes
 	}
@@ -106,7 +107,7 @@ func (p Place) nodes(s *site.Site) []site.Node {
 
 // file returns the path of a file of this machine's own in the site's folder,
 // which several hosts may share.
-func (p Place) file(s *site.Site, name string) string {
+func (p Place) file(s *sitefile.File, name string) string {
 	if p.Site == nil {
 		return filepath.Join(s.Dir, name)
 	}
@@ -115,7 +116,7 @@ func (p Place) file(s *site.Site, name string) string {
 
 // lock keeps a second fill or `up` away from this machine's nodes until the file
 // is closed, or the process ends.
-func (p Place) lock(s *site.Site) (*os.File, error) {
+func (p Place) lock(s *sitefile.File) (*os.File, error) {
 	if err := os.MkdirAll(s.Dir, 0o750); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // stopGrace is how long a node may take to end. It needs none to keep its data.
@@ -25,7 +26,7 @@ const stopGrace = 3 * time.Second
 // host is this machine's nodes, each a supervised process.
 type host struct {
 	Place
-	site      *site.Site
+	site      *sitefile.File
 	creds     *credentials.Set
 	control   *api.Client
 	janitor   *janitor.Janitor
@@ -40,7 +41,7 @@ type host struct {
 }
 
 // startHost starts this machine's nodes of s, by running this program again.
-func startHost(place Place, s *site.Site, sweeper *janitor.Janitor) (_ *host, err error) {
+func startHost(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *host, err error) {
 	h := &host{Place: place, site: s, janitor: sweeper, own: place.nodes(s), processes: map[site.Node]*supervise.Process{}}
 	if h.locked, err = place.lock(s); err != nil {
 		return nil, err
@@ -62,7 +63,7 @@ func startHost(place Place, s *site.Site, sweeper *janitor.Janitor) (_ *host, er
 	if err != nil {
 		return nil, err
 	}
-	h.control = api.NewClient(s, h.creds, site.Node{})
+	h.control = api.NewClient(s.Site, h.creds, site.Node{})
 	if err := s.Save(place.file(s, site.FileName)); err != nil {
 		return nil, err
 	}

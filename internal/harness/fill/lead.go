@@ -130,7 +130,7 @@ func (l *lead) readLedger(ctx context.Context, e *evidence) error {
 // keep leaves the run's scenario and report beside the nodes' folders, since the
 // next fill there replaces the scenario in the site file.
 func (l *lead) keep(report *Report) error {
-	path := KeptScenario(l.site, l.run.Number)
+	path := KeptScenario(l.site.Site, l.run.Number)
 	text, err := l.site.Scenario.Marshal()
 	if err != nil {
 		return err

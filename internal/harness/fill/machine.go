@@ -13,6 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // cores is how many processors this machine lets us use, container limits included.
@@ -33,7 +34,7 @@ const processBytes = 48 << 20
 
 // checkMemory refuses a fill whose readout buffers cannot fit, before the kernel
 // refuses it by killing something.
-func checkMemory(s *site.Site, nodes []site.Node, available uint64) error {
+func checkMemory(s *sitefile.File, nodes []site.Node, available uint64) error {
 	sc, boardBytes := s.Scenario, s.Scenario.BoardBytes()
 	var eventBytes float64
 	for _, n := range nodes {

@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestMemoryCheckCountsTheSimulatedCollisions(t *testing.T) {
 	sc := scenario.Default()
 	sc.Rate, sc.Detector.EventBytes = 10, 2_000_000 // 40 MB of buffers
-	s := site.Local(sc, t.TempDir())
+	s := sitefile.Local(sc, t.TempDir())
 	if err := checkMemory(s, s.Nodes, 16<<30); !errors.Is(err, ErrMemory) {
 		t.Errorf("got %v", err)
 	}

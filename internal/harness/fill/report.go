@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -98,7 +99,7 @@ func (r *Report) WriteFile(path string) error {
 // evidence is all that was learnt about a run. The report and its violations are
 // pure functions of it.
 type evidence struct {
-	site   *site.Site
+	site   *sitefile.File
 	plan   fault.Plan
 	run    api.RunInfo
 	blocks []api.Block

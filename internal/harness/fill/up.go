@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // UpConfig describes a cluster that runs with no fill.
@@ -66,16 +67,16 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 	return nil
 }
 
-func (c UpConfig) layOut() (*site.Site, error) {
+func (c UpConfig) layOut() (*sitefile.File, error) {
 	switch {
 	case c.Scenario != nil:
 		return c.Place.layOut(*c.Scenario)
 	case c.Site != nil:
 		return c.Place.layOut(c.Site.Scenario)
 	}
-	s, err := site.Load(filepath.Join(c.Dir, site.FileName))
+	s, err := sitefile.Load(filepath.Join(c.Dir, site.FileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return site.Local(idle(), c.Dir), nil
+		return sitefile.Local(idle(), c.Dir), nil
 	}
 	return s, err
 }

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 const (
@@ -23,7 +24,7 @@ var production = scenario.Cluster{Readout: dispatchtest.Readouts, Farm: dispatch
 func localSite(cluster scenario.Cluster, dir string) *site.Site {
 	sc := scenario.Default()
 	sc.Cluster = cluster
-	return site.Local(sc, dir)
+	return sitefile.Local(sc, dir).Site
 }
 
 // taking is a run whose builders park their slices on the disks.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -14,7 +15,7 @@ const (
 	maxFragmentBytes = 16 << 10 // on average, so that a busy event's still fit in 64 KiB
 	maxEventBytes    = 2 << 20  // likewise, for 8 MiB
 	maxNodes         = 10000
-	maxLength        = 7 * 24 * time.Hour
+	maxLength        = profile.MaxLength
 	minEvery         = 100 * time.Millisecond
 )
 
@@ -24,15 +25,14 @@ func (s Scenario) Check() error { return s.check(nil) }
 
 func (s Scenario) check(l yamlfile.Lines) error {
 	c := &yamlfile.Checker{Lines: l}
-	yamlfile.Within(c, "rate", s.Rate, 0.001, 1e9)
+	c.Require(len(s.Beam) > 0, "beam", "needs at least one phase, such as {for: 30s, rate: 1.0}")
+	profile.Check(c, s.Rate, s.Block, s.Beam)
 	yamlfile.Within(c, "readout_buffer", s.ReadoutBuffer, 100*time.Millisecond, time.Hour)
-	yamlfile.Within(c, "block", s.Block, 10*time.Millisecond, time.Hour)
 	yamlfile.Within(c, "buffer_bytes", s.BufferBytes, Bytes(max(1<<20, 8*s.Detector.EventBytes)), 1<<50)
 	yamlfile.Within(c, "spill_bytes", s.SpillBytes, 0, 1<<50)
 	s.checkDetector(c)
 	s.checkEvents(c)
 	s.checkCluster(c)
-	s.checkBeam(c)
 	for i, step := range s.Steps {
 		s.checkStep(c, fmt.Sprintf("steps[%d]", i), step)
 	}
@@ -94,19 +94,6 @@ func firstGiven(c *yamlfile.Checker, key, other string) string {
 		return other
 	}
 	return key
-}
-
-func (s Scenario) checkBeam(c *yamlfile.Checker) {
-	c.Require(len(s.Beam) > 0, "beam", "needs at least one phase, such as {for: 30s, rate: 1.0}")
-	for i, p := range s.Beam {
-		key := fmt.Sprintf("beam[%d]", i)
-		c.Require(p.For != 0, key+".for", "a phase needs a length, such as 30s")
-		yamlfile.Within(c, key+".for", p.For, time.Millisecond, maxLength)
-		c.Require(p.Rate >= 0 && p.Rate <= 100, key+".rate", "%v is not between 0 and 100; it is a multiple of the scenario's rate", p.Rate)
-		yamlfile.Within(c, key+".to", p.End(), 0, 100)
-	}
-	c.Require(s.Length() <= maxLength, "beam", "lasts longer than %v", maxLength)
-	c.Require(s.PeakRate() <= 1e9, "beam", "peaks above one event a nanosecond")
 }
 
 // checkStep leaves counts and racks to be checked against the site, which may

@@ -64,9 +64,6 @@ func (m *Mix) SetShort(text string) error {
 	return nil
 }
 
-// SetDefaults makes a phase run at the scenario's rate.
-func (p *Phase) SetDefaults() { p.Rate = 1 }
-
 // UnmarshalYAML fills in defaults and checks limits, so that a scenario inside
 // another file is read exactly as one on its own.
 func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
@@ -101,4 +98,13 @@ func (s Scenario) Marshal() ([]byte, error) {
 		}
 	}
 	return yaml.Dump(&root, yaml.WithIndent(2), yaml.WithLineWidth(-1))
+}
+
+// Text is Marshal for those who cannot go on without it. A scenario is plain data, so it cannot fail.
+func (s Scenario) Text() string {
+	text, err := s.Marshal()
+	if err != nil {
+		panic(err)
+	}
+	return string(text)
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 // Random draws a fault schedule that the promises cover, on a cluster small
@@ -25,7 +27,7 @@ func Random(seed uint64, cuts bool) Scenario {
 	s.Menu.Saved = 0.005
 	s.Cluster = Cluster{Readout: d.between(2, 4), Farm: d.between(3, 6), Store: 6, Control: 3, Racks: 3}
 	s.BufferBytes, s.SpillBytes = 1<<30, 2<<30
-	s.Beam = []Phase{{For: length, Rate: 1}}
+	s.Beam = []profile.Phase{{For: length, Rate: 1}}
 	s.Expect.Spill, s.Expect.MaxResidence = Allowed, s.ReadoutBuffer
 	if d.IntN(2) == 0 {
 		s.Bad = Bad{Corrupt: 0.0002, Missing: 0.0002, Duplicate: 0.001, Poison: 0.00005, Fatal: 0.00002}

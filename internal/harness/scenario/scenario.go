@@ -2,28 +2,32 @@
 // the beam, the cluster, the faults to inject and what must hold at the end.
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/profile"
+)
 
 // Scenario describes one run. Start from Default or Parse: the zero value is
 // not valid.
 type Scenario struct {
-	Name          string        `yaml:"name"`
-	Seed          uint64        `yaml:"seed"`
-	Rate          float64       `yaml:"rate"` // events a second
-	Detector      Detector      `yaml:"detector,flow"`
-	Busy          Busy          `yaml:"busy,flow"`
-	Menu          Mix           `yaml:"menu,flow"`
-	Cost          Cost          `yaml:"cost,flow"`
-	Bad           Bad           `yaml:"bad,flow"`
-	ReadoutBuffer time.Duration `yaml:"readout_buffer"` // memory for this long at the peak rate
-	Cluster       Cluster       `yaml:"cluster,flow"`
-	BufferBytes   Bytes         `yaml:"buffer_bytes"` // each store's room for parked events
-	SpillBytes    Bytes         `yaml:"spill_bytes"`  // each readout's room on disk
-	Block         time.Duration `yaml:"block"`        // beam time in a block
-	Beam          []Phase       `yaml:"beam"`
-	Steps         []Step        `yaml:"steps,omitempty"`
-	Expect        Expect        `yaml:"expect,flow"`
-	Signal        []string      `yaml:"signal,omitempty"` // files of real collisions
+	Name          string          `yaml:"name"`
+	Seed          uint64          `yaml:"seed"`
+	Rate          float64         `yaml:"rate"` // events a second
+	Detector      Detector        `yaml:"detector,flow"`
+	Busy          Busy            `yaml:"busy,flow"`
+	Menu          Mix             `yaml:"menu,flow"`
+	Cost          Cost            `yaml:"cost,flow"`
+	Bad           Bad             `yaml:"bad,flow"`
+	ReadoutBuffer time.Duration   `yaml:"readout_buffer"` // memory for this long at the peak rate
+	Cluster       Cluster         `yaml:"cluster,flow"`
+	BufferBytes   Bytes           `yaml:"buffer_bytes"` // each store's room for parked events
+	SpillBytes    Bytes           `yaml:"spill_bytes"`  // each readout's room on disk
+	Block         time.Duration   `yaml:"block"`        // beam time in a block
+	Beam          []profile.Phase `yaml:"beam"`
+	Steps         []Step          `yaml:"steps,omitempty"`
+	Expect        Expect          `yaml:"expect,flow"`
+	Signal        []string        `yaml:"signal,omitempty"` // files of real collisions
 }
 
 // Detector gives the number of boards and the mean size of an event.
@@ -84,22 +88,6 @@ type Cluster struct {
 	Racks   int `yaml:"racks"`
 }
 
-// Phase is a stretch of beam. Rate and To are multiples of the scenario's
-// rate; with To set, the beam ramps linearly from Rate to it.
-type Phase struct {
-	For  time.Duration `yaml:"for" json:"for_ns"`
-	Rate float64       `yaml:"rate" json:"rate"`
-	To   *float64      `yaml:"to,omitempty" json:"to,omitempty"`
-}
-
-// End returns the multiple of the rate at which the phase ends.
-func (p Phase) End() float64 {
-	if p.To != nil {
-		return *p.To
-	}
-	return p.Rate
-}
-
 // Expect is what must hold at the end of a fill, beyond the promises.
 type Expect struct {
 	DeadTime     uint64        `yaml:"dead_time"`  // at most this many events
@@ -134,29 +122,17 @@ func Default() Scenario {
 		BufferBytes:   4 << 30,
 		SpillBytes:    8 << 30,
 		Block:         time.Second,
-		Beam:          []Phase{{For: 30 * time.Second, Rate: 1}},
+		Beam:          []profile.Phase{{For: 30 * time.Second, Rate: 1}},
 		Expect:        Expect{MaxResidence: time.Second, Shed: None, Spill: None},
 	}
 }
 
 // Length returns the time from the start of the first beam phase to the end
 // of the last.
-func (s Scenario) Length() time.Duration {
-	var length time.Duration
-	for _, p := range s.Beam {
-		length += p.For
-	}
-	return length
-}
+func (s Scenario) Length() time.Duration { return profile.Length(s.Beam) }
 
 // PeakRate returns the beam's highest rate, in events a second.
-func (s Scenario) PeakRate() float64 {
-	var peak float64
-	for _, p := range s.Beam {
-		peak = max(peak, p.Rate, p.End())
-	}
-	return peak * s.Rate
-}
+func (s Scenario) PeakRate() float64 { return s.Rate * profile.Peak(s.Beam) }
 
 // HotBoards reports for each board whether it is hot. Hot boards are spread
 // evenly, so that equal ranges of boards carry about equal traffic.

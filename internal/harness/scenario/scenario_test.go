@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf16"
 
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -32,7 +33,7 @@ func wantSample() Scenario {
 	s := Default()
 	s.Name, s.Rate, s.BufferBytes, s.Menu.Saved = "sample", 20000, 512<<20, 0.001
 	s.Detector.EventBytes, s.Detector.HotBoards.Factor = 60000, 3
-	s.Beam = []Phase{{For: 3 * time.Second, Rate: 0.1, To: new(1.0)}, {For: 7 * time.Second, Rate: 1}}
+	s.Beam = []profile.Phase{{For: 3 * time.Second, Rate: 0.1, To: new(1.0)}, {For: 7 * time.Second, Rate: 1}}
 	s.Steps = []Step{{At: 8 * time.Second, Do: Kill, Role: "store", Rack: new(0), For: 4 * time.Second, Every: 10 * time.Second}}
 	s.Expect.Spill, s.Expect.MaxDrain = Allowed, 40*time.Second
 	return s

@@ -1,6 +1,10 @@
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/profile"
+)
 
 // Action is what a step does.
 type Action string
@@ -51,29 +55,11 @@ type Step struct {
 	Every  time.Duration `yaml:"every,omitempty"`  // zero: once
 }
 
-// BoardFault is a step that hits a board, as the synthetic detector is told of it.
-type BoardFault struct {
-	Do    Action        `json:"do"`
-	Board int           `json:"board"`
-	At    time.Duration `json:"at_ns"`
-	For   time.Duration `json:"for_ns,omitempty"`
-	Every time.Duration `json:"every_ns,omitempty"`
-}
-
-// InForce reports whether the fault hits a collision at that beam time.
-func (f BoardFault) InForce(t time.Duration) bool {
-	since := t - f.At
-	if since > 0 && f.Every > 0 {
-		since %= f.Every
-	}
-	return since >= 0 && (f.For == 0 || since < f.For)
-}
-
 // BoardFaults lists the steps that hit boards.
-func (s Scenario) BoardFaults() (faults []BoardFault) {
+func (s Scenario) BoardFaults() (faults []profile.BoardFault) {
 	for _, step := range s.Steps {
 		if step.Do.HitsBoard() {
-			faults = append(faults, BoardFault{step.Do, *step.Board, step.At, step.For, step.Every})
+			faults = append(faults, profile.BoardFault{Do: string(step.Do), Board: *step.Board, At: step.At, For: step.For, Every: step.Every})
 		}
 	}
 	return faults

@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/offline/replay"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 const (
@@ -114,7 +114,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 			return Result{}, fmt.Errorf("run %d has %d boards, so a scenario with %d did not make it", a.run.Number, a.detector.Boards, sc.Detector.Boards)
 		}
 		if a.detector.Cabling == nil {
-			a.detector = api.DetectorOf(site.Local(*sc, ""))
+			a.detector = api.DetectorOf(sitefile.Local(*sc, "").Site)
 		}
 		a.schedule = beam.NewSchedule(sc.Rate, sc.Beam)
 		if a.Source == nil {

@@ -17,7 +17,9 @@ import (
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestMain(m *testing.M) {
@@ -197,7 +199,7 @@ func TestEachCopyIsReadByItself(t *testing.T) {
 func TestLostReadoutMustBeAllowed(t *testing.T) {
 	run := archivetest.Example(t)
 	b := &run.Blocks[0]
-	lost := site.Local(run.Scenario, t.TempDir()).Of(site.Readout)[1]
+	lost := sitefile.Local(run.Scenario, t.TempDir()).Of(site.Readout)[1]
 	v := b.First(t, parcel.Saved)
 	stored := &b.Events[b.Place(v.First)]
 	e, _ := event.Parse(stored.Data, archivetest.Number, v.First, 24)
@@ -243,7 +245,7 @@ func TestViolationsAreBounded(t *testing.T) {
 // BenchmarkFiveMillionEvents audits 40 s of full-size events at 125,000 a second.
 func BenchmarkFiveMillionEvents(b *testing.B) {
 	sc := scenario.Default()
-	sc.Rate, sc.Beam = 125_000, []scenario.Phase{{For: 40 * time.Second, Rate: 1}}
+	sc.Rate, sc.Beam = 125_000, []profile.Phase{{For: 40 * time.Second, Rate: 1}}
 	sc.Menu.LowPriority = 0 // nothing is prescaled, so all that passes stage one needs stage two
 	run, err := archivetest.Take(sc)
 	if err != nil {

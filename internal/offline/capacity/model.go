@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
 )
 
@@ -102,7 +102,7 @@ func (m model) busiestReadoutBytes(readouts int) (most float64) {
 	sc := m.Scenario
 	sc.Cluster = scenario.Cluster{Readout: readouts}
 	boardBytes := sc.BoardBytes()
-	for _, n := range site.Local(sc, "").Nodes {
+	for _, n := range sitefile.Local(sc, "").Nodes {
 		var sum float64
 		for _, bytes := range boardBytes[n.FirstBoard:][:n.Boards] {
 			sum += bytes

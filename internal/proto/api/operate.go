@@ -5,26 +5,26 @@ import (
 	"crypto/rand"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 )
 
 // StartRun asks for a new run.
 type StartRun struct {
 	// Token makes a repeated request return the run that the first one started.
 	// The client draws one if it is empty; set it to retry across calls.
-	Token    string           `json:"token"`
-	Menu     string           `json:"menu,omitempty"` // a stored version to put in force; empty: the one in force
-	External bool             `json:"external,omitempty"`
-	Rate     float64          `json:"rate,omitempty"`     // 0: the site's
-	Block    time.Duration    `json:"block_ns,omitempty"` // 0: the site's
-	Beam     []scenario.Phase `json:"beam,omitempty"`     // none: constant until stopped
+	Token    string          `json:"token"`
+	Menu     string          `json:"menu,omitempty"` // a stored version to put in force; empty: the one in force
+	External bool            `json:"external,omitempty"`
+	Rate     float64         `json:"rate,omitempty"`     // 0: the site's
+	Block    time.Duration   `json:"block_ns,omitempty"` // 0: the site's
+	Beam     []profile.Phase `json:"beam,omitempty"`     // none: constant until stopped
 	// Partial starts without all farm nodes and stores, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
 	// Next stops the run that is being taken, and starts one like it at the same moment. Only Token counts besides.
 	Next bool `json:"next,omitempty"`
 	// Faults are for the synthetic detector.
-	Faults []scenario.BoardFault `json:"board_faults,omitempty"`
+	Faults []profile.BoardFault `json:"board_faults,omitempty"`
 	// Detector and Scenario are filled in by control.
 	Detector Detector `json:"-"`
 	Scenario string   `json:"-"`

@@ -6,29 +6,29 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Run is one period of data taking, as the nodes need to know it.
 type Run struct {
-	Number   uint32           `json:"run"`   // from 1
-	Start    time.Time        `json:"start"` // the moment of beam time 0
-	Block    time.Duration    `json:"block_ns"`
-	External bool             `json:"external"`          // boards feed the readouts; no generator runs
-	Detector Detector         `json:"detector,omitzero"` // zero in runs that earlier releases took
-	Rate     float64          `json:"rate"`
-	Beam     []scenario.Phase `json:"beam,omitempty"` // none: constant until stopped
-	Menu     string           `json:"menu"`           // in force when the run started
-	Level    int              `json:"prescale_level"` // likewise
-	Stop     bool             `json:"stop"`           // an operator asked for the end
-	Ended    bool             `json:"ended"`          // the ledger has the range of its last block
+	Number   uint32          `json:"run"`   // from 1
+	Start    time.Time       `json:"start"` // the moment of beam time 0
+	Block    time.Duration   `json:"block_ns"`
+	External bool            `json:"external"`          // boards feed the readouts; no generator runs
+	Detector Detector        `json:"detector,omitzero"` // zero in runs that earlier releases took
+	Rate     float64         `json:"rate"`
+	Beam     []profile.Phase `json:"beam,omitempty"` // none: constant until stopped
+	Menu     string          `json:"menu"`           // in force when the run started
+	Level    int             `json:"prescale_level"` // likewise
+	Stop     bool            `json:"stop"`           // an operator asked for the end
+	Ended    bool            `json:"ended"`          // the ledger has the range of its last block
 	// StopBlock, if set, is the block at whose start the run is to end, and the next to begin.
 	StopBlock uint64 `json:"stop_block,omitempty"`
 
 	// Faults are what the synthetic detector does to its boards.
-	Faults []scenario.BoardFault `json:"board_faults,omitempty"`
+	Faults []profile.BoardFault `json:"board_faults,omitempty"`
 	// Scenario is the synthetic detector's, as YAML, from which an audit makes the events again.
 	Scenario string `json:"scenario,omitempty"`
 }

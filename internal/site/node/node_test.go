@@ -8,12 +8,13 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestMetricsAndProfilesOutliveEachBoot(t *testing.T) {
-	s := site.Local(scenario.Default(), t.TempDir())
+	s := sitefile.Local(scenario.Default(), t.TempDir())
 	n := s.Nodes[0]
-	if _, err := Start(s, n); err == nil {
+	if _, err := Start(s.Site, n); err == nil {
 		t.Fatal("started without credentials")
 	}
 	if err := credentials.Create(s.Credentials); err != nil {
@@ -22,7 +23,7 @@ func TestMetricsAndProfilesOutliveEachBoot(t *testing.T) {
 	profiles := t.TempDir()
 	t.Setenv("KESTREL_PROFILE", profiles)
 	for _, events := range []int64{3, 4} {
-		e, err := Start(s, n)
+		e, err := Start(s.Site, n)
 		if err != nil {
 			t.Fatal(err)
 		}

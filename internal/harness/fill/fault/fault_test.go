@@ -13,6 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // planOf draws a plan on a newly addressed cluster, and returns a line a fault.
@@ -22,7 +23,7 @@ func planOf(t *testing.T, text string) ([]string, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan, err := NewPlan(sc, site.Local(sc, t.TempDir()))
+	plan, err := NewPlan(sc, sitefile.Local(sc, t.TempDir()).Site)
 	var lines []string
 	for _, f := range plan {
 		line := fmt.Sprint(f.At, " ", f.Do)

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/harness/fill/supervise"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -36,7 +37,7 @@ type Applied struct {
 // Injector applies faults to the nodes of one machine. It acts from outside
 // their processes and by the clock alone, so it needs nothing of the cluster.
 type Injector struct {
-	Site      *site.Site
+	Site      *sitefile.File
 	Processes map[site.Node]*supervise.Process // of this machine
 	Firewall  *firewall.Firewall
 	Scratch   string // a folder on the nodes' disk, for rollback's copies
@@ -191,7 +192,7 @@ func (in *Injector) corrupt(f Fault) (detail string, err error) {
 }
 
 // CheckCuts says why the plan's cuts cannot be made, if they cannot.
-func (p Plan) CheckCuts(s *site.Site, wall *firewall.Firewall) error {
+func (p Plan) CheckCuts(s *sitefile.File, wall *firewall.Firewall) error {
 	cuts := p.Of(scenario.Cut)
 	if len(cuts) == 0 {
 		return nil

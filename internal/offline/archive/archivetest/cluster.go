@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store/storetest"
 )
 
@@ -35,10 +36,10 @@ func (r *Run) Serve(t testing.TB) *Cluster {
 	t.Helper()
 	c := &Cluster{Nodes: storetest.Start(t, 3), run: r}
 	c.info.Run = api.Run{Number: Number, Start: time.Now(), Block: r.Scenario.Block, Menu: r.Menus[0].Version, Ended: true}
-	local := site.Local(r.Scenario, t.TempDir())
-	c.info.Detector = api.DetectorOf(local)
+	local := sitefile.Local(r.Scenario, t.TempDir())
+	c.info.Detector = api.DetectorOf(local.Site)
 	var err error
-	if c.Reader, err = archive.NewReader(t.Context(), local, c, c.Nodes.Client()); err != nil {
+	if c.Reader, err = archive.NewReader(t.Context(), local.Site, c, c.Nodes.Client()); err != nil {
 		t.Fatal(err)
 	}
 	for _, b := range r.Blocks {

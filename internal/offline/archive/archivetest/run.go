@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/trigger"
@@ -40,7 +41,7 @@ type Block struct {
 // Scenario gives three blocks of 300 events with every kind of outcome, and an empty one.
 func Scenario() scenario.Scenario {
 	sc := scenario.Default()
-	sc.Rate, sc.Beam = 300, []scenario.Phase{{For: 3 * time.Second, Rate: 1}, {For: time.Second}}
+	sc.Rate, sc.Beam = 300, []profile.Phase{{For: 3 * time.Second, Rate: 1}, {For: time.Second}}
 	sc.Detector = scenario.Detector{Boards: 24, EventBytes: 6000, HotBoards: scenario.HotBoards{Factor: 1}}
 	sc.Busy.Fraction = 0
 	sc.Menu = scenario.Mix{Stage1Pass: 0.3, Saved: 0.08, LowPriority: 0.5}
@@ -51,27 +52,32 @@ func Scenario() scenario.Scenario {
 
 // Take generates and judges a scenario. From block 1 on the prescale level is 1,
 // and from block 2 on the menu is another.
-func Take(sc scenario.Scenario) (run *Run, err error) {
-	run = &Run{Scenario: sc}
+func Take(sc scenario.Scenario) (*Run, error) {
+	var menus []*menu.Menu
 	for variant := range 2 {
 		m, err := menu.Parse("reference", reco.ReferenceMenu(variant, true))
 		if err != nil {
 			return nil, err
 		}
-		run.Menus = append(run.Menus, m)
+		menus = append(menus, m)
 	}
+	return TakeUnder(sc, menus, func(block int) int { return min(block, 1) })
+}
+
+// TakeUnder generates and judges a scenario. Each menu judges two blocks, and the last all the rest.
+func TakeUnder(sc scenario.Scenario, menus []*menu.Menu, level func(block int) int) (run *Run, err error) {
 	t := taker{schedule: beam.NewSchedule(sc.Rate, sc.Beam), boards: sc.Detector.Boards}
 	if t.source, err = beam.NewSource(sc, 0, t.boards); err != nil {
 		return nil, err
 	}
-	run.Source, run.Blocks = t.source, make([]Block, sc.Length()/sc.Block)
+	run = &Run{Scenario: sc, Source: t.source, Menus: menus, Blocks: make([]Block, sc.Length()/sc.Block)}
 	var taking sync.WaitGroup
 	defer taking.Wait()
-	for b := range int64(len(run.Blocks)) {
-		m := run.Menus[min(b/2, 1)]
+	for b := range run.Blocks {
+		m, startNs := menus[min(b/2, len(menus)-1)], int64(b)*int64(sc.Block)
 		cut := api.BlockCut{
-			Block: uint64(b), First: t.schedule.IDAt(b * int64(sc.Block)), End: t.schedule.IDAt((b + 1) * int64(sc.Block)),
-			Menu: m.Version, Level: int(min(b, 1)),
+			Block: uint64(b), First: t.schedule.IDAt(startNs), End: t.schedule.IDAt(startNs + int64(sc.Block)),
+			Menu: m.Version, Level: level(b),
 		}
 		taking.Go(func() { run.Blocks[b] = t.block(cut, m) })
 	}

@@ -1,6 +1,8 @@
-package site
+// Package sitefile reads and writes site files. Nodes get the site.Site alone, and know nothing of its scenario.
+package sitefile
 
 import (
+	_ "embed" // for Example
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -8,12 +10,26 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
-// file is the YAML form of a site.
-type file struct {
+// Example is a commented site file that runs on one machine.
+//
+//go:embed example.yaml
+var Example []byte
+
+// File is a site, and the scenario for its synthetic detector and its fills.
+type File struct {
+	*site.Site
+	Scenario scenario.Scenario
+	stated   stated
+	cabling  []cable // by readout; nil if the file states none
+}
+
+// document is the YAML form of a site.
+type document struct {
 	Dir         string `yaml:"dir"`
 	Credentials string `yaml:"credentials"`
 	Racks       int    `yaml:"racks,omitempty"`
@@ -44,12 +60,12 @@ func (g *group) SetShort(text string) error {
 	return nil
 }
 
-func (f *file) groups() map[Role]*[]group {
-	return map[Role]*[]group{Readout: &f.Readout, Farm: &f.Farm, Store: &f.Store, Control: &f.Control}
+func (f *document) groups() map[site.Role]*[]group {
+	return map[site.Role]*[]group{site.Readout: &f.Readout, site.Farm: &f.Farm, site.Store: &f.Store, site.Control: &f.Control}
 }
 
 // Load reads a site file. Paths in it are relative to the file's folder.
-func Load(path string) (*Site, error) {
+func Load(path string) (*File, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -58,30 +74,31 @@ func Load(path string) (*Site, error) {
 }
 
 // Parse is Load for text that has been read from path.
-func Parse(path string, text []byte) (*Site, error) {
+func Parse(path string, text []byte) (*File, error) {
 	base, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
-	f := file{Dir: ".", Credentials: "credentials", Racks: 3}
-	document, err := yamlfile.Document(text)
+	f := document{Dir: ".", Credentials: "credentials", Racks: 3}
+	root, err := yamlfile.Document(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	lines := yamlfile.Lines{}
-	if err := lines.Decode(document.Content[0], "", &f); err != nil {
+	if err := lines.Decode(root.Content[0], "", &f); err != nil {
 		return nil, fmt.Errorf("%s: %w%s", path, err, yamlfile.PasteHint(text))
 	}
 	if p := f.BoardProgram; p != nil && len(*p) > 0 && strings.ContainsRune((*p)[0], filepath.Separator) {
 		(*p)[0] = resolve(base, (*p)[0])
 	}
-	s := &Site{stated: f.stated, Path: filepath.Join(base, filepath.Base(path)), Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}
+	s := &File{stated: f.stated, Site: &site.Site{Path: filepath.Join(base, filepath.Base(path)), Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}}
 	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {
 		return nil, err
 	}
 	if err := s.layOut(&f, lines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	s.ScenarioText = s.Scenario.Text()
 	return s, nil
 }
 
@@ -115,12 +132,12 @@ func readScenario(path, base string, n *yaml.Node) (scenario.Scenario, error) {
 
 // Save writes the site, scenario included, so that Load gives it back. Folders
 // beside the file are named relatively, so a local cluster can be moved whole.
-func (s *Site) Save(path string) error {
+func (s *File) Save(path string) error {
 	base, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	f := file{stated: s.stated, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
+	f := document{stated: s.stated, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
 	if s.Synthetic() {
 		if err := f.Scenario.Encode(s.Scenario); err != nil {
 			return err
@@ -131,7 +148,7 @@ func (s *Site) Save(path string) error {
 	groups := f.groups()
 	for _, n := range s.Nodes {
 		g := group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers, Dispatcher: n.Dispatcher}
-		if n.Role == Readout && n.Index < len(s.cabling) {
+		if n.Role == site.Readout && n.Index < len(s.cabling) {
 			g.Boards, g.FragmentBytes = s.cabling[n.Index].boards, s.cabling[n.Index].fragmentBytes
 		}
 		*groups[n.Role] = append(*groups[n.Role], g)

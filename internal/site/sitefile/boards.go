@@ -1,9 +1,11 @@
-package site
+package sitefile
+
+import "valmont.example/kestrel/internal/site"
 
 // assignBoards gives each readout a contiguous run of at least one board, so that
 // the busiest readout carries as few bytes as any such split allows. There must be
 // no more readouts than boards.
-func assignBoards(readouts []Node, boardBytes []float64) {
+func assignBoards(readouts []site.Node, boardBytes []float64) {
 	var low, high float64
 	for _, b := range boardBytes {
 		high += b
@@ -22,7 +24,7 @@ func assignBoards(readouts []Node, boardBytes []float64) {
 // pack fills the readouts in turn up to limit bytes, leaving a board for each
 // later one, and reports whether every board found a place. A board over the
 // limit goes alone, so that a hot one does not set the load of all the others.
-func pack(readouts []Node, boardBytes []float64, limit float64) bool {
+func pack(readouts []site.Node, boardBytes []float64, limit float64) bool {
 	next := 0
 	for i := range readouts {
 		first, end, load := next, len(boardBytes)-(len(readouts)-1-i), 0.0

@@ -1,4 +1,4 @@
-package site
+package sitefile
 
 import (
 	"fmt"
@@ -7,25 +7,26 @@ import (
 	"runtime"
 
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site"
 )
 
 // Local lays the scenario's cluster out on this machine, with its files under dir.
 // Each node gets a loopback address of its own from a random part of 127/8, so that
 // clusters side by side do not collide and a node can be cut off by address.
-func Local(sc scenario.Scenario, dir string) *Site {
+func Local(sc scenario.Scenario, dir string) *File {
 	if abs, err := filepath.Abs(dir); err == nil {
 		dir = abs
 	}
-	s := &Site{Scenario: sc, Dir: dir, Credentials: filepath.Join(dir, "credentials")}
+	s := &File{Scenario: sc, Site: &site.Site{ScenarioText: sc.Text(), Dir: dir, Credentials: filepath.Join(dir, "credentials")}}
 	c := sc.Cluster
-	counts := map[Role]int{Readout: c.Readout, Farm: c.Farm, Store: c.Store, Control: c.Control}
+	counts := map[site.Role]int{site.Readout: c.Readout, site.Farm: c.Farm, site.Store: c.Store, site.Control: c.Control}
 	a, b := 1+rand.IntN(254), rand.IntN(256)
-	for _, role := range Roles {
+	for _, role := range site.Roles {
 		for i := range counts[role] {
 			k := len(s.Nodes)
-			n := Node{Role: role, Index: i, Port: defaultPort[role], Rack: i % max(c.Racks, 1)}
+			n := site.Node{Role: role, Index: i, Port: site.DefaultPort[role], Rack: i % max(c.Racks, 1)}
 			n.Host = fmt.Sprintf("127.%d.%d.%d", a, (b+k/254)%256, 1+k%254)
-			if role == Farm {
+			if role == site.Farm {
 				// One more than its share lets a node take up the slack of a dead one.
 				n.Workers = (runtime.GOMAXPROCS(0)+c.Farm-1)/c.Farm + 1
 			}

@@ -1,53 +1,54 @@
-package site
+package sitefile
 
 import (
 	"errors"
 	"fmt"
 	"slices"
 
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 // layout numbers the nodes of a file and gives out default ports and racks.
 type layout struct {
 	racks   int
-	ports   portMap
-	nodes   []Node
+	ports   site.Ports
+	nodes   []site.Node
 	cabling []cable // by readout
-	count   map[Role]int
+	count   map[site.Role]int
 	// rackOf keeps a machine in one rack, so that "two racks" never means one disk.
 	rackOf map[string]int
 	// turn counts the machines of each role that took a default rack.
-	turn map[Role]int
+	turn map[site.Role]int
 }
 
 // layOut fills in s.Nodes from the file, and makes the scenario's cluster agree.
-func (s *Site) layOut(f *file, lines yamlfile.Lines) error {
+func (s *File) layOut(f *document, lines yamlfile.Lines) error {
 	if f.Racks < 1 {
 		return errors.New("racks must be at least 1")
 	}
-	l := layout{racks: f.Racks, ports: portMap{}, count: map[Role]int{}, rackOf: map[string]int{}, turn: map[Role]int{}}
+	l := layout{racks: f.Racks, ports: site.Ports{}, count: map[site.Role]int{}, rackOf: map[string]int{}, turn: map[site.Role]int{}}
 	groups := f.groups()
-	for _, role := range Roles {
+	for _, role := range site.Roles {
 		if len(*groups[role]) == 0 {
 			return fmt.Errorf("no %s nodes: add a line such as \"%s: [127.0.0.1]\"", role, role)
 		}
 	}
 	// Where roles share hosts, stores and control choose the racks: they need the spread.
-	for _, role := range []Role{Store, Control, Readout, Farm} {
+	for _, role := range []site.Role{site.Store, site.Control, site.Readout, site.Farm} {
 		for i, g := range *groups[role] {
 			if err := l.add(role, g); err != nil {
 				return lines.Errorf(fmt.Sprintf("%s[%d]", role, i), "%v", err)
 			}
 		}
 	}
-	slices.SortStableFunc(l.nodes, func(a, b Node) int { return slices.Index(Roles, a.Role) - slices.Index(Roles, b.Role) })
+	slices.SortStableFunc(l.nodes, func(a, b site.Node) int { return slices.Index(site.Roles, a.Role) - slices.Index(site.Roles, b.Role) })
 	s.Nodes = l.nodes
 	if role, err := s.check(); err != nil {
 		return lines.Errorf(string(role)+"[0]", "%v", err)
 	}
 	c := &s.Scenario.Cluster
-	c.Readout, c.Farm, c.Store, c.Control = l.count[Readout], l.count[Farm], l.count[Store], l.count[Control]
+	c.Readout, c.Farm, c.Store, c.Control = l.count[site.Readout], l.count[site.Farm], l.count[site.Store], l.count[site.Control]
 	c.Racks = 1
 	for _, n := range s.Nodes {
 		c.Racks = max(c.Racks, n.Rack+1)
@@ -58,15 +59,15 @@ func (s *Site) layOut(f *file, lines yamlfile.Lines) error {
 	return s.configure(lines)
 }
 
-func (l *layout) add(role Role, g group) error {
+func (l *layout) add(role site.Role, g group) error {
 	hosts, err := expandHosts(g.Hosts)
 	if err != nil {
 		return err
 	}
-	if role != Readout && (g.Boards != 0 || g.FragmentBytes != 0) {
+	if role != site.Readout && (g.Boards != 0 || g.FragmentBytes != 0) {
 		return errors.New("only readouts have boards")
 	}
-	if role != Readout && g.Dispatcher {
+	if role != site.Readout && g.Dispatcher {
 		return errors.New("only a readout can be the dispatcher")
 	}
 	each := 1
@@ -78,14 +79,14 @@ func (l *layout) add(role Role, g group) error {
 	}
 	for _, host := range hosts {
 		for k := range each {
-			n := Node{Role: role, Index: l.count[role], Host: host, Workers: g.Workers, Dispatcher: g.Dispatcher}
+			n := site.Node{Role: role, Index: l.count[role], Host: host, Workers: g.Workers, Dispatcher: g.Dispatcher}
 			if g.Port != 0 {
-				n.Port = g.Port + k*PortsPerNode
+				n.Port = g.Port + k*site.PortsPerNode
 			}
 			if err := l.place(n, g.Rack); err != nil {
 				return err
 			}
-			if role == Readout {
+			if role == site.Readout {
 				l.cabling = append(l.cabling, cable{g.Boards, g.FragmentBytes})
 			}
 		}
@@ -93,7 +94,7 @@ func (l *layout) add(role Role, g group) error {
 	return nil
 }
 
-func (l *layout) place(n Node, rack *int) (err error) {
+func (l *layout) place(n site.Node, rack *int) (err error) {
 	known, seen := l.rackOf[n.Host]
 	switch {
 	case rack != nil && seen && *rack != known:
@@ -109,10 +110,10 @@ func (l *layout) place(n Node, rack *int) (err error) {
 	if !n.Loopback() { // on loopback each node stands in for a machine
 		l.rackOf[n.Host] = n.Rack
 	}
-	if err := checkNode(n); err != nil {
+	if err := site.CheckNode(n); err != nil {
 		return err
 	}
-	if n, err = l.ports.claim(n); err != nil {
+	if n, err = l.ports.Claim(n); err != nil {
 		return err
 	}
 	l.nodes = append(l.nodes, n)
@@ -121,13 +122,13 @@ func (l *layout) place(n Node, rack *int) (err error) {
 }
 
 // check refuses a site that could not keep the promises, and names the role at fault.
-func (s *Site) check() (Role, error) {
-	if n := len(s.Of(Control)); n != 1 && n != 3 && n != 5 {
-		return Control, fmt.Errorf("control needs 1, 3 or 5 nodes, not %d", n)
+func (s *File) check() (site.Role, error) {
+	if n := len(s.Of(site.Control)); n != 1 && n != 3 && n != 5 {
+		return site.Control, fmt.Errorf("control needs 1, 3 or 5 nodes, not %d", n)
 	}
-	stores := s.Of(Store)
-	if !slices.ContainsFunc(stores, func(n Node) bool { return n.Rack != stores[0].Rack }) {
-		return Store, errors.New("stores must be in at least two racks, since every event is kept in two")
+	stores := s.Of(site.Store)
+	if !slices.ContainsFunc(stores, func(n site.Node) bool { return n.Rack != stores[0].Rack }) {
+		return site.Store, errors.New("stores must be in at least two racks, since every event is kept in two")
 	}
 	for _, n := range s.Nodes {
 		if first := s.Nodes[0]; n.Loopback() != first.Loopback() {

@@ -1,4 +1,4 @@
-package site
+package sitefile
 
 import (
 	"os"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site"
 )
 
 const large = `dir: /var/lib/kestrel
@@ -28,7 +29,7 @@ scenario:
   rate: 200000
 `
 
-func parse(t *testing.T, text string) *Site {
+func parse(t *testing.T, text string) *File {
 	t.Helper()
 	s, err := Parse("/etc/kestrel/site.yaml", []byte(text))
 	if err != nil {
@@ -39,11 +40,11 @@ func parse(t *testing.T, text string) *Site {
 
 func TestLargeSite(t *testing.T) {
 	s := parse(t, large)
-	for _, want := range []Node{
-		{Role: Readout, Index: 7, Host: "ro007.example", Port: 12000, Rack: 1, FirstBoard: 7, Boards: 1},
-		{Role: Farm, Index: 3, Host: "farm1.example", Port: 14004, Rack: 1, Workers: 8},
-		{Role: Store, Index: 31, Host: "10.0.0.9", Port: 9000, Rack: 5},
-		{Role: Control, Index: 2, Host: "store2.example", Port: 11300, Rack: 2},
+	for _, want := range []site.Node{
+		{Role: site.Readout, Index: 7, Host: "ro007.example", Port: 12000, Rack: 1, FirstBoard: 7, Boards: 1},
+		{Role: site.Farm, Index: 3, Host: "farm1.example", Port: 14004, Rack: 1, Workers: 8},
+		{Role: site.Store, Index: 31, Host: "10.0.0.9", Port: 9000, Rack: 5},
+		{Role: site.Control, Index: 2, Host: "store2.example", Port: 11300, Rack: 2},
 	} {
 		if got, _ := s.Find(want.Name()); got != want {
 			t.Errorf("got %+v, want %+v", got, want)
@@ -103,17 +104,17 @@ func TestLocalSiteCanBeSavedAndMoved(t *testing.T) {
 			t.Fatalf("%+v has no loopback address of its own, or a high port", n)
 		}
 	}
-	if err := s.Save(filepath.Join(before, FileName)); err != nil {
+	if err := s.Save(filepath.Join(before, site.FileName)); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.Rename(before, after); err != nil {
 		t.Fatal(err)
 	}
-	got, err := Load(filepath.Join(after, FileName))
+	got, err := Load(filepath.Join(after, site.FileName))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Dir, s.Credentials, s.Path = after, filepath.Join(after, "credentials"), filepath.Join(after, FileName)
+	s.Dir, s.Credentials, s.Path = after, filepath.Join(after, "credentials"), filepath.Join(after, site.FileName)
 	if !reflect.DeepEqual(got, s) {
 		t.Errorf("the site changed: dir %s, scenario %+v", got.Dir, got.Scenario)
 	}
@@ -128,7 +129,7 @@ func TestBoardsAreCoveredAndBalanced(t *testing.T) {
 		return total
 	}
 	for count := 1; count <= len(sizes); count++ {
-		readouts := make([]Node, count)
+		readouts := make([]site.Node, count)
 		assignBoards(readouts, sizes)
 		next := 0
 		for _, n := range readouts {
@@ -160,14 +161,14 @@ farm: [farm]
 store: [{hosts: a, rack: 010}, b]
 control: [a]
 `)
-	want := Config{
+	want := site.Config{
 		FragmentBytes: append(slices.Repeat([]float64{40}, 20), 60000), Rate: 3e6, PeakRate: 3e6, ReadoutBuffer: 500 * time.Millisecond,
 		Block: time.Second, BufferBytes: 1 << 40, SpillBytes: 8 << 30, BoardProgram: []string{"/etc/kestrel/bin/driver", "--fast"},
 	}
-	if calo := s.Nodes[2]; !reflect.DeepEqual(s.Config, want) || calo.FirstBoard != 20 || s.EventBytes() != 60800 || s.Of(Store)[0].Rack != 10 {
+	if calo := s.Nodes[2]; !reflect.DeepEqual(s.Config, want) || calo.FirstBoard != 20 || s.EventBytes() != 60800 || s.Of(site.Store)[0].Rack != 10 {
 		t.Errorf("got %+v and %+v", s.Config, s.Nodes)
 	}
-	path := filepath.Join(t.TempDir(), FileName)
+	path := filepath.Join(t.TempDir(), site.FileName)
 	if err := s.Save(path); err != nil {
 		t.Fatal(err)
 	}
@@ -187,15 +188,15 @@ func TestAnEndlessFileIsRefused(t *testing.T) {
 
 func TestJoin(t *testing.T) {
 	s := parse(t, large)
-	if n, err := s.Join(Node{Role: Farm, Index: 900, Host: "farm0.example"}); err != nil || n.Port != 14008 {
+	if n, err := s.Join(site.Node{Role: site.Farm, Index: 900, Host: "farm0.example"}); err != nil || n.Port != 14008 {
 		t.Errorf("got %+v, %v", n, err)
 	}
-	for _, n := range []Node{
-		{Role: Farm, Index: 3, Host: "new.example"},
-		{Role: Control, Index: 3, Host: "new.example"},
-		{Role: Store, Index: 40, Host: "store0.example", Rack: 1},
-		{Role: Store, Index: 40, Host: "0.0.0.0"},
-		{Role: Store, Index: 40},
+	for _, n := range []site.Node{
+		{Role: site.Farm, Index: 3, Host: "new.example"},
+		{Role: site.Control, Index: 3, Host: "new.example"},
+		{Role: site.Store, Index: 40, Host: "store0.example", Rack: 1},
+		{Role: site.Store, Index: 40, Host: "0.0.0.0"},
+		{Role: site.Store, Index: 40},
 	} {
 		if _, err := s.Join(n); err == nil {
 			t.Errorf("%+v was let in", n)
@@ -210,7 +211,7 @@ func FuzzParse(f *testing.F) {
 		if _, value, _ := strings.Cut(text, "scenario"); strings.Contains(value, "/") {
 			t.Skip("could name any file")
 		}
-		s, err := Parse(filepath.Join(t.TempDir(), FileName), []byte(text))
+		s, err := Parse(filepath.Join(t.TempDir(), site.FileName), []byte(text))
 		if err != nil {
 			return
 		}

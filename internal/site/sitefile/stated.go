@@ -1,4 +1,4 @@
-package site
+package sitefile
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -43,15 +45,15 @@ type cable struct {
 const maxBoards = 4096
 
 // ConfigOf is the configuration of a site that states none of its own.
-func ConfigOf(sc scenario.Scenario) Config {
-	return Config{
+func ConfigOf(sc scenario.Scenario) site.Config {
+	return site.Config{
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
 		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes),
 	}
 }
 
 // stateAll states all of the site's configuration, so that its file needs no scenario.
-func (s *Site) stateAll() stated {
+func (s *File) stateAll() stated {
 	return stated{
 		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, &s.Block,
 		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
@@ -66,7 +68,7 @@ func override[T any](value, with *T) {
 
 // configure sets s.Config and each readout's boards from what the file states, and from the scenario
 // where it is silent. The scenario is made to agree, so that a synthetic detector fits the site.
-func (s *Site) configure(lines yamlfile.Lines) error {
+func (s *File) configure(lines yamlfile.Lines) error {
 	sc, st := &s.Scenario, &s.stated
 	var cabled int
 	for _, c := range s.cabling {
@@ -95,7 +97,7 @@ func (s *Site) configure(lines yamlfile.Lines) error {
 	if !s.Synthetic() {
 		s.FragmentBytes = slices.Repeat([]float64{float64(sc.Detector.EventBytes) / float64(sc.Detector.Boards)}, sc.Detector.Boards)
 	}
-	readouts := s.Nodes[:len(s.Of(Readout))]
+	readouts := s.Nodes[:len(s.Of(site.Readout))]
 	if cabled == 0 {
 		assignBoards(readouts, s.FragmentBytes)
 		return nil
@@ -111,15 +113,14 @@ func (s *Site) configure(lines yamlfile.Lines) error {
 	return nil
 }
 
-func (s *Site) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int) error {
+func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int) error {
 	c := &yamlfile.Checker{Lines: lines}
 	yamlfile.Within(c, "event_bytes", d.EventBytes, d.Boards*event.MinFragmentBytes, event.MaxEventBytes)
-	yamlfile.Within(c, "rate", s.Rate, 0.001, 1e9)
+	profile.Check(c, s.Rate, s.Block, nil)
 	yamlfile.Within(c, "readout_buffer", s.ReadoutBuffer, 100*time.Millisecond, time.Hour)
-	yamlfile.Within(c, "block", s.Block, 10*time.Millisecond, time.Hour)
 	yamlfile.Within(c, "buffer_bytes", yamlfile.Bytes(s.BufferBytes), yamlfile.Bytes(max(1<<20, 8*d.EventBytes)), 1<<50)
 	yamlfile.Within(c, "spill_bytes", yamlfile.Bytes(s.SpillBytes), 0, 1<<50)
-	readouts := len(s.Of(Readout))
+	readouts := len(s.Of(site.Readout))
 	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
 	c.Require(cabled == 0 || cabled == d.Boards, "boards", "the readouts are cabled to %d boards, not %d", cabled, d.Boards)
 	for i, cable := range s.cabling {
