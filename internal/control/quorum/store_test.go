@@ -135,7 +135,7 @@ func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
 	s := newSite(t, 1)
 	m := newLoneMember(t, s.Site)
 	spells(t, m, func(ctx context.Context, _ Store) {
-		copier := newLoneMember(t, s)
+		copier := newLoneMember(t, s.Site)
 		copier.config.Dir = t.TempDir()
 		d, err := copier.openDisk()
 		must(t, err)
@@ -152,13 +152,13 @@ func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
 func TestStoredQuotaAlarmIsCleared(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	m := newLoneMember(t, s)
+	m := newLoneMember(t, s.Site)
 	spells(t, m, func(ctx context.Context, _ Store) {
 		server := m.running()
 		_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(server.MemberID()), Alarm: pb.AlarmType_NOSPACE})
 		must(t, err)
 	})
-	spells(t, newLoneMember(t, s), func(ctx context.Context, store Store) {
+	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"key": {1}}, nil))
 	})
 }

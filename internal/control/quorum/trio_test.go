@@ -32,7 +32,7 @@ func startTrio(t *testing.T, adjust func(*Member)) trio {
 	must(t, err)
 	c := trio{t, map[*Member]func(){}, make(chan spell)}
 	for _, n := range s.Of(site.Control) {
-		m := New(Config{Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler)})
+		m := New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler)})
 		adjust(m)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
