@@ -95,7 +95,7 @@ func (c *checker) surveyed(s survey) {
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			}
-		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run) || b.End > c.rangeOf(b.Block).End):
+		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run) || !b.Range().Empty() && b.End > c.rangeOf(b.Block).End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
 		case !b.Range().Empty():
 			if c.shown(b.Sources, nil); b.State != api.Open {

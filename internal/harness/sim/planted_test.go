@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -26,7 +27,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"early prescales are not recorded", "farm/builder/attempt.go", "Block: a.Block, Setting: a.Setting}", "Block: a.Block, Setting: parcel.Setting{Menu: a.Setting.Menu, Level: a.Setting.Level, Masked: a.Setting.Masked}}"},
 	{"a lost builder keeps its slices", "readout/dispatch/builders.go", "d.end(a)", "a.ended = true"},
 	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
-	{"a stale commit", "control/ledger/tasks.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
+	{"a stale commit", "control/ledger/leases.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
 	{"a block closes by count", "control/ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},
 	{"weak claims do not wait", "control/ledger/claims.go", "return s.Order < offered[run]", "return true"},
@@ -61,6 +62,9 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a block keeps the setting that was guessed", "control/ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 
+// plantedWith names, for a bug that a second check would hide, the bug that takes that check away.
+var plantedWith = map[string]string{"a segment that is in no record is deleted": "a stale ledger goes on"}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("give -plant; each bug needs a build")
@@ -68,7 +72,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	failedSeed := regexp.MustCompile(`seed (\d+): at .*`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			overlay := writeOverlay(t, bug.file, bug.right, bug.wrong)
+			overlay := writeOverlay(t, bug.name, plantedWith[bug.name])
 			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
 			caught := failedSeed.FindSubmatch(out)
 			if err == nil || caught == nil {
@@ -87,28 +91,36 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 // writeOverlay returns a file for the go command's -overlay flag, which leaves the source tree as it is.
-func writeOverlay(t *testing.T, file, right, wrong string) string {
+func writeOverlay(t *testing.T, names ...string) string {
 	t.Helper()
-	original, err := filepath.Abs(filepath.Join("../..", file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(original)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if n := strings.Count(string(source), right); n != 1 {
-		t.Fatalf("%s has %q %d times; bring the planted bug up to date", file, right, n)
-	}
-	planted, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for path, text := range map[string]string{planted: strings.Replace(string(source), right, wrong, 1), overlay: string(replace)} {
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+	write := func(name string, text []byte) string {
+		path := filepath.Join(t.TempDir(), name)
+		if err := os.WriteFile(path, text, 0o600); err != nil {
 			t.Fatal(err)
 		}
+		return path
 	}
-	return overlay
+	planted := map[string]string{}
+	for _, bug := range plantedBugs {
+		if !slices.Contains(names, bug.name) {
+			continue
+		}
+		original, err := filepath.Abs(filepath.Join("../..", bug.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(original)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if n := strings.Count(string(source), bug.right); n != 1 {
+			t.Fatalf("%s has %q %d times; bring the planted bug up to date", bug.file, bug.right, n)
+		}
+		planted[original] = write("planted.go", []byte(strings.Replace(string(source), bug.right, bug.wrong, 1)))
+	}
+	replace, err := json.Marshal(map[string]any{"Replace": planted})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write("overlay.json", replace)
 }
