@@ -37,14 +37,15 @@ const watched = `{rate: 500, detector: {boards: 24, event_bytes: 8000}, busy: {f
 
 // shownFault is a fault, and what the crew must see while it lasts.
 type shownFault struct {
-	site  string                         // what differs from watched
-	steps string                         // of the scenario, without their times
-	apply func(s *shifter) (undo func()) // what no step can do
+	site  string // what differs from watched
+	steps string // of the scenario, without their times
+	// What no step can do. With neither steps nor do, the fault is in the site from the start.
+	do, undo func(*shifter)
 
 	banner  string // a regular expression
 	tone    view.Tone
 	alarm   string
-	parties string // that it names; no alarm may name any others, but for those in also
+	parties string // that it names, unless any of also will do; no alarm may name any others, but for those in also
 	also    string
 	lost    bool // whether the run has lost events afterwards
 }
@@ -52,6 +53,7 @@ type shownFault struct {
 const (
 	takingData = `^Taking data, live time 100%$`
 	threeRacks = "cluster: {readout: 3, farm: 3, store: 3, control: 3}"
+	twoMuons   = "{algorithm: muons, count: 2}"
 	wholeFarm  = "farm-0, farm-1, farm-2"
 	// noRoom leaves the readouts about 3 s before dead time.
 	noRoom = "detector: {boards: 24, event_bytes: 60000}, readout_buffer: 1s, spill_bytes: 1MiB"
@@ -59,7 +61,7 @@ const (
 
 func shownFaults() map[string]shownFault {
 	faults := map[string]shownFault{
-		"slow farm node": {steps: "do: slow, role: farm, rack: 1, factor: 10", banner: takingData, tone: view.Good},
+		"slow farm node": {steps: "do: slow, role: farm, rack: 1, factor: 10", banner: takingData, also: "farm-1"},
 		"short farm": {site: noRoom + ", cost: {stage1: 400us}", steps: "do: slow, role: farm, count: 3, factor: 200",
 			banner: `^Data is being lost at the farm nodes`, alarm: "prescaled", parties: "the farm nodes", also: wholeFarm},
 		"no farm": {site: noRoom, steps: "do: kill, role: farm, count: 3",
@@ -67,7 +69,7 @@ func shownFaults() map[string]shownFault {
 		"one full store": {steps: "do: fill_disk, role: store, rack: 1", banner: takingData, tone: view.Warning, alarm: "store_full", parties: "store-1"},
 		"full stores": {site: noRoom, steps: "do: fill_disk, role: store, count: 3",
 			banner: `^Data is being lost at store-0, store-1, store-2: live time`, tone: view.Critical, alarm: "dead_time", parties: "store-0, store-1, store-2", lost: true},
-		"corrupt_disk": {steps: "do: corrupt_disk, role: store, rack: 1", apply: scrub, banner: takingData, tone: view.Warning, alarm: "store_damage", parties: "store-1"},
+		"corrupt_disk": {steps: "do: corrupt_disk, role: store, rack: 1", do: scrub, banner: takingData, tone: view.Warning, alarm: "store_damage", parties: "store-1"},
 		"hold_stage2":  {steps: "do: hold_stage2", banner: takingData, tone: view.Warning, alarm: "stage2_held", parties: "the hold on stage two"},
 		"prescales": {site: "buffer_bytes: 2MiB, menu: {stage1_pass: 0.1, saved: 0.03, low_priority: 0.9}", steps: "do: hold_stage2",
 			banner: `^Data is being lost at the hold on stage two$`, alarm: "prescaled", parties: "the hold on stage two"},
@@ -77,17 +79,32 @@ func shownFaults() map[string]shownFault {
 		"kill leader":  {site: threeRacks, steps: "do: kill, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
 		"pause leader": {site: threeRacks, steps: "do: pause, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
 		"no control":   {steps: "do: kill, role: control", banner: `^Stale`},
-		"stuck feeder": {apply: stopProcess("detector", "1"),
+		"power cut":    {steps: "do: kill, role: control; do: kill, role: readout, count: 3; do: kill, role: farm, count: 3; do: kill, role: store, count: 3", banner: `^Stale`},
+		"wipe control": {steps: "do: wipe, role: control, for: 1s", undo: command("recover"),
+			banner: `^Data is at risk at the control nodes$`, tone: view.Critical, alarm: "ledger_stale", parties: "the control nodes"},
+		"stalled stage two": {site: "menu: {stage1_pass: 0.5, saved: 0.03}, cost: {stage2: 4ms}", steps: "do: pause, role: farm, count: 3",
+			banner: `^Data is at risk at farm-0, farm-1, farm-2$`, tone: view.Critical, alarm: "stage2_stalled", parties: wholeFarm, also: "the farm nodes"},
+		"slow readout": {site: noRoom, steps: "do: slow, role: readout, rack: 1, factor: 400",
+			banner: `^Data is (at risk|being lost) at readout-1(:|$)`, tone: view.Critical, alarm: "spill_full", parties: "readout-1", also: "the readout nodes"},
+		"slow stores": {site: noRoom, steps: "do: slow, role: store, count: 3, factor: 800",
+			banner: `^Data is (at risk|being lost) at (the store nodes|store-)`, tone: view.Critical, alarm: "spill_full", also: "the store nodes, store-0, store-1, store-2"},
+		"stuck feeder": {do: signalFeeder(syscall.SIGSTOP), undo: signalFeeder(syscall.SIGCONT),
 			banner: `^Data is being lost at the feeder of readout-1(:|$)`, tone: view.Critical, alarm: "feeder_stalled", parties: "the feeder of readout-1"},
-		"masked board": {steps: "do: silence_board, board: 9", apply: commands("board mask 9", "board unmask 9"), banner: `^Taking data, live time 100%`, also: "board 9"},
-		"menu that saves nothing": {apply: switchTo("name: barren\nstreams: {muons: {priority: protected}}\nlines:\n- {name: never, stream: muons, stage1: [{algorithm: muons, count: 50}]}"),
+		"masked board": {steps: "do: silence_board, board: 9", do: command("board mask 9"), undo: command("board unmask 9"), banner: `^Taking data, live time 100%`, also: "board 9"},
+		"menu that saves nothing": {do: switchTo("{algorithm: muons, count: 50}"), undo: switchTo(twoMuons),
 			banner: `^Data is being lost at menu`, tone: view.Warning, alarm: "menu_saves_nothing", parties: "MENU"},
+		"panicking line": {site: "bad: {poison: 0.05}", undo: switchTo(twoMuons),
+			banner: `^Data is being lost at algorithm trap, line trap$`, alarm: "lines_off", parties: "algorithm trap, line trap", also: "MENU"},
+		"hanging line": {site: "bad: {fatal: 0.02}", undo: switchTo(twoMuons),
+			banner: `^Data is being lost at algorithm trap, line trap$`, alarm: "lines_off", parties: "algorithm trap, line trap", also: "MENU"},
+		"flood of debug": {site: "bad: {poison: 0.05}", do: switchTo("{algorithm: trap}"), undo: switchTo(twoMuons),
+			banner: `^Data is being lost at algorithm trap, line mine$`, tone: view.Critical, alarm: "debug_flood", parties: "line mine", also: "algorithm trap, line trap, MENU"},
 	}
 	for _, do := range []string{"kill", "pause", "cut", "wipe", "rollback"} {
 		faults[do+" farm node"] = shownFault{steps: "do: " + do + ", role: farm, rack: 1", banner: takingData, tone: view.Warning, alarm: "farm_silent", parties: "farm-1"}
 		faults[do+" store"] = shownFault{steps: "do: " + do + ", role: store, rack: 1", banner: takingData, tone: view.Warning, alarm: "store_silent", parties: "store-1"}
 	}
-	for do, rack := range map[string]int{"kill": 0, "pause": 1, "cut": 1} { // readout-0 dispatches
+	for do, rack := range map[string]int{"kill": 0, "pause": 1, "cut": 0, "wipe": 1, "rollback": 0} { // readout-0 dispatches
 		name := fmt.Sprint("readout-", rack)
 		faults[do+" "+name] = shownFault{steps: fmt.Sprintf("do: %s, role: readout, rack: %d", do, rack),
 			banner: `^Data is (at risk|being lost) at ` + name + `(:|$)`, tone: view.Critical, alarm: "readout_silent", parties: name}
@@ -106,7 +123,7 @@ func TestTheCrewSeesEachFault(t *testing.T) {
 	faults := shownFaults()
 	var running sync.WaitGroup
 	defer running.Wait()
-	turns := make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 3), 12)) // the sites mostly wait
+	turns := make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 3), 8)) // the sites mostly wait
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		turns <- struct{}{}
 		running.Go(func() {
@@ -119,7 +136,7 @@ func TestTheCrewSeesEachFault(t *testing.T) {
 func (f shownFault) scenario(t *testing.T) string {
 	var steps []string
 	for step := range strings.SplitSeq(f.steps, "; ") {
-		if strings.Contains(step, "corrupt_disk") || strings.Contains(step, "switch_menu") {
+		if regexp.MustCompile("corrupt_disk|switch_menu|for:").MatchString(step) {
 			steps = append(steps, fmt.Sprintf("{at: %v, %s}", faultAt, step))
 		} else if step != "" {
 			steps = append(steps, fmt.Sprintf("{at: %v, for: %v, %s}", faultAt, faultLasts, step))
@@ -144,15 +161,18 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 	}
 	s := takeShift(t, f.scenario(t), chromium)
 	defer s.leave()
-	begins := s.beam.Add(faultAt)
+	begins := s.beam
+	if f.steps != "" || f.do != nil {
+		begins = begins.Add(faultAt)
+	}
 	time.Sleep(time.Until(begins))
-	undo := func() {}
-	if f.apply != nil {
-		undo, begins = f.apply(s), time.Now()
+	if f.do != nil {
+		f.do(s)
+		begins = time.Now()
 	}
 	s.look()
-	parties := strings.NewReplacer("LEADER", s.leader, "MENU", fmt.Sprintf("menu %.12s", s.status.Menu)).Replace(f.parties)
-	guilty := parties + ", " + f.also
+	names := strings.NewReplacer("LEADER", s.leader, "MENU", fmt.Sprintf("menu %.12s", s.status.Menu))
+	parties, guilty := names.Replace(f.parties), names.Replace(f.parties+", "+f.also)
 	if f.alarm == "" { // nothing is to change, so all the time is waited
 		s.until(begins.Add(noticeWithin), "waiting", func() string { return unless(time.Since(begins) > noticeWithin-2*time.Second, "time passes") })
 	}
@@ -167,11 +187,15 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 		s.blamesOnly(guilty)
 		return unless(f.steps == "" || time.Now().After(ends), "time passes")
 	})
-	undo()
-	s.until(time.Now().Add(clearWithin), "the fault does not clear", func() string { return f.uncleared(s) })
-	if history := s.run("history --dir data", 0); f.alarm != "" && !regexp.MustCompile(`(?s)alarm start +`+f.alarm+`:.*alarm end +`+f.alarm).MatchString(history) {
-		t.Errorf("the history lacks the start or end of %s:\n%s", f.alarm, history)
+	if f.undo != nil {
+		f.undo(s)
 	}
+	s.until(time.Now().Add(clearWithin), "the fault does not clear", func() string { return f.uncleared(s) })
+	recorded := regexp.MustCompile(`(?s)alarm start +` + f.alarm + `:.*alarm end +` + f.alarm)
+	s.until(time.Now().Add(clearWithin), "the history lacks the alarm's start or end", func() string {
+		history := s.run("history --dir data", 0)
+		return unless(f.alarm == "" || recorded.MatchString(history), "\n%s", history)
+	})
 }
 
 func unless(holds bool, format string, args ...any) string {
@@ -186,7 +210,7 @@ func (s *shifter) blamesOnly(guilty string) {
 	s.Helper()
 	for _, a := range s.status.Alarms {
 		innocent := slices.ContainsFunc(a.Parties, func(p api.Party) bool { return !slices.Contains(strings.Split(guilty, ", "), p.String()) })
-		if innocent || a.Name == "no_collisions" {
+		if innocent && a.Name != "farm_slow" || a.Name == "no_collisions" { // a busy machine makes nodes slow in earnest
 			s.Fatalf("%s names %v: %s", a.Name, a.Parties, a.Message)
 		}
 	}
@@ -205,7 +229,7 @@ func (f shownFault) amiss(s *shifter, parties string) string {
 	switch stale := f.banner == "^Stale"; {
 	case stale != (s.status.Leader == ""), !stale && !f.matches(s.banner):
 		return fmt.Sprintf("the status has the banner %+v", s.banner)
-	case strings.Join(named, ", ") != parties:
+	case f.alarm != "" && len(named) == 0, parties != "" && strings.Join(named, ", ") != parties:
 		return fmt.Sprintf("%s names %v", f.alarm, named)
 	}
 	for _, p := range s.alarm(f.alarm).Parties {
@@ -241,46 +265,39 @@ func (f shownFault) uncleared(s *shifter) string {
 	return calm.amiss(s, "")
 }
 
-func scrub(s *shifter) func() {
+func scrub(s *shifter) {
 	time.Sleep(500 * time.Millisecond) // for the step
-	s.run("scrub --dir data", 0)
-	return func() {}
+	command("scrub")(s)
 }
 
-func commands(do, undo string) func(*shifter) func() {
-	return func(s *shifter) func() {
-		s.run(do+" --dir data", 0)
-		return func() { s.run(undo+" --dir data", 0) }
+func command(line string) func(*shifter) {
+	return func(s *shifter) { s.run(line+" --dir data", 0) }
+}
+
+// switchTo puts in force a menu with one protected line, which has this requirement.
+func switchTo(requirement string) func(*shifter) {
+	return func(s *shifter) {
+		s.write("menu.yaml", "{name: mine, streams: {muons: {priority: protected}}, lines: [{name: mine, stream: muons, stage1: ["+requirement+"]}]}")
+		command("menu switch menu.yaml")(s)
 	}
 }
 
-func switchTo(menu string) func(*shifter) func() {
-	return func(s *shifter) func() {
-		s.look()
-		s.write("menu.yaml", menu)
-		return commands("menu switch menu.yaml", "menu switch "+s.status.Menu)(s)
-	}
-}
-
-// stopProcess stops the one process of this site that runs a command with that --index.
-func stopProcess(command, index string) func(*shifter) func() {
-	return func(s *shifter) func() {
+// signalFeeder signals the synthetic boards of this site's readout-1.
+func signalFeeder(signal os.Signal) func(*shifter) {
+	return func(s *shifter) {
 		all, err := procfs.AllProcs()
 		s.must(err)
 		for _, proc := range all {
 			environment, _ := proc.Environ()
 			args, _ := proc.CmdLine()
-			line := strings.Join(args, " ") + " "
-			if slices.Contains(environment, scratchVariable+"="+s.dir) && strings.Contains(line, " "+command+" ") && strings.Contains(line, "--index "+index+" ") {
+			if slices.Contains(environment, scratchVariable+"="+s.dir) && slices.Contains(args, "detector") && strings.Contains(strings.Join(args, " "), "--index 1") {
 				process, err := os.FindProcess(proc.PID)
 				s.must(err)
-				s.must(process.Signal(syscall.SIGSTOP))
-				resume := func() { _ = process.Signal(syscall.SIGCONT) }
-				s.Cleanup(resume)
-				return resume
+				s.must(process.Signal(signal))
+				s.Cleanup(func() { _ = process.Signal(syscall.SIGCONT) })
+				return
 			}
 		}
-		s.Fatalf("no %s is running with the index %s", command, index)
-		return nil
+		s.Fatal("readout-1 has no feeder")
 	}
 }

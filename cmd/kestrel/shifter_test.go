@@ -84,7 +84,7 @@ func (s *shifter) must(err error) {
 
 // look asks for the status, and notes it in the story if it says something new.
 func (s *shifter) look() {
-	ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(s.Context(), 2500*time.Millisecond) // longer than a client waits for a hung leader
 	defer cancel()
 	var err error
 	s.banner = view.Banner{}

@@ -129,7 +129,7 @@ func stalledLeaseAlarm(o *observation) {
 	}
 	if len(starved) > 0 {
 		o.raise(api.Alarm{
-			Name: "lease_stalled", Severity: api.Warning, Parties: api.Parties(api.PartyRole, site.Store),
+			Name: "lease_stalled", Severity: api.Warning, Parties: first(nodeParties(o.nodes(site.Store, o.late)), api.Parties(api.PartyRole, site.Store)),
 			Message: "Stage two's tasks waited too long for the stores, and were taken back from " + someOf(starved),
 			Action:  "They are given out again. Look for full, slow or silent stores, and at the network between them and those nodes.",
 		})

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -62,25 +64,56 @@ func (o *observation) faultyFarm() []api.Party {
 	return nodeParties(late)
 }
 
-// causes is who holds events up at each of the two places where they wait.
-type causes struct{ building, stageTwo cause }
-
-// cause is the last fault that was found.
-type cause struct {
-	parties []api.Party
-	seen    time.Time
+// causes is who has lately held events up.
+type causes struct {
+	building, stageTwo suspects // for each of the two places where events wait
+	overload           overload
+	slowSince          map[string]time.Time // by farm node
 }
 
-// blame keeps a fault's parties for the aftermath in which the site catches up.
-// Only a symptom with no such fault behind it is laid on the fallback.
-func (c *cause) blame(found, fallback []api.Party, now time.Time) []api.Party {
+// suspects is when each party was last found at fault.
+type suspects map[api.Party]time.Time
+
+// blame returns the parties that were found last, for as long as the site may be catching up.
+// A node that limps is found only now and then, so those found just before count too.
+func (s *suspects) blame(found []api.Party, now time.Time) []api.Party {
+	const justBefore = 3 * time.Second
 	if len(found) > 0 {
-		*c = cause{found, now}
+		maps.DeleteFunc(*s, func(p api.Party, seen time.Time) bool { return now.Sub(seen) > justBefore || p.Kind != found[0].Kind })
 	}
-	if now.Sub(c.seen) < aftermath {
-		return c.parties
+	maps.DeleteFunc(*s, func(_ api.Party, seen time.Time) bool { return now.Sub(seen) > aftermath })
+	if *s == nil {
+		*s = suspects{}
 	}
-	return fallback
+	for _, party := range found {
+		(*s)[party] = now
+	}
+	return slices.SortedFunc(maps.Keys(*s), func(a, b api.Party) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
+}
+
+// overload is the role that the dispatcher finds too slow.
+type overload struct {
+	role         site.Role
+	held         time.Duration // in all, since it was first found
+	seen, looked time.Time
+}
+
+var slowRoles = map[dispatch.Cause]site.Role{dispatch.FarmShort: site.Farm, dispatch.ReadoutSlow: site.Readout, dispatch.StoresSlow: site.Store}
+
+// blame names the role once the dispatcher has kept to it for as long as a failed node takes to be missed.
+func (v *overload) blame(o *observation) []api.Party {
+	if role, ok := slowRoles[dispatch.Cause(o.Metrics.Gauges["overload_cause"])]; ok {
+		if role != v.role || o.Time.Sub(v.seen) > aftermath {
+			v.role, v.held = role, 0
+		} else if v.seen.Equal(v.looked) {
+			v.held += o.Time.Sub(v.seen)
+		}
+		v.seen = o.Time
+	}
+	if v.looked = o.Time; v.held <= o.lateAfter || o.Time.Sub(v.seen) > aftermath {
+		return nil
+	}
+	return api.Parties(api.PartyRole, v.role)
 }
 
 // find returns why events stay in the readouts, and why in the buffer.
@@ -88,24 +121,30 @@ func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
 	if o.Run == nil || o.Run.Drained {
 		*c = causes{} // with no events there is no aftermath
 	}
-	var hold []api.Party
+	var hold, buffer []api.Party
 	if o.Backlog.Held {
 		hold = api.Parties(api.PartyOperator, "the hold on stage two")
 	}
-	sources, stores, farm, slow := o.faultySources(), o.faultyStores(), o.faultyFarm(), api.Parties(api.PartyRole, site.Farm)
-	stageTwo = c.stageTwo.blame(first(hold, stores, farm), slow, o.Time)
-
-	var buffer []api.Party
+	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
+	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time), api.Parties(api.PartyRole, site.Farm))
 	if o.Buffer.Fill > bufferCritical {
 		buffer = stageTwo
 	}
-	switch dispatch.Cause(o.Metrics.Gauges["overload_cause"]) {
-	case dispatch.BufferFull:
-		slow = api.Parties(api.PartyRole, site.Store)
-	case dispatch.ReadoutSlow:
-		slow = nil
+	return first(c.building.blame(first(sources, stores, buffer, farm), o.Time), c.overload.blame(o)), stageTwo
+}
+
+// slowFarm is the farm nodes that the dispatcher has found slow for longer than a hiccup lasts.
+func (c *causes) slowFarm(o *observation) (names []string) {
+	const hiccup = 3 * time.Second
+	flagged, _ := o.dispatcherSays("builder_slow")
+	since := map[string]time.Time{}
+	for _, name := range flagged {
+		if since[name] = cmp.Or(c.slowSince[name], o.Time); o.Time.Sub(since[name]) >= hiccup {
+			names = append(names, name)
+		}
 	}
-	return c.building.blame(first(sources, stores, buffer, farm), slow, o.Time), stageTwo
+	c.slowSince = since
+	return names
 }
 
 func first(lists ...[]api.Party) []api.Party {
@@ -120,6 +159,11 @@ func first(lists ...[]api.Party) []api.Party {
 // blameFeeders clears the name of a readout that gives nothing because it is given nothing.
 func (o *observation) blameFeeders() {
 	feeders := o.named(api.PartyFeeder)
+	for n, p := range o.live(site.Readout) {
+		if !o.late(n) && p.gauge("unmarked_s") >= unmarkedAfterS/2 { // the dispatcher may notice before the feeder's own alarm
+			feeders = append(feeders, api.Party{Kind: api.PartyFeeder, Name: n.Name})
+		}
+	}
 	for _, alarm := range o.raised {
 		for i, party := range alarm.Parties {
 			feeder := api.Party{Kind: api.PartyFeeder, Name: party.Name}

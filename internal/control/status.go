@@ -29,8 +29,11 @@ func (l *leader) describe(o *observation, members []ledger.Member, inForce api.M
 	o.mergeMetrics()
 	o.addRates(inForce.Streams)
 	// A new leader's first sums lack the nodes that it has yet to hear.
-	o.Rates.Known = o.Rates.Known && (o.Time.Sub(l.roster.began) > 2*o.lateAfter || !slices.ContainsFunc(o.pulses, func(p pulse) bool { return !p.measured }))
-	o.addSpace()
+	if o.Time.Sub(l.roster.began) > 2*o.lateAfter || !slices.ContainsFunc(o.pulses, func(p pulse) bool { return !p.measured }) {
+		o.addSpace()
+	} else {
+		o.Rates.Known = false
+	}
 	if level, told := o.Metrics.Gauges["prescale_level"]; told {
 		o.Level, o.EarlyPrescales = int(level), o.Metrics.Gauges["early_prescales"] > 0
 	}

@@ -35,6 +35,10 @@ func symptoms(o *observation) {
 	readoutBufferAlarms(o)
 	backlogAlarms(o)
 	menuAlarms(o)
+	o.blame(o.causes.slowFarm(o), api.Alarm{
+		Name: "farm_slow", Severity: api.Warning, Message: "Four times slower than the rest of the farm",
+		Action: "It gets little work, and is tried again by itself. Look at that machine's load and its network.",
+	})
 }
 
 func lossAlarms(o *observation) {
@@ -57,15 +61,21 @@ func lossAlarms(o *observation) {
 		fmt.Sprintf("This run has lost %s events to dead time, and %s were incomplete", view.Count(o.DeadTimeEvents), view.Count(o.IncompleteEvents)),
 		"`kestrel history` has the alarms of the time, and `kestrel blocks` the blocks. Acknowledge this once it is noted.")
 
-	drops := view.Total(r.Prescaled) + view.Total(r.Unexamined)
-	if o.Level > 0 || o.EarlyPrescales {
+	// A level may rise and fall between two heartbeats, so the drops alone are enough.
+	dropped, unexamined := byStream(r.Prescaled), byStream(o.rates(site.Farm, "stream_prescaled_early"))
+	if o.Level > 0 || o.EarlyPrescales || dropped+unexamined != "" {
 		alarm := api.Alarm{
-			Name: "prescaled", Severity: api.Warning, Losing: drops > 0, Parties: o.holdingUpStageTwo,
-			Message: fmt.Sprintf("Prescales are at level %d of %d, and drop %s", o.Level, o.MaxLevel, byStream(r.Prescaled)),
+			Name: "prescaled", Severity: api.Warning, Losing: dropped+unexamined != "", Parties: o.holdingUpStageTwo,
+			Message: fmt.Sprintf("Prescales are at level %d of %d", o.Level, o.MaxLevel),
 			Action:  "They fall by themselves once the farm and stage two keep up. Every drop is counted in `kestrel blocks`.",
 		}
-		if o.EarlyPrescales {
-			alarm.Message += "; they leave unexamined " + byStream(r.Unexamined)
+		if dropped != "" {
+			alarm.Message += "; they drop " + dropped
+		}
+		if unexamined != "" {
+			alarm.Message += "; they leave unexamined " + unexamined
+		}
+		if o.EarlyPrescales || unexamined != "" {
 			alarm.Parties = o.holdingUpBuilding
 		}
 		o.raise(alarm)
@@ -76,9 +86,6 @@ func byStream(rates map[string]float64) string {
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(rates)) {
 		parts = append(parts, view.Rate(rates[name])+" of "+name)
-	}
-	if len(parts) == 0 {
-		return "nothing"
 	}
 	return someOf(parts)
 }
@@ -104,7 +111,7 @@ func backlogAlarms(o *observation) {
 	critical := o.Buffer.Fill > bufferCritical
 	o.raiseIf(critical, api.Critical, "buffer_full", fill, relief, cause...)
 	o.raiseIf(!critical && o.Buffer.Fill > bufferHigh, api.Warning, "buffer_high", fill, relief, cause...)
-	o.raiseIf(o.Backlog.Held, api.Warning, "stage2_held", "Stage two is held, so nothing leaves the buffer", "Resume it with `kestrel stage2 resume`.", cause...)
+	o.raiseIf(o.Backlog.Held, api.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, api.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s segments waiting", view.Span(o.stageTwoIdle.Seconds()), view.Count(o.Backlog.Segments)),
 		"Bring back the nodes that are down. If none is, read a farm node's log.", cause...)
@@ -115,10 +122,8 @@ func backlogAlarms(o *observation) {
 
 func menuAlarms(o *observation) {
 	if part := share(o.Rates.Debug, o.Rates.Built); part > floodShare && o.Rates.Debug >= floodPerS {
-		parties := api.Parties(api.PartyLine, slices.Sorted(maps.Keys(o.rates(site.Farm, "line_failed")))...)
-		if len(parties) == 0 {
-			parties = api.Parties(api.PartyMenu, o.Menu)
-		}
+		lines := api.Parties(api.PartyLine, slices.Sorted(maps.Keys(o.rates(site.Farm, "line_failed")))...)
+		parties := first(lines, o.named(api.PartyAlgorithm), api.Parties(api.PartyMenu, o.Menu))
 		o.raise(api.Alarm{
 			Name: "debug_flood", Severity: api.Warning, Losing: true, Parties: parties,
 			Message: fmt.Sprintf("Algorithms fail on %s of events, which go to the debug stream at %s", view.Percent(part), view.Rate(o.Rates.Debug)),
@@ -131,7 +136,7 @@ func menuAlarms(o *observation) {
 	} else {
 		stage, events = "two has saved", two
 	}
-	if events > 0 && o.running() {
+	if events > 0 && o.running() && share(o.Rates.Incomplete, o.Rates.Built) < incompleteCritical { // a menu cannot select what a board does not send
 		o.raise(api.Alarm{
 			Name: "menu_saves_nothing", Severity: api.Warning, Losing: true, Parties: api.Parties(api.PartyMenu, o.Menu),
 			Message: fmt.Sprintf("Under menu %s, stage %s none of its last %s events", o.MenuName, stage, view.Count(uint64(events))),

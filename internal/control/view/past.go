@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
@@ -94,7 +95,7 @@ func logOf(p api.Past) []Entry {
 		log = append(log, e)
 	}
 	for _, c := range p.Changes {
-		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: c.Detail + " (" + c.Who + ")", Tone: Idle})
+		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: strings.TrimSpace(c.Detail + " by " + c.Who), Tone: Idle})
 	}
 	slices.SortStableFunc(log, func(a, b Entry) int { return cmp.Compare(a.From, b.From) })
 	slices.Reverse(log)

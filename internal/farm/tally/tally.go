@@ -43,6 +43,9 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 	t.addInRun("run_dead_time", sheet.Run, counts.DeadTime)
 	t.addInRun("run_built", sheet.Run, counts.Events()-counts.DeadTime)
 	t.addByStream("stream_unexamined", counts.Unexamined)
+	if sheet.Early { // or else it is a line that is switched off
+		t.addByStream("stream_prescaled_early", counts.Unexamined)
+	}
 	t.finish(sheet.Menu, counts)
 }
 

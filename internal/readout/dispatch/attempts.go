@@ -37,10 +37,23 @@ type flow struct {
 	done    float64       // events made durable in about the last Timing.Park
 	// The attempts that the readouts are serving, and their events.
 	fetches, fetching int
+	// The seconds that attempts have spent, in all and waiting for the stores, in about the last Timing.Buffer.
+	spent, writing float64
 }
 
 func (f *flow) decay(elapsed time.Duration, t Timing) {
 	f.done *= max(0, 1-float64(elapsed)/float64(t.Park))
+}
+
+// spend notes where the open attempts have been for the time elapsed.
+func (f *flow) spend(open []*attempt, elapsed time.Duration, t Timing) {
+	kept := max(0, 1-float64(elapsed)/float64(t.Buffer))
+	f.spent, f.writing = kept*f.spent+float64(len(open))*elapsed.Seconds(), kept*f.writing
+	for _, a := range open {
+		if a.seen.Stage == wire.Writing {
+			f.writing += elapsed.Seconds()
+		}
+	}
 }
 
 // count adds an attempt to those that load the readouts, if it does, or with sign -1 takes it away.

@@ -58,6 +58,7 @@ const (
 	FarmShort
 	BufferFull
 	ReadoutSlow
+	StoresSlow
 )
 
 // Rung is where the dispatcher stands on the ladder.
@@ -119,6 +120,8 @@ func (d *Dispatcher) Ladder() Rung {
 		r.Cause = BufferFull
 	case d.builders.first() != nil && d.readoutsBusy(d.ticked):
 		r.Cause = ReadoutSlow
+	case d.flow.writing > 0.75*d.flow.spent:
+		r.Cause = StoresSlow
 	default:
 		r.Cause = FarmShort
 	}

@@ -1,0 +1,84 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/linerates"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// spillingSite has two healthy nodes of each role, in two racks, whose readouts spill.
+func spillingSite(c *causes, second int) *observation {
+	o := &observation{causes: c, lines: &linerates.Meter{}, lateAfter: time.Second, Status: &api.Status{
+		Time: time.Unix(int64(1000+second), 0), Run: &api.RunInfo{}, Rates: api.Rates{Spilled: 10},
+		Metrics: telemetry.Snapshot{Gauges: map[string]float64{}},
+	}}
+	for _, role := range []site.Role{site.Readout, site.Farm, site.Store} {
+		for i := range 2 {
+			o.Nodes = append(o.Nodes, api.NodeStatus{Name: fmt.Sprint(role, "-", i), Role: role, Rack: i, Standing: api.Present, Alive: true, Ready: true})
+			beat := &api.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{}}}
+			o.pulses = append(o.pulses, pulse{last: heard{beat, o.Time}})
+		}
+	}
+	return o
+}
+
+func partiesOf(o *observation, name string) string {
+	symptoms(o)
+	for _, a := range o.raised {
+		if a.Name == name {
+			return fmt.Sprint(a.Parties)
+		}
+	}
+	return "not raised"
+}
+
+func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
+	const readout1, farm0, store1 = 1, 2, 5
+	overload := func(cause dispatch.Cause) func(*observation) {
+		return func(o *observation) { o.Metrics.Gauges["overload_cause"] = float64(cause) }
+	}
+	var c causes
+	for _, step := range []struct {
+		second int
+		fault  func(*observation)
+		want   string
+	}{
+		{0, func(*observation) {}, "[]"},
+		{1, overload(dispatch.FarmShort), "[]"},
+		{3, overload(dispatch.FarmShort), "[the farm nodes]"},
+		{8, overload(dispatch.StoresSlow), "[]"},
+		{10, overload(dispatch.StoresSlow), "[the store nodes]"},
+		{20, func(o *observation) { o.Nodes[farm0].SilentS = 2 }, "[farm-0]"},
+		{30, func(o *observation) { o.Nodes[farm0].SilentS, o.Nodes[store1].Ready = 2, false }, "[store-1]"},
+		{40, func(o *observation) { o.Nodes[readout1].SilentS, o.Nodes[store1].Ready = 2, false }, "[readout-1]"},
+		{50, overload(dispatch.FarmShort), "[readout-1]"}, // catching up
+		{75, overload(dispatch.FarmShort), "[the farm nodes]"},
+		{90, func(o *observation) { o.Backlog.Held, o.Buffer.Fill = true, 0.9 }, "[the hold on stage two]"},
+		{100, func(o *observation) {
+			o.pulses[readout1].last.Metrics.Gauges["unmarked_s"] = 1.5
+			o.raise(api.Alarm{Name: "readout_awaited", Parties: api.Parties(api.PartyNode, "readout-1")})
+		}, "[the feeder of readout-1]"},
+	} {
+		o := spillingSite(&c, step.second)
+		if step.fault(o); partiesOf(o, "spilling") != step.want {
+			t.Errorf("at %d s the spill is laid on %s, not %s", step.second, partiesOf(o, "spilling"), step.want)
+		}
+	}
+}
+
+func TestAFarmNodeIsNamedOnceItHasBeenSlowForAWhile(t *testing.T) {
+	var c causes
+	for second, want := range []string{"not raised", "not raised", "not raised", "[farm-1]"} {
+		o := spillingSite(&c, second)
+		o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, "builder_slow/farm-1": 1, "builder_slow/farm-0": float64(second % 2)}
+		if got := partiesOf(o, "farm_slow"); got != want {
+			t.Errorf("after %d s: %s", second, got)
+		}
+	}
+}
