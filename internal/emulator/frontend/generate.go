@@ -35,7 +35,6 @@ type packet struct {
 	run    *run
 	serial uint64
 	room   []byte // the whole message
-	data   []byte
 	next   uint64 // the position after it
 }
 
@@ -44,12 +43,18 @@ type generator struct {
 	*frontend
 	serial  uint64
 	packets []packet // of this round
-	ends    []uint32
+	shares  []share
+}
+
+// share is one goroutine's part of a round.
+type share struct {
+	packets []packet
+	ends    []uint32 // of all their events
 }
 
 // generate writes each run's collisions as their times come, and never waits for room.
 func (f *frontend) generate(ctx context.Context) {
-	g := generator{frontend: f}
+	g := generator{frontend: f, shares: make([]share, runtime.GOMAXPROCS(0))}
 	for ctx.Err() == nil {
 		f.mu.Lock()
 		at, changed := slices.IndexFunc(f.runs, func(r *run) bool { return !r.written() }), f.changed
@@ -112,45 +117,60 @@ func (g *generator) round(r *run, fromNs, lengthNs int64) time.Duration {
 }
 
 // write puts the events into the ring, less the packets that it has no room for.
+// Only the choice of their places is not shared out.
 func (g *generator) write(r *run, events ids.Range) {
-	position := g.ring.Head()
-	for first := events.First; first < events.End; first += uint64(len(g.ends)) {
-		size := g.measure(r, ids.Range{First: first, End: events.End})
-		p := packet{Range: ids.Range{First: first, End: first + uint64(len(g.ends))}, run: r, serial: g.serial}
-		if p.room, position = g.ring.Reserve(position, board.PacketBytes(len(g.ends), size)); p.room == nil {
-			continue
-		}
-		head := board.PacketHead{Range: p.Range, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: r.schedule.TimeOf(p.First), LastNs: r.schedule.TimeOf(p.End - 1)}
-		p.data, p.next = head.Lay(p.room, g.ends), position
-		g.packets, g.serial = append(g.packets, p), g.serial+1
-	}
 	workNs := float64(events.Len()) * (eventNs + byteNs*r.source.MeanBytes())
-	shares := min(1+int(workNs/shareNs), runtime.GOMAXPROCS(0))
-	share := func(i int) {
-		for _, p := range g.packets[len(g.packets)*i/shares : len(g.packets)*(i+1)/shares] {
-			r.source.Emit(&sink{p.data}, r.schedule, r.Number, p.First, p.End)
+	n := min(1+uint64(workNs/shareNs), uint64(len(g.shares)))
+	each := func(do func(*share, ids.Range)) {
+		part := func(i uint64) {
+			do(&g.shares[i], ids.Range{First: events.First + events.Len()*i/n, End: events.First + events.Len()*(i+1)/n})
+		}
+		var others sync.WaitGroup
+		for i := range n - 1 {
+			others.Go(func() { part(i + 1) })
+		}
+		part(0)
+		others.Wait()
+	}
+	each(func(s *share, events ids.Range) { s.measure(r, events) })
+	position := g.ring.Head()
+	for _, s := range g.shares[:n] {
+		ends := s.ends
+		for i := range s.packets {
+			p := &s.packets[i]
+			if p.room, position = g.ring.Reserve(position, board.PacketBytes(int(p.Len()), int(ends[p.Len()-1]))); p.room != nil {
+				p.serial, p.next = g.serial, position
+				g.packets, g.serial = append(g.packets, *p), g.serial+1
+			}
+			ends = ends[p.Len():]
 		}
 	}
-	var others sync.WaitGroup
-	for i := range shares - 1 {
-		others.Go(func() { share(i + 1) })
-	}
-	share(0)
-	others.Wait()
+	each(func(s *share, _ ids.Range) { s.emit(r) })
 	g.ring.Publish(position)
 }
 
-// measure fills g.ends for a packet of the first events, and returns the length of its data.
-func (g *generator) measure(r *run, events ids.Range) (size int) {
-	g.ends = g.ends[:0]
-	for id := events.First; id < min(events.End, events.First+packetEvents); id++ {
-		more := size + r.source.Size(r.schedule, id)
-		if more > packetBytes && id > events.First {
-			break
+// measure cuts the events into packets.
+func (s *share) measure(r *run, events ids.Range) {
+	packets, ends := s.packets[:0], s.ends[:0]
+	for id, size := events.First, 0; id < events.End; id++ {
+		bytes := r.source.Size(r.schedule, id)
+		if size += bytes; id == events.First || size > packetBytes || packets[len(packets)-1].Len() == packetEvents {
+			packets, size = append(packets, packet{Range: ids.One(id), run: r}), bytes
 		}
-		size, g.ends = more, append(g.ends, uint32(more))
+		packets[len(packets)-1].End, ends = id+1, append(ends, uint32(size))
 	}
-	return size
+	s.packets, s.ends = packets, ends
+}
+
+func (s *share) emit(r *run) {
+	ends := s.ends
+	for _, p := range s.packets {
+		if p.room != nil {
+			head := board.PacketHead{Range: p.Range, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: r.schedule.TimeOf(p.First), LastNs: r.schedule.TimeOf(p.End - 1)}
+			r.source.Emit(&sink{head.Lay(p.room, ends[:p.Len()])}, r.schedule, r.Number, p.First, p.End)
+		}
+		ends = ends[p.Len():]
+	}
 }
 
 // sink is the rest of a packet's data.
