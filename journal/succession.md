@@ -46,4 +46,6 @@ But the simulation runs it as it is, where it ran a copy of the old shell.
 
 One fed run in 97 had stayed open on a busy machine. With eight sites of `6fac9ee` on two cores it happened five times in the first three runs of each, always when the feeders
 closed their sockets straight after `end`, and each time the readouts lacked the last batch or few. A socket that is closed with statuses unread is reset, and what it had not yet sent, `end` included, is dropped.
-That fits all five, but no packets were captured. The dispatcher now stops a run by itself once half of the readouts have ended it and the rest stand still.
+A status made the readout's kernel delay its acknowledgements, so the feeder's last small write was still waiting for one.
+The readout now asks for prompt acknowledgements after each status, and reads on after a status fails to be sent. With four feeders that close at once, 7 of 11 runs lost an end before, and none of 28 after.
+A starved readout can still lose one. The dispatcher then stops the run by itself, if half of the readouts have ended it and the rest stand still.

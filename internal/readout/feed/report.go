@@ -2,9 +2,11 @@ package feed
 
 import (
 	"encoding/json"
-	"errors"
+	"net"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/proto/board"
 )
@@ -20,8 +22,11 @@ func (f *session) report(out []byte) {
 		_, changed := f.current()
 		more, err := f.news()
 		if out = append(out, more...); len(out) > 0 {
-			_, failed := f.conn.Write(out)
-			err, out = errors.Join(err, failed), out[:0]
+			if _, failed := f.conn.Write(out); failed != nil && err == nil {
+				return // what the feeder sent before it closed is still to be read
+			}
+			out = out[:0]
+			acknowledgePromptly(f.conn)
 		}
 		if err != nil || last {
 			f.cancel(err)
@@ -33,6 +38,15 @@ func (f *session) report(out []byte) {
 		case <-changed:
 		case <-ticker.C:
 		}
+	}
+}
+
+// acknowledgePromptly undoes the delaying of acknowledgements that a reply brings about. A
+// feeder's small writes would wait for them, and be discarded if it closed with statuses unread.
+func acknowledgePromptly(conn net.Conn) {
+	if tcp, is := conn.(*net.TCPConn); is {
+		raw, _ := tcp.SyscallConn()                                                                                   // fails only for a zero TCPConn
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) }) // a closed one needs none
 	}
 }
 

@@ -224,3 +224,31 @@ func TestAFeederThatCatchesUpLosesNothingWhileTheSpillHasRoom(t *testing.T) {
 		t.Errorf("%d of %d events were kept", kept, events)
 	}
 }
+
+// deaf is a connection whose other end has closed, with input still on its way.
+type deaf struct {
+	net.Conn
+	written chan struct{}
+}
+
+func (d deaf) Write([]byte) (int, error) {
+	close(d.written)
+	return 0, io.ErrClosedPipe
+}
+
+func TestWhatAFeederSentBeforeItClosedIsTaken(t *testing.T) {
+	f := startFed(t)
+	near, far := net.Pipe()
+	conn, served := deaf{far, make(chan struct{})}, make(chan struct{})
+	go func() { f.server.serve(t.Context(), conn); close(served) }()
+	c := &feeder{TB: t, conn: near}
+	c.send(hello, markAt(0, 0))
+	<-conn.written
+	time.Sleep(50 * time.Millisecond) // for a session that gives up to do so
+	c.send(whole(0), endAt(500, 1))
+	must(t, near.Close())
+	<-served
+	if head, _ := f.Head(); !head.Ended || head.NextID != 1 {
+		t.Errorf("the head is %+v", head)
+	}
+}

@@ -31,8 +31,8 @@ type tracker struct {
 	start    time.Time // on the monotonic clock
 	vote     vote
 	released ids.Set
-	// proposed is the stop that this dispatcher has chosen. It holds here only once another readout
-	// has it, so that a successor cannot choose a later one than this readout has ended at.
+	// proposed is the stop that this dispatcher has chosen. Until it is due, it holds here only once
+	// another readout has it, so that a successor cannot choose a later one than this readout will end at.
 	proposed uint64
 	readouts []follower
 	ballots  []*ballot // scratch
@@ -231,7 +231,7 @@ func (l *lead) chooseStop(now time.Time, t *tracker) {
 		}
 		l.node.out.CallAll = true
 	}
-	if alone {
+	if alone || reached+callEvery >= time.Duration(t.proposed)*asked.Block {
 		l.node.stopAt(asked.Number, t.proposed)
 	}
 }
