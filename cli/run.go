@@ -34,13 +34,12 @@ func newRunStartCommand(o *options) *cobra.Command {
 			if length != 0 {
 				request.Beam = []profile.Phase{{For: length, Rate: 1}}
 			}
-			if request.Menu, err = menuForRun(cmd.Context(), c, menuName); err != nil {
-				return err
-			}
 			var run api.Run
 			giveUp := time.Now().Add(wait)
 			err = pollUntil(cmd.Context(), func() (bool, error) {
-				run, err = c.Control.StartRun(cmd.Context(), request)
+				if request.Menu, err = menuForRun(cmd.Context(), c, menuName); err == nil { // storing it needs the stores too
+					run, err = c.Control.StartRun(cmd.Context(), request)
+				}
 				if errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp) {
 					return false, nil
 				}
@@ -118,7 +117,9 @@ func newRunStopCommand(o *options) *cobra.Command {
 			var info api.RunInfo
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				runs, err := c.Control.Runs(cmd.Context())
-				if err != nil {
+				if errors.Is(err, api.ErrNotReady) {
+					return false, nil // a new leader waits for the stores
+				} else if err != nil {
 					return true, err
 				}
 				info = runs[run.Number-1]
