@@ -44,10 +44,11 @@ expect: {max_residence: 2m, spill: allowed}
 type scratch struct {
 	*testing.T
 	dir string
+	env []string // for the programs that it starts
 }
 
 func newScratch(t *testing.T) scratch {
-	s := scratch{t, t.TempDir()}
+	s := scratch{T: t, dir: t.TempDir()}
 	if err := os.Mkdir(s.path("tmp"), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -127,6 +128,7 @@ func (s scratch) startAs(self, line string) *program {
 	p := &program{Cmd: exec.CommandContext(ctx, self, strings.Fields(line)...)}
 	p.Dir, p.Stdout, p.Stderr = s.dir, p, p
 	p.Env = append(os.Environ(), scratchVariable+"="+s.dir, "TMPDIR="+s.path("tmp"), "KESTREL_DIR=", "KESTREL_SITE=", "GORACE=atexit_sleep_ms=0 halt_on_error=1")
+	p.Env = append(p.Env, s.env...)
 	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.Start(); err != nil {
 		s.Fatal(err)

@@ -24,6 +24,8 @@ type Summary struct {
 	Level  int            `json:"prescale_level"`
 	Early  bool           `json:"early_prescales,omitempty"`
 	Masked parcel.Set     `json:"masked_boards,omitempty"`
+	// FreedTo is where its events are, once they have left the stores.
+	FreedTo string `json:"freed_to,omitempty"`
 	// IDs is set in a share: the events that were judged under its setting.
 	IDs []IDRange `json:"ids,omitempty"`
 
@@ -102,6 +104,9 @@ func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summ
 		return Summary{}, err
 	}
 	s := sum(summaries)
+	if b.Freed != nil {
+		s.FreedTo = b.Freed.URL
+	}
 	uncounted := b.Range().Len() - min(b.Range().Len(), s.Events)
 	if s.Events = b.Range().Len(); b.State == api.Open {
 		s.Undecided += uncounted

@@ -56,7 +56,7 @@ func openBucket(u *url.URL, below []string) (Destination, error) {
 	}
 	options := &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 3,
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 2,
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, MaxIdleConnsPerHost: 64, DisableCompression: true},
 	}
 	b := &bucket{name: u.Host, prefix: path.Join("/", u.Path, path.Join(below...))}

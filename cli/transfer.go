@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/transfer"
+)
+
+func init() { commands = append(commands, newTransferCommand) }
+
+func newTransferCommand(o *options) *cobra.Command {
+	var c transfer.Config
+	cmd := &cobra.Command{
+		Use:   "transfer",
+		Short: "Copy a run to a folder or to S3, and free its room on the stores",
+		Long: `Copy a run's blocks to long-term storage, read each back, and list them with their checksums
+in a manifest. Run the command again to resume, or to verify a finished copy.
+
+With --free the stores then keep only the decisions, and every command reads the events from
+the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
+		Example: `  kestrel transfer --run 7 --to file:///mnt/tape
+  kestrel transfer --run 7 --to 's3://physics/2027?endpoint=https://s3.valmont.example' --follow --free`,
+		Args: cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, conn *connection, _ []string) error {
+			if c.Workers < 1 || c.Workers > maxWorkers {
+				return fmt.Errorf("--workers must be from 1 to %d", maxWorkers)
+			}
+			if c.Run == 0 {
+				return errors.New("runs are numbered from 1")
+			}
+			return o.withReader(cmd, func(r *archive.Reader) error {
+				c.Reader, c.Control = r, conn.Control
+				return runTransfer(cmd, o, c)
+			})
+		}),
+	}
+	flags := cmd.Flags()
+	flags.Uint32Var(&c.Run, "run", 0, "run `number`")
+	flags.StringVar(&c.To, "to", "", "file:// or s3:// `URL`; the run gets a folder there")
+	flags.BoolVar(&c.Free, "free", false, "delete the stores' copies of the events once they are verified there")
+	flags.BoolVar(&c.Follow, "follow", false, "copy blocks as they complete, until the run is done")
+	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce, "blocks to copy at a time")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("run"), cmd.MarkFlagRequired("to")))
+	return cmd
+}
+
+func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {
+	var printed error
+	c.Notice = func(format string, args ...any) { notice(cmd, format, args...) }
+	c.Progress = func(p transfer.Progress) {
+		switch {
+		case o.json:
+			printed = errors.Join(printed, printJSON(cmd, p))
+		case p.Resumed:
+			notice(cmd, "block %d is there already", p.Block)
+		case p.File != "":
+			notice(cmd, "block %d: %.1f MB copied and verified", p.Block, float64(p.Bytes)/1e6)
+		}
+	}
+	result, err := transfer.Run(cmd.Context(), c)
+	if err = errors.Join(err, printed); err != nil {
+		return err
+	}
+	if len(result.Destroyed) > 0 {
+		notice(cmd, "DESTROYED, and so not copied: blocks %s. No store has a copy.", archive.RangesText(result.Destroyed))
+	}
+	if len(result.Kept) > 0 {
+		notice(cmd, "Copied but not freed: blocks %s lack results, which a store may yet bring back.", archive.RangesText(result.Kept))
+	}
+	return o.say(cmd, result, "run %d is in %s: %d blocks copied (%.1f MB, %.0f MB/s), %d there already, %d freed",
+		result.Run, result.URL, result.Copied, float64(result.Bytes)/1e6, float64(result.Bytes)/1e6/result.Seconds, result.Resumed, result.Freed)
+}
