@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -21,8 +21,9 @@ import (
 
 const s3Key, s3Secret = "kestrel", "a-secret-that-is-never-recorded"
 
-// startS3 starts SeaweedFS on an address of the test's own, with the bucket "tape".
-func (m *machines) startS3() *program {
+// startS3 starts SeaweedFS with the bucket "tape", on eight ports of which S3 has the first. They must
+// be the test's own on every address, since it also talks to itself over sockets in /tmp that they name.
+func (m *machines) startS3(port int) {
 	m.write("s3.json", fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, s3Key, s3Secret))
 	m.write("aws", fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", s3Key, s3Secret))
 	m.env = []string{"AWS_SHARED_CREDENTIALS_FILE=" + m.path("aws"), "AWS_PROFILE=", "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY="}
@@ -30,10 +31,14 @@ func (m *machines) startS3() *program {
 		m.Fatal(err)
 	}
 	host := m.net + "20"
-	server := m.startAs("weed", "server -dir=s3 -ip="+host+" -ip.bind="+host+" -master.telemetry=false -master.volumeSizeLimitMB=64 "+
-		"-filer.localSocket=filer.sock -s3 -s3.localSocket=s3.sock -s3.port.iceberg=0 -s3.config=s3.json")
-	m.nodes["s3"] = server
-	client, err := minio.New(host+":8333", &minio.Options{Creds: credentials.NewStaticV4(s3Key, s3Secret, ""), MaxRetries: 1})
+	line := "server -dir=s3 -ip=" + host + " -ip.bind=" + host + " -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=100 " +
+		"-filer.localSocket=filer.sock -s3 -s3.localSocket=s3.sock -s3.port.iceberg=0 -s3.config=s3.json"
+	for i, part := range []string{"s3", "filer", "volume", "master"} {
+		line += fmt.Sprintf(" -%s.port=%d -%[1]s.port.grpc=%[3]d", part, port+i, port+4+i)
+		m.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, port+4+i)) })
+	}
+	m.nodes["s3"] = m.startAs("weed", line)
+	client, err := minio.New(fmt.Sprint(host, ":", port), &minio.Options{Creds: credentials.NewStaticV4(s3Key, s3Secret, ""), MaxRetries: 1})
 	if err != nil {
 		m.Fatal(err)
 	}
@@ -42,7 +47,6 @@ func (m *machines) startS3() *program {
 		_, err := client.PutObject(m.Context(), "tape", "probe", strings.NewReader("."), 1, minio.PutObjectOptions{})
 		return err == nil
 	})
-	return server
 }
 
 func (m *machines) archiveBytes() (sum int64) {
@@ -60,14 +64,22 @@ func TestARunIsTransferredFreedAndReadFromTheFarSide(t *testing.T) {
 	}
 	t.Parallel()
 	m := startMachines(t, small, false)
-	m.startS3()
-	to := "s3://tape/2027?endpoint=http://" + m.net + "20:8333"
+	port := 20000 + 8*rand.IntN(1500)
+	m.startS3(port)
+	to := fmt.Sprintf("s3://tape/2027?endpoint=http://%s20:%d", m.net, port)
 	if refusal := m.run("transfer --site site.yaml --run 1 --to "+to, 1); !strings.Contains(refusal, "--follow") {
 		t.Errorf("a run under way is refused with %q", refusal)
 	}
 	copying := m.start("transfer --site site.yaml --run 1 --follow --to file://" + m.path("tape"))
-	m.awaitBlocks(1, 10)
+	follow := "transfer --site site.yaml --run 1 --follow --to " + to
+	m.nodes["transfer"] = m.start(follow)
+	m.await(m.nodes["transfer"], "block 3")
+	m.kill("s3")
+	m.kill("transfer")
+	m.startS3(port)
+	m.nodes["transfer"] = m.start(follow)
 	m.do("run stop --drain")
+	m.finish(m.nodes["transfer"], 0)
 	m.finish(copying, 0)
 	m.do("scrub")
 	freedKeys := regexp.MustCompile(`,"freed_to":"[^"]*"|,"stores":\[[^]]*\]`)
@@ -83,7 +95,7 @@ func TestARunIsTransferredFreedAndReadFromTheFarSide(t *testing.T) {
 	free := "transfer --site site.yaml --run 1 --free --workers 1 --to " + to
 	for _, victims := range [][]string{{"transfer"}, {"transfer", "store-0", "control-0"}} {
 		m.nodes["transfer"] = m.start(free)
-		m.await(m.nodes["transfer"], "block 3")
+		m.await(m.nodes["transfer"], fmt.Sprint("block ", m.runs()[0].Blocks-2))
 		for _, name := range victims {
 			_ = m.nodes[name].Process.Kill() // a transfer may have beaten us to it
 			if _ = m.nodes[name].Wait(); name != "transfer" {
@@ -119,7 +131,7 @@ func TestARunIsTransferredFreedAndReadFromTheFarSide(t *testing.T) {
 		return nil
 	})
 
-	m.signal(m.nodes["s3"], syscall.SIGKILL)
+	m.kill("s3")
 	if got := m.do("decisions --all --json"); got != before["decisions --all"] {
 		t.Errorf("without the destination, the decisions are\n%s", got)
 	}

@@ -41,7 +41,7 @@ func (o *observation) blame(names []string, alarm api.Alarm) {
 }
 
 func diskAlarms(o *observation) {
-	const makeRoom = "Add stores, or free space on their disks. Never delete segment files by hand."
+	const makeRoom = "Free finished runs with `kestrel transfer --free`, or add stores. Never delete segment files by hand."
 	full, _ := o.flagged("disk_full", site.Store)
 	failing, _ := o.flagged("disk_refusing", site.Store)
 	racks := map[int]bool{}

@@ -122,7 +122,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 
 // prepare refuses all that it can before anything is copied, and takes up an earlier manifest.
 func (t *transfer) prepare(ctx context.Context) (err error) {
-	if t.run, err = t.Reader.Run(ctx, t.Config.Run); err != nil {
+	if t.run, err = t.Reader.Run(ctx, t.Run); err != nil {
 		return err
 	}
 	if t.to, err = destination.Open(t.To, fmt.Sprint("run-", t.run.Number)); err != nil {
