@@ -99,6 +99,18 @@ func TestAnArchiveStaysUntilItsReplacementIsOnTwoRacks(t *testing.T) {
 	r.wantFreed(request)
 }
 
+func TestAFreedBlockLosesNoVerdictWithBothItsStores(t *testing.T) {
+	r, request := transferred(t)
+	r.tryFree(request, 10*time.Second)
+	r.pass(10 * time.Second)
+	r.disks[0].wipe()
+	r.disks[2].wipe()
+	r.pass(10 * time.Second)
+	if b := r.blocks(1)[0]; b.Freed == nil || len(b.Gone)+len(b.Archive.Stores) > 0 {
+		t.Errorf("the block is %+v", b)
+	}
+}
+
 func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
 	r, request := transferred(t)
 	good := request.Blocks[0]

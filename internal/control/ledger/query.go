@@ -124,7 +124,10 @@ func (l *Ledger) describe(r *run, number uint64, withSources bool) (api.Block, e
 		return out, nil
 	}
 	if out.State = api.Damaged; archive != nil {
-		if out.Archive = new(archive.source()); archive.Gone {
+		if out.Archive = new(archive.source()); archive.Gone && b.Freed != nil {
+			out.Archive.Stores = nil // the verdicts went with the events too
+			return out, nil
+		} else if archive.Gone {
 			out.Gone = ids.Of(b.Range())
 			return out, nil
 		}

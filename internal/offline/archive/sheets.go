@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -67,13 +68,20 @@ func (r *Reader) Read(ctx context.Context, b api.Block, want ids.Range) (*Conten
 
 // readSource returns the verdicts that count of one segment on one block.
 func (r *Reader) readSource(ctx context.Context, b api.Block, source api.Source, want ids.Range) ([]parcel.Sheet, error) {
+	if len(source.Stores) == 0 {
+		source = EventSource(b, source)
+	}
 	if len(source.Stores) == 0 && len(b.Gone) > 0 {
 		return nil, nil
 	}
 	if len(source.Stores) == 0 {
 		return nil, fmt.Errorf("segment %v: %w", source.Segment, ErrDestroyed)
 	}
-	all, err := r.Stores.SheetsWithin(ctx, source.Segment, source.Stores, want)
+	var all []parcel.Sheet
+	err := r.ReadSegment(ctx, source, func(s *segment.Reader) (err error) {
+		all, err = s.Sheets(want)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

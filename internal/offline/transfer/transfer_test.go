@@ -168,6 +168,16 @@ func TestAFreedRunMovesOn(t *testing.T) {
 	}
 }
 
+func TestAFreedBlockIsReadWhenNoStoreHasItsVerdicts(t *testing.T) {
+	r := newRig(t)
+	r.want(true, 3, 0, 3)
+	b := r.Block(0)
+	b.Archive = &api.Source{Segment: b.Archive.Segment}
+	if listing, err := r.Reader.Events(t.Context(), b, ""); err != nil || uint64(len(listing.Events)) != b.Counts.Saved {
+		t.Errorf("%d of %d events, %v", len(listing.Events), b.Counts.Saved, err)
+	}
+}
+
 func TestABlockThatMayOpenAgainIsCopiedAndKept(t *testing.T) {
 	r := newRig(t)
 	b := r.Block(1)
