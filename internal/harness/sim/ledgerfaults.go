@@ -48,6 +48,11 @@ func stopAfterPowerCut(w *world, lasts time.Duration) {
 // loseSecondRack wipes a rack, scrubs, and wipes another as soon as the scrub gives the all-clear.
 func loseSecondRack(w *world, lasts time.Duration) {
 	wipeRack(w, lasts/4)
+	if w.oneIn(3) { // another store is down too, for long enough to count as silent
+		down := ledger.SilentAfter + w.between(2*time.Second, 5*time.Second)
+		pick(w, w.stores...).crash(down, false)
+		w.calmAt = max(w.calmAt, w.now+down+time.Second)
+	}
 	o := w.operator
 	var scrub uint64
 	var poll func()
