@@ -77,6 +77,12 @@ func (l *Ledger) filedBlocks(v *volume) ([]filedBlock, error) {
 		return nil, api.ErrNotReady.With("blocks %d to %d of run %d are listed in %v, and no store that has it answers: %v",
 			v.Blocks.First, v.Blocks.End-1, v.run.Number, v.Manifest, l.segments[v.Manifest].source().Stores)
 	case l.manifestOf(v) == nil:
+		at, _ := v.run.findVolume(v.Blocks.First)
+		for _, next := range v.run.volumes[at:min(at+api.MaxManifests, len(v.run.volumes))] { // most readers go on
+			if l.canFetch(next) {
+				l.manifestOf(next)
+			}
+		}
 		return nil, ErrFetching
 	}
 	return v.manifest.Blocks, nil
