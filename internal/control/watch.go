@@ -21,10 +21,12 @@ const watchPeriod = time.Second
 type watch struct {
 	// looking is held for a whole look, so that looks are in order of time. It is
 	// taken before the ledger's lock, and that before mu.
-	looking  sync.Mutex
-	buffer   slope
-	stageTwo progress
-	causes   causes
+	looking   sync.Mutex
+	last      api.Status
+	committed <-chan struct{} // of last
+	buffer    slope
+	stageTwo  progress
+	causes    causes
 
 	mu      sync.Mutex
 	logbook *logbook.Logbook
@@ -59,9 +61,17 @@ func (w *watch) hear(beat api.Heartbeat) {
 // look makes a status, and enters it in the logbook. It may be told to others
 // once the channel has closed.
 func (l *leader) look() (status api.Status, committed <-chan struct{}) {
-	w := &l.watch
+	w, asked := &l.watch, time.Now()
 	w.looking.Lock()
 	defer w.looking.Unlock()
+	if !w.last.Time.After(asked) { // so all who wait for one look share the next
+		w.last, w.committed = l.lookAfresh()
+	}
+	return w.last, w.committed
+}
+
+func (l *leader) lookAfresh() (status api.Status, committed <-chan struct{}) {
+	w := &l.watch
 	var members []ledger.Member
 	var inForce api.Menu
 	l.apply(func(book *ledger.Ledger, now time.Time) {

@@ -1,0 +1,52 @@
+# Showing a loss while it happens
+
+## The problem
+
+At `6fac9ee` the banner followed dead time alone, and stream rates came from the last five closed blocks. So the page stayed green
+through 10,258 incomplete events, prescale drops read 0 Hz while stage two was behind (which is when they happen), and the count of
+dead time read 0 under a new leader in any run but the first. Alarms had one fixed culprit each, usually the farm.
+
+## Where the counts come from
+
+| Source | For | Against |
+|---|---|---|
+| The ledger | Exact, and outlives a leader | Knows a loss only when its block closes, which may be hours later |
+| The dispatcher | Sees each slice once | Its counts die with it, two can run at once, and results would have to carry boards and lines. Not built |
+| Each node's own counters, by run | Prompt, and a new leader hears them again | A hedged slice counts twice, and a restart forgets |
+
+The third stands in until the blocks of the last loss have closed, and then the first takes over. The logbook keeps the highest count,
+so that it does not dip at an election. At first the nodes' count stood until the run had drained; on a loaded machine a board that
+spoiled 6,000 events then showed as 6,443 for the rest of the run.
+
+A counter for each of 4,096 lines would be about 120 kB in every heartbeat of 2,000 nodes. Lines go as sparse increments instead, and their
+rates are shares of the events in the same reports, so a lost heartbeat biases nothing.
+
+## Hot and dead lines
+
+The first rules were "five sigma above three times the usual rate" and "no pass for 15 mean gaps". In a five-minute test with 4,096 steady
+lines they marked four wrongly: a line's usual rate is itself poorly known at first, and rare lines take long to pass at all. Both now test the two
+counts against each other, at a chance of e⁻¹⁵, and the same test marks none.
+
+## Whom to blame
+
+A fault's own alarm knows its party. A symptom, such as spill or dead time, takes the first fault along the data's path. The table of faults on
+a running site found what reasoning had missed:
+
+| Seen | Change |
+|---|---|
+| After a readout came back, its backlog was laid on the farm for 4 s | A fault keeps the blame for 30 s |
+| Stores that were still starting kept that blame into the run | Nothing is remembered between runs |
+| Slow stores read as a short farm, which was the dispatcher's default | It measures the share of time that attempts wait for stores. Counting attempts in that stage at one moment was tried first, and blamed the stores for a slow farm |
+| The dispatcher's verdict came 0.6 s after a fault, before any node could be missed | It counts only once it has held that long; until then the alarm names nobody |
+| A line that was switched off read as a prescale | Early prescales have a counter of their own |
+
+## The past
+
+Trends in the leader's memory die with it, and alarms in the ledger's history would grow without bound when one flaps. The logbook is two rings of
+pages in etcd, 275 keys in all. Each point keeps a figure's lowest and highest, since a mean over three minutes hides a loss of seconds.
+A status of 2,545 nodes costs the leader about 60 ms of CPU (`BenchmarkLook`, on a loaded machine), so callers who wait share one.
+
+## Operating from the page
+
+On loopback there is no TLS, and so no certificate. Tickets signed by the leader would have been a second kind of credential to expire and revoke.
+`kestrel room` instead serves the page from the user's own process, so every act goes through the API with the user's own certificate.
