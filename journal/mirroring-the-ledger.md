@@ -33,7 +33,14 @@ The price is in availability. With stores in only one rack, no run starts and th
 A copy in every rack answers the first. The second goes if a volume is only ever filed or unfiled whole: repair, reopening and deletion see ordinary records, and a store simply repeats its offer until they are back.
 That also replaced two packed formats with the records' own JSON.
 
-FIGURES
+| | Filed in etcd | Manifests |
+|---|---|---|
+| etcd, for each 12-hour fill | 3.6 MB | 0.1 MB |
+| Lines, and for reading the old records | 866 | 593 and 159 |
+| Listing old blocks | Needs control | Needs one store too |
+| Repair after a lost store | Rewrites the pages | Rewrites every manifest |
+
+On 32 shared cores at a load average above 100, three empty members recovered 40 fills in 3 s, and four hours of backlog in at most 146 s.
 
 ## What went wrong
 
