@@ -44,10 +44,25 @@ func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
 		past.Runs = slices.DeleteFunc(book.Runs(), func(r api.RunInfo) bool {
 			return r.Ended && r.Start.Add(time.Duration(r.Blocks)*r.Block).Before(from)
 		})
-		latest := book.History(book.HistoryLen() - min(book.HistoryLen(), api.MaxHistoryPage))
-		past.Changes = slices.DeleteFunc(slices.Clone(latest), func(c api.Change) bool { return c.Time.Before(from) })
+		past.Changes = changesSince(book, from)
 		return past, nil
 	})
+}
+
+// changesSince is the newest of them, less the ledger's own housekeeping.
+func changesSince(book *ledger.Ledger, from time.Time) (changes []api.Change) {
+	const most = 1000
+	for left := book.HistoryLen(); left > 0 && len(changes) < most; left-- {
+		change := book.History(left - 1)[0]
+		if change.Time.Before(from) {
+			break
+		}
+		if change.Action != "segments deleted" {
+			changes = append(changes, change)
+		}
+	}
+	slices.Reverse(changes)
+	return changes
 }
 
 func (l *leader) pastAlarms(c caller, _ api.None) ([]api.AlarmRecord, error) {

@@ -45,7 +45,7 @@ func roles(nodes []api.NodeStatus) (list []Map) {
 				versions[n.Version]++
 			}
 		}
-		m := Map{Name: string(role), Summary: summary(all, "silent", "absent", "full", "unready", "retired"), Groups: []Group{}}
+		m := Map{Name: string(role), Summary: summary(all, "silent", "absent", "full", "unready", "waiting", "retired"), Groups: []Group{}}
 		delete(versions, "")
 		for _, version := range slices.Sorted(maps.Keys(versions)) {
 			m.Summary += fmt.Sprintf("; %s on %s", Count(versions[version]), version)
@@ -87,6 +87,10 @@ func NodeOf(n api.NodeStatus) Cell {
 		cell.Detail += ", unheard for " + Span(n.SilentS)
 	case n.Metrics["disk_full"] > 0:
 		cell.State = "full"
+	case !n.Ready && n.Role == site.Farm: // it offers no credit while readouts or stores keep it waiting
+		if n.Metrics["events_built_per_s"] == 0 {
+			cell.State = "waiting"
+		}
 	case !n.Ready:
 		cell.State = "unready"
 	}

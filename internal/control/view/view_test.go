@@ -54,6 +54,13 @@ func TestRatesThatAreNotKnownAreNotShown(t *testing.T) {
 	}
 }
 
+func TestAFullStoreIsNotUpAndTheFarmOnlyWaits(t *testing.T) {
+	store := NodeOf(api.NodeStatus{Role: site.Store, Alive: true, Metrics: map[string]float64{"disk_full": 1}})
+	if farm := NodeOf(api.NodeStatus{Role: site.Farm, Alive: true}); store.State != "full" || farm.State != "waiting" {
+		t.Errorf("the store is %s, and the farm node %s", store.State, farm.State)
+	}
+}
+
 func TestText(t *testing.T) {
 	s := api.Status{
 		Menu: "abc", MenuName: "x\x1b[2J\ny",
