@@ -49,6 +49,11 @@ func (s Spec) check() error {
 	case s.New == nil:
 		return errors.New("it needs a New function")
 	}
+	for _, name := range s.ByBoard {
+		if _, ok := s.Calibration[name]; !ok {
+			return fmt.Errorf("ByBoard names %q, which is not in Calibration", name)
+		}
+	}
 	for i, column := range s.Columns {
 		if !identifier.MatchString(column) || slices.Contains(s.Columns[:i], column) {
 			return fmt.Errorf("column %q must be distinct, in lower-case letters, digits and underscores", column)

@@ -38,6 +38,8 @@ type Spec struct {
 	// defaults. Algorithms that use the same name share its value, and must
 	// agree on its default.
 	Calibration map[string]float64
+	// ByBoard names those of the constants that a menu may give as a table by board.
+	ByBoard []string
 	// StartBoards, unless nil, returns a new list of the boards that the algorithm
 	// reads in every event, in a detector with that many. When the farm is short
 	// they are fetched first, and an event is built whole only if more is asked of it.
@@ -67,6 +69,16 @@ type Setup struct {
 	Boards int
 	// Calibration has a value for each name in the Spec's Calibration.
 	Calibration map[string]float64
+	// ByBoard has a value for each board, for each constant that the menu gives as a table.
+	ByBoard map[string][]float64
+}
+
+// PerBoard is a constant's value for each board, whether or not the menu gives it as a table.
+func (s Setup) PerBoard(name string) []float64 {
+	if table := s.ByBoard[name]; table != nil {
+		return table
+	}
+	return slices.Repeat([]float64{s.Calibration[name]}, s.Boards)
 }
 
 // Algorithm reconstructs candidates from events.

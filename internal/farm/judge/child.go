@@ -79,6 +79,7 @@ type child struct {
 	arena      Arena
 	event      event.Event
 	evaluators map[evaluatorKey]*evaluator
+	menus      menu.Cache // so that an abandoned batch costs no parsing
 	watch      stopwatch
 	stageCPU   time.Duration
 	used       func() time.Duration
@@ -203,12 +204,13 @@ func (c *child) evaluator(key evaluatorKey, s *slot) (*evaluator, error) {
 	if ev, ok := c.evaluators[key]; ok {
 		return ev, nil
 	}
-	m, err := menu.ParseStored(string(bytes.TrimRight(s.version[:], "\x00")), s.text[:s.textBytes])
+	m, err := c.menus.ParseStored(string(bytes.TrimRight(s.version[:], "\x00")), s.text[:s.textBytes])
 	if err != nil {
 		return nil, err
 	}
 	if len(c.evaluators) == keptEvaluators {
 		clear(c.evaluators)
+		c.menus = menu.Cache{}
 	}
 	ev := &evaluator{menu.NewEvaluator(m, s.boards), m}
 	ev.OnRun, c.evaluators[key] = c.enter, ev

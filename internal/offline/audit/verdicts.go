@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -40,7 +42,7 @@ func (b *shareAudit) checkDrop(v *parcel.Verdict) {
 	for bit, stream := range b.menu.Streams {
 		selected := v.Streams.Has(bit)
 		for line := range v.Passed.All() {
-			selected = selected || line < len(b.menu.Lines) && b.menu.Lines[line].Stream == bit
+			selected = selected || line < len(b.menu.Lines) && slices.Contains(b.menu.Lines[line].Streams, bit)
 		}
 		switch {
 		case selected && stream.Protected:

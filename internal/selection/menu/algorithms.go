@@ -2,7 +2,7 @@ package menu
 
 import (
 	"cmp"
-	"maps"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -11,39 +11,38 @@ import (
 	"valmont.example/kestrel/trigger"
 )
 
-// pin is the version of an algorithm that a menu asks for.
-type pin struct {
-	version int
-	at      *yaml.Node
-}
-
 func (p *parser) readPins(n *yaml.Node) {
-	p.pins = map[string]pin{}
+	p.pins = map[string]int{}
 	for _, e := range p.entries(n, "algorithms") {
-		p.pins[e.key.Value] = pin{p.count(e.value, "the version of "+e.key.Value), e.key}
+		p.pins[e.key.Value] = p.count(e.value, "the version of "+e.key.Value)
 		p.lookup(e.key, e.key.Value)
 	}
 }
 
 // lookup finds the pinned version of an algorithm, or else the newest.
 func (p *parser) lookup(at *yaml.Node, name string) trigger.Spec {
+	spec, err := p.find(name)
+	if err != nil {
+		p.failf(at, "%v", err)
+	}
+	return spec
+}
+
+func (p *parser) find(name string) (trigger.Spec, error) {
 	newest, ok := trigger.Lookup(name)
 	if !ok {
 		var known []string
 		for _, spec := range trigger.All() {
 			known = append(known, spec.Name)
 		}
-		p.failf(at, "this binary has no algorithm %q; it has: %s", name, strings.Join(slices.Compact(known), ", "))
+		return newest, fmt.Errorf("this binary has no algorithm %q; it has: %s", name, strings.Join(slices.Compact(known), ", "))
 	}
-	pin, pinned := p.pins[name]
-	if !pinned {
-		return newest
-	}
-	spec, ok := trigger.LookupVersion(name, pin.version)
+	version := cmp.Or(p.pins[name], newest.Version)
+	spec, ok := trigger.LookupVersion(name, version)
 	if !ok {
-		p.failf(pin.at, "the menu needs version %d of algorithm %s, which this binary lacks (its newest is %d)", pin.version, name, newest.Version)
+		return spec, fmt.Errorf("the menu needs version %d of algorithm %s, which this binary lacks (its newest is %d)", version, name, newest.Version)
 	}
-	return spec
+	return spec, nil
 }
 
 // use adds an algorithm to the menu, with all that it needs. neededBy is the
@@ -71,31 +70,4 @@ func (p *parser) use(at *yaml.Node, name string, stage int, neededBy []string) t
 
 func (m *Menu) algorithmIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(m.Algorithms, name, func(s trigger.Spec, name string) int { return cmp.Compare(s.Name, name) })
-}
-
-// calibrate gives a value to each constant of the algorithms in use. One that
-// only other algorithms read is allowed, and left out of the version.
-func (p *parser) calibrate(root, n *yaml.Node) {
-	known := map[string]float64{}
-	for _, spec := range trigger.All() {
-		maps.Copy(known, spec.Calibration)
-	}
-	given := map[string]float64{}
-	for _, e := range p.entries(n, "calibration") {
-		if _, ok := known[e.key.Value]; !ok {
-			p.failf(e.key, "no algorithm has a constant %q; there are: %s", e.key.Value, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
-		}
-		given[e.key.Value] = p.number(e.value, e.key.Value)
-	}
-	for _, spec := range p.menu.Algorithms {
-		for name, value := range spec.Calibration {
-			if set, ok := given[name]; ok {
-				value = set
-			}
-			if other, ok := p.menu.Calibration[name]; ok && other != value {
-				p.failf(root, "algorithms disagree on the default of %s; set it under `calibration`", name)
-			}
-			p.menu.Calibration[name] = value
-		}
-	}
 }

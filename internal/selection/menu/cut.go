@@ -1,6 +1,7 @@
 package menu
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -50,6 +51,8 @@ func (r relation) holds(x, y float64) bool {
 	return x < y && r&below != 0 || x > y && r&above != 0 || x == y && r&equal != 0
 }
 
+var errWindow = errors.New("a window is written `low < column < high`")
+
 // parseCut reads `pt > 3`, `3 < pt`, `abs(eta) < 2.4`, or a window such as
 // `60 < mass < 120`, which makes two cuts.
 func parseCut(text string, columns []string) ([]Cut, error) {
@@ -76,7 +79,7 @@ func parseCut(text string, columns []string) ([]Cut, error) {
 		cuts = append(cuts, Cut{Column: column, Abs: match[2] != "", Op: op, Value: value})
 	}
 	if len(cuts) == 2 && !isWindow(cuts[0], cuts[1]) && !isWindow(cuts[1], cuts[0]) {
-		return nil, fmt.Errorf("cut %q: a window is written `low < column < high`", text)
+		return nil, fmt.Errorf("cut %q: %w", text, errWindow)
 	}
 	return cuts, nil
 }

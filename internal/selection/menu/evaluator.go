@@ -16,25 +16,31 @@ type Evaluator struct {
 	groups    []group
 	off       []int     // lines that are switched off
 	prescales []lottery // by stream
-	low       []int     // streams that can be prescaled and have a line
-	dropped   []bool    // by stream: its early prescale drops the current event
+	routes    []*route
+	early     bool // some route may be dropped
 	result    Result
 	goesOn    bool // the lines that passed stage one are to run stage two
 }
 
+// route is a set of streams that some lines feed.
+type route struct {
+	streams []int
+	dropped bool // the early prescales of all of them drop the current event
+}
+
 type line struct {
-	stream int
+	*route
 	sample lottery
 	oneIn  uint64
 	stages [2][]*requirement
 }
 
-// group is the lines that begin with the same algorithm. A rejected event costs one look
+// group is the lines that begin with the same algorithms. A rejected event costs one look
 // at each group and at each different first requirement, however many lines there are.
 type group struct {
-	first *table  // nil for the lines with no stage one
-	least int     // candidates
-	lines [][]int // by first requirement
+	first []*table // none for the lines with no stage one
+	least int      // candidates
+	lines [][]int  // by first requirement
 }
 
 // Result is a [parcel.Outcome] with lists in place of sets, so that making one
@@ -61,42 +67,45 @@ func (r *Result) reset(reason parcel.Reason) *Result {
 
 // NewEvaluator prepares to judge events of a detector with that many boards.
 func NewEvaluator(m *Menu, boards int) *Evaluator {
-	ev := &Evaluator{tables: newTables(m, boards), dropped: make([]bool, len(m.Streams))}
+	ev := &Evaluator{tables: newTables(m, boards)}
 	for _, s := range m.Streams {
 		ev.prescales = append(ev.prescales, newLottery("stream", s.Name))
 	}
-	shared := map[string]*requirement{}
+	routes, alike := map[parcel.Set]*route{}, map[*requirement]int{}
 	for i, l := range m.Lines {
-		stages := [2][]*requirement{ev.compile(l.Stage1, shared), ev.compile(l.Stage2, shared)}
-		ev.lines = append(ev.lines, line{l.Stream, newLottery("line", l.Name), l.Sample, stages})
+		stages := [2][]*requirement{ev.compile(1, l.Stage1), ev.compile(2, l.Stage2)}
+		ev.lines = append(ev.lines, line{&route{streams: l.Streams}, newLottery("line", l.Name), l.Sample, stages})
 		if l.Off {
 			ev.off = append(ev.off, i)
 			continue
 		}
-		ev.addToGroup(i, stages[0])
-		if len(m.Streams[l.Stream].Prescales) > 1 && !slices.Contains(ev.low, l.Stream) {
-			ev.low = append(ev.low, l.Stream)
+		ev.addToGroup(i, stages[0], alike)
+		key := parcel.SetOf(l.Streams...)
+		if routes[key] == nil {
+			routes[key], ev.routes = ev.lines[i].route, append(ev.routes, ev.lines[i].route)
 		}
+		ev.lines[i].route = routes[key]
 	}
 	return ev
 }
 
-func (ev *Evaluator) addToGroup(line int, stageOne []*requirement) {
+// addToGroup notes in alike the place of each first requirement in its group.
+func (ev *Evaluator) addToGroup(line int, stageOne []*requirement, alike map[*requirement]int) {
+	var first *requirement
 	var own group
 	if len(stageOne) > 0 {
-		own = group{first: stageOne[0].table, least: stageOne[0].count}
+		first, own = stageOne[0], group{first: stageOne[0].tables, least: stageOne[0].least}
 	}
-	at := slices.IndexFunc(ev.groups, func(g group) bool { return g.first == own.first })
+	at := slices.IndexFunc(ev.groups, func(g group) bool { return slices.Equal(g.first, own.first) })
 	if at < 0 {
 		at, ev.groups = len(ev.groups), append(ev.groups, own)
 	}
 	g := &ev.groups[at]
 	g.least = min(g.least, own.least)
-	at = slices.IndexFunc(g.lines, func(lines []int) bool { return g.first == nil || ev.lines[lines[0]].stages[0][0] == stageOne[0] })
-	if at < 0 {
-		at, g.lines = len(g.lines), append(g.lines, nil)
+	if _, known := alike[first]; !known {
+		alike[first], g.lines = len(g.lines), append(g.lines, nil)
 	}
-	g.lines[at] = append(g.lines[at], line)
+	g.lines[alike[first]] = append(g.lines[alike[first]], line)
 }
 
 // StageOne makes e the current event and rejects or parks it. An event that some
@@ -107,21 +116,24 @@ func (ev *Evaluator) StageOne(e *event.Event, setting parcel.Setting) *Result {
 	if len(ev.lines) == 0 {
 		return r.reset(parcel.NoMenu)
 	}
-	for _, s := range ev.low {
-		ev.dropped[s] = setting.Early && !ev.keeps(s, setting.Level)
+	if setting.Early || ev.early {
+		for _, route := range ev.routes {
+			route.dropped = setting.Early && !ev.keeps(route, setting.Level)
+		}
+		ev.early = setting.Early
 	}
 	ev.examine(false)
 	// One stream that keeps the event keeps it for all its lines, so its chance of
 	// going on is the same whether prescales act early or late.
-	ev.goesOn = slices.ContainsFunc(r.Passed, func(i int) bool { return ev.keeps(ev.lines[i].stream, setting.Level) })
+	ev.goesOn = slices.ContainsFunc(r.Passed, func(i int) bool { return ev.keeps(ev.lines[i].route, setting.Level) })
 	switch {
 	case ev.goesOn && setting.Early:
 		ev.examine(true)
 	case ev.goesOn:
 	case setting.Early:
-		for _, s := range ev.low {
-			if ev.dropped[s] {
-				r.Unexamined = append(r.Unexamined, s)
+		for _, route := range ev.routes {
+			if route.dropped {
+				r.Unexamined = append(r.Unexamined, route.streams...)
 			}
 		}
 	case len(r.Failed) > 0: // it is kept for debug, but the streams that drop it must not gain by that
@@ -131,7 +143,7 @@ func (ev *Evaluator) StageOne(e *event.Event, setting parcel.Setting) *Result {
 	}
 	for _, i := range ev.off {
 		if ev.samples(i) {
-			r.Unexamined = append(r.Unexamined, ev.lines[i].stream)
+			r.Unexamined = append(r.Unexamined, ev.lines[i].streams...)
 		}
 	}
 	if len(r.Failed) > 0 && ev.menu.Rules == 1 {
@@ -198,6 +210,24 @@ func (ev *Evaluator) Passing(stage int, lines parcel.Set) parcel.Set {
 	return parcel.SetOf(r.Passed...)
 }
 
+// Candidates gives those that meet a line's requirements in the current event, as rows of
+// the tables that Table gives. It runs only what the line does. A candidate may come more than once.
+func (ev *Evaluator) Candidates(line int, found func(algorithm string, row int)) {
+	for stage, requirements := range ev.lines[line].stages {
+		for _, r := range requirements {
+			if ev.ask(r, line) != met {
+				return
+			}
+			r.candidates(func(algorithm string, row int) {
+				// Stage two's constants may have changed what is found, and with it the rows' numbers.
+				if final := ev.Table(algorithm); final != nil && final.Len() == ev.named(stage+1, algorithm).Len() {
+					found(algorithm, row)
+				}
+			})
+		}
+	}
+}
+
 // examine runs stage one of the lines whose streams' early prescales drop the event, or of the others.
 func (ev *Evaluator) examine(dropped bool) {
 	for i := range ev.groups {
@@ -206,18 +236,20 @@ func (ev *Evaluator) examine(dropped bool) {
 }
 
 func (ev *Evaluator) examineGroup(g *group, dropped bool) {
+	counted := false
 	for _, alike := range g.lines {
 		for _, i := range alike {
-			if ev.dropped[ev.lines[i].stream] != dropped || !ev.samples(i) {
+			if ev.lines[i].dropped != dropped || !ev.samples(i) {
 				continue
 			}
-			if g.first != nil && ev.fill(g.first) {
-				if g.first.Len() < g.least {
+			if !counted {
+				if candidates, good := ev.fillAll(g.first); good && candidates < g.least {
 					return
 				}
-				if !ev.lines[i].stages[0][0].holds() {
-					break
-				}
+				counted = true
+			}
+			if g.first != nil && ev.ask(ev.lines[i].stages[0][0], i) == unmet {
+				break
 			}
 			ev.try(i, 1, &ev.result.Passed)
 		}
@@ -225,15 +257,16 @@ func (ev *Evaluator) examineGroup(g *group, dropped bool) {
 }
 
 // try adds a line to passing if its requirements for the stage hold, and to Failed
-// if it gets as far as one whose algorithm fails.
+// if it gets as far as one that fails.
 func (ev *Evaluator) try(line, stage int, passing *[]int) {
 	for _, r := range ev.lines[line].stages[stage-1] {
-		if !ev.fill(r.table) {
+		switch ev.ask(r, line) {
+		case failed:
 			ev.result.Failed = append(ev.result.Failed, line)
 			return
-		}
-		if !r.holds() {
+		case unmet:
 			return
+		case met:
 		}
 	}
 	*passing = append(*passing, line)
@@ -244,13 +277,15 @@ func (ev *Evaluator) samples(line int) bool {
 	return l.sample.keeps(ev.event.Run, ev.event.ID, l.oneIn)
 }
 
-func (ev *Evaluator) keeps(stream, level int) bool {
-	return ev.prescales[stream].keeps(ev.event.Run, ev.event.ID, ev.menu.Prescale(stream, level))
+func (ev *Evaluator) keeps(r *route, level int) bool {
+	return slices.ContainsFunc(r.streams, func(s int) bool {
+		return ev.prescales[s].keeps(ev.event.Run, ev.event.ID, ev.menu.Prescale(s, level))
+	})
 }
 
 func (ev *Evaluator) appendStreams(streams, lines []int) []int {
 	for _, i := range lines {
-		streams = append(streams, ev.lines[i].stream)
+		streams = append(streams, ev.lines[i].streams...)
 	}
 	return streams
 }

@@ -96,7 +96,7 @@ func (ts *tables) Fingerprint(algorithm int) uint64 {
 			own.OnRun = ts.OnRun
 		}
 		own.Load(&e)
-		if t := &own.all[algorithm]; own.fill(t) {
+		if t := own.stages[0].tables[algorithm]; own.fill(t) {
 			for _, value := range t.Values {
 				// Not its bits, since processors give a NaN different ones.
 				text = append(strconv.AppendFloat(text, value, 'x', -1, 64), ' ')

@@ -6,7 +6,11 @@
 package menu
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/formula"
+	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -15,7 +19,7 @@ const (
 	MaxLines     = 4096
 	MaxStreams   = 256
 	MaxLevels    = 32
-	MaxTextBytes = 512 << 10
+	MaxTextBytes = yamlfile.MaxBytes
 
 	maxRequirements = 16 // in one stage of a line
 	maxCuts         = 32 // in one requirement
@@ -51,8 +55,9 @@ type Menu struct {
 	// Algorithms holds those that the lines use, and those that they need in
 	// turn, sorted by name.
 	Algorithms []trigger.Spec
-	// Calibration has every constant of those algorithms.
-	Calibration map[string]float64
+	// Calibration has every constant of those algorithms, and StageTwoCalibration
+	// those that have another value in stage two.
+	Calibration, StageTwoCalibration map[string]Constant
 }
 
 // Stream is a named share of the saved events.
@@ -65,16 +70,18 @@ type Stream struct {
 	Prescales []uint64
 }
 
-// Line selects an event for a stream if all its requirements hold.
+// Line selects an event for its streams if all its requirements hold.
 type Line struct {
 	Name string
-	// Stream is an index into the menu's Streams.
-	Stream int
+	// Owner is who answers for it: a label, and no part of the version.
+	Owner string
+	// Streams are indexes into the menu's Streams, in order.
+	Streams []int
 	// Sample is N if the line looks at only one event in N, at every level.
 	Sample uint64
 	// Blind means that the line has no requirements, so what it saves is unbiased.
 	Blind bool
-	// Switchable lets control switch the line off, though its stream is protected,
+	// Switchable lets control switch the line off, though it feeds a protected stream,
 	// if one of its algorithms keeps failing.
 	Switchable bool
 	// Off means that the line is switched off. The events that it would have seen count as unexamined.
@@ -83,11 +90,30 @@ type Line struct {
 	Stage1, Stage2 []Requirement
 }
 
-// Requirement holds if at least Count of an algorithm's candidates pass all Cuts.
+// Requirement holds if at least Count of an algorithm's candidates pass all Cuts,
+// or else, if it has a Formula, if that does.
 type Requirement struct {
 	Algorithm string
 	Count     int
 	Cuts      []Cut
+	Formula   *formula.Formula
+}
+
+// Algorithms names those that run when a line gets as far as the requirement.
+func (r Requirement) Algorithms() []string {
+	if r.Formula != nil {
+		return r.Formula.Algorithms()
+	}
+	return []string{r.Algorithm}
+}
+
+// Algorithms names those that the line's requirements do, in order of name.
+func (l *Line) Algorithms() (all []string) {
+	for _, r := range slices.Concat(l.Stage1, l.Stage2) {
+		all = append(all, r.Algorithms()...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // Levels is the number of prescale levels that differ. It is at least 1.
@@ -129,8 +155,9 @@ func names[T any](items []T, set parcel.Set, name func(T) string) []string {
 func (m *Menu) StreamsOf(lines parcel.Set) parcel.Set {
 	var streams [MaxStreams / 8]byte
 	for i := range lines.All() {
-		s := m.Lines[i].Stream
-		streams[s/8] |= 1 << (s % 8)
+		for _, s := range m.Lines[i].Streams {
+			streams[s/8] |= 1 << (s % 8)
+		}
 	}
 	return parcel.SetOfBytes(streams[:])
 }

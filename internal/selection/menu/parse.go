@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/selection/formula"
 )
 
 // Parse reads and checks a menu against the algorithms in this binary.
@@ -22,7 +24,7 @@ func Parse(name string, text []byte) (*Menu, error) {
 // ParseStored parses the text that was stored under a version, and fails unless
 // it means the same to this binary.
 func ParseStored(version string, text []byte) (*Menu, error) {
-	m, _, err := new(parser).parse(text)
+	m, _, err := (&parser{stored: true}).parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("menu %s: %w", version, err)
 	}
@@ -50,32 +52,48 @@ func Outline(version string, text []byte) (*Menu, error) {
 
 type parser struct {
 	reader
-	outline bool
-	menu    *Menu
-	pins    map[string]pin
+	outline  bool
+	menu     *Menu
+	pins     map[string]int // versions, by algorithm
+	formulas *formula.Parser
+	lines    map[string]*yaml.Node // by name
+	stored   bool                  // the text was checked when it was stored, against the algorithms of its day
 }
+
+var errTooLong = fmt.Errorf("a menu may be at most %d MiB long, all its files together", MaxTextBytes>>20)
 
 func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 	if len(text) > MaxTextBytes {
-		return nil, nil, fmt.Errorf("a menu may be at most %d KiB long", MaxTextBytes>>10)
+		return nil, nil, errTooLong
 	}
 	document, err := loadDocument(text)
 	if err != nil {
 		return nil, nil, err
 	}
-	p.menu = &Menu{Rules: 2, Text: slices.Clone(text), Calibration: map[string]float64{}}
-	if p.document(document.Content[0]); p.err != nil {
-		return nil, nil, p.err
+	m, err := p.read(document.Content[0], slices.Clone(text))
+	return m, document, err
+}
+
+func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
+	p.menu, p.lines = &Menu{Rules: 2, Text: text}, map[string]*yaml.Node{}
+	if p.document(root); p.err != nil {
+		return nil, p.err
 	}
-	p.menu.Version = p.menu.hash()
-	return p.menu, document, nil
+	if !p.outline {
+		p.menu.Version = p.menu.hash()
+	}
+	return p.menu, nil
 }
 
 func (p *parser) document(root *yaml.Node) {
-	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "streams", "lines", "fingerprints")
+	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "stage2_calibration", "include", "streams", "define", "lines", "fingerprints")
+	if fields["include"] != nil {
+		p.failf(fields["include"], "only a menu that is read from a file can include others")
+	}
 	p.menu.Name = p.text(p.required(root, fields, "name"), "name")
 	if !p.outline {
 		p.readPins(fields["algorithms"])
+		p.readDefinitions(fields["define"])
 	}
 	p.readFingerprints(fields["fingerprints"])
 	for i, e := range p.entries(fields["streams"], "streams") {
@@ -92,7 +110,7 @@ func (p *parser) document(root *yaml.Node) {
 		p.failf(fields["streams"], "there are streams but no lines, so every event would be rejected")
 	}
 	if !p.outline {
-		p.calibrate(root, fields["calibration"])
+		p.calibrate(root, fields["calibration"], fields["stage2_calibration"])
 	}
 }
 
@@ -132,23 +150,27 @@ func (p *parser) stream(e entry) Stream {
 }
 
 func (p *parser) line(n *yaml.Node) Line {
-	fields := p.fields(n, "a trigger line", "name", "stream", "sample", "switchable", "enabled", "stage1", "stage2")
+	fields := p.fields(n, "a trigger line", "name", "owner", "stream", "sample", "switchable", "enabled", "stage1", "stage2")
 	l := Line{
-		Name:   p.name(p.required(n, fields, "name"), "name"),
-		Stream: p.streamIndex(p.required(n, fields, "stream")),
-		Sample: uint64(p.count(fields["sample"], "sample")),
+		Name:    p.name(p.required(n, fields, "name"), "name"),
+		Streams: p.streamIndexes(p.required(n, fields, "stream")),
+		Sample:  uint64(p.count(fields["sample"], "sample")),
 
 		Switchable: p.flag(fields["switchable"], "switchable", false),
 		Off:        !p.flag(fields["enabled"], "enabled", true),
+	}
+	if fields["owner"] != nil {
+		l.Owner = p.text(fields["owner"], "owner")
 	}
 	l.Blind = len(p.list(fields["stage1"], "stage1", maxRequirements))+len(p.list(fields["stage2"], "stage2", maxRequirements)) == 0
 	if p.outline {
 		return l
 	}
 	l.Stage1, l.Stage2 = p.requirements(fields["stage1"], 1), p.requirements(fields["stage2"], 2)
-	if slices.ContainsFunc(p.menu.Lines, func(other Line) bool { return other.Name == l.Name }) {
-		p.failf(n, "two trigger lines are named %q", l.Name)
+	if other := p.lines[l.Name]; other != nil {
+		p.failf(n, "two trigger lines are named %q; the other is on %s", l.Name, p.place(other))
 	}
+	p.lines[l.Name] = n
 	if len(l.Stage1) == 0 && fields["sample"] == nil {
 		p.failf(n, "trigger line %s would park every event: give it `stage1` requirements or a `sample`", l.Name)
 	}
@@ -166,31 +188,21 @@ func (p *parser) flag(n *yaml.Node, what string, unset bool) bool {
 	return text == "true"
 }
 
-func (p *parser) streamIndex(n *yaml.Node) int {
-	name := p.text(n, "stream")
-	declared := p.menu.StreamNames(p.menu.AllStreams())
-	at := slices.Index(declared, name)
-	if at < 0 {
-		p.failf(n, "stream %q is not declared under `streams`, which has: %s", name, cmp.Or(strings.Join(declared, ", "), "none"))
+// streamIndexes reads one stream's name, or a list of them.
+func (p *parser) streamIndexes(n *yaml.Node) (indexes []int) {
+	names := []*yaml.Node{n}
+	if list := resolve(n); list != nil && list.Kind == yaml.SequenceNode && len(list.Content) > 0 {
+		names = p.list(n, "stream", MaxStreams)
 	}
-	return at
-}
-
-func (p *parser) requirements(list *yaml.Node, stage int) []Requirement {
-	var requirements []Requirement
-	for _, n := range p.list(list, fmt.Sprintf("stage%d", stage), maxRequirements) {
-		fields := p.fields(n, "a requirement", "algorithm", "count", "cuts")
-		algorithm := p.required(n, fields, "algorithm")
-		spec := p.use(algorithm, p.text(algorithm, "algorithm"), stage, nil)
-		r := Requirement{Algorithm: spec.Name, Count: p.count(fields["count"], "count")}
-		for _, cut := range p.list(fields["cuts"], "cuts", maxCuts) {
-			cuts, err := parseCut(p.text(cut, "a cut"), spec.Columns)
-			if err != nil {
-				p.failf(cut, "%v", err)
-			}
-			r.Cuts = append(r.Cuts, cuts...)
+	for _, n := range names {
+		name := p.text(n, "stream")
+		at, found := slices.BinarySearchFunc(p.menu.Streams, name, func(s Stream, name string) int { return cmp.Compare(s.Name, name) })
+		if !found && p.err == nil {
+			declared := strings.Join(p.menu.StreamNames(p.menu.AllStreams()), ", ")
+			p.failf(n, "stream %q is not declared under `streams`, which has: %s", name, cmp.Or(declared, "none"))
 		}
-		requirements = append(requirements, r)
+		indexes = append(indexes, at)
 	}
-	return requirements
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }

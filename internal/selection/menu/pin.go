@@ -16,22 +16,29 @@ func parsePinned(text []byte) (*Menu, error) {
 	if err != nil {
 		return nil, err
 	}
+	return pinned(m, document)
+}
+
+// pinned is m with the defaults written into its document. A menu with no text gets the document's.
+func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	versions, constants := map[string]string{}, map[string]string{}
 	for _, spec := range m.Algorithms {
 		versions[spec.Name] = strconv.Itoa(spec.Version)
 	}
 	for name, value := range m.Calibration {
-		constants[name] = formatNumber(value)
+		constants[name] = formatNumber(value.Value)
 	}
 	root := document.Content[0]
-	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 {
+	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil {
 		return m, nil
 	}
-	pinned, err := reparse(document)
-	if err != nil || pinned.Version != m.Version {
-		return nil, errors.New("cannot add the algorithms' versions to this text; shorten it, or write `algorithms` and `calibration` as plain maps")
+	stored, err := reparse(document)
+	if errors.Is(err, errTooLong) {
+		return nil, err
+	} else if err != nil || stored.Version != m.Version {
+		return nil, errors.New("cannot add the algorithms' versions to this text; write `algorithms` and `calibration` as plain maps")
 	}
-	return pinned, nil
+	return stored, nil
 }
 
 // reparse makes a menu of a document that has been edited.
@@ -93,7 +100,7 @@ func addSection(root *yaml.Node, key string) *yaml.Node {
 
 func valueOf(mapping *yaml.Node, key string) *yaml.Node {
 	for pair := range slices.Chunk(mapping.Content, 2) {
-		if pair[0].Value == key {
+		if len(pair) == 2 && pair[0].Value == key {
 			return pair[1]
 		}
 	}

@@ -1,17 +1,32 @@
 package menu
 
-import "math"
+import (
+	"math"
 
-// requirement is a [Requirement] bound to its table. Lines that have the same one
+	"valmont.example/kestrel/internal/selection/formula"
+)
+
+// requirement is a [Requirement] bound to its tables. Lines that have the same one
 // share it, and it is worked out once for each event.
 type requirement struct {
-	table *table
-	count int
-	cuts  []cut
+	tables []*table
+	// least is how many candidates they must have in all for it to hold.
+	least   int
+	cuts    []cut
+	formula *formula.Program // if not nil, in place of least and cuts
 
-	serial uint64 // of the event that held is about
-	held   bool
+	serial uint64 // of the event that answer is about
+	answer answer
 }
+
+// answer is what a requirement says of an event.
+type answer uint8
+
+const (
+	unmet answer = iota
+	met
+	failed // one of its algorithms failed, or it ran out of steps
+)
 
 type cut struct {
 	column   int
@@ -20,34 +35,99 @@ type cut struct {
 	value    float64
 }
 
-func (ts *tables) compile(requirements []Requirement, shared map[string]*requirement) []*requirement {
-	var compiled []*requirement
+// compile must come before the first event, while the tables are empty.
+func (ts *tables) compile(stage int, requirements []Requirement) (compiled []*requirement) {
+	shared := ts.stages[stage-1].shared
 	for _, r := range requirements {
 		key := r.String()
 		if shared[key] == nil {
-			next := &requirement{table: ts.named(r.Algorithm), count: r.Count}
-			for _, c := range r.Cuts {
-				next.cuts = append(next.cuts, cut{next.table.Column(c.Column), c.Abs, relations[c.Op], c.Value})
-			}
-			shared[key] = next
+			shared[key] = ts.bind(stage, r)
 		}
 		compiled = append(compiled, shared[key])
 	}
 	return compiled
 }
 
-// holds looks at a table that has been filled for the current event.
-func (r *requirement) holds() bool {
-	if r.serial != r.table.serial {
-		wanted := r.count
-		for rows, width := r.table.Values, r.table.Width; len(rows) >= width && wanted > 0; rows = rows[width:] {
-			if r.accepts(rows) {
-				wanted--
+func (ts *tables) bind(stage int, r Requirement) *requirement {
+	bound := &requirement{least: r.Count}
+	for _, name := range r.Algorithms() {
+		bound.tables = append(bound.tables, ts.named(stage, name))
+	}
+	for _, c := range r.Cuts {
+		bound.cuts = append(bound.cuts, cut{bound.tables[0].Column(c.Column), c.Abs, relations[c.Op], c.Value})
+	}
+	if r.Formula != nil {
+		bound.formula = ts.stages[stage-1].formulas.Compile(r.Formula)
+		if withNoCandidates, _ := bound.formula.Holds(); !withNoCandidates {
+			bound.least = 1
+		}
+	}
+	return bound
+}
+
+// fillAll reports whether all the tables are good, and how many candidates they have.
+func (ts *tables) fillAll(all []*table) (candidates int, good bool) {
+	for _, t := range all {
+		if !ts.fill(t) {
+			return 0, false
+		}
+		candidates += t.Len()
+	}
+	return candidates, true
+}
+
+// ask answers a line's requirement for the current event.
+func (ts *tables) ask(r *requirement, line int) answer {
+	if r.serial != ts.serial {
+		r.serial, r.answer = ts.serial, ts.workOut(r, line)
+	}
+	return r.answer
+}
+
+func (ts *tables) workOut(r *requirement, line int) answer {
+	candidates, good := ts.fillAll(r.tables)
+	switch {
+	case !good:
+		return failed
+	case candidates < r.least:
+		return unmet
+	case r.formula == nil:
+		return r.count()
+	}
+	switch holds, ok := r.formula.Holds(); {
+	case !ok:
+		ts.failures = append(ts.failures, Failure{r.tables[0].index, Exhausted, r.tables[0].spec.Name, nil, ts.menu.Lines[line].Name})
+		return failed
+	case holds:
+		return met
+	}
+	return unmet
+}
+
+func (r *requirement) count() answer {
+	wanted := r.least
+	for rows, width := r.tables[0].Values, r.tables[0].Width; len(rows) >= width; rows = rows[width:] {
+		if r.accepts(rows) {
+			if wanted--; wanted == 0 {
+				return met
 			}
 		}
-		r.serial, r.held = r.table.serial, wanted == 0
 	}
-	return r.held
+	return unmet
+}
+
+// candidates gives those by which a requirement that is met holds.
+func (r *requirement) candidates(found func(algorithm string, row int)) {
+	if r.formula != nil {
+		r.formula.Candidates(found)
+		return
+	}
+	t := r.tables[0]
+	for row := range t.Len() {
+		if r.accepts(t.Row(row)) {
+			found(t.spec.Name, row)
+		}
+	}
 }
 
 func (r *requirement) accepts(row []float64) bool {

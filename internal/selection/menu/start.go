@@ -18,9 +18,9 @@ func (m *Menu) StartBoards(setting parcel.Setting, boards int) parcel.Set {
 		}
 		share := 1 / float64(l.Sample)
 		if setting.Early {
-			share /= float64(m.Prescale(l.Stream, setting.Level))
+			share /= m.jointPrescale(l.Streams, setting.Level)
 		}
-		for _, i := range m.withNeeds(l.Stage1[0].Algorithm) {
+		for _, i := range m.withNeeds(l.Stage1[0].Algorithms()...) {
 			shares[i] = max(shares[i], share)
 		}
 	}
@@ -40,16 +40,18 @@ func (m *Menu) StartBoards(setting parcel.Setting, boards int) parcel.Set {
 	return start.Minus(setting.Masked)
 }
 
-// withNeeds lists an algorithm and all that it needs, as places in Algorithms.
-func (m *Menu) withNeeds(name string) []int {
-	first, _ := m.algorithmIndex(name)
-	all := []int{first}
-	for next := 0; next < len(all); next++ {
-		for _, need := range m.Algorithms[all[next]].Needs {
-			if i, _ := m.algorithmIndex(need); !slices.Contains(all, i) {
+// withNeeds lists some algorithms and all that they need, as places in Algorithms.
+func (m *Menu) withNeeds(names ...string) (all []int) {
+	add := func(names []string) {
+		for _, name := range names {
+			if i, _ := m.algorithmIndex(name); !slices.Contains(all, i) {
 				all = append(all, i)
 			}
 		}
+	}
+	add(names)
+	for next := 0; next < len(all); next++ {
+		add(m.Algorithms[all[next]].Needs)
 	}
 	return all
 }

@@ -11,15 +11,14 @@ import (
 // LinesNeeding is the lines, among those that are on, that use an algorithm or one that needs it.
 func (m *Menu) LinesNeeding(algorithm string) parcel.Set {
 	failing, ok := m.algorithmIndex(algorithm)
-	needs := func(r Requirement) bool { return ok && slices.Contains(m.withNeeds(r.Algorithm), failing) }
-	return m.linesWhere(func(l Line) bool {
-		return !l.Off && (slices.ContainsFunc(l.Stage1, needs) || slices.ContainsFunc(l.Stage2, needs))
-	})
+	return m.linesWhere(func(l Line) bool { return ok && !l.Off && slices.Contains(m.withNeeds(l.Algorithms()...), failing) })
 }
 
 // SwitchableLines is the lines that may be switched off without an operator's word.
 func (m *Menu) SwitchableLines() parcel.Set {
-	return m.linesWhere(func(l Line) bool { return l.Switchable || !m.Streams[l.Stream].Protected })
+	return m.linesWhere(func(l Line) bool {
+		return l.Switchable || !slices.ContainsFunc(l.Streams, func(s int) bool { return m.Streams[s].Protected })
+	})
 }
 
 // OffLines is the lines that are switched off.

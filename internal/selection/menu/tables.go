@@ -5,6 +5,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/formula"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -19,7 +20,7 @@ type tables struct {
 
 	menu       *Menu
 	boards     int
-	all        []table // as the menu's Algorithms
+	stages     [2]stage
 	event      event.Event
 	serial     uint64 // of the current event
 	work       uint64
@@ -27,11 +28,20 @@ type tables struct {
 	failures   []Failure
 }
 
+// stage is the tables that one stage reads, as the menu's Algorithms. Stage two has
+// stage one's, except where its own constants make a difference.
+type stage struct {
+	tables   []*table
+	formulas *formula.Machine
+	shared   map[string]*requirement
+}
+
 type table struct {
 	trigger.Table
 	index     int
 	spec      *trigger.Spec
 	needs     []*table
+	stage     int               // whose constants it has
 	algorithm trigger.Algorithm // nil until first needed
 	input     trigger.Input
 	serial    uint64 // of the event that the rows belong to
@@ -54,13 +64,16 @@ type Failure struct {
 	Kind      FailureKind
 	name      string
 	panic     any
+	line      string // set if it was a line's formula that ran out of steps
 }
 
 func (f Failure) Error() string {
-	switch f.Kind {
-	case Panicked:
+	switch {
+	case f.line != "":
+		return fmt.Sprintf("line %s ran out of steps on the candidates of %s", f.line, f.name)
+	case f.Kind == Panicked:
 		return fmt.Sprintf("algorithm %s panicked: %v", f.name, f.panic)
-	case Exhausted:
+	case f.Kind == Exhausted:
 		return fmt.Sprintf("algorithm %s ran out of steps or candidates", f.name)
 	default:
 		return fmt.Sprintf("algorithm %s killed or hung its process", f.name)
@@ -68,23 +81,33 @@ func (f Failure) Error() string {
 }
 
 func newTables(m *Menu, boards int) tables {
-	ts := tables{menu: m, boards: boards, all: make([]table, len(m.Algorithms))}
-	for i := range ts.all {
-		t := &ts.all[i]
-		t.index, t.spec = i, &m.Algorithms[i]
-		t.Width, t.Columns = len(t.spec.Columns), t.spec.Columns
-		for _, name := range t.spec.Needs {
-			need := ts.named(name)
-			t.needs = append(t.needs, need)
-			t.input.Needs = append(t.input.Needs, &need.Table)
+	ts := tables{menu: m, boards: boards}
+	for s := range ts.stages {
+		own := make([]*table, len(m.Algorithms))
+		named := func(name string) *table {
+			i, _ := m.algorithmIndex(name)
+			return own[i]
 		}
+		for i := range own {
+			if spec := &m.Algorithms[i]; s == 0 || m.recalibrated(spec.Name) {
+				own[i] = &table{Table: trigger.Table{Width: len(spec.Columns), Columns: spec.Columns}, index: i, spec: spec, stage: s + 1}
+			} else {
+				own[i] = ts.stages[0].tables[i]
+			}
+		}
+		for _, t := range own {
+			for _, name := range t.spec.Needs[len(t.needs):] {
+				t.needs, t.input.Needs = append(t.needs, named(name)), append(t.input.Needs, &named(name).Table)
+			}
+		}
+		ts.stages[s] = stage{own, formula.NewMachine(func(name string) *trigger.Table { return &named(name).Table }), map[string]*requirement{}}
 	}
 	return ts
 }
 
-func (ts *tables) named(name string) *table {
+func (ts *tables) named(stage int, name string) *table {
 	if i, ok := ts.menu.algorithmIndex(name); ok {
-		return &ts.all[i]
+		return ts.stages[stage-1].tables[i]
 	}
 	return nil
 }
@@ -93,6 +116,8 @@ func (ts *tables) named(name string) *table {
 func (ts *tables) Load(e *event.Event) {
 	ts.event, ts.work, ts.needsWhole, ts.failures = e.Watching(&ts.needsWhole), 0, false, ts.failures[:0]
 	ts.serial++
+	ts.stages[0].formulas.Next()
+	ts.stages[1].formulas.Next()
 }
 
 // Work is the steps that algorithms have taken on the current event.
@@ -110,11 +135,11 @@ func (ts *tables) Failure() error {
 	return ts.failures[0]
 }
 
-// Table is an algorithm's candidates in the current event, valid until the
-// next. It runs the algorithm if need be. It is nil if the menu does not use
+// Table is an algorithm's candidates in the current event, under stage two's constants,
+// valid until the next. It runs the algorithm if need be. It is nil if the menu does not use
 // the algorithm or if it fails.
 func (ts *tables) Table(algorithm string) *trigger.Table {
-	if t := ts.named(algorithm); t != nil && ts.serial > 0 && ts.fill(t) {
+	if t := ts.named(2, algorithm); t != nil && ts.serial > 0 && ts.fill(t) {
 		return &t.Table
 	}
 	return nil
@@ -122,7 +147,7 @@ func (ts *tables) Table(algorithm string) *trigger.Table {
 
 // Filled is the table of one of the menu's Algorithms, or nil unless it has already run without failing.
 func (ts *tables) Filled(algorithm int) *trigger.Table {
-	if t := &ts.all[algorithm]; t.serial == ts.serial && t.good {
+	if t := ts.stages[1].tables[algorithm]; t.serial == ts.serial && t.good {
 		return &t.Table
 	}
 	return nil
@@ -160,7 +185,7 @@ func (ts *tables) run(t *table) {
 		}
 	}()
 	if t.algorithm == nil {
-		t.algorithm = t.spec.New(ts.menu.setup(t.spec, ts.boards))
+		t.algorithm = t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards))
 	}
 	t.Reset()
 	t.input.Event, t.input.Work, t.input.Exhausted = &ts.event, 0, false
@@ -174,13 +199,5 @@ func (ts *tables) run(t *table) {
 }
 
 func (ts *tables) fail(t *table, kind FailureKind, panicked any) {
-	ts.failures = append(ts.failures, Failure{t.index, kind, t.spec.Name, panicked})
-}
-
-func (m *Menu) setup(spec *trigger.Spec, boards int) trigger.Setup {
-	setup := trigger.Setup{Boards: boards, Calibration: map[string]float64{}}
-	for name := range spec.Calibration {
-		setup.Calibration[name] = m.Calibration[name]
-	}
-	return setup
+	ts.failures = append(ts.failures, Failure{t.index, kind, t.spec.Name, panicked, ""})
 }

@@ -9,37 +9,65 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 // facts is the menu's meaning, free of its layout. Versions are recorded with
 // decisions forever, so the wording here is a stored format and cannot change.
 func (m *Menu) facts() map[string]string {
+	facts := m.stageOneFacts()
+	for i := range m.Algorithms {
+		m.addAlgorithm(facts, i)
+	}
+	for name, value := range m.StageTwoCalibration {
+		facts["stage2_calibration "+name] = value.String()
+	}
+	for _, l := range m.Lines {
+		if l.Switchable {
+			facts["line "+l.Name+" switchable"] = "true"
+		}
+		addRequirements(facts, l.Name, 2, l.Stage2)
+	}
+	return facts
+}
+
+func (m *Menu) addAlgorithm(facts map[string]string, i int) {
+	spec := &m.Algorithms[i]
+	facts["algorithm "+spec.Name] = "version " + strconv.Itoa(spec.Version)
+	for name := range spec.Calibration {
+		facts["calibration "+name] = m.Calibration[name].String()
+	}
+}
+
+func addRequirements(facts map[string]string, line string, stage int, requirements []Requirement) {
+	for i, r := range requirements {
+		facts[fmt.Sprintf("line %s stage%d[%d]", line, stage, i+1)] = r.String()
+	}
+}
+
+// stageOneFacts is those on which stage one's outcome depends.
+func (m *Menu) stageOneFacts() map[string]string {
 	facts := map[string]string{}
-	for _, spec := range m.Algorithms {
-		facts["algorithm "+spec.Name] = "version " + strconv.Itoa(spec.Version)
-	}
-	for name, value := range m.Calibration {
-		facts["calibration "+name] = formatNumber(value)
-	}
+	var algorithms []string
 	for _, s := range m.Streams {
 		facts["stream "+s.Name] = s.Priority()
 	}
 	for _, l := range m.Lines {
-		facts["line "+l.Name+" stream"] = m.Streams[l.Stream].Name
+		facts["line "+l.Name+" stream"] = strings.Join(m.StreamNames(parcel.SetOf(l.Streams...)), ", ")
 		if l.Sample > 1 {
 			facts["line "+l.Name+" sample"] = fmt.Sprint("1 in ", l.Sample)
-		}
-		if l.Switchable {
-			facts["line "+l.Name+" switchable"] = "true"
 		}
 		if l.Off {
 			facts["line "+l.Name+" enabled"] = "false"
 		}
-		for stage, requirements := range [][]Requirement{l.Stage1, l.Stage2} {
-			for i, r := range requirements {
-				facts[fmt.Sprintf("line %s stage%d[%d]", l.Name, stage+1, i+1)] = r.String()
-			}
+		addRequirements(facts, l.Name, 1, l.Stage1)
+		for _, r := range l.Stage1 {
+			algorithms = append(algorithms, r.Algorithms()...)
 		}
+	}
+	for _, i := range m.withNeeds(algorithms...) {
+		m.addAlgorithm(facts, i)
 	}
 	if len(m.Lines) > 0 && m.Rules > 1 {
 		facts["rules for failures"] = strconv.Itoa(m.Rules)
@@ -61,6 +89,9 @@ func (s Stream) Priority() string {
 // String is the same for requirements that differ only in how their cuts are
 // ordered or spelt.
 func (r Requirement) String() string {
+	if r.Formula != nil {
+		return r.Formula.String()
+	}
 	text := fmt.Sprintf("%d of %s", r.Count, r.Algorithm)
 	if len(r.Cuts) == 0 {
 		return text
@@ -92,9 +123,16 @@ type Change struct {
 }
 
 // Diff lists the differences in meaning. It is empty if the versions are equal.
-func Diff(from, to *Menu) []Change {
-	var changes []Change
-	before, after := from.facts(), to.facts()
+func Diff(from, to *Menu) []Change { return diff(from.facts(), to.facts()) }
+
+// DiffStageOne lists the differences that keep one menu from deciding events that the other has parked.
+func DiffStageOne(from, to *Menu) []Change { return diff(from.stageOneFacts(), to.stageOneFacts()) }
+
+func (c Change) String() string {
+	return fmt.Sprintf("%s changes from %s to %s", c.What, cmp.Or(c.Old, "nothing"), cmp.Or(c.New, "nothing"))
+}
+
+func diff(before, after map[string]string) (changes []Change) {
 	for what, old := range before {
 		if after[what] != old {
 			changes = append(changes, Change{what, old, after[what]})

@@ -1,18 +1,38 @@
 package menu
 
-import "valmont.example/kestrel/internal/format/parcel"
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
 
 // Weight is how many events one stands for that went on to stage two with the given lines
 // passed: the inverse of its chance of surviving the prescales at that level. Any stream that
 // selects an event keeps it for all the others, each by a lottery of its own. For one line's
 // yield, multiply by that line's Sample.
 func (m *Menu) Weight(passed parcel.Set, level int) float64 {
-	dropped := 1.0
-	for stream := range m.StreamsOf(passed).All() {
-		dropped = float64(dropped * (1 - 1/float64(m.Prescale(stream, level))))
+	return m.jointPrescale(slices.Collect(m.StreamsOf(passed).All()), level)
+}
+
+// LinePrescale is N if a line keeps one in N of the events that meet its requirements, through
+// its sample and its streams' prescales. It is 0 for a line that is off, which sees none.
+func (m *Menu) LinePrescale(line, level int) float64 {
+	l := &m.Lines[line]
+	if l.Off {
+		return 0
 	}
-	if passed.Empty() {
+	return float64(max(l.Sample, 1)) * m.jointPrescale(l.Streams, level)
+}
+
+// jointPrescale is the inverse of the chance that any of the streams keeps an event. It is 1 for none.
+func (m *Menu) jointPrescale(streams []int, level int) float64 {
+	if len(streams) == 0 {
 		return 1
 	}
-	return 1 / (1 - dropped)
+	joint := float64(m.Prescale(streams[0], level))
+	for _, stream := range streams[1:] {
+		n := float64(m.Prescale(stream, level))
+		joint = float64(joint*n) / (joint - 1 + n)
+	}
+	return joint
 }

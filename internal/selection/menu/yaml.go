@@ -16,11 +16,21 @@ import (
 // reader walks YAML nodes, which unlike decoded structs keep their line
 // numbers. It remembers the first error and returns zero values from then on.
 // A nil node is a key that was left out.
-type reader struct{ err error }
+type reader struct {
+	err   error
+	files map[*yaml.Node]string // where each node is from, in a menu of several files
+}
+
+func (r *reader) place(n *yaml.Node) string {
+	if file := r.files[n]; file != "" {
+		return fmt.Sprintf("%s: line %d", file, n.Line)
+	}
+	return fmt.Sprint("line ", n.Line)
+}
 
 func (r *reader) failf(at *yaml.Node, format string, args ...any) {
 	if r.err == nil {
-		r.err = fmt.Errorf("line %d: %s", at.Line, fmt.Sprintf(format, args...))
+		r.err = fmt.Errorf("%s: %s", r.place(at), fmt.Sprintf(format, args...))
 	}
 }
 
@@ -56,14 +66,14 @@ func (r *reader) entries(n *yaml.Node, what string) []entry {
 		return nil
 	}
 	var entries []entry
-	seen := map[string]int{}
+	seen := map[string]*yaml.Node{}
 	for pair := range slices.Chunk(n.Content, 2) {
 		if pair[0].Kind != yaml.ScalarNode {
 			r.failf(pair[0], "a key in %s must be a plain name", what)
-		} else if line, twice := seen[pair[0].Value]; twice {
-			r.failf(pair[0], "%q is already given on line %d", pair[0].Value, line)
+		} else if first, twice := seen[pair[0].Value]; twice {
+			r.failf(pair[0], "%q is already given on %s", pair[0].Value, r.place(first))
 		}
-		seen[pair[0].Value] = pair[0].Line
+		seen[pair[0].Value] = pair[0]
 		entries = append(entries, entry{pair[0], pair[1]})
 	}
 	return entries

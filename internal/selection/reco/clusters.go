@@ -34,13 +34,13 @@ type seed struct {
 // first. A deposit inside an earlier cluster starts none of its own.
 type clusterFinder struct {
 	reader
-	scale float64
+	scale []float64 // by the board of a cluster's seed
 	cells []detector.Hit
 	seeds []seed
 }
 
 func newClusters(s trigger.Setup) trigger.Algorithm {
-	return &clusterFinder{reader: newReader(s.Boards), scale: s.Calibration["energy_scale"]}
+	return &clusterFinder{reader: newReader(s.Boards), scale: s.PerBoard("energy_scale")}
 }
 
 func (c *clusterFinder) Run(in *trigger.Input, out *trigger.Table) {
@@ -55,7 +55,8 @@ func (c *clusterFinder) Run(in *trigger.Input, out *trigger.Table) {
 		inECal, inHCal := around(detector.ECal, phi, cot, clusterReach), around(detector.HCal, phi, cot, clusterReach)
 		em := c.sum(detector.ECal, inECal)
 		total := max(em+c.sum(detector.HCal, inHCal), 1)
-		out.Add(total*detector.GeVPerCount*c.scale, exact.Asinh(cot), exact.Wrap(phi), em/total)
+		scale := c.scale[c.layout.Board(seeds[0].layer, seeds[0].hit.Phi())]
+		out.Add(total*detector.GeVPerCount*scale, exact.Asinh(cot), exact.Wrap(phi), em/total)
 		c.work += uint64(len(seeds))
 		seeds = slices.DeleteFunc(seeds[1:], func(s seed) bool {
 			return s.layer == detector.ECal && inECal.holds(s.hit) || s.layer == detector.HCal && inHCal.holds(s.hit)

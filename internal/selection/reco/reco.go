@@ -45,8 +45,8 @@ var stageOne = []trigger.Spec{
 	},
 	{
 		Name: "clusters", Version: 1, Stage: 1, Columns: clusterColumns, StartBoards: layers(detector.ECal, detector.HCal), New: newClusters,
-		Calibration: map[string]float64{"energy_scale": 1},
-		Doc:         "Calorimeter clusters around a deposit of 2 GeV or more (et in GeV).",
+		Calibration: map[string]float64{"energy_scale": 1}, ByBoard: []string{"energy_scale"},
+		Doc: "Calorimeter clusters around a deposit of 2 GeV or more (et in GeV).",
 	},
 	{
 		Name: "cluster_tracks", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration,

@@ -1,0 +1,202 @@
+package formula
+
+import (
+	"math"
+
+	"valmont.example/kestrel/trigger"
+)
+
+// Machine evaluates formulas on one event after another, in one goroutine. What they
+// share is worked out once for each event, and once warm it allocates nothing.
+type Machine struct {
+	tableOf func(algorithm string) *trigger.Table
+	shared  map[string]*Program
+	serial  uint64
+	steps   int // of the innermost formula about the event that is being worked out
+}
+
+// NewMachine takes the source of the algorithms' tables. Each must stay in its
+// place, and be filled before a program that names it is run.
+func NewMachine(tableOf func(algorithm string) *trigger.Table) *Machine {
+	return &Machine{tableOf: tableOf, shared: map[string]*Program{}, serial: 1}
+}
+
+// Next forgets all results, as the tables have changed.
+func (m *Machine) Next() { m.serial++ }
+
+// Program is a formula bound to a machine.
+type Program struct {
+	*Formula
+	machine *Machine
+	inputs  []*Program
+	// compute gives a number or a condition, or else sets rows.
+	compute func(candidate []float64) float64
+
+	table *trigger.Table // of a list
+	rows  []int32        // its members
+	legs  [][2]int32     // for pairs: each one's rows in the tables of the two inputs
+
+	serial uint64 // of the event that result and cost are about
+	result float64
+	cost   int
+}
+
+// Compile binds a formula to the machine.
+func (m *Machine) Compile(f *Formula) *Program {
+	if p := m.shared[f.text]; p != nil && !f.free {
+		return p
+	}
+	p := &Program{Formula: f, machine: m}
+	for _, arg := range f.args {
+		p.inputs = append(p.inputs, m.Compile(arg))
+	}
+	if p.compute = p.computation(); !f.free {
+		m.shared[f.text] = p
+	}
+	return p
+}
+
+// Holds evaluates a condition. ok is false if it ran out of steps.
+func (p *Program) Holds() (holds, ok bool) {
+	p.machine.steps = 0
+	holds = p.run(nil) != 0
+	return holds, p.machine.steps <= MaxSteps
+}
+
+// run charges a remembered result's steps again, so that whether a formula runs out
+// of them does not depend on which other lines have seen the event.
+func (p *Program) run(candidate []float64) float64 {
+	switch m := p.machine; {
+	case p.op == constant:
+		return p.value
+	case p.free:
+		return p.compute(candidate)
+	case p.serial != m.serial:
+		outer := m.steps
+		m.steps = 0
+		p.result = p.compute(nil)
+		p.serial, p.cost, m.steps = m.serial, min(m.steps, MaxSteps+1), outer
+	}
+	p.machine.steps += p.cost
+	return p.result
+}
+
+// spend reports whether there are steps left.
+func (m *Machine) spend(steps int) bool {
+	m.steps += steps
+	return m.steps <= MaxSteps
+}
+
+func (p *Program) computation() func([]float64) float64 {
+	switch p.op {
+	case constant:
+		return nil
+	case column:
+		return func(candidate []float64) float64 { return candidate[p.column] }
+	case algorithm:
+		p.table = p.machine.tableOf(p.text)
+		return p.everyRow
+	case "filter":
+		p.table = p.inputs[0].table
+		return p.filter
+	case "cone":
+		p.table = p.inputs[0].table
+		return p.cone()
+	case "pairs":
+		p.table = &trigger.Table{Width: len(p.shape.columns)}
+		return p.pairs()
+	case "count":
+		return func(c []float64) float64 { return float64(len(p.inputs[0].members(c))) }
+	case "sum":
+		return p.fold(0, operators["+"].of)
+	case "highest":
+		return p.fold(math.Inf(-1), functions["max"].of)
+	case "lowest":
+		return p.fold(math.Inf(1), functions["min"].of)
+	}
+	x, y := p.inputs[0], p.inputs[len(p.inputs)-1]
+	switch s, _ := signatureOf(p.op); {
+	case p.op == "and":
+		return func(c []float64) float64 { return truth(x.run(c) != 0 && y.run(c) != 0) }
+	case p.op == "or":
+		return func(c []float64) float64 { return truth(x.run(c) != 0 || y.run(c) != 0) }
+	case len(p.inputs) == 1:
+		return func(c []float64) float64 { return s.of(x.run(c), 0) }
+	default:
+		return func(c []float64) float64 { return s.of(x.run(c), y.run(c)) }
+	}
+}
+
+func (p *Program) members(candidate []float64) []int32 {
+	p.run(candidate)
+	return p.rows
+}
+
+func (p *Program) everyRow([]float64) float64 {
+	p.rows = p.rows[:0]
+	for row := range p.table.Len() {
+		p.rows = append(p.rows, int32(row))
+	}
+	return 0
+}
+
+func (p *Program) filter(candidate []float64) float64 {
+	condition := p.inputs[1]
+	p.rows = p.rows[:0]
+	for _, row := range p.inputs[0].members(candidate) {
+		if !p.machine.spend(condition.terms) {
+			break
+		}
+		if condition.run(p.table.Row(int(row))) != 0 {
+			p.rows = append(p.rows, row)
+		}
+	}
+	return 0
+}
+
+func (p *Program) fold(empty float64, with func(x, y float64) float64) func([]float64) float64 {
+	list, each := p.inputs[0], p.inputs[1]
+	return func(candidate []float64) float64 {
+		total := empty
+		for _, row := range list.members(candidate) {
+			if !p.machine.spend(each.terms) {
+				break
+			}
+			total = with(total, each.run(list.table.Row(int(row))))
+		}
+		return total
+	}
+}
+
+// Candidates gives those by which a condition holds: the members of the lists that it
+// counts or sums, and both legs of pairs. It leaves out what is under `not`, and the
+// side of an `or` that is false. A candidate may come more than once.
+func (p *Program) Candidates(found func(algorithm string, row int)) {
+	switch {
+	case p.free || p.op == "not":
+	case p.kind == List:
+		for _, row := range p.members(nil) {
+			p.candidate(row, found)
+		}
+	default:
+		if holds, _ := p.Holds(); holds || p.kind != Condition {
+			for i, input := range p.inputs {
+				if !p.binds(i) {
+					input.Candidates(found)
+				}
+			}
+		}
+	}
+}
+
+func (p *Program) candidate(row int32, found func(algorithm string, row int)) {
+	switch p.op {
+	case algorithm:
+		found(p.text, int(row))
+	case "pairs":
+		p.inputs[0].candidate(p.legs[row][0], found)
+		p.inputs[1].candidate(p.legs[row][1], found)
+	default:
+		p.inputs[0].candidate(row, found)
+	}
+}

@@ -1,0 +1,134 @@
+package menu
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/trigger"
+)
+
+// Constant is a number for an algorithm, which may have other values for some boards.
+type Constant struct {
+	Value  float64
+	Boards map[int]float64
+}
+
+// String is part of a menu's version.
+func (c Constant) String() string {
+	parts := []string{formatNumber(c.Value)}
+	for _, board := range slices.Sorted(maps.Keys(c.Boards)) {
+		parts = append(parts, "board "+strconv.Itoa(board)+": "+formatNumber(c.Boards[board]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// calibrate gives a value to each constant of the algorithms in use. One that
+// only other algorithms read is allowed, and left out of the version.
+func (p *parser) calibrate(root, both, stageTwo *yaml.Node) {
+	m, given, later := p.menu, p.constants(both, "calibration"), p.constants(stageTwo, "stage2_calibration")
+	m.Calibration, m.StageTwoCalibration = map[string]Constant{}, map[string]Constant{}
+	for _, spec := range m.Algorithms {
+		for name, value := range spec.Calibration {
+			c, ok := given[name]
+			if !ok {
+				c = Constant{Value: value}
+			}
+			if other, ok := m.Calibration[name]; ok && other.Value != c.Value {
+				p.failf(root, "algorithms disagree on the default of %s; set it under `calibration`", name)
+			}
+			m.Calibration[name] = c
+			if own, ok := later[name]; ok && own.String() != c.String() {
+				m.StageTwoCalibration[name] = own
+			}
+		}
+	}
+}
+
+func (p *parser) constants(n *yaml.Node, section string) map[string]Constant {
+	known, given := map[string]float64{}, map[string]Constant{}
+	for _, spec := range trigger.All() {
+		maps.Copy(known, spec.Calibration)
+	}
+	for _, e := range p.entries(n, section) {
+		name := e.key.Value
+		if _, ok := known[name]; !ok {
+			p.failf(e.key, "no algorithm has a constant %q; there are: %s", name, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
+		}
+		if value := resolve(e.value); value != nil && value.Kind == yaml.MappingNode {
+			given[name] = p.table(value, name)
+		} else {
+			given[name] = Constant{Value: p.number(e.value, name)}
+		}
+	}
+	return given
+}
+
+// table reads `{default: 1, boards: {7: 1.02}}`.
+func (p *parser) table(n *yaml.Node, name string) Constant {
+	for _, spec := range p.menu.Algorithms {
+		if _, reads := spec.Calibration[name]; reads && !slices.Contains(spec.ByBoard, name) {
+			p.failf(n, "algorithm %s takes one %s for all boards, not a table", spec.Name, name)
+		}
+	}
+	fields := p.fields(n, name, "default", "boards")
+	c := Constant{p.number(p.required(n, fields, "default"), "default"), map[int]float64{}}
+	for _, e := range p.entries(fields["boards"], "boards") {
+		board, err := strconv.Atoi(e.key.Value)
+		if err != nil || board < 0 || board > parcel.MaxMember || strconv.Itoa(board) != e.key.Value {
+			p.failf(e.key, "%q is not a board's number", e.key.Value)
+		}
+		if value := p.number(e.value, name); value != c.Value {
+			c.Boards[board] = value
+		}
+	}
+	return c
+}
+
+// CalibratedBoards is the size of the smallest detector that has every board in the menu's tables.
+func (m *Menu) CalibratedBoards() (boards int) {
+	for _, constants := range []map[string]Constant{m.Calibration, m.StageTwoCalibration} {
+		for _, c := range constants {
+			for board := range c.Boards {
+				boards = max(boards, board+1)
+			}
+		}
+	}
+	return boards
+}
+
+// recalibrated reports whether stage two's own constants bear on an algorithm's rows.
+func (m *Menu) recalibrated(algorithm string) bool {
+	for _, i := range m.withNeeds(algorithm) {
+		for name := range m.Algorithms[i].Calibration {
+			if _, ok := m.StageTwoCalibration[name]; ok {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Menu) setup(spec *trigger.Spec, stage, boards int) trigger.Setup {
+	setup := trigger.Setup{Boards: boards, Calibration: map[string]float64{}, ByBoard: map[string][]float64{}}
+	for name := range spec.Calibration {
+		c, own := m.StageTwoCalibration[name]
+		if stage == 1 || !own {
+			c = m.Calibration[name]
+		}
+		if setup.Calibration[name] = c.Value; len(c.Boards) > 0 {
+			table := setup.PerBoard(name)
+			for board, value := range c.Boards {
+				if board < boards { // fingerprints are taken on a small detector
+					table[board] = value
+				}
+			}
+			setup.ByBoard[name] = table
+		}
+	}
+	return setup
+}

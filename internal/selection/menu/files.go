@@ -1,0 +1,117 @@
+package menu
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/site/yamlfile"
+)
+
+const maxFiles = 1024
+
+// Load reads a menu from a file and those that it includes. Its Text is one document
+// that needs no other. Errors give the file and the line.
+func Load(path string) (*Menu, error) {
+	text, err := yamlfile.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	document, err := loadDocument(text)
+	if err != nil || valueOf(document.Content[0], "include") == nil {
+		return Parse(path, text)
+	}
+	root := document.Content[0]
+	a := assembly{parser: parser{reader: reader{files: map[*yaml.Node]string{}}}, root: root, bytes: len(text)}
+	a.note(root, path, "")
+	for _, n := range a.list(valueOf(root, "include"), "include", maxFiles) {
+		name := a.text(n, "a file to include")
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(filepath.Dir(path), name)
+		}
+		a.include(n, name)
+	}
+	remove(root, "include")
+	m, err := a.read(root, nil)
+	if err != nil {
+		return nil, err
+	}
+	if m, err = pinned(m, document); err == nil {
+		return m, nil
+	}
+	return nil, fmt.Errorf("%s: %w", path, err)
+}
+
+// assembly is a menu's document while the parts of other files are added to it.
+type assembly struct {
+	parser
+	root     *yaml.Node
+	bytes    int
+	included []string
+}
+
+// note records the file of n and all below it, and ends its anchors with a suffix that keeps them apart from other files'.
+func (a *assembly) note(n *yaml.Node, file, suffix string) {
+	if a.files[n] = file; n.Anchor != "" {
+		n.Anchor += suffix
+	} else if n.Kind == yaml.AliasNode {
+		n.Value += suffix
+	}
+	for _, child := range n.Content {
+		a.note(child, file, suffix)
+	}
+}
+
+func (a *assembly) include(at *yaml.Node, path string) {
+	if slices.Contains(a.included, path) {
+		a.failf(at, "%s is included twice", path)
+	}
+	text, err := yamlfile.ReadFile(path)
+	if a.bytes += len(text); err == nil && a.bytes > MaxTextBytes {
+		err = errTooLong
+	}
+	if err != nil {
+		a.failf(at, "%v", err)
+	}
+	if a.included = append(a.included, path); a.err != nil {
+		return
+	}
+	document, err := yamlfile.Document(text)
+	if err != nil {
+		a.err = fmt.Errorf("%s: %w", path, err)
+		return
+	}
+	part := document.Content[0]
+	a.note(part, path, fmt.Sprint("-file", len(a.included)))
+	fields := a.fields(part, "an included file", "owner", "streams", "define", "lines")
+	for _, key := range []string{"streams", "define"} {
+		for _, e := range a.entries(fields[key], key) {
+			a.add(key, yaml.MappingNode, e.key, e.value)
+		}
+	}
+	for _, line := range a.list(fields["lines"], "lines", MaxLines) {
+		if fields["owner"] != nil && line.Kind == yaml.MappingNode && valueOf(line, "owner") == nil {
+			owner := &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: a.text(fields["owner"], "owner")}
+			line.Content = append(line.Content, scalar("owner"), owner)
+		}
+		a.add("lines", yaml.SequenceNode, line)
+	}
+}
+
+// add appends to a section of the root, which it makes if need be.
+func (a *assembly) add(key string, kind yaml.Kind, nodes ...*yaml.Node) {
+	section := resolve(valueOf(a.root, key))
+	if section == nil {
+		remove(a.root, key)
+		section = &yaml.Node{Kind: kind, Line: nodes[0].Line}
+		a.files[section] = a.files[nodes[0]]
+		at := len(a.root.Content)
+		if lines := slices.Index(a.root.Content, valueOf(a.root, "lines")); lines > 0 {
+			at = lines - 1 // anchors must come before the lines that use them
+		}
+		a.root.Content = slices.Insert(a.root.Content, at, scalar(key), section)
+	}
+	section.Content, section.Style = append(section.Content, nodes...), 0
+}
