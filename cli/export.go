@@ -18,6 +18,7 @@ func init() { commands = append(commands, newExportCommand) }
 func newExportCommand(o *options) *cobra.Command {
 	var chosen selection
 	var c export.Config
+	var parked uint64
 	cmd := &cobra.Command{
 		Use:   "export",
 		Short: "Write a run's saved events as ROOT, Parquet or raw files",
@@ -37,7 +38,14 @@ A file appears only when it is whole. Run the command again to resume.`,
 			c.Run, c.Stream = chosen.run, chosen.stream
 			return o.withReader(cmd, func(r *archive.Reader) error {
 				c.Reader = r
-				return runExport(cmd, o, c)
+				if parked == 0 {
+					return runExport(cmd, o, c)
+				}
+				f, err := export.Parked(cmd.Context(), c, parked)
+				if err != nil {
+					return err
+				}
+				return o.say(cmd, f, "Wrote %d parked events to %s.", f.Events, f.Path)
 			})
 		},
 	}
@@ -46,6 +54,7 @@ A file appears only when it is whole. Run the command again to resume.`,
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&c.Format), "format", string(export.ROOT), "root, parquet or raw")
 	flags.StringVarP(&c.Dir, "out", "o", "export", "`folder` for the files")
+	flags.Uint64Var(&parked, "parked", 0, "write a sample of up to this many `events` that wait for stage two, in place of saved ones")
 	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce, "blocks to export at a time")
 	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")

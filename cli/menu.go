@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,7 +19,6 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
-	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -38,11 +38,12 @@ var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
 // menuText finds the menu that an argument stands for. Its version is set only
 // if it is a stored one.
 func (o *options) menuText(ctx context.Context, argument string) (api.Menu, error) {
-	text, fileErr := yamlfile.ReadFile(argument)
+	_, fileErr := os.Stat(argument)
 	version := argument
 	switch {
 	case fileErr == nil:
-		return api.Menu{Text: text}, nil
+		text, err := menu.ReadFile(argument)
+		return api.Menu{Text: text}, err
 	case argument == "reference":
 		return api.Menu{Text: reco.ReferenceMenu(0, false)}, nil
 	case argument == "current":
@@ -56,6 +57,15 @@ func (o *options) menuText(ctx context.Context, argument string) (api.Menu, erro
 	}
 	defer c.Control.Close()
 	return c.Control.Menu(ctx, version)
+}
+
+// storeMenu stores the menu that an argument stands for, unless it is stored already.
+func (o *options) storeMenu(ctx context.Context, c *connection, argument string) (api.Menu, error) {
+	found, err := o.menuText(ctx, argument)
+	if err != nil || found.Version != "" {
+		return found, err
+	}
+	return c.Control.PutMenu(ctx, argument, found.Text)
 }
 
 func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, error) {
@@ -157,10 +167,7 @@ func newMenuSwitchCommand(o *options) *cobra.Command {
 		Long:  "Store a menu and put it in force, from a coming block boundary. Events already parked keep their menu." + menuArgumentHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-			found, err := o.menuText(cmd.Context(), args[0])
-			if err == nil && found.Version == "" {
-				found, err = c.Control.PutMenu(cmd.Context(), args[0], found.Text)
-			}
+			found, err := o.storeMenu(cmd.Context(), c, args[0])
 			if err == nil {
 				found, err = c.Control.SwitchMenu(cmd.Context(), found.Version)
 			}
@@ -220,7 +227,7 @@ func newMenuAlgorithmsCommand(o *options) *cobra.Command {
 			for _, s := range slices.DeleteFunc(trigger.All(), func(s trigger.Spec) bool { return s.Drill }) {
 				value := map[string]any{
 					"name": s.Name, "version": s.Version, "stage": s.Stage, "doc": s.Doc,
-					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration,
+					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration, "by_board": s.ByBoard,
 				}
 				if err := o.say(cmd, value, "%s", describeAlgorithm(s)); err != nil {
 					return err
@@ -237,7 +244,11 @@ func describeAlgorithm(s trigger.Spec) string {
 		text += "  needs: " + strings.Join(s.Needs, ", ") + "\n"
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Calibration)) {
-		text += fmt.Sprintf("  calibration: %s (default %g)\n", name, s.Calibration[name])
+		text += fmt.Sprintf("  calibration: %s (default %g)", name, s.Calibration[name])
+		if slices.Contains(s.ByBoard, name) {
+			text += ", or a table by board"
+		}
+		text += "\n"
 	}
 	return text
 }

@@ -16,6 +16,7 @@ import (
 type trialSample struct {
 	files    []string
 	recorded bool
+	parked   bool
 	run      uint32
 	stream   string
 	scenario string
@@ -33,7 +34,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 		Example: "  kestrel menu try mine.yaml\n  kestrel menu try mine.yaml --run 1",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			sample.files, sample.recorded = args[1:], cmd.Flags().Changed("run") || cmd.Flags().Changed("stream")
+			sample.files, sample.recorded = args[1:], cmd.Flags().Changed("run") || cmd.Flags().Changed("stream") || sample.parked
 			if sample.limit < 1 || !(rate >= 0 && rate <= 1e12) {
 				return errors.New("--events and --rate must be positive numbers")
 			}
@@ -58,6 +59,8 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	flags.StringVar(&sample.scenario, "scenario", "", "generate the sample from this scenario `file`")
 	flags.Uint32Var(&sample.run, "run", 0, "take the sample from this run (0: the newest)")
 	flags.StringVar(&sample.stream, "stream", "unbiased", "the run's stream to take it from")
+	flags.BoolVar(&sample.parked, "parked", false, "take it from the run's events that wait for stage two")
+	cmd.MarkFlagsMutuallyExclusive("parked", "stream")
 	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files")
 	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's or run's)")
 	return cmd
@@ -87,11 +90,16 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (trial.Re
 }
 
 func (s trialSample) tryRun(cmd *cobra.Command, o *options, m *menu.Menu) (report trial.Report, err error) {
+	if s.parked {
+		s.stream = archive.ParkedSample
+	}
 	err = o.withReader(cmd, func(reader *archive.Reader) error {
 		report, err = trial.Run(cmd.Context(), m, reader, s.run, s.stream, s.limit)
 		return err
 	})
-	if errors.Is(err, trial.ErrEmpty) {
+	if errors.Is(err, trial.ErrEmpty) && s.parked {
+		err = errors.New("the run has no parked events; `kestrel stage2 hold` keeps them waiting")
+	} else if errors.Is(err, trial.ErrEmpty) {
 		err = fmt.Errorf("the run saved no event to the stream %s. Take a run under a menu that sends it more "+
 			"(the reference menu's `sample: 200000` gives few), name another --stream, or leave out --run to use generated collisions", s.stream)
 	}

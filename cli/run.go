@@ -83,8 +83,10 @@ func newRunNextCommand(o *options) *cobra.Command {
 // menuForRun returns the version of the menu that name stands for, storing the
 // menu first if need be.
 func menuForRun(ctx context.Context, c *connection, name string) (string, error) {
-	text, fileErr := os.ReadFile(name)
-	if fileErr != nil {
+	text, fileErr := menu.ReadFile(name)
+	if _, err := os.Stat(name); err == nil && fileErr != nil {
+		return "", fileErr
+	} else if fileErr != nil {
 		stored, err := c.Control.Menu(ctx, name)
 		switch sc := c.Site.Scenario; {
 		case !errors.Is(err, api.ErrNotFound):

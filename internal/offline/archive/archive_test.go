@@ -191,7 +191,7 @@ func TestSummary(t *testing.T) {
 		t.Fatalf("%+v, %v", s, err)
 	}
 	if s.Prescales["charm"] < 2 || s.Prescales["muons"] != 1 || s.Prescaled["charm"] == 0 || s.Prescaled["muons"] != 0 ||
-		s.LinePrescales["d0"] != s.Prescales["charm"] || s.LinePrescales["unbiased"] < 1000 {
+		s.LinePrescales["d0"] != float64(s.Prescales["charm"]) || s.LinePrescales["unbiased"] < 1000 {
 		t.Errorf("%+v", s)
 	}
 	if empty := archive.Summarize(api.Block{}, run.Menus[0], api.Share{}); empty.Last != "-1" {

@@ -23,6 +23,9 @@ import (
 // are rejected and not saved. No menu declares it.
 const QuarantineStream = "quarantine"
 
+// ParkedSample stands for the whole events that wait for stage two. No stream can have this name.
+const ParkedSample = "(parked)"
+
 // InStream is the events whose bytes a stream keeps. The empty name stands for
 // every saved event.
 func (s *Share) InStream(name string) ids.Set {
@@ -30,6 +33,8 @@ func (s *Share) InStream(name string) ids.Set {
 		switch name {
 		case "":
 			return v.Reason.Decision() == parcel.DecisionSaved
+		case ParkedSample:
+			return v.Reason == parcel.Parked && len(v.Boards) == 0
 		case QuarantineStream:
 			return v.Reason == parcel.Incomplete && v.Held
 		}
@@ -40,7 +45,7 @@ func (s *Share) InStream(name string) ids.Set {
 // CheckStream fails unless InStream knows the name under some menu of the run.
 func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) error {
 	known, versions := []string{DebugStream, QuarantineStream}, map[string]bool{run.Menu: true}
-	if name == "" || slices.Contains(known, name) {
+	if name == "" || name == ParkedSample || slices.Contains(known, name) {
 		return nil
 	}
 	err := r.EachBlock(ctx, Query{Run: run.Number, Blocks: AllBlocks}, func(b api.Block) error {

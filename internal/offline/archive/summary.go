@@ -45,9 +45,9 @@ type Summary struct {
 	Unexamined  map[string]uint64 `json:"unexamined"`  // events that each stream's lines were kept from seeing
 	Quarantined map[string]uint64 `json:"quarantined"` // incomplete events that each stream selected
 	// A stream keeps 1 in Prescales of what it selects. A line's effective
-	// prescale is its stream's times its own sample.
-	Prescales     map[string]uint64 `json:"prescales"`
-	LinePrescales map[string]uint64 `json:"line_prescales"`
+	// prescale is that of its streams together times its own sample, or 0 if it is off.
+	Prescales     map[string]uint64  `json:"prescales"`
+	LinePrescales map[string]float64 `json:"line_prescales"`
 
 	// Programs is those that judged the block, if they were asked for.
 	Programs []string `json:"programs,omitempty"`
@@ -71,7 +71,7 @@ func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
 		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
 		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
-		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, Prescales: map[string]uint64{}, LinePrescales: map[string]uint64{},
+		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, Prescales: map[string]uint64{}, LinePrescales: map[string]float64{},
 	}
 	if b.End > 0 {
 		s.Last = json.Number(strconv.FormatUint(b.End-1, 10))
@@ -83,7 +83,7 @@ func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
 	}
 	for bit, line := range m.Lines {
 		s.Lines[line.Name] = at(c.Lines, bit)
-		s.LinePrescales[line.Name] = m.Prescale(line.Stream, share.Level) * max(line.Sample, 1)
+		s.LinePrescales[line.Name] = m.LinePrescale(bit, share.Level)
 	}
 	return s
 }

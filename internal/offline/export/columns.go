@@ -2,6 +2,7 @@ package export
 
 import (
 	"fmt"
+	"math"
 	"path"
 	"reflect"
 	"slices"
@@ -16,6 +17,7 @@ type column struct {
 	name      string
 	count     string // for a list, the column that gives its length
 	algorithm string // that must run for it
+	marks     bool   // it says which candidates fired a line
 	of        string // what gave it its name, for messages
 	kind      reflect.Type
 	// load sets what value points to, and returns its size in bytes.
@@ -75,8 +77,26 @@ func lineColumns(name string) []column {
 			}
 			return 0
 		}),
-		scalar("prescale_"+name, func(r *row) uint64 { return r.prescales[name] }),
+		scalar("prescale_"+name, func(r *row) uint64 {
+			if line := r.menu.line(name); line >= 0 {
+				return uint64(math.Round(r.menu.LinePrescale(line, r.sheet.Level)))
+			}
+			return 0
+		}),
 	}
+}
+
+// firedColumn says for each of an algorithm's candidates whether it is one by which a line fired.
+func firedColumn(line, algorithm string) column {
+	c := list(algorithm+"_fired_"+line, "n_"+algorithm, func(dst []bool, r *row) []bool {
+		marks := r.marks[mark{r.menu.line(line), algorithm}]
+		for i := range r.candidates(algorithm).Len() {
+			dst = append(dst, marks != nil && marks[i])
+		}
+		return dst
+	})
+	c.algorithm, c.marks = algorithm, true
+	return c
 }
 
 func candidateColumns(algorithm string, names []string) []column {
@@ -115,6 +135,11 @@ func newSchema(menus ...*menu.Menu) *schema {
 		}
 		for _, spec := range m.Algorithms {
 			s.add("algorithm "+spec.Name, candidateColumns(spec.Name, spec.Columns))
+		}
+		for _, line := range m.Lines {
+			for _, name := range line.Algorithms() {
+				s.add("algorithm "+name, []column{firedColumn(line.Name, name)})
+			}
 		}
 	}
 	return s

@@ -113,6 +113,7 @@ type exporter struct {
 	laidOut    uint64 // the blocks below this have their menus there
 	columns    []column
 	algorithms []string // that the columns need
+	marks      bool     // some say which candidates fired
 	joined     *table
 }
 
@@ -144,6 +145,9 @@ func (e *exporter) prepare(ctx context.Context) error {
 		if err := e.layOut(ctx, run); err != nil {
 			return err
 		}
+	}
+	if e.Stream == archive.ParkedSample {
+		return os.MkdirAll(e.Dir, 0o755)
 	}
 	if err := e.claimDir(run.Run); err != nil {
 		return err
@@ -259,7 +263,11 @@ func (e *exporter) block(ctx context.Context, b api.Block) (*outcome, error) {
 		o.State = api.Open // it closed after the columns were laid out
 		return o, nil
 	}
-	rows, err := e.readRows(ctx, b)
+	contents, err := e.Reader.Read(ctx, b, b.Range())
+	if err != nil {
+		return o, err
+	}
+	rows, err := e.readRows(ctx, contents)
 	if err != nil || e.FileBytes > 0 {
 		o.rows = rows
 		return o, err

@@ -63,7 +63,7 @@ func expected(b archivetest.Block, m *menu.Menu) (records []record) {
 	evaluator := menu.NewEvaluator(m, 24)
 	for _, stored := range b.Events {
 		v, _ := b.Sheet.Find(stored.ID)
-		r := record{Event: stored.ID, Menu: m.Version, Debug: v.Reason == parcel.Debug, D0: v.Fired.Has(d0), Prescale: m.Prescale(m.Lines[d0].Stream, b.Cut.Level)}
+		r := record{Event: stored.ID, Menu: m.Version, Debug: v.Reason == parcel.Debug, D0: v.Fired.Has(d0), Prescale: m.Prescale(m.Lines[d0].Streams[0], b.Cut.Level)}
 		if v.Reason == parcel.Saved {
 			e, _ := event.Parse(stored.Data, archivetest.Number, stored.ID, 24)
 			evaluator.Load(&e)

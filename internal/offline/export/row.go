@@ -10,7 +10,6 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/trigger"
 )
@@ -39,13 +38,19 @@ func (m *indexedMenu) stream(name string) int { return m.streams[name] - 1 }
 // row is one event's recorded outcome and its reconstruction.
 type row struct {
 	parcel.Verdict
-	sheet     *parcel.Sheet
-	menu      *indexedMenu
-	prescales map[string]uint64 // by line
-	id        uint64
-	beamNs    int64
-	weight    float64
-	tables    map[string]*trigger.Table
+	sheet  *parcel.Sheet
+	menu   *indexedMenu
+	id     uint64
+	beamNs int64
+	weight float64
+	tables map[string]*trigger.Table
+	marks  map[mark][]bool // by row of the table
+}
+
+// mark is a line that fired, and one of its algorithms.
+type mark struct {
+	line      int
+	algorithm string
 }
 
 var noCandidates trigger.Table
@@ -75,14 +80,10 @@ type blockRows struct {
 	rows  []*row // in ID order
 }
 
-// readRows reads a closed block's chosen events, and runs the algorithms that the columns need.
-func (e *exporter) readRows(ctx context.Context, b api.Block) (*blockRows, error) {
-	contents, err := e.Reader.Read(ctx, b, b.Range())
-	if err != nil {
-		return nil, err
-	}
+// readRows reads a block's chosen events, and runs the algorithms that the columns need.
+func (e *exporter) readRows(ctx context.Context, contents *archive.Contents) (_ *blockRows, err error) {
 	out := &blockRows{}
-	if out.Summary, err = e.Reader.Summary(ctx, b, false); err != nil {
+	if out.Summary, err = e.Reader.Summary(ctx, contents.Block, false); err != nil {
 		return nil, err
 	}
 	for _, share := range contents.Shares {
@@ -91,12 +92,19 @@ func (e *exporter) readRows(ctx context.Context, b api.Block) (*blockRows, error
 			return nil, fmt.Errorf("the ledger does not record its menu %s", share.Sheet.Menu)
 		}
 		out.menus = append(out.menus, m.Menu)
+		want := share.InStream(e.Stream)
+		if len(want) == 0 {
+			continue
+		}
 		evaluator := menu.NewEvaluator(m.Menu, e.boards)
-		prescales := archive.Summarize(b, m.Menu, api.Share{Setting: share.Sheet.Setting}).LinePrescales
-		err := e.Reader.Scan(ctx, contents, share.InStream(e.Stream))(func(stored parcel.Stored) error {
-			r := &row{sheet: &share.Sheet, menu: m, prescales: prescales, id: stored.ID}
+		err := e.Reader.Scan(ctx, contents, want)(func(stored parcel.Stored) error {
+			r := &row{sheet: &share.Sheet, menu: m, id: stored.ID}
 			out.rows = append(out.rows, r)
-			return r.reconstruct(stored, evaluator, e.boards, e.algorithms)
+			err := r.reconstruct(stored, evaluator, e.boards, e.algorithms)
+			if err == nil && e.marks {
+				r.markCandidates(evaluator)
+			}
+			return err
 		})
 		if err != nil {
 			return nil, err
@@ -125,15 +133,28 @@ func (r *row) reconstruct(stored parcel.Stored, evaluator *menu.Evaluator, board
 	return nil
 }
 
+func (r *row) markCandidates(evaluator *menu.Evaluator) {
+	r.marks = map[mark][]bool{}
+	for line := range r.Fired.All() {
+		evaluator.Candidates(line, func(algorithm string, i int) {
+			if key, n := (mark{line, algorithm}), r.candidates(algorithm).Len(); i < n {
+				if r.marks[key] == nil {
+					r.marks[key] = make([]bool, n)
+				}
+				r.marks[key][i] = true
+			}
+		})
+	}
+}
+
 // mayRun is false if the algorithm might be one that the event is known to break, or if nothing has judged the event.
 // Those of a line that fired have all run without harm.
 func (r *row) mayRun(algorithm string) bool {
-	if r.Reason != parcel.Debug && r.Failed.Empty() && !r.Fired.Empty() {
+	if r.Reason != parcel.Debug && r.Failed.Empty() && (!r.Fired.Empty() || r.Reason == parcel.Parked) {
 		return true
 	}
 	for i := range r.Fired.All() {
-		line := &r.menu.Lines[i]
-		if slices.ContainsFunc(slices.Concat(line.Stage1, line.Stage2), func(q menu.Requirement) bool { return q.Algorithm == algorithm }) {
+		if slices.Contains(r.menu.Lines[i].Algorithms(), algorithm) {
 			return true
 		}
 	}

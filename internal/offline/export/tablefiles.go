@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
@@ -43,7 +44,7 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 	}
 	needed := map[string]bool{}
 	for _, c := range e.columns {
-		needed[c.algorithm] = true
+		needed[c.algorithm], e.marks = true, e.marks || c.marks
 	}
 	delete(needed, "")
 	e.algorithms = slices.Sorted(maps.Keys(needed))
@@ -59,6 +60,9 @@ func (e *exporter) addMenu(ctx context.Context, version string) error {
 		return err
 	}
 	m, err := menu.ParseStored(stored.Version, stored.Text)
+	if err == nil {
+		err = judge.Check(ctx, m) // or the candidates would not be those that the lines saw
+	}
 	if err == nil {
 		e.menus[m.Version], e.ordered = index(m), append(e.ordered, m)
 	}

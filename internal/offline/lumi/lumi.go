@@ -60,7 +60,7 @@ func Of(s archive.Summary) Block {
 		b.Live, masked = b.Live+live, masked || !share.Masked.Empty()
 		for line, prescale := range share.LinePrescales {
 			if live > 0 && prescale > 0 {
-				seen[line] += float64(live) / float64(prescale)
+				seen[line] += float64(live) / prescale
 			}
 		}
 	}

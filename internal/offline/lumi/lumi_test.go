@@ -13,8 +13,8 @@ import (
 
 func TestExposureOverSeveralSettings(t *testing.T) {
 	b := Of(archive.Summary{State: api.Damaged, Events: 1000, DeadTime: 150, Incomplete: 50, Shares: []archive.Summary{
-		{Rejected: 440, Saved: 10, Incomplete: 50, LinePrescales: map[string]uint64{"z": 1, "d0": 1, "old": 2, "off": 0}},
-		{Rejected: 400, DeadTime: 150, Masked: parcel.SetOf(7), LinePrescales: map[string]uint64{"z": 1, "d0": 4}},
+		{Rejected: 440, Saved: 10, Incomplete: 50, LinePrescales: map[string]float64{"z": 1, "d0": 1, "old": 2, "off": 0}},
+		{Rejected: 400, DeadTime: 150, Masked: parcel.SetOf(7), LinePrescales: map[string]float64{"z": 1, "d0": 4}},
 	}})
 	if want := map[string]float64{"z": 1, "d0": 1.6, "old": 4}; b.Live != 800 || b.LiveTime != 0.8 || !maps.Equal(b.Prescales, want) {
 		t.Errorf("got %+v", b)

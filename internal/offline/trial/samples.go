@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"sync"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
@@ -35,26 +37,45 @@ func Generated(ctx context.Context, m *menu.Menu, sc scenario.Scenario) (Report,
 	if err != nil {
 		return Report{}, err
 	}
-	weights := make([]float64, library.Len())
-	for id := range uint64(weighingIDs) {
-		weights[library.Pick(id)]++
-	}
 	t := New(m)
-	var data []byte
-	for i := 0; i < len(weights) && ctx.Err() == nil; i++ {
-		if weights[i] == 0 {
+	for i, weight := range weigh(library) {
+		if weight == 0 || ctx.Err() != nil {
 			continue
 		}
-		data = data[:0]
-		for board := range boards {
-			data = event.AppendFragment(data, uint16(board), 1, uint64(i), 0, library.Payload(i, board))
-		}
-		e, _ := event.Parse(data, 1, uint64(i), boards)
-		t.Add(Event{Event: &e, Weight: weights[i], Classes: []string{processNames[library.Truth(i).Process]}})
+		w := <-t.idle
+		t.start(w, func() Event {
+			w.data = w.data[:0]
+			for board := range boards {
+				w.data = event.AppendFragment(w.data, uint16(board), 1, uint64(i), 0, library.Payload(i, board))
+			}
+			e, _ := event.Parse(w.data, 1, uint64(i), boards)
+			return Event{Event: &e, Weight: weight, Classes: []string{processNames[library.Truth(i).Process]}}
+		})
 	}
 	report := t.Finish()
 	report.Unbiased, report.Rate = true, sc.Rate
 	return report, ctx.Err()
+}
+
+// weigh counts how often the beam shows each collision.
+func weigh(library *collision.Library) []float64 {
+	parts := make([][]float64, runtime.GOMAXPROCS(0))
+	var counting sync.WaitGroup
+	for i := range parts {
+		parts[i] = make([]float64, library.Len())
+		counting.Go(func() {
+			for id := i; id < weighingIDs; id += len(parts) {
+				parts[i][library.Pick(uint64(id))]++
+			}
+		})
+	}
+	counting.Wait()
+	for _, part := range parts[1:] {
+		for i, n := range part {
+			parts[0][i] += n
+		}
+	}
+	return parts[0]
 }
 
 // ErrEmpty means that a recorded sample holds no event to try a menu on.
@@ -67,11 +88,11 @@ var errEnough = errors.New("the sample is large enough")
 type recording struct {
 	*Trial
 	menus  menu.Cache
-	limit  int
+	left   int // events that it may yet take
 	biased bool
 }
 
-// add takes the saved events of one block. Those in debug are left out, since
+// add takes the saved or parked events of one block. Those in debug are left out, since
 // a trial has no guard against an event that ends its process.
 func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, events parcel.Events) error {
 	var blind parcel.Set
@@ -82,15 +103,22 @@ func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet
 	}
 	return events(func(stored parcel.Stored) error {
 		v, _ := sheet.Find(stored.ID)
-		if v.Reason != parcel.Saved {
+		if v.Reason != parcel.Saved && v.Reason != parcel.Parked {
 			return nil
 		}
-		e, _ := event.Parse(stored.Data, sheet.Run, stored.ID, boards)
+		w := <-r.idle
+		w.data = append(w.data[:0], stored.Data...)
+		e, _ := event.Parse(w.data, sheet.Run, stored.ID, boards)
 		if missing := sheet.Mask(e.Offsets); len(missing) > 0 {
+			r.idle <- w
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
 		}
 		r.biased = r.biased || v.Fired.Intersect(blind).Empty()
-		if r.Add(Event{Event: &e, Weight: 1, Classes: was.LineNames(v.Fired)}); r.sums.Events >= r.limit {
+		if v.Reason == parcel.Parked {
+			v.Fired = v.Passed
+		}
+		r.start(w, func() Event { return Event{Event: &e, Weight: 1, Classes: was.LineNames(v.Fired)} })
+		if r.left--; r.left == 0 {
 			return errEnough
 		}
 		return ctx.Err()
@@ -98,10 +126,10 @@ func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet
 }
 
 func (r *recording) finish(err error, rate float64) (Report, error) {
+	report := r.Finish()
 	if err != nil && !errors.Is(err, errEnough) {
 		return Report{}, err
 	}
-	report := r.Finish()
 	if report.Events == 0 {
 		return Report{}, ErrEmpty
 	}
@@ -111,7 +139,7 @@ func (r *recording) finish(err error, rate float64) (Report, error) {
 	return report, nil
 }
 
-// Run tries a menu on up to limit events that a run saved to a stream.
+// Run tries a menu on up to limit events that a run saved to a stream, or that are in archive.ParkedSample.
 func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint32, stream string, limit int) (Report, error) {
 	run, err := reader.Run(ctx, number)
 	if err == nil {
@@ -124,7 +152,7 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 	if err != nil {
 		return Report{}, err
 	}
-	r := recording{Trial: New(m), limit: limit}
+	r := recording{Trial: New(m), left: limit}
 	err = archive.Map(ctx, reader, archive.Query{Run: run.Number, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce,
 		func(ctx context.Context, b api.Block) (*archive.Contents, error) {
 			return reader.Read(ctx, b, b.Range())
@@ -142,7 +170,7 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 
 // Files tries a menu on up to limit events of exported raw files.
 func Files(ctx context.Context, m *menu.Menu, paths []string, limit int) (Report, error) {
-	r := recording{Trial: New(m), limit: limit}
+	r := recording{Trial: New(m), left: limit}
 	for _, path := range paths {
 		if err := r.addFile(ctx, path); err != nil {
 			return r.finish(fmt.Errorf("%s: %w", path, err), 0)

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -42,16 +43,29 @@ func (r Report) lineRows() []string {
 	return rows
 }
 
-// overlapRows lists the pairs of lines that share 0.1% of the rarer one. It leaves
+// The most pairs of lines, and lines for each class, that a terminal gets. JSON has all.
+const maxOverlapRows, maxClassLines = 40, 12
+
+// overlapRows lists the pairs of lines that share 0.1% of the rarer one, largest first. It leaves
 // out lines that would take any event, since they overlap only by chance.
 func (r Report) overlapRows() []string {
-	rows := []string{"OVERLAP\tSAVED BY BOTH\tOF THE FIRST\tOF THE SECOND"}
+	var pairs [][2]int
 	for i, a := range r.Lines {
-		for j, b := range r.Lines[i+1:] {
-			if both := a.Overlaps[i+1+j]; both > 0.001*min(a.Saved, b.Saved) && a.SavedEvents < r.Events && b.SavedEvents < r.Events {
-				rows = append(rows, fmt.Sprintf("%s, %s\t%s\t%s\t%s", a.Name, b.Name, r.amount(both), percent(both/a.Saved), percent(both/b.Saved)))
+		for j := i + 1; j < len(a.Overlaps); j++ {
+			if b := &r.Lines[j]; a.Overlaps[j] > 0.001*min(a.Saved, b.Saved) && a.SavedEvents < r.Events && b.SavedEvents < r.Events {
+				pairs = append(pairs, [2]int{i, j})
 			}
 		}
+	}
+	both := func(pair [2]int) float64 { return r.Lines[pair[0]].Overlaps[pair[1]] }
+	slices.SortFunc(pairs, func(p, q [2]int) int { return cmp.Or(cmp.Compare(both(q), both(p)), p[0]-q[0], p[1]-q[1]) })
+	rows := []string{"OVERLAP\tSAVED BY BOTH\tOF THE FIRST\tOF THE SECOND"}
+	for _, pair := range pairs[:min(len(pairs), maxOverlapRows)] {
+		a, b, share := &r.Lines[pair[0]], &r.Lines[pair[1]], both(pair)
+		rows = append(rows, fmt.Sprintf("%s, %s\t%s\t%s\t%s", a.Name, b.Name, r.amount(share), percent(share/a.Saved), percent(share/b.Saved)))
+	}
+	if len(pairs) > maxOverlapRows {
+		rows = append(rows, fmt.Sprintf("and %d more in --json\t\t\t", len(pairs)-maxOverlapRows))
 	}
 	return rows
 }
@@ -81,9 +95,11 @@ func (r Report) classRows() []string {
 				lines = append(lines, r.Lines[i].Name+" "+percent(share))
 			}
 		}
+		if len(lines) > maxClassLines {
+			lines = append(lines[:maxClassLines], fmt.Sprintf("and %d more", len(lines)-maxClassLines))
+		}
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%.1f%%\t%.1f%%\t%s", c.Name, c.Events, 100*c.Passed, 100*c.Saved, strings.Join(lines, ", ")))
 	}
-	slices.Sort(rows)
 	return append([]string{"EFFICIENCY FOR\tSAMPLE EVENTS\tSTAGE ONE\tSAVED\tBY LINE"}, rows...)
 }
 

@@ -6,10 +6,13 @@
 package trial
 
 import (
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -50,11 +53,12 @@ type Share struct {
 // Line is what one line does, or the whole menu.
 type Line struct {
 	Name   string  `json:"name"`
+	Owner  string  `json:"owner,omitempty"`
 	Passed float64 `json:"stage1"`
 	Saved  float64 `json:"saved"`
 	// Alone is the share that this line saves and no other does.
 	Alone float64 `json:"alone"`
-	// Overlaps is the share that it saves together with each line.
+	// Overlaps is the share that it saves together with each line, if it saves any.
 	Overlaps []float64 `json:"overlaps,omitempty"`
 	// SavedEvents is how many of the sample's events Saved rests on.
 	SavedEvents int `json:"saved_events"`
@@ -74,138 +78,208 @@ type Class struct {
 	weight float64
 }
 
-// Trial judges a sample in this process, in one goroutine, so that times are
-// those of an undisturbed core.
+// Trial judges a sample in this process, on all cores. One goroutine adds the events.
 type Trial struct {
-	menu      *menu.Menu
+	menu    *menu.Menu
+	idle    chan *worker
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	weight float64
+	sums   Report // weights, not yet shares
+}
+
+// worker judges one event at a time.
+type worker struct {
 	evaluator *menu.Evaluator
 	boards    int
-	weight    float64
-	sums      Report // weights, not yet shares
+	data      []byte       // for the event
+	micros    [][2]float64 // weighted, by line and stage; the last is the whole menu's
 }
 
 // New starts a trial of a menu.
 func New(m *menu.Menu) *Trial {
 	t := &Trial{menu: m, sums: Report{Menu: m.Version, Total: Line{Name: "all"}, ParkedByLevel: make([]float64, m.Levels())}}
 	for _, l := range m.Lines {
-		t.sums.Lines = append(t.sums.Lines, Line{Name: l.Name, Overlaps: make([]float64, len(m.Lines))})
+		t.sums.Lines = append(t.sums.Lines, Line{Name: l.Name, Owner: l.Owner})
 	}
 	for _, s := range m.Streams {
 		t.sums.Streams = append(t.sums.Streams, Share{Name: s.Name})
 	}
+	t.idle = make(chan *worker, runtime.GOMAXPROCS(0))
+	for range cap(t.idle) {
+		t.idle <- &worker{micros: make([][2]float64, len(m.Lines)+1)}
+	}
 	return t
 }
 
-// Add judges one event under the whole menu, and under each line by itself.
-func (t *Trial) Add(e Event) {
-	if t.boards != len(e.Offsets) {
-		t.boards, t.evaluator = len(e.Offsets), menu.NewEvaluator(t.menu, len(e.Offsets))
-		t.time(e, t.menu.AllLines(), &Line{}) // algorithms set themselves up on first use
+// Add judges an event, which must not change before Finish.
+func (t *Trial) Add(e Event) { t.start(<-t.idle, func() Event { return e }) }
+
+// start has a worker that was idle make an event and judge it.
+func (t *Trial) start(w *worker, build func() Event) {
+	t.running.Go(func() {
+		e := build()
+		passed, fired := w.judge(t.menu, e)
+		t.count(e, passed, fired, w.evaluator.Failure())
+		t.idle <- w
+	})
+}
+
+var began = time.Now()
+
+func (w *worker) judge(m *menu.Menu, e Event) (passed, fired []int) {
+	if w.boards != len(e.Offsets) {
+		w.boards, w.evaluator = len(e.Offsets), menu.NewEvaluator(m, len(e.Offsets))
+		w.evaluator.Clock = func() time.Duration { return time.Since(began) }
 	}
+	ev := w.evaluator
+	ev.Load(e.Event)
+	start := ev.Clock()
+	first := ev.Passing(1, m.AllLines())
+	between := ev.Clock()
+	second := ev.Passing(2, first)
+	end := ev.Clock()
+	passed, fired = slices.Collect(first.All()), slices.Collect(second.All())
+	unseen := 1.0
+	for i := range m.Lines {
+		cost, seen := ev.Cost(i), 1/float64(m.Lines[i].Sample)
+		w.micros[i][0] += e.Weight * seen * micros(cost[0])
+		w.micros[i][1] += e.Weight * seen * micros(cost[1])
+		unseen *= 1 - seen
+	}
+	w.micros[len(m.Lines)][0] += e.Weight * (1 - unseen) * micros(between-start)
+	w.micros[len(m.Lines)][1] += e.Weight * chance(m, passed...) * micros(end-between)
+	return passed, fired
+}
+
+func micros(d time.Duration) float64 { return float64(d) / float64(time.Microsecond) }
+
+// chance is the probability that at least one of the lines samples an event.
+func chance(m *menu.Menu, lines ...int) float64 {
+	none := 1.0
+	for _, i := range lines {
+		none *= 1 - 1/float64(m.Lines[i].Sample)
+	}
+	return 1 - none
+}
+
+func (t *Trial) count(e Event, passed, fired []int, failure error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.sums.Events++
 	t.weight += e.Weight
-	passed, fired := t.time(e, t.menu.AllLines(), &t.sums.Total)
-	if err := t.evaluator.Failure(); err != nil {
+	if failure != nil {
 		if t.sums.Panics++; t.sums.Panics == 1 {
-			t.sums.FirstPanic = err.Error()
+			t.sums.FirstPanic = failure.Error()
 		}
-		passed, fired = "", ""
+		passed, fired = nil, nil
 	}
-	for i := range t.sums.Lines {
-		t.time(e, parcel.SetOf(i), &t.sums.Lines[i])
+	t.countLines(e.Weight, passed, fired)
+	for s, lines := range t.byStream(fired) {
+		t.sums.Streams[s].Saved += e.Weight * chance(t.menu, lines...)
 	}
-	t.count(e.Weight, passed, fired)
+	t.countLevels(e.Weight, passed)
 	for _, name := range e.Classes {
 		t.countClass(t.class(name), e.Weight, passed, fired)
 	}
 }
 
-// time runs some lines from scratch, and adds the time that they take to sum.
-func (t *Trial) time(e Event, lines parcel.Set, sum *Line) (passed, fired parcel.Set) {
-	t.evaluator.Load(e.Event)
-	start := time.Now()
-	passed = t.evaluator.Passing(1, lines)
-	between := time.Now()
-	fired = t.evaluator.Passing(2, passed)
-	sum.Stage2Micros += e.Weight * t.chance(passed) * time.Since(between).Seconds() * 1e6
-	sum.Stage1Micros += e.Weight * t.chance(lines) * between.Sub(start).Seconds() * 1e6
-	return passed, fired
-}
-
-// chance is the probability that at least one of the lines samples an event.
-func (t *Trial) chance(lines parcel.Set) float64 {
-	none := 1.0
-	for i := range lines.All() {
-		none *= 1 - 1/float64(t.menu.Lines[i].Sample)
+func (t *Trial) countLines(weight float64, passed, fired []int) {
+	m, total := t.menu, &t.sums.Total
+	total.Passed += weight * chance(m, passed...)
+	total.Saved += weight * chance(m, fired...)
+	total.SavedEvents += min(len(fired), 1)
+	chances := make([]float64, len(fired))
+	for at, i := range fired {
+		chances[at] = chance(m, i)
 	}
-	return 1 - none
-}
-
-// feeding is the lines of a stream.
-func (t *Trial) feeding(stream int) (lines parcel.Set) {
-	for i, l := range t.menu.Lines {
-		if l.Stream == stream {
-			lines = lines.Union(parcel.SetOf(i))
+	for _, i := range passed {
+		t.sums.Lines[i].Passed += weight * chance(m, i)
+	}
+	for at, i := range fired {
+		sum, saved := &t.sums.Lines[i], weight*chances[at]
+		if sum.Overlaps == nil {
+			sum.Overlaps = make([]float64, len(m.Lines))
 		}
-	}
-	return lines
-}
-
-func (t *Trial) count(weight float64, passed, fired parcel.Set) {
-	add := func(sum *Line, lines parcel.Set) {
-		sum.Passed += weight * t.chance(passed.Intersect(lines))
-		sum.Saved += weight * t.chance(fired.Intersect(lines))
-		if !fired.Intersect(lines).Empty() {
-			sum.SavedEvents++
+		alone := saved
+		for other, j := range fired {
+			if j != i {
+				alone, sum.Overlaps[j] = alone*(1-chances[other]), sum.Overlaps[j]+saved*chances[other]
+			}
 		}
-	}
-	add(&t.sums.Total, t.menu.AllLines())
-	for i := range passed.All() {
-		sum, others := &t.sums.Lines[i], fired.Minus(parcel.SetOf(i))
-		add(sum, parcel.SetOf(i))
-		saved := weight * t.chance(fired.Intersect(parcel.SetOf(i)))
-		sum.Alone += saved * (1 - t.chance(others))
+		sum.Saved, sum.Alone, sum.SavedEvents = sum.Saved+saved, sum.Alone+alone, sum.SavedEvents+1
 		sum.Overlaps[i] += saved
-		for j := range others.All() {
-			sum.Overlaps[j] += saved * t.chance(parcel.SetOf(j))
+	}
+}
+
+func (t *Trial) byStream(lines []int) map[int][]int {
+	feeding := map[int][]int{}
+	for _, i := range lines {
+		for _, s := range t.menu.Lines[i].Streams {
+			feeding[s] = append(feeding[s], i)
 		}
 	}
-	for s := range t.sums.Streams {
-		t.sums.Streams[s].Saved += weight * t.chance(fired.Intersect(t.feeding(s)))
-	}
-	for level := range t.sums.ParkedByLevel {
-		dropped := 1.0
-		for s := range t.sums.Streams {
-			dropped *= 1 - t.chance(passed.Intersect(t.feeding(s)))/float64(t.menu.Prescale(s, level))
+	return feeding
+}
+
+// countLevels is exact unless a line with a sample feeds several streams. That
+// line is then taken to draw its own prescales, and not to share other lines'.
+func (t *Trial) countLevels(weight float64, passed []int) {
+	var apart []int
+	feeding := t.byStream(slices.DeleteFunc(slices.Clone(passed), func(i int) bool {
+		l := &t.menu.Lines[i]
+		if l.Sample > 1 && len(l.Streams) > 1 {
+			apart = append(apart, i)
 		}
-		t.sums.ParkedByLevel[level] += weight * (1 - dropped)
+		return l.Sample > 1 && len(l.Streams) > 1
+	}))
+	dropped := slices.Repeat([]float64{1}, len(t.sums.ParkedByLevel))
+	for s, lines := range feeding {
+		seen := chance(t.menu, lines...)
+		for level := range dropped {
+			dropped[level] *= 1 - seen/float64(t.menu.Prescale(s, level))
+		}
+	}
+	for level := range dropped {
+		for _, i := range apart {
+			dropped[level] *= 1 - 1/t.menu.LinePrescale(i, level)
+		}
+		t.sums.ParkedByLevel[level] += weight * (1 - dropped[level])
 	}
 }
 
 func (t *Trial) class(name string) *Class {
-	for _, c := range t.sums.Classes {
-		if c.Name == name {
-			return c
-		}
+	at, found := slices.BinarySearchFunc(t.sums.Classes, name, func(c *Class, name string) int { return strings.Compare(c.Name, name) })
+	if !found {
+		t.sums.Classes = slices.Insert(t.sums.Classes, at, &Class{Name: name, Lines: make([]float64, len(t.menu.Lines))})
 	}
-	c := &Class{Name: name, Lines: make([]float64, len(t.menu.Lines))}
-	t.sums.Classes = append(t.sums.Classes, c)
-	return c
+	return t.sums.Classes[at]
 }
 
-func (t *Trial) countClass(c *Class, weight float64, passed, fired parcel.Set) {
+func (t *Trial) countClass(c *Class, weight float64, passed, fired []int) {
 	c.Events++
 	c.weight += weight
-	c.Passed += weight * t.chance(passed)
-	c.Saved += weight * t.chance(fired)
-	for i := range fired.All() {
-		c.Lines[i] += weight * t.chance(parcel.SetOf(i))
+	c.Passed += weight * chance(t.menu, passed...)
+	c.Saved += weight * chance(t.menu, fired...)
+	for _, i := range fired {
+		c.Lines[i] += weight * chance(t.menu, i)
 	}
 }
 
 // Finish turns the sums into shares. The trial cannot be used afterwards.
 func (t *Trial) Finish() Report {
+	t.running.Wait()
 	r := t.sums
+	for range cap(t.idle) {
+		for i, micros := range (<-t.idle).micros {
+			sum := &r.Total
+			if i < len(r.Lines) {
+				sum = &r.Lines[i]
+			}
+			sum.Stage1Micros, sum.Stage2Micros = sum.Stage1Micros+micros[0], sum.Stage2Micros+micros[1]
+		}
+	}
 	finish := func(l *Line) {
 		divide(l.Passed, &l.Stage2Micros)
 		divide(t.weight, &l.Passed, &l.Saved, &l.Alone, &l.Stage1Micros)

@@ -64,7 +64,8 @@ func (p *Program) Holds() (holds, ok bool) {
 }
 
 // run charges a remembered result's steps again, so that whether a formula runs out
-// of them does not depend on which other lines have seen the event.
+// of them does not depend on which other lines have seen the event. What is said of the
+// event inside a cut is not charged for each candidate, but has steps of its own.
 func (p *Program) run(candidate []float64) float64 {
 	switch m := p.machine; {
 	case p.op == constant:
@@ -77,7 +78,9 @@ func (p *Program) run(candidate []float64) float64 {
 		p.result = p.compute(nil)
 		p.serial, p.cost, m.steps = m.serial, min(m.steps, MaxSteps+1), outer
 	}
-	p.machine.steps += p.cost
+	if candidate == nil || p.cost > MaxSteps {
+		p.machine.steps += p.cost
+	}
 	return p.result
 }
 

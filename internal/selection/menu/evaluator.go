@@ -19,6 +19,7 @@ type Evaluator struct {
 	routes    []*route
 	early     bool // some route may be dropped
 	result    Result
+	costings  uint64
 	goesOn    bool // the lines that passed stage one are to run stage two
 }
 

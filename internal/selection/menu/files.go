@@ -12,16 +12,16 @@ import (
 
 const maxFiles = 1024
 
-// Load reads a menu from a file and those that it includes. Its Text is one document
-// that needs no other. Errors give the file and the line.
-func Load(path string) (*Menu, error) {
+// ReadFile gives a menu as one document that needs no other. If its file includes others, they
+// are checked as they are put together, so that errors can give the file and the line.
+func ReadFile(path string) ([]byte, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	document, err := loadDocument(text)
 	if err != nil || valueOf(document.Content[0], "include") == nil {
-		return Parse(path, text)
+		return text, nil // Parse will say what is wrong with it
 	}
 	root := document.Content[0]
 	a := assembly{parser: parser{reader: reader{files: map[*yaml.Node]string{}}}, root: root, bytes: len(text)}
@@ -39,7 +39,7 @@ func Load(path string) (*Menu, error) {
 		return nil, err
 	}
 	if m, err = pinned(m, document); err == nil {
-		return m, nil
+		return m.Text, nil
 	}
 	return nil, fmt.Errorf("%s: %w", path, err)
 }

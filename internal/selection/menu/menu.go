@@ -10,7 +10,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/formula"
-	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -19,7 +18,7 @@ const (
 	MaxLines     = 4096
 	MaxStreams   = 256
 	MaxLevels    = 32
-	MaxTextBytes = yamlfile.MaxBytes
+	MaxTextBytes = 2 << 20
 
 	maxRequirements = 16 // in one stage of a line
 	maxCuts         = 32 // in one requirement

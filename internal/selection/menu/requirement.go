@@ -2,6 +2,7 @@ package menu
 
 import (
 	"math"
+	"time"
 
 	"valmont.example/kestrel/internal/selection/formula"
 )
@@ -17,6 +18,7 @@ type requirement struct {
 
 	serial uint64 // of the event that answer is about
 	answer answer
+	took   time.Duration // by its formula
 }
 
 // answer is what a requirement says of an event.
@@ -79,7 +81,8 @@ func (ts *tables) fillAll(all []*table) (candidates int, good bool) {
 // ask answers a line's requirement for the current event.
 func (ts *tables) ask(r *requirement, line int) answer {
 	if r.serial != ts.serial {
-		r.serial, r.answer = ts.serial, ts.workOut(r, line)
+		r.serial, r.took = ts.serial, 0
+		r.answer = ts.workOut(r, line)
 	}
 	return r.answer
 }
@@ -94,7 +97,9 @@ func (ts *tables) workOut(r *requirement, line int) answer {
 	case r.formula == nil:
 		return r.count()
 	}
-	switch holds, ok := r.formula.Holds(); {
+	start := ts.now()
+	holds, ok := r.formula.Holds()
+	switch r.took = ts.now() - start; {
 	case !ok:
 		ts.failures = append(ts.failures, Failure{r.tables[0].index, Exhausted, r.tables[0].spec.Name, nil, ts.menu.Lines[line].Name})
 		return failed

@@ -2,6 +2,7 @@ package menu
 
 import (
 	"fmt"
+	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -17,6 +18,8 @@ type tables struct {
 	OnRun func(algorithm int)
 	// Fatal is the algorithms that are known to do so on the current event. They fail without running.
 	Fatal parcel.Set
+	// Clock, unless nil, times algorithms and formulas for [Evaluator.Cost].
+	Clock func() time.Duration
 
 	menu       *Menu
 	boards     int
@@ -45,6 +48,8 @@ type table struct {
 	algorithm trigger.Algorithm // nil until first needed
 	input     trigger.Input
 	serial    uint64 // of the event that the rows belong to
+	took      time.Duration
+	charged   uint64 // the last call of Cost that counted it
 	good      bool   // neither it nor any that it needs has failed on that event
 }
 
@@ -159,7 +164,7 @@ func (ts *tables) fill(t *table) bool {
 	if t.serial == ts.serial {
 		return t.good
 	}
-	t.serial, t.good = ts.serial, false
+	t.serial, t.good, t.took = ts.serial, false, 0
 	for _, need := range t.needs {
 		if !ts.fill(need) {
 			return false
@@ -189,13 +194,22 @@ func (ts *tables) run(t *table) {
 	}
 	t.Reset()
 	t.input.Event, t.input.Work, t.input.Exhausted = &ts.event, 0, false
+	start := ts.now()
 	t.algorithm.Run(&t.input, &t.Table)
+	t.took = ts.now() - start
 	returned, ts.work = true, ts.work+t.input.Work
 	if t.input.Exhausted && ts.menu.Rules > 1 {
 		ts.fail(t, Exhausted, nil)
 	} else {
 		t.good = true
 	}
+}
+
+func (ts *tables) now() time.Duration {
+	if ts.Clock == nil {
+		return 0
+	}
+	return ts.Clock()
 }
 
 func (ts *tables) fail(t *table, kind FailureKind, panicked any) {
