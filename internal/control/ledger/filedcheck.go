@@ -30,13 +30,15 @@ func (f *filing) queue(v *volume) {
 	}
 }
 
-// mayBeFiled reports whether only a manifest can tell what a segment is, and has those unfiled.
+// mayBeFiled reports whether a segment may be in a volume, and has those unfiled. One that has been
+// filed again has its manifest in memory, so a segment that is in none does not keep bringing it back.
 func (l *Ledger) mayBeFiled(id segment.ID) (may bool) {
 	if id.Kind != segment.Archive || l.segments[id] != nil {
 		return false
 	}
+	isIt := func(b filedBlock) bool { return b.Archive != nil && *b.Archive == id }
 	for v := range l.volumes() {
-		if v.Names.Has(id.Name) {
+		if v.Names.Has(id.Name) && (v.isDue || v.manifest == nil || slices.ContainsFunc(v.manifest.Blocks, isIt)) {
 			l.filing.queue(v)
 			may = true
 		}

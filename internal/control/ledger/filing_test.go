@@ -285,6 +285,20 @@ func TestRepairOfOneStoreNeverUnfilesEverything(t *testing.T) {
 	r.wantPlacesKnown()
 }
 
+func TestASlowStoresLeftoverAmongFiledArchivesIsDeleted(t *testing.T) {
+	r := oldRun(t)
+	leftover, slow := r.blocks(1)[3].Archive.Segment, r.disks[0]
+	leftover.Bytes++
+	r.write(leftover, span(300, 400), 0)
+	r.elect()
+	slow.silent = true // to the rig, which would have it call at every tick
+	for range 20 {
+		r.obey(slow, r.call(slow))
+		r.pass(2 * filingRest)
+	}
+	r.wantOn(leftover)
+}
+
 func TestArchivesOnlyOnSilentStoresStayFiled(t *testing.T) {
 	r := oldRun(t)
 	for _, silent := range []bool{true, false} {

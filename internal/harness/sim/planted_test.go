@@ -34,7 +34,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a wiped store is believed to have its copies", "control/ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
 	{"a store is believed to have its filed copies", "control/ledger/filedcheck.go", "held.Rack = 0; sumOf(own) != held {", "len(own) > held.Count {"},
 	{"a silent store's filed copies are not made again", "control/ledger/filedcheck.go", "ok && (!st.takesWrites() || held.Rack", "ok && (held.Rack"},
-	{"a filed archive is taken for garbage", "control/ledger/filedcheck.go", "if v.Names.Has(id.Name) {", "if false {"},
+	{"a filed archive is taken for garbage", "control/ledger/filedcheck.go", "if v.Names.Has(id.Name) && (", "if false && ("},
 	{"a restarted readout's loss is not weak", "farm/builder/slice.go", "s.sheet.Weak || f.Entry == wire.Lost", "s.sheet.Weak || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 
