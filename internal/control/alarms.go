@@ -73,8 +73,8 @@ func storageAlarms(o *observation) {
 		"Blocks stay open, since the only result on some events may be on "+someOf(o.Backlog.Awaited),
 		"Bring those stores back, with room on their disks. Only if their disks are destroyed, write them off with `kestrel node absent`.",
 		api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
-	o.raiseIf(o.Storage.UnderReplicated > o.Storage.Unreachable, api.Warning, "under_replicated",
-		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated-o.Storage.Unreachable),
+	o.raiseIf(o.Storage.UnderReplicated > 0, api.Warning, "under_replicated",
+		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated),
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
 }
 

@@ -22,9 +22,13 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 	if held == nil || held.seg != nil && !l.toJudge(held.seg) || !l.mirror.current() {
 		return api.ErrLeaseLost
 	}
-	emptied := func(name string) bool { return l.members[name] != nil && l.members[name].Emptied }
-	if held.seg == nil && !l.stillArchivable(held) || slices.ContainsFunc(commit.Stores, emptied) {
-		l.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has retired"}, now)
+	// A store that has restarted since the lease began may have lost its copy, and the inputs must not go for one copy.
+	unsure := func(name string) bool {
+		m := l.members[name]
+		return m != nil && m.store != nil && (m.Emptied || m.store.began > commit.Lease)
+	}
+	if held.seg == nil && !l.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
+		l.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted or retired"}, now)
 		return api.ErrLeaseLost
 	}
 	written := byBlock{}
@@ -39,7 +43,7 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 		l.noteDecision(k)
 	}
 	for _, st := range stores {
-		l.attachWritten(s, st, commit.Lease)
+		s.attach(st)
 	}
 	if held.seg != nil {
 		l.commitResult(s, held.seg, written, commit.Suspects)
@@ -95,19 +99,6 @@ func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([
 		return nil, api.ErrInvalid.With("%v is on %v, which are not stores in two racks", commit.Segment, commit.Stores)
 	}
 	return stores, nil
-}
-
-// attachWritten takes a farm node's word for a copy. If the store has restarted
-// since the lease began, the copy may have gone with its disk, so it is asked.
-func (l *Ledger) attachWritten(s *seg, st *store, lease uint64) {
-	s.attach(st)
-	switch {
-	case st.began < lease:
-	case st.inventoried:
-		l.askInventory(st)
-	default:
-		st.recheck = true
-	}
 }
 
 // commitResult frees a buffer segment, or settles the suspects of an earlier result.

@@ -35,14 +35,18 @@ func TestARolledBackStoreLosesItsNewFilesAndItsOldOnes(t *testing.T) {
 	r.wantOnlyArchives()
 }
 
-func TestACopyWipedBeforeItsCommitIsMadeAgain(t *testing.T) {
+func TestAResultWhoseStoreWasWipedBeforeItsCommitIsMadeAgain(t *testing.T) {
 	r, task := leased(t, 2)
 	commit, _ := r.perform(task, 2, 3)
 	r.disks[2].wipe()
 	r.pass(time.Second)
-	r.must(r.Commit(commit, r.clock))
-	r.pass(2 * time.Second)
-	r.wantTwoRacks(commit.Segment)
+	if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrLeaseLost) {
+		t.Fatalf("the commit gave %v", err)
+	}
+	r.pass(time.Second)
+	r.wantTwoRacks(task.Inputs[0].Segment)
+	r.drain(2, 3)
+	r.wantOnlyArchives()
 }
 
 func TestASilentStoresCopyIsMadeAgainAndTrimmedOnItsReturn(t *testing.T) {

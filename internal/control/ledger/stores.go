@@ -34,7 +34,6 @@ type session struct {
 	nextPage    int
 	unrecorded  []segment.ID // the archives in its pages so far that have no record, and may be filed
 	inventoried bool
-	recheck     bool   // ask for another when this one is done
 	began       uint64 // serial of the session's start
 	refusing    uint64 // serial at which it was first heard to refuse writes
 
@@ -102,7 +101,7 @@ func (st *store) askAbout(id segment.ID) {
 }
 
 func (l *Ledger) askInventory(st *store) {
-	st.inventory, st.nextPage, st.inventoried, st.recheck = l.next(), 0, false, false
+	st.inventory, st.nextPage, st.inventoried = l.next(), 0, false
 	st.unrecorded = nil
 }
 
@@ -113,6 +112,9 @@ func (l *Ledger) endSession(st *store) {
 		if s.replicaOn(st) != nil {
 			l.forgetCopy(s, st)
 		}
+	}
+	if d := l.filing.draft; d != nil && d.sent[st] {
+		l.filing.draft = nil
 	}
 	st.session = session{}
 }

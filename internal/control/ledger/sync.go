@@ -254,9 +254,6 @@ func (l *Ledger) finishInventory(st *store) {
 	for _, s := range missing {
 		l.forgetCopy(s, st)
 	}
-	if st.recheck {
-		l.askInventory(st)
-	}
 }
 
 func (l *Ledger) takeDamage(st *store, id segment.ID) {
