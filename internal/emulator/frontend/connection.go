@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
 // A feeder dials again soon, unless it was refused.
@@ -182,7 +183,7 @@ func (c *connection) sendNext(ctx context.Context) error {
 			}
 		}
 	}
-	_, err := c.conn.Write(board.Encode(kind, mark))
+	_, err := rawio.Of(c.conn.(syscall.Conn)).Write(board.Encode(kind, mark))
 	return err
 }
 

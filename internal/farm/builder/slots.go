@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -9,6 +10,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/util/hugepage"
 )
 
 // slot is one slice's memory, in the arena that the judging processes can read.
@@ -29,7 +31,7 @@ type slots struct {
 // uneven events and refetching. Only what usual slices need is touched, and so paid for.
 func newSlots(sliceBytes, usualBytes int) (*slots, error) {
 	const count = dispatch.Depth + 1 // a cancelled slice may linger
-	size := 2*sliceBytes + 2*event.MaxEventBytes
+	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
 	arena, err := judge.NewArena(count * size)
 	if err != nil {
 		return nil, err
@@ -37,7 +39,9 @@ func newSlots(sliceBytes, usualBytes int) (*slots, error) {
 	s := &slots{arena: arena, count: semaphore.NewWeighted(count)}
 	for i := range count {
 		s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size})
-		clear(arena.Bytes[i*size:][:usualBytes+usualBytes/8])
+		if err := arena.Populate(i*size, usualBytes+usualBytes/8); err != nil {
+			return nil, errors.Join(err, arena.Close())
+		}
 	}
 	return s, nil
 }

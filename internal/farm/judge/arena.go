@@ -8,13 +8,16 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/util/hugepage"
 )
 
 // Arena is memory that a pool's children can read but not write.
 type Arena struct {
 	// Bytes starts zeroed, and takes up memory only where it has been touched.
-	Bytes []byte
-	file  *os.File
+	Bytes   []byte
+	file    *os.File
+	mapping *hugepage.Mapping
 }
 
 // NewArena makes an arena, which must be under 4 GiB since places in it are
@@ -29,13 +32,17 @@ func NewArena(bytes int) (*Arena, error) {
 	}
 	a := &Arena{file: os.NewFile(uintptr(fd), "arena")}
 	if err = a.file.Truncate(int64(bytes)); err == nil {
-		a.Bytes, err = mapFile(fd, unix.PROT_READ|unix.PROT_WRITE)
+		a.mapping, err = hugepage.Map(fd, bytes, unix.PROT_READ|unix.PROT_WRITE)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("map %d bytes of shared memory: %w", bytes, err), a.file.Close())
 	}
+	a.Bytes = a.mapping.Bytes
 	return a, nil
 }
+
+// Populate puts a part that will be in constant use on huge pages. It must be unused so far, and start on one's edge.
+func (a *Arena) Populate(from, bytes int) error { return a.mapping.Populate(from, bytes) }
 
 // Offsets is a view of n places, kept at a multiple of 4 in the arena.
 func (a *Arena) Offsets(at, n int) []uint32 {
@@ -43,17 +50,22 @@ func (a *Arena) Offsets(at, n int) []uint32 {
 }
 
 // Close frees the arena. Nothing may use Bytes afterwards.
-func (a *Arena) Close() error { return errors.Join(unix.Munmap(a.Bytes), a.file.Close()) }
+func (a *Arena) Close() error { return errors.Join(a.mapping.Close(), a.file.Close()) }
 
 // openReadOnly returns a descriptor that cannot be mapped for writing.
 func (a *Arena) openReadOnly() (*os.File, error) {
 	return os.Open(fmt.Sprintf("/proc/self/fd/%d", a.file.Fd()))
 }
 
+// mapFile maps an arena for the rest of a child's life.
 func mapFile(fd, protection int) ([]byte, error) {
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return nil, err
 	}
-	return unix.Mmap(fd, 0, int(stat.Size), protection, unix.MAP_SHARED)
+	m, err := hugepage.Map(fd, int(stat.Size), protection)
+	if err != nil {
+		return nil, err
+	}
+	return m.Bytes, nil
 }

@@ -10,14 +10,15 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/hugepage"
 )
 
 // A chunk is sent off once it has chunkEvents events or chunkFill bytes, or its table is full.
 const (
 	chunkEvents = 32
-	chunkFill   = 2 << 20
-	tableBytes  = 4 * (parcel.MaxMember + 1) // one event of the largest detector
-	chunkBytes  = tableBytes + chunkFill + event.MaxEventBytes
+	chunkFill   = hugepage.Bytes - 2*tableBytes // so that ordinary events stay on its first page
+	tableBytes  = 4 * (parcel.MaxMember + 1)    // one event of the largest detector
+	chunkBytes  = hugepage.Bytes + event.MaxEventBytes
 )
 
 // Case is a stored event to be judged in full.
@@ -84,8 +85,14 @@ func NewPipelines(config PoolConfig, chunksOfEach ...int) (_ *Pipelines, err err
 	if config.Arena, err = NewArena(total * chunkBytes); err != nil {
 		return nil, err
 	}
+	for i := 0; i < total && err == nil; i++ {
+		err = config.Arena.Populate(i*chunkBytes, hugepage.Bytes)
+	}
 	ps := &Pipelines{}
-	if ps.pool, err = newPool(config, 0); err != nil {
+	if err == nil {
+		ps.pool, err = newPool(config, 0)
+	}
+	if err != nil {
 		return nil, errors.Join(err, config.Arena.Close())
 	}
 	at := 0

@@ -17,6 +17,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
 const (
@@ -58,7 +59,7 @@ func (w *worker) deathBy(exit error) death {
 func (w *worker) order(slot int) {
 	var order [2]byte
 	binary.NativeEndian.PutUint16(order[:], uint16(slot))
-	_, _ = w.orders.Write(order[:])
+	_, _ = rawio.Of(w.orders).Write(order[:])
 }
 
 // supervise keeps a child of that number running until the pool closes, and reports on
@@ -80,8 +81,8 @@ func (p *Pool) supervise(number int, started chan<- error) {
 
 // serve passes on a child's replies until it dies.
 func (p *Pool) serve(w *worker) {
-	reply := [1]byte{replyReady}
-	for err := error(nil); err == nil; _, err = w.replies.Read(reply[:]) {
+	reply, replies := [1]byte{replyReady}, rawio.Of(w.replies)
+	for err := error(nil); err == nil; _, err = replies.Read(reply[:]) {
 		p.queue.ready(w, reply[0])
 	}
 	exit := w.stop()

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/util/hugepage"
 )
 
 const (
@@ -30,21 +31,22 @@ const (
 	tailAt      = 128
 	headerBytes = 4096
 	kindSkip    = 0
+	readWrite   = unix.PROT_READ | unix.PROT_WRITE
 )
 
 var le = binary.LittleEndian
 
 // Ring is one process's mapping of a ring.
 type Ring struct {
-	mapping    *mapping
+	mapping    *hugepage.Mapping
 	messages   []byte
 	head, tail *atomic.Uint64
 }
 
-func over(m *mapping, size uint64) *Ring {
+func over(m *hugepage.Mapping, size uint64) *Ring {
 	return &Ring{
-		mapping: m, messages: m.bytes[headerBytes:][:size:size],
-		head: (*atomic.Uint64)(unsafe.Pointer(&m.bytes[headAt])), tail: (*atomic.Uint64)(unsafe.Pointer(&m.bytes[tailAt])),
+		mapping: m, messages: m.Bytes[headerBytes:][:size:size],
+		head: (*atomic.Uint64)(unsafe.Pointer(&m.Bytes[headAt])), tail: (*atomic.Uint64)(unsafe.Pointer(&m.Bytes[tailAt])),
 	}
 }
 
@@ -55,24 +57,24 @@ func Create(size int64) (*Ring, *os.File, error) {
 	if err != nil {
 		return nil, nil, os.NewSyscallError("memfd_create", err)
 	}
-	file, bytes := os.NewFile(uintptr(fd), "ring"), wholeHugePages(headerBytes+int(size))
-	var m *mapping
+	file, bytes := os.NewFile(uintptr(fd), "ring"), hugepage.RoundUp(headerBytes+int(size))
+	var m *hugepage.Mapping
 	if err = file.Truncate(int64(bytes)); err == nil {
-		m, err = mapAligned(fd, bytes, unix.MAP_SHARED)
+		m, err = hugepage.Map(fd, bytes, readWrite)
 	}
 	if err == nil {
-		err = m.populate(true)
+		err = m.Populate(0, bytes)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("a ring of %d bytes: %w", bytes, err), file.Close())
 	}
-	le.AppendUint64(le.AppendUint32(append(m.bytes[:0], magic...), version), uint64(bytes-headerBytes))
+	le.AppendUint64(le.AppendUint32(append(m.Bytes[:0], magic...), version), uint64(bytes-headerBytes))
 	return over(m, uint64(bytes-headerBytes)), file, nil
 }
 
 // Private makes a ring in this process's own memory, which Populate should fill in.
 func Private(size int64) (*Ring, error) {
-	m, err := mapAligned(-1, headerBytes+int(size), unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	m, err := hugepage.Map(-1, headerBytes+int(size), readWrite)
 	if err != nil {
 		return nil, fmt.Errorf("a ring of %d bytes: %w", size, err)
 	}
@@ -80,7 +82,7 @@ func Private(size int64) (*Ring, error) {
 }
 
 // Populate takes all of a private ring's pages, so that the beam waits for none. The ring may be in use.
-func (r *Ring) Populate() error { return r.mapping.populate(false) }
+func (r *Ring) Populate() error { return r.mapping.Populate(0, len(r.mapping.Bytes)) }
 
 // Open maps a ring that another process made. The file may then be closed.
 func Open(file *os.File) (*Ring, error) {
@@ -98,7 +100,7 @@ func Open(file *os.File) (*Ring, error) {
 	} else if size == 0 || size%8 != 0 || size > uint64(max(info.Size()-headerBytes, 0)) {
 		return nil, fmt.Errorf("a ring's size is %d: it must be a multiple of 8 that fits, after a header of %d, in its file of %d bytes", size, headerBytes, info.Size())
 	}
-	m, err := mapAligned(int(file.Fd()), int(info.Size()), unix.MAP_SHARED)
+	m, err := hugepage.Map(int(file.Fd()), int(info.Size()), readWrite)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +108,7 @@ func Open(file *os.File) (*Ring, error) {
 }
 
 // Close unmaps the ring.
-func (r *Ring) Close() error { return r.mapping.close() }
+func (r *Ring) Close() error { return r.mapping.Close() }
 
 // Size is the room for messages, in bytes.
 func (r *Ring) Size() uint64 { return uint64(len(r.messages)) }

@@ -113,7 +113,7 @@ func TestGoldenRing(t *testing.T) {
 		r.Free(r.Head())
 		put(r, 2, 40)
 		put(r, 3, 32)
-		must(t, os.WriteFile(golden, r.mapping.bytes, 0o600))
+		must(t, os.WriteFile(golden, r.mapping.Bytes, 0o600))
 	}
 	data, err := os.ReadFile(golden)
 	must(t, err)

@@ -42,12 +42,10 @@ type kernelSupport struct {
 }
 
 func probeKernel(conn *net.TCPConn) (k kernelSupport) {
-	_ = NewSocket(conn).raw.Control(func(fd uintptr) {
-		var info unix.TCPInfo
-		k.infoBytes = unix.SizeofTCPInfo
-		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&k.infoBytes)), 0)
-		k.firstWindow = info.Rcv_ssthresh
+	s := NewSocket(conn)
+	info, bytes := s.tcpInfo()
+	k.infoBytes, k.firstWindow = bytes, info.Rcv_ssthresh
+	_ = s.raw.Control(func(fd uintptr) {
 		k.congestion, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	})
 	return k

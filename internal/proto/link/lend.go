@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
 // pipeBytes is how much is lent by one pair of system calls. By default a
@@ -58,7 +60,7 @@ func (s *Socket) Lend(parts [][]byte) (written int) {
 	empty := true
 	_ = s.raw.Control(func(fd uintptr) {
 		head := parts[0]
-		written, _ = transfer(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(head)), len(head), unix.MSG_MORE)
+		written, _ = rawio.Transfer(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(head)), len(head), unix.MSG_MORE)
 		if written == len(head) {
 			var lent int
 			lent, empty = p.pass(fd, s.list(parts[1:]))
@@ -78,7 +80,7 @@ func (s *Socket) Lend(parts [][]byte) (written int) {
 // whether the pipe is empty again.
 func (p *pipe) pass(socket uintptr, list []unix.Iovec) (passed int, empty bool) {
 	for len(list) > 0 {
-		in, errno := transfer(unix.SYS_VMSPLICE, uintptr(p.ends[1]), unsafe.Pointer(&list[0]), len(list), unix.SPLICE_F_NONBLOCK)
+		in, errno := rawio.Transfer(unix.SYS_VMSPLICE, uintptr(p.ends[1]), unsafe.Pointer(&list[0]), len(list), unix.SPLICE_F_NONBLOCK)
 		if errno != 0 {
 			noteRefusal(errno)
 			return passed, true

@@ -1,6 +1,10 @@
 package link
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // Path is what the kernel knows of the network behind a connection. The counts run from its start.
 type Path struct {
@@ -13,11 +17,16 @@ type Path struct {
 }
 
 // Path asks the kernel. If that will not tell, the Path is zero.
-func (s *Socket) Path() (p Path) {
+func (s *Socket) Path() Path {
+	info, _ := s.tcpInfo()
+	return Path{int(info.Advmss), info.Rcv_ooopack, info.Total_retrans - min(info.Total_retrans, info.Dsack_dups)}
+}
+
+// tcpInfo also returns how many of its bytes the kernel knows of.
+func (s *Socket) tcpInfo() (info unix.TCPInfo, bytes uint32) {
+	bytes = unix.SizeofTCPInfo
 	_ = s.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			p = Path{int(info.Advmss), info.Rcv_ooopack, info.Total_retrans - min(info.Total_retrans, info.Dsack_dups)}
-		}
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&bytes)), 0)
 	})
-	return p
+	return info, bytes
 }

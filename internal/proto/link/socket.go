@@ -1,19 +1,17 @@
 package link
 
 import (
-	"io"
 	"net"
 	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
-// Socket is a TCP connection whose reads and writes go unannounced to Go's
-// scheduler. That is sound because they never block. The scheduler would take a
-// long copy for a blocked thread and wake two others, which costs more than the
-// copy does (journal/speed.md). Waits, deadlines and Close work as usual.
+// Socket is a TCP connection whose reads and writes are those of a [rawio.Stream].
 type Socket struct {
 	*net.TCPConn
 	raw     syscall.RawConn
@@ -21,10 +19,7 @@ type Socket struct {
 }
 
 // NewSocket takes over conn.
-func NewSocket(conn *net.TCPConn) *Socket {
-	raw, _ := conn.SyscallConn() // fails only for a zero TCPConn
-	return &Socket{TCPConn: conn, raw: raw}
-}
+func NewSocket(conn *net.TCPConn) *Socket { return &Socket{TCPConn: conn, raw: rawio.Of(conn).Raw} }
 
 // Direct returns conn as a Socket, or unchanged if it is not plain TCP.
 func Direct(conn net.Conn) net.Conn {
@@ -34,41 +29,8 @@ func Direct(conn net.Conn) net.Conn {
 	return conn
 }
 
-func (s *Socket) Read(p []byte) (n int, err error) {
-	if len(p) == 0 {
-		return 0, nil
-	}
-	var errno syscall.Errno
-	err = s.raw.Read(func(fd uintptr) bool {
-		n, errno = transfer(unix.SYS_RECVFROM, fd, unsafe.Pointer(&p[0]), len(p), 0)
-		return errno != unix.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError("read", errno)
-	case n == 0:
-		return 0, io.EOF
-	}
-	return n, nil
-}
-
-func (s *Socket) Write(p []byte) (written int, err error) {
-	var errno syscall.Errno
-	err = s.raw.Write(func(fd uintptr) bool {
-		for errno = 0; errno == 0 && written < len(p); {
-			var n int
-			n, errno = transfer(unix.SYS_SENDTO, fd, unsafe.Pointer(&p[written]), len(p)-written, 0)
-			written += n
-		}
-		return errno != unix.EAGAIN
-	})
-	if err == nil && errno != 0 {
-		err = os.NewSyscallError("write", errno)
-	}
-	return written, err
-}
+func (s *Socket) Read(p []byte) (int, error)  { return rawio.Stream{Raw: s.raw}.Read(p) }
+func (s *Socket) Write(p []byte) (int, error) { return rawio.Stream{Raw: s.raw}.Write(p) }
 
 // maxVectors is the most buffers that one system call takes.
 const maxVectors = 1024
@@ -79,7 +41,7 @@ func (s *Socket) Offer(parts [][]byte) (written int, err error) {
 	var errno syscall.Errno
 	err = s.raw.Control(func(fd uintptr) {
 		list := s.list(parts)
-		written, errno = transfer(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(list)), len(list), 0)
+		written, errno = rawio.Transfer(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(list)), len(list), 0)
 	})
 	if err == nil && errno != 0 && errno != unix.EAGAIN {
 		err = os.NewSyscallError("writev", errno)
@@ -95,17 +57,4 @@ func (s *Socket) list(parts [][]byte) []unix.Iovec {
 		s.vectors[i].SetLen(len(part))
 	}
 	return s.vectors
-}
-
-// transfer makes a system call that moves bytes and does not block. It returns 0 with an error.
-func transfer(call, fd uintptr, at unsafe.Pointer, length int, flags uintptr) (int, syscall.Errno) {
-	for {
-		switch n, _, errno := unix.RawSyscall6(call, fd, uintptr(at), uintptr(length), flags, 0, 0); errno {
-		case 0:
-			return int(n), 0
-		case unix.EINTR:
-		default:
-			return 0, errno
-		}
-	}
 }

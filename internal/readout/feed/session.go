@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
 const (
@@ -77,7 +78,7 @@ func (f *session) greet() error {
 		return err
 	}
 	h := &f.hello
-	if f.in, *h, err = newDecoder(start, f.conn); err != nil {
+	if f.in, *h, err = newDecoder(start, rawio.Reader(f.conn)); err != nil {
 		return err
 	}
 	if h.Boards == 0 {

@@ -86,11 +86,10 @@ func (l *leg) push(r *records) {
 	}
 }
 
-// send writes all that is queued in one system call. Records that it never gets
+// send writes what is queued. Records that it never gets
 // to are left to the garbage collector.
 func (l *leg) send(ctx context.Context, socket net.Conn) {
 	var batch []*records
-	var vector, unsent net.Buffers
 	for {
 		select {
 		case <-l.wake:
@@ -100,15 +99,10 @@ func (l *leg) send(ctx context.Context, socket net.Conn) {
 		l.mu.Lock()
 		batch, l.queue = l.queue, batch[:0]
 		l.mu.Unlock()
-		vector = vector[:0]
 		for _, r := range batch {
-			vector = append(vector, r.bytes)
-		}
-		unsent = vector
-		if _, err := unsent.WriteTo(socket); err != nil {
-			return // listen sees the same end, after any last acknowledgement
-		}
-		for _, r := range batch {
+			if _, err := socket.Write(r.bytes); err != nil {
+				return // listen sees the same end, after any last acknowledgement
+			}
 			r.release()
 		}
 	}
