@@ -51,10 +51,11 @@ type shownFault struct {
 }
 
 const (
-	takingData = `^Taking data, live time 100%$`
-	threeRacks = "cluster: {readout: 3, farm: 3, store: 3, control: 3}"
-	twoMuons   = "{algorithm: muons, count: 2}"
-	wholeFarm  = "farm-0, farm-1, farm-2"
+	takingData    = `^Taking data, live time 100%$`
+	stale         = `^Stale`
+	threeControls = "cluster: {readout: 3, farm: 3, store: 3, control: 3}"
+	twoMuons      = "{algorithm: muons, count: 2}"
+	wholeFarm     = "farm-0, farm-1, farm-2"
 	// noRoom leaves the readouts about 3 s before dead time.
 	noRoom = "detector: {boards: 24, event_bytes: 60000}, readout_buffer: 1s, spill_bytes: 1MiB"
 )
@@ -76,10 +77,10 @@ func shownFaults() map[string]shownFault {
 		"switch_menu": {steps: "do: switch_menu", banner: takingData, tone: view.Good},
 		"kill rack": {steps: "do: kill, role: farm, rack: 1; do: kill, role: store, rack: 1",
 			banner: takingData, tone: view.Warning, alarm: "store_silent", parties: "store-1", also: "farm-1"},
-		"kill leader":  {site: threeRacks, steps: "do: kill, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
-		"pause leader": {site: threeRacks, steps: "do: pause, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
-		"no control":   {steps: "do: kill, role: control", banner: `^Stale`},
-		"power cut":    {steps: "do: kill, role: control; do: kill, role: readout, count: 3; do: kill, role: farm, count: 3; do: kill, role: store, count: 3", banner: `^Stale`},
+		"kill leader":  {site: threeControls, steps: "do: kill, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
+		"pause leader": {site: threeControls, steps: "do: pause, role: control, leader: true", banner: takingData, tone: view.Warning, alarm: "control_silent", parties: "LEADER"},
+		"no control":   {steps: "do: kill, role: control", banner: stale},
+		"power cut":    {steps: "do: kill, role: control; do: kill, role: readout, count: 3; do: kill, role: farm, count: 3; do: kill, role: store, count: 3", banner: stale},
 		"wipe control": {steps: "do: wipe, role: control, for: 1s", undo: command("recover"),
 			banner: `^Data is at risk at the control nodes$`, tone: view.Critical, alarm: "ledger_stale", parties: "the control nodes"},
 		"stalled stage two": {site: "menu: {stage1_pass: 0.5, saved: 0.03}, cost: {stage2: 4ms}", steps: "do: pause, role: farm, count: 3",
@@ -173,7 +174,7 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 	s.look()
 	names := strings.NewReplacer("LEADER", s.leader, "MENU", fmt.Sprintf("menu %.12s", s.status.Menu))
 	parties, guilty := names.Replace(f.parties), names.Replace(f.parties+", "+f.also)
-	if f.alarm == "" { // nothing is to change, so all the time is waited
+	if f.alarm == "" && f.banner != stale { // nothing is to change, so all the time is waited
 		s.until(begins.Add(noticeWithin), "waiting", func() string { return unless(time.Since(begins) > noticeWithin-2*time.Second, "time passes") })
 	}
 	s.until(begins.Add(noticeWithin), "the fault is not shown", func() string {
@@ -226,8 +227,8 @@ func (f shownFault) amiss(s *shifter, parties string) string {
 	for _, p := range s.alarm(f.alarm).Parties {
 		named = append(named, p.String())
 	}
-	switch stale := f.banner == "^Stale"; {
-	case stale != (s.status.Leader == ""), !stale && !f.matches(s.banner):
+	switch {
+	case (f.banner == stale) != (s.status.Leader == ""), f.banner != stale && !f.matches(s.banner):
 		return fmt.Sprintf("the status has the banner %+v", s.banner)
 	case f.alarm != "" && len(named) == 0, parties != "" && strings.Join(named, ", ") != parties:
 		return fmt.Sprintf("%s names %v", f.alarm, named)
