@@ -1,0 +1,51 @@
+# Keeping the physics with part of the farm
+
+## The problem
+
+On 130 machines with 12 of 72 farm nodes left for 45 s, 79% of that beam became dead time, and the prescale level stayed at 0. Control's governor saw
+only the buffer. Prescales acted after the farm had done all its work. And each readout overflowed at its own IDs, while the others still sent theirs.
+
+## What to do with the excess
+
+COMPARISON
+
+## Choosing the level
+
+The dispatcher needs no model of what a level saves. While its queue is not empty the builders are never idle, so any rule that keeps the queue steady
+examines as many events as the farm can. The level is proportional to the queue over a band of 0.3 s, which begins where the lossless steps ran out.
+The band then slides down by a tenth of the beam, to win back room for the next fault. The first rung builds in two steps and drops nothing.
+
+A jump to the top level was set aside on paper: a farm that is 5% short would lose 0.9 s of the stream in every 20 s, where the first rung loses none.
+In the model of `internal/readout/dispatch/site_test.go`, with no spill, 40 s of short farm gave:
+
+| Farm, of what whole events need | Built in two steps, s | Low-priority stream unexamined, s | The least possible |
+|---|---|---|---|
+| 95% | 2.7 | 0 | 0 |
+| 50% | 29.1 | 0.1 | 0 |
+| 30% | 39.3 | 5.1 | 4 |
+| 20% | 39.5 | 24.5 | 24 |
+| 14% | 39.4 | 36.0 | 36 |
+
+A backlog alone is no reason to shed: after an outage it is large and falling. So it must have grown while slices were getting through.
+
+## Dead time
+
+A ring frees only its oldest events, so those are the ones to give up. The dispatcher names them before any ring overflows, and a builder then records
+them without fetching. Three things kept the loss above the shortfall, and each has a rule:
+
+| Waste | Rule |
+|---|---|
+| Slices were begun just before they were spilled or given up, so a slow readout paid twice | Builders take what they can finish in time, and leave the rest |
+| Every builder filled its three slots at a slow readout | No more events are being fetched than got through in the last half second |
+| The word reached a slow readout after its ring was full: 1,860 to 27,767 events were incomplete in three fills of 30 s | The margin grows with the time that a fetch takes |
+
+**What we got wrong.** The edge of the live window first moved with the clock. Each slice then left a sliver behind it, and 40 s of overload made 2,000 ranges
+of dead time in the model. Moving it in steps makes about 300. The model also first freed spill event by event, which let a full spill churn and cost up to 6 points;
+a readout frees whole files, and does not.
+
+EXCESS
+
+## What is left
+
+Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused, so
+an outage of 2.5 s with no spill costs about 1 s in the model, where 0.5 s would do.
