@@ -80,15 +80,18 @@ func (s *Session) credit(now time.Duration) int {
 	if !s.link.Able() {
 		return 0
 	}
-	waiting := 0
+	waiting, second := 0, 0
 	for _, o := range s.open {
+		if o.Setting.Early { // it waits for the readouts twice, and one more slice fills the gaps
+			second = 1
+		}
 		if o.stage == wire.Writing {
 			if waiting++; now-o.since > 2*s.timing.Patience {
 				return 0
 			}
 		}
 	}
-	return dispatch.Depth + min(waiting, maxWriting)
+	return dispatch.Depth + second + min(waiting, maxWriting)
 }
 
 // Report sends the credit, the attempts' progress and any results.

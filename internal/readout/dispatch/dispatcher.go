@@ -81,6 +81,7 @@ type Dispatcher struct {
 	releaseAt time.Duration // when release was encoded
 	newsSince time.Duration // when the sets first grew past release
 	news      bool
+	urgent    bool // dead time has been named since the readouts were last called
 
 	// Retried counts the events that were given out again.
 	Retried uint64

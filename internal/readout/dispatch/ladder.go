@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/util/trend"
 )
 
 // Step 2: parking unjudged.
@@ -38,7 +37,7 @@ const (
 const (
 	// The lossless steps are running out when the backlog has passed backlogHigh and the spill
 	// is past spillHigh or has less room than spillLow, or when memory has events of ageHigh.
-	backlogHigh, ageHigh = 0.45, 0.70
+	backlogHigh, ageHigh = 0.45, 0.65
 	spillHigh, spillLow  = 0.75, 0.5
 	// leastGrowth of the backlog, while slices get through, tells a short farm from one that was away.
 	leastGrowth = 0.05
@@ -147,7 +146,7 @@ type bufferControl struct {
 	fill  float64
 	heard time.Duration
 	known bool
-	trend trend.Trend
+	trend trend
 	share float64 // of the way to the top level
 }
 
@@ -163,8 +162,8 @@ func (c *bufferControl) adjust(now time.Duration) {
 	if !c.known {
 		return
 	}
-	c.trend.Observe(now, c.fill)
-	rising := c.trend.PerSecond()
+	c.trend.observe(now, c.fill)
+	rising := c.trend.perSecond()
 	coming := (c.fill + max(rising, 0)*fillDelay.Seconds() - ShedAbove) / bufferBand
 	if c.fill > ShedAbove && rising > 0 || c.fill >= bufferBlocked {
 		c.share = max(c.share, unit(coming))
@@ -201,9 +200,12 @@ func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
 	if c.share = unit((p.queue - c.from) / max(queueBand*p.beam, 1)); old && p.queue > leastQueue*p.beam {
 		c.share = 1
 	}
-	if c.share > 0 {
+	switch {
+	case c.share > 0:
 		c.needed = now
-	} else if now-c.needed > t.Buffer {
+	case now-c.needed < t.Buffer/8: // whole events cost so much more that a dip in the queue is no reason for them
+		c.share = math.SmallestNonzeroFloat64
+	case now-c.needed > t.Buffer:
 		c.active, c.least = false, p.backlog
 	}
 }

@@ -160,3 +160,14 @@ func TestAFullButSteadyBufferShedsNothing(t *testing.T) {
 		t.Error(m)
 	}
 }
+
+// On one-core machines a spill's first write took so long that what had been left to it was given up.
+func TestNothingIsLeftToASpillThatHasNotShownItsSpeed(t *testing.T) {
+	m := newModel(12, len(charmPrescales), 2, 3)
+	m.disk = 0
+	m.run(3 * s)
+	m.farm = 0.85
+	if m.run(20 * s); m.dead > 0 || m.overflow || m.early == 0 {
+		t.Error(m)
+	}
+}

@@ -11,8 +11,9 @@ const (
 	// Events are given up when a readout's memory passes giveUpAbove, down to giveUpTo. The
 	// rest is for the word to get round, and the gap keeps the ranges of dead time few.
 	giveUpAbove, giveUpTo = 0.90, 0.86
-	// Readouts that are slow to answer grants are slow to hear it, and get up to mostMargin more.
-	mostMargin = 0.15
+	// An overload that lasts gains nothing from a full memory, and has many chances to overflow it. So
+	// it leaves lastingMargin more, and up to mostMargin on top for readouts that are slow to answer.
+	lastingMargin, mostMargin = 0.08, 0.15
 	// spillFull is the fill at which a spill is not counted on.
 	spillFull = 0.95
 	// windowSteps is in how many steps the live window moves by its own length. Each leaves one range to the spill.
@@ -44,8 +45,10 @@ type memory struct {
 	// room is how many events fit in the memory that is nearest to full, which has those from oldest on. It is 0 if none is near.
 	room, oldest uint64
 
-	gaveUpUntil time.Duration // the site counts as past the ladder until then
-	liveFrom    uint64
+	gaveUpUntil   time.Duration // the site counts as past the ladder until then
+	losingSince   time.Duration
+	spillingSince time.Duration // the spills have been at work and kept up
+	liveFrom      uint64
 }
 
 // Load takes a readout's word on its buffer, which must come several times in a quarter of Timing.Buffer.
@@ -63,7 +66,7 @@ func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
 // survey finds the worst of the loads. A readout that has just come back is given time
 // to spill first: what the others have kept for it must not be given up for its sake.
 func (m *memory) survey(now time.Duration, t Timing) {
-	*m = memory{readouts: m.readouts, gaveUpUntil: m.gaveUpUntil, liveFrom: m.liveFrom, stuckFrom: math.MaxUint64}
+	*m = memory{readouts: m.readouts, gaveUpUntil: m.gaveUpUntil, losingSince: m.losingSince, spillingSince: m.spillingSince, liveFrom: m.liveFrom, stuckFrom: math.MaxUint64}
 	fullest := 0.5 // below this the fill says too little of the room
 	for i := range m.readouts {
 		r := &m.readouts[i]
@@ -81,12 +84,17 @@ func (m *memory) survey(now time.Duration, t Timing) {
 			fullest, m.room, m.oldest = r.MemoryFill, uint64(float64(r.events)/r.MemoryFill), r.Oldest
 		}
 	}
+	if m.spillFill == 0 || m.stuckFrom != math.MaxUint64 {
+		m.spillingSince = now
+	}
 }
 
 // filledFrom is the ID from which the events up to the head fill so much of the fullest memory, less the margin.
 func (d *Dispatcher) filledFrom(share float64) uint64 {
 	head := d.beam.head()
-	share -= min(mostMargin, float64(d.sizer.fetching)/float64(d.timing.Buffer))
+	if m := &d.memory; d.ticked < m.gaveUpUntil && d.ticked-m.losingSince > d.timing.Buffer/2 {
+		share -= lastingMargin + min(mostMargin, float64(d.sizer.fetching)/float64(d.timing.Buffer))
+	}
 	return head - min(head, uint64(math.Ceil(share*float64(d.memory.room))))
 }
 
@@ -100,7 +108,10 @@ func (d *Dispatcher) giveUpOldest(now time.Duration) {
 	if len(d.released.Missing(over).Minus(d.givenUp)) > 0 {
 		over.End = d.filledFrom(giveUpTo)
 		d.giveUp(now, ids.Set{over})
-		d.memory.gaveUpUntil = now + d.timing.Buffer/2
+		if now >= d.memory.gaveUpUntil {
+			d.memory.losingSince = now
+		}
+		d.memory.gaveUpUntil, d.urgent = now+d.timing.Buffer/2, true
 	}
 }
 
@@ -119,12 +130,13 @@ func (d *Dispatcher) GivenUp() ids.Set { return d.givenUp.Clone() }
 
 // liveFrom is the first ID that is built before all older ones. Work is not begun that the spill
 // or dead time would overtake: a readout that is short of processor would pay for both.
+// Nothing is left to a spill before it has shown that it keeps up.
 func (d *Dispatcher) liveFrom(now time.Duration) uint64 {
 	m, t := &d.memory, d.timing
 	lead := min(d.flow.typical*5/4+2*t.Gather, t.Live*2/3)
 	var from uint64
 	switch losing := now < m.gaveUpUntil; {
-	case m.spillFill < spillFull && (losing || m.stuckFrom == math.MaxUint64):
+	case m.spillFill < spillFull && (losing || now-m.spillingSince > t.Park):
 		from = d.beam.idAt(now - t.Live + lead)
 	case losing && m.room > 0:
 		from = d.filledFrom(giveUpTo) + d.beam.since(now-lead)

@@ -69,12 +69,13 @@ func longest(s ids.Set, ranges int) ids.Set {
 	return s
 }
 
-// ReleaseOverdue reports, once, that releases have found no grants to ride on,
+// ReleaseOverdue reports, once, that releases have found no grants to ride on, or that dead time is new,
 // so that the caller must send Released and GivenUp to the readouts itself.
 func (d *Dispatcher) ReleaseOverdue(now time.Duration) bool {
-	if !d.news || now-d.newsSince < 2*d.timing.Gather {
+	if !d.urgent && (!d.news || now-d.newsSince < 2*d.timing.Gather) {
 		return false
 	}
+	d.urgent = false
 	d.encodeRelease(now)
 	return true
 }
