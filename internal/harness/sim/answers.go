@@ -95,7 +95,7 @@ func (c *checker) surveyed(s survey) {
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			}
-		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run) || !b.Range().Empty() && b.End > c.rangeOf(b.Block).End):
+		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run, c.rangeOf(b.Block).First) || !b.Range().Empty() && b.End > c.rangeOf(b.Block).End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
 		case !b.Range().Empty():
 			if c.shown(b.Sources, nil); b.State != api.Open {
@@ -115,7 +115,7 @@ func wherever(b api.Block) api.Block {
 
 // closed checks a block that has just stopped being open.
 func (c *checker) closed(b api.Block) {
-	if b.Archive == nil || len(b.Gone) > 0 && !c.mayEndShort(b.Run) {
+	if b.Archive == nil || len(b.Gone) > 0 && !c.mayEndShort(b.Run, c.rangeOf(b.Block).First) {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
@@ -195,15 +195,16 @@ func (c *checker) finish(s survey) {
 			}
 		}
 		for id := range end {
-			if e := c.event(run.Number, id); !e.decided && (e.released && e.worst < allLost || !c.mayEndShort(run.Number)) {
+			if e := c.event(run.Number, id); !e.decided && (e.released && e.worst < allLost || !c.mayEndShort(run.Number, id)) {
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			}
 		}
 	}
 }
 
-// mayEndShort reports whether the readouts may end a run without a verdict on each of its IDs: if its
-// boards stayed off, or they went on without each other. What was released must be decided all the same.
-func (c *checker) mayEndShort(run uint32) bool {
-	return run == c.w.darkRun || c.w.seen["readout skipped"] > 0
+// mayEndShort reports whether the readouts may end a run without a verdict on an ID: if it is past their stop,
+// the boards stayed off, or they went on without each other. What was released must be decided all the same.
+func (c *checker) mayEndShort(run uint32, id uint64) bool {
+	stop, ended := c.stops[run]
+	return ended && id >= c.rangeOf(stop).First || run == c.w.darkRun || c.w.seen["readout skipped"] > 0
 }

@@ -26,6 +26,7 @@ type checker struct {
 	segments map[segment.ID]*segmentHistory
 	blocks   map[blockRef]api.Block // as last seen
 	starts   map[uint32]time.Time   // of the runs that a reader was told of
+	stops    map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
 
 type blockRef struct {
@@ -84,7 +85,7 @@ type history struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
-		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{},
+		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{}, stops: map[uint32]uint64{},
 	}
 }
 

@@ -156,11 +156,22 @@ func (o *operator) give(c command, given func()) {
 			given()
 			o.next()
 		} else if o.mayRefuse(err) {
-			o.after(100*time.Millisecond, o.next)
+			o.after(100*time.Millisecond, o.takeBackStores)
 		} else {
 			o.failf("a command is refused: %v", err)
 		}
 	})
+}
+
+// takeBackStores gives the last word on each store ahead of its turn, since a refused command may need them.
+func (o *operator) takeBackStores() {
+	wishes := slices.DeleteFunc(slices.Clone(o.wishes), func(w wish) bool { return !strings.HasPrefix(w.subject, "store-") })
+	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ api.None, err error) {
+		for _, w := range wishes {
+			err = errors.Join(err, w.command(l, now))
+		}
+		return api.None{}, err
+	}, func(api.None, error) { o.next() })
 }
 
 // recover answers the alarm about a stale ledger, after a while.

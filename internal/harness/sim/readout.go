@@ -166,6 +166,9 @@ func (r *readout) reportBlocks() {
 		if len(report.Blocks) > 0 || report.Ended {
 			r.logf("reports %+v", report)
 		}
+		if _, known := r.checker.stops[report.Run]; report.Ended && !known {
+			r.checker.stops[report.Run] = report.Total
+		}
 		if len(report.Skipped) > 0 {
 			r.seen["readout skipped"]++
 		}
