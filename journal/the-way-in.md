@@ -43,3 +43,17 @@ are answered "not yet" anyway, and feeders of version 1 that go on from `taken_i
 ## When the synthetic boards end
 
 At first they ended 11 s after their readout. A fill that killed a readout for 12 s then lost every event of the outage, though the ring had room for all. They now wait for a minute while any control node answers.
+
+## What it costs
+
+`building.yaml` at 96,000 events/s, three runs each in turn, while bare sockets gave 128,000 to 161,000:
+
+| | CPU-s/GB | Generator and readouts, CPU-s |
+|---|---|---|
+| `6fac9ee` | 1.45, 1.33, 1.32 | 152, 139, 139 |
+| `eae9b0f`, with rings and that day's other changes | 1.57, 1.57, 1.56 | 173, 173, 172 |
+
+One profile of each, on a loaded machine, shows the same time in writing and sending bytes, and more in switching threads. Each mark now wakes two more.
+
+One board reached only 24 to 27 MHz while one goroutine sized all packets before the others filled them. With that shared out too (`b1d383e`) it reaches 30. A whole fill of
+one board at 30 MHz lost half of its events either way, because the farm spends 1 µs on each; so `BenchmarkOneBoard` has builders that only fetch.
