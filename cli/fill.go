@@ -16,6 +16,7 @@ func init() { commands = append(commands, newFillCommand) }
 
 func newFillCommand(o *options) *cobra.Command {
 	var host, reportFile string
+	var menus []string
 	config := fill.Config{KeepFailed: true}
 	cmd := &cobra.Command{
 		Use:   "fill [SCENARIO]",
@@ -46,6 +47,13 @@ On a site, run it on each machine, in any order, with --site and --host.`,
 			if _, err := os.Stat(filepath.Dir(reportFile)); err != nil && filepath.Clean(filepath.Dir(reportFile)) != filepath.Clean(config.Dir) {
 				return fmt.Errorf("--report: %w", err)
 			}
+			for _, name := range menus {
+				m, err := o.loadMenu(cmd.Context(), name)
+				if err != nil {
+					return err
+				}
+				config.Menus = append(config.Menus, m.Text)
+			}
 			config.Progress = cmd.ErrOrStderr()
 			result, err := fill.Run(cmd.Context(), config)
 			return errors.Join(err, o.printFill(cmd, result, reportFile, err == nil))
@@ -54,6 +62,7 @@ On a site, run it on each machine, in any order, with --site and --host.`,
 	flags := cmd.Flags()
 	flags.Float64("rate", 0, "events a second, in place of the scenario's")
 	flags.Uint64("seed", 0, "seed, in place of the scenario's")
+	flags.StringArrayVar(&menus, "menu", nil, "a menu `file` in place of the reference menu; repeat it for the scenario's switch_menu steps")
 	flags.StringVar(&reportFile, "report", "", "write the report to this `file`, as JSON")
 	flags.StringVar(&host, "host", "", "this machine's `name` in the site file")
 	flags.DurationVar(&config.StartWait, "start-wait", 0, "how long the nodes may take to be ready (default 1m, on a site 15m)")

@@ -27,6 +27,9 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 			return api.Menu{}, api.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
 		}
 	}
+	if boards := parsed.CalibratedBoards(); boards > l.site.Boards() {
+		return api.Menu{}, api.ErrInvalid.With("%s has a constant for board %d, and the detector's last is %d", file.Name, boards-1, l.site.Boards()-1)
+	}
 	if err := l.checkUnchanged(c, parsed); err != nil {
 		return api.Menu{}, err
 	}

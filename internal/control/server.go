@@ -60,6 +60,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallPutMenu, (*leader).putMenu)
 	route(mux, s, api.CallSwitchMenu, (*leader).switchMenu)
 	route(mux, s, api.CallSwitchLines, (*leader).switchLines)
+	route(mux, s, api.CallMoveBacklog, (*leader).moveBacklog)
 	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
 	route(mux, s, api.CallSetStanding, (*leader).setStanding)
 	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)

@@ -44,6 +44,8 @@ type runRecord struct {
 	StartedBy string       `json:"started_by"`
 	Absent    []int        `json:"absent,omitempty"`
 	Schedule  api.Schedule `json:"schedule,omitzero"`
+	// Moves has the menu that decides the events parked under another.
+	Moves map[string]string `json:"moves,omitempty"`
 	ending
 }
 

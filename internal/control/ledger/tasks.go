@@ -115,7 +115,7 @@ func (l *Ledger) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 		out, inputs := l.describeTask(t)
 		switch {
 		case out == nil:
-		case l.refuses(request, t):
+		case l.refuses(request, t, out.Moves):
 			forOthers = append(forOthers, t)
 		case t.seg != nil && t.seg.Avoid == node && !out.OneNode, t.stalledOn == node && now.Sub(t.stalledAt) < api.LeaseWait:
 			forOthers = append(forOthers, t)
@@ -137,8 +137,10 @@ func (l *Ledger) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 }
 
 // refuses reports whether a task needs a menu that the node cannot run.
-func (l *Ledger) refuses(request api.LeaseRequest, t *task) bool {
-	at := slices.IndexFunc(t.menus, func(version string) bool { return slices.Contains(request.Refused, version) })
+func (l *Ledger) refuses(request api.LeaseRequest, t *task, moves []api.Move) bool {
+	at := slices.IndexFunc(t.menus, func(version string) bool {
+		return slices.Contains(request.Refused, version) && !slices.ContainsFunc(moves, func(m api.Move) bool { return m.From == version })
+	})
 	if at >= 0 {
 		l.tasks.refused[t.menus[at]] = l.now
 	}
@@ -159,7 +161,7 @@ func (l *Ledger) describeTask(t *task) (*api.Task, []*seg) {
 		if !l.toJudge(s) {
 			return nil, nil
 		}
-		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes}
+		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: l.movesFor(s)}
 		out.OneNode = len(s.Crashes) > 0 && len(l.indexes(site.Farm, true)) == 1
 		return out, []*seg{s}
 	}

@@ -47,7 +47,24 @@ func ToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 			}
 		}
 	}
-	return Winning(all, task.Inputs[0].Lost)
+	sheets, err := Winning(all, task.Inputs[0].Lost)
+	if err != nil || len(task.Moves) == 0 {
+		return sheets, err
+	}
+	return Winning(moved(sheets, task.Moves), nil)
+}
+
+// moved gives the undecided verdicts the menus that their backlogs have moved to. Final ones keep theirs.
+func moved(sheets []parcel.Sheet, moves []api.Move) (out []parcel.Sheet) {
+	for _, s := range sheets {
+		if at := slices.IndexFunc(moves, func(m api.Move) bool { return m.Run == s.Run && m.From == s.Menu }); at >= 0 {
+			waiting := s.Restrict(s.Undecided())
+			waiting.Menu, s = moves[at].To, s.Final()
+			out = append(out, waiting)
+		}
+		out = append(out, s)
+	}
+	return out
 }
 
 // shadowed counts, for each event that a segment holds more than once, the

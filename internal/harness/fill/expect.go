@@ -88,7 +88,7 @@ func total(byStream map[string]uint64) (sum uint64) {
 // checkShares makes sure that a fill did the work that its scenario names.
 func (e evidence) checkShares(f *findings, r *Report) {
 	sc := e.site.Scenario
-	if sc.Menu.None || len(sc.Signal) > 0 { // real collisions pass as their physics has it
+	if sc.Menu.None || e.ownMenus || len(sc.Signal) > 0 { // real collisions pass as their physics has it
 		return
 	}
 	judged := float64(r.Rejected + r.Saved - r.Incomplete - r.Debug)

@@ -34,6 +34,8 @@ type Config struct {
 	// kept only if the fill fails and KeepFailed is set.
 	Place
 	KeepFailed bool
+	// Menus, if there are any, are the texts that take the place of the reference menu and its variants, in turn.
+	Menus [][]byte
 	// StartWait is how long all nodes may take to be ready, and Patience how long
 	// the drain or repair may make no progress. Zero takes a default, which is
 	// longer on a site, where people start the machines.

@@ -84,7 +84,7 @@ func (l *lead) scrub(ctx context.Context) {
 // examine gathers the evidence, and holds it against promises and expectations.
 func (l *lead) examine(ctx context.Context, drained bool) *Report {
 	l.screen.progress("audit", "collecting measurements")
-	e := evidence{site: l.site, plan: l.plan, run: api.RunInfo{Run: l.run}, hosts: l.hosts(), seen: l.collectAll(ctx)}
+	e := evidence{site: l.site, plan: l.plan, run: api.RunInfo{Run: l.run}, hosts: l.hosts(), seen: l.collectAll(ctx), ownMenus: len(l.config.Menus) > 0}
 	if run := l.last.Run; run != nil && run.Number == l.run.Number {
 		e.run = *run
 	}

@@ -56,7 +56,7 @@ func (l *lead) switchMenus(ctx context.Context) {
 		}
 		var stored api.Menu
 		err := insist(ctx, func() (err error) {
-			if stored, err = l.putMenu(ctx, i+1); err == nil {
+			if stored, err = l.putMenu(ctx, i+1, l.config.Menus...); err == nil {
 				_, err = l.control.SwitchMenu(ctx, stored.Version)
 			}
 			return err

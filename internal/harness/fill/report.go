@@ -107,6 +107,7 @@ type evidence struct {
 	hosts  []string
 	seen   map[string]measurements // by host
 
+	ownMenus  bool // in place of the reference menu, whose shares the scenario gives
 	audit     audit.Result
 	audited   bool // every shard
 	auditTime time.Duration

@@ -81,7 +81,7 @@ func (f *fill) startRun(ctx context.Context, status api.Status, request api.Star
 			return api.Run{}, err
 		}
 	}
-	stored, err := f.putMenu(ctx, 0)
+	stored, err := f.putMenu(ctx, 0, f.config.Menus...)
 	if err != nil {
 		return api.Run{}, err
 	}
@@ -115,8 +115,11 @@ func (f *fill) tidy(ctx context.Context, status api.Status) error {
 	return api.ErrNotReady.With("run %d has yet to drain", last.Number)
 }
 
-// putMenu stores a variant of the scenario's menu. Variant 0 starts the run.
-func (h *host) putMenu(ctx context.Context, variant int) (api.Menu, error) {
+// putMenu stores a variant of the scenario's menu, or one of those given. Variant 0 starts the run.
+func (h *host) putMenu(ctx context.Context, variant int, given ...[]byte) (api.Menu, error) {
+	if len(given) > 0 {
+		return h.control.PutMenu(ctx, "--menu", given[variant%len(given)])
+	}
 	return h.control.PutMenu(ctx, "the scenario's menu", menuText(h.site.Scenario, variant))
 }
 

@@ -50,6 +50,7 @@ var (
 	CallStopRun      = Call[StopRun, Run]{"/v1/runs/stop", ForOperators}
 	CallPutMenu      = Call[MenuFile, Menu]{"/v1/menus/put", ForOperators}
 	CallSwitchMenu   = Call[MenuRef, Menu]{"/v1/menus/switch", ForOperators}
+	CallMoveBacklog  = Call[MoveBacklog, Moved]{"/v1/stage2/move", ForOperators}
 	CallHoldStageTwo = Call[Hold, None]{"/v1/stage2/hold", ForOperators}
 	CallSetStanding  = Call[SetStanding, None]{"/v1/nodes/standing", ForOperators}
 	CallRecover      = Call[Recover, Recovery]{"/v1/recover", ForOperators}

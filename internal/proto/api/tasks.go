@@ -59,7 +59,8 @@ type Task struct {
 
 	// For Judge only.
 	Suspects bool    `json:"suspects,omitempty"`
-	Crashes  []Crash `json:"crashes,omitempty"`  // what earlier leases on this segment reported
+	Crashes  []Crash `json:"crashes,omitempty"` // what earlier leases on this segment reported
+	Moves    []Move  `json:"moves,omitempty"`
 	OneNode  bool    `json:"one_node,omitempty"` // the site has no second farm node to ask
 }
 

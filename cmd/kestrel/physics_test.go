@@ -1,0 +1,200 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"valmont.example/kestrel/internal/emulator/collision"
+	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/lumi"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// exported reads all the Parquet files in a folder.
+func exported[T any](s scratch, folder string) (all []T) {
+	s.Helper()
+	files, _ := filepath.Glob(s.path(folder + "/*.parquet"))
+	for _, file := range files {
+		rows, err := parquet.ReadFile[T](file)
+		if err != nil {
+			s.Fatal(err)
+		}
+		all = append(all, rows...)
+	}
+	return all
+}
+
+func TestTheCalibrationExampleMovesThePeak(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	self, _ := os.Executable()
+	script, _ := filepath.Abs("../../examples/calibration/run.sh")
+	if err := os.Symlink(self, s.path("kestrel")); err != nil {
+		t.Fatal(err)
+	}
+	s.env = []string{"PATH=" + s.dir + ":" + os.Getenv("PATH")}
+	output := s.finish(s.startAs(script, ""), 0)
+	var peaks []float64
+	for _, match := range regexp.MustCompile(`the peak is at ([\d.]+) GeV`).FindAllStringSubmatch(output, -1) {
+		peak, _ := strconv.ParseFloat(match[1], 64)
+		peaks = append(peaks, peak)
+	}
+	if t.Log(output); len(peaks) != 2 || math.Abs(peaks[0]-0.98*3.097) > 0.015 || math.Abs(peaks[1]-3.097) > 0.003 || !strings.Contains(output, "stage2 move") {
+		t.Fatal("the peak should move from 3.035 to 3.097 GeV, by a recorded move")
+	}
+
+	defer s.up("up --dir data")()
+	versions := map[bool][]string{}
+	for _, d := range jsonRows[archive.Decision](s, "decisions") {
+		if early := d.Reason == "stage1"; !slices.Contains(versions[early], d.Menu) {
+			versions[early] = append(versions[early], d.Menu)
+		}
+	}
+	if first := s.newestRun().Menu; !slices.Equal(versions[true], []string{first}) || len(versions[false]) != 1 || versions[false][0] == first {
+		t.Errorf("the run began under %s; stage one's rejections have %v, and the other decisions %v", first, versions[true], versions[false])
+	}
+	if refusal := s.run("stage2 move calibrated.yaml --dir data", 1); !strings.Contains(refusal, "no backlog") {
+		t.Error(refusal)
+	}
+	s.run("stage2 hold --dir data", 0)
+	s.run("run start --for 1s --dir data", 0)
+	calibrated, _ := os.ReadFile(s.path("calibrated.yaml"))
+	s.write("other.yaml", strings.Replace(string(calibrated), "field_tesla: 1.96 ", "field_tesla: 2 ", 1))
+	if refusal := s.run("stage2 move other.yaml --dir data", 1); !strings.Contains(refusal, "calibration field_tesla changes from 1.96 to 2") {
+		t.Error(refusal)
+	}
+}
+
+// The line feeds two prescaled streams, and a protected search keeps some of its events whatever they draw.
+const overlapping = `name: overlapping
+streams:
+  charm: {priority: low, prescales: [1, 4, 8, 16, 1000]}
+  express: {priority: low, prescales: [1, 8, 16, 32, 1000]}
+  search: {priority: protected}
+define:
+  displaced: filter(cluster_tracks, pt > 2.5 and abs(d0) > 0.2)
+lines:
+  - name: d0
+    stream: [charm, express]
+    stage1: [count(displaced) >= 2]
+    stage2: [{algorithm: kaon_pions, cuts: ["flight > 1", "dz < 1", "1.81 < mass < 1.92"]}]
+  - {name: never, stream: search, stage1: ["count(displaced, eta > 1.6) >= 2"], stage2: ["any(kaon_pions, mass > 1000)"]}
+  - {name: dormant, stream: charm, enabled: false, stage1: [count(displaced) >= 1]}
+`
+
+func TestAYieldCorrectedFromFilesIsTheGeneratorsTruth(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	s.write("menu.yaml", overlapping)
+	s.write("run.yaml", `
+rate: 600
+detector: {boards: 48, event_bytes: 12000}
+busy: {fraction: 0}
+menu: {stage1_pass: 0.5, saved: 0.4, low_priority: 0.9}
+readout_buffer: 2m
+buffer_bytes: 24MiB
+cluster: {readout: 2, farm: 2, store: 3, control: 1}
+beam: [{for: 16s}]
+steps: [{at: 0s, do: hold_stage2, for: 16s}, {at: 1500ms, do: silence_board, board: 20, for: 1s}]
+expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600}`)
+	s.run("fill run.yaml --menu menu.yaml --dir data", 0)
+	defer s.up("up --dir data")()
+	s.run("export --format parquet --columns block,weight_d0 --out out --dir data", 0)
+	good := jsonRows[lumi.GoodList](s, "lumi --good")[0][1]
+	isGood := func(block uint64) bool {
+		return slices.ContainsFunc(good, func(r [2]uint64) bool { return r[0] <= block && block <= r[1] })
+	}
+	if !isGood(0) || isGood(1) || isGood(2) || !isGood(3) {
+		t.Fatalf("the board was dead in blocks 1 and 2, and the good ones are %v", good)
+	}
+	for _, b := range jsonRows[lumi.Block](s, "lumi") {
+		if _, listed := b.Prescales["dormant"]; listed {
+			t.Errorf("a line that is off has seen events: %+v", b)
+		}
+	}
+
+	var events, yield, variance, truth float64
+	for _, row := range exported[struct {
+		Block  uint64  `parquet:"block"`
+		Weight float64 `parquet:"weight_d0"`
+	}](s, "out") {
+		if isGood(row.Block) && row.Weight > 0 {
+			events, yield, variance = events+1, yield+row.Weight, variance+row.Weight*(row.Weight-1)
+		}
+	}
+	sc, err := scenario.Load(s.path("run.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	library, err := collision.NewLibrary(sc, 0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pick := library.Picker()
+	for _, b := range jsonRows[archive.Summary](s, "blocks") {
+		for id := b.First; id < b.First+b.Events && isGood(b.Block); id++ {
+			if library.Truth(pick(id)).Process == collision.Charm {
+				truth++
+			}
+		}
+	}
+	t.Logf("%.0f events weigh %.0f ± %.0f, and the generator made %.0f", events, yield, math.Sqrt(variance), truth)
+	if math.Abs(yield-truth) > 4*math.Sqrt(variance) || truth-events < 6*math.Sqrt(variance) {
+		t.Error("the yield is wrong, or too little was prescaled to tell")
+	}
+}
+
+func TestTheWidestMenuWorksFromFilesToExport(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	var includes []string
+	for stream := range menu.MaxStreams {
+		text := fmt.Sprintf("owner: group %d\nstreams: {s%[1]d: {priority: low, prescales: [1, 2]}}\nlines:\n", stream)
+		for i := range menu.MaxLines / menu.MaxStreams {
+			text += fmt.Sprintf("- {name: l%d_%d, stream: [s%[1]d, s0], stage1: ['count(muons, pt > 2.%03[1]d) >= 2'], stage2: ['any(pairs(muons, muons), mass > %[2]d)']}\n", stream, i)
+		}
+		includes = append(includes, fmt.Sprintf("g%d.yaml", stream))
+		s.write(includes[stream], text)
+	}
+	list, _ := json.Marshal(includes)
+	s.write("menu.yaml", "name: widest\ninclude: "+string(list))
+	s.write("run.yaml", small+"beam: [{for: 2s}]")
+	s.run("fill run.yaml --menu menu.yaml --dir data", 0)
+	defer s.up("up --dir data")()
+	for _, format := range []string{"parquet", "root"} {
+		s.run("export --file-size 1GB --out out --dir data --format "+format, 0)
+	}
+	s.run("export --format raw --out raw --dir data", 0)
+	s.run("replay raw", 0)
+	var fired, counted uint64
+	for _, row := range exported[struct {
+		Line   bool   `parquet:"line_l255_15"`
+		Stream bool   `parquet:"stream_s255"`
+		Muons  []bool `parquet:"muons_fired_l255_15,list"`
+	}](s, "out") {
+		if row.Line {
+			fired++
+		}
+		if marked := len(slices.DeleteFunc(row.Muons, func(m bool) bool { return !m })); row.Line != (marked >= 2) || row.Line && !row.Stream {
+			t.Errorf("%+v, with %d muons marked", row, marked)
+		}
+	}
+	for _, b := range jsonRows[archive.Summary](s, "blocks") {
+		counted += b.Lines["l255_15"]
+	}
+	if stored := jsonRows[api.Menu](s, "menu list"); fired == 0 || fired != counted || len(stored[len(stored)-1].Streams) != menu.MaxStreams {
+		t.Errorf("the last line fired %d times in the files, and %d in the ledger", fired, counted)
+	}
+}
