@@ -45,7 +45,7 @@ func TestAMoveFencesLeasesAndSurvivesRecovery(t *testing.T) {
 
 func TestAMoveFreesATaskThatNoNodeCouldRun(t *testing.T) {
 	r, task := leased(t, 1)
-	r.Fail(api.Failure{Lease: task.Lease, Menu: "v1"}, r.clock)
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Menu: "v1"}, r.clock)
 	request := api.LeaseRequest{Node: "farm-0", Refused: []string{"v1"}}
 	if r.Ledger.Lease(request, r.clock) != nil {
 		t.Fatal("a node got a task that it had refused")

@@ -38,11 +38,11 @@ func TestALineOfTwoStreamsSurvivesByEither(t *testing.T) {
 
 func TestAVetoHoldsWithNoCandidatesAndAFormulaFailsOnlyItsLine(t *testing.T) {
 	ev := evaluator(t, menutest.Text+`  - {name: veto, stream: physics, stage1: ["none(toy_particles, pt > 5)"]}
-  - {name: greedy, stream: extra, stage1: ["count(toy_particles) > 99 and any(toy_particles, `+strings.Repeat("pt + ", 200)+`pt < 0)"]}`)
+  - {name: greedy, stream: extra, stage1: ["any(toy_particles, `+strings.Repeat("pt + ", 250)+`pt < 0)"]}`)
 	if got := ev.Full(toy{}.View(1, 1), parcel.Setting{}); got.Fired != parcel.SetOf(2) {
 		t.Errorf("an empty event gave %+v", got)
 	}
-	got := ev.Full(toy{Pt: slices.Repeat([]float64{2}, 20000)}.View(1, 1), parcel.Setting{})
+	got := ev.Full(toy{Pt: slices.Repeat([]float64{2}, 8100)}.View(1, 1), parcel.Setting{})
 	if got.Reason != parcel.Debug || got.Failed != parcel.SetOf(3) || got.Fired != parcel.SetOf(1, 2) || !strings.Contains(ev.Failure().Error(), "line greedy ran out") {
 		t.Errorf("a busy event gave %+v, %v", got, ev.Failure())
 	}
