@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -54,6 +56,16 @@ func nodeFolders(s *site.Site, joined []site.Node) (folders []string) {
 		}
 	}
 	return folders
+}
+
+// inMemory reports whether a folder is, or once made would be, on a file system that no sync makes durable.
+func inMemory(folder string) bool {
+	var stat unix.Statfs_t
+	err := unix.Statfs(folder, &stat)
+	if parent := filepath.Dir(folder); errors.Is(err, fs.ErrNotExist) && parent != folder {
+		return inMemory(parent)
+	}
+	return err == nil && (stat.Type == unix.TMPFS_MAGIC || stat.Type == unix.RAMFS_MAGIC)
 }
 
 // resolve follows the links in a path whose end may not exist yet.

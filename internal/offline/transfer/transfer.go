@@ -137,6 +137,9 @@ func (t *transfer) prepare(ctx context.Context) (err error) {
 		if err := cmp.Or(err, checkOutside(string(folder), t.Reader.Site, stores)); err != nil {
 			return err
 		}
+		if t.Free && inMemory(string(folder)) && !inMemory(t.Reader.Site.Dir) {
+			return fmt.Errorf("%s is in memory, so a restart would lose the events that the stores had freed; choose a folder on a disk", folder)
+		}
 	}
 	if !t.run.Drained && !t.Follow {
 		return fmt.Errorf("run %d is not finished; add --follow to copy its blocks as they complete", t.run.Number)

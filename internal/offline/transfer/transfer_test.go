@@ -224,3 +224,15 @@ func TestADestinationInANodesFolderIsRefused(t *testing.T) {
 	r.to = node + "-and-more"
 	r.want(false, 3, 0, 0)
 }
+
+func TestEventsAreNotFreedIntoMemory(t *testing.T) {
+	r := newRig(t)
+	memory, err := os.MkdirTemp("/dev/shm", "kestrel-test-")
+	r.must(err)
+	defer func() { r.must(os.RemoveAll(memory)) }()
+	r.to, r.Reader.Site.Dir = memory+"/new", "." // the source tree is on a disk
+	if _, err := r.transfer(true); err == nil || !strings.Contains(err.Error(), "is in memory") {
+		t.Errorf("freeing gave %v", err)
+	}
+	r.want(false, 3, 0, 0)
+}
