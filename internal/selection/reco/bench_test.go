@@ -1,70 +1,100 @@
 package reco_test
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// coldEvents builds every collision. Together they are far larger than the
-// processor's caches, so a pass over them finds each in main memory.
-func coldEvents(s sample) []event.Event {
-	events := make([]event.Event, s.Len())
+// coldEvents lays collisions out as a builder does: in shared memory, in slices that have a piece from each
+// readout. They are far larger than the processor's caches, so a pass over them finds each in main memory.
+func coldEvents(b *testing.B, s sample, collisions []int) []event.Event {
+	const readouts, sliceEvents = 8, 128
+	boards := s.Detector.Boards
+	arena, err := unix.Mmap(-1, 0, 2*len(collisions)*int(s.Detector.EventBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = unix.Munmap(arena) })
+	data, events := arena[:0], make([]event.Event, len(collisions))
 	for i := range events {
-		s.event(&events[i], i)
+		events[i] = event.Event{Run: 1, ID: uint64(i), Data: arena, Offsets: make([]uint32, boards)}
+	}
+	for slice := range slices.Chunk(events, sliceEvents) {
+		for readout := range readouts {
+			for _, e := range slice {
+				for board := readout * boards / readouts; board < (readout+1)*boards/readouts; board++ {
+					e.Offsets[board] = uint32(len(data))
+					data = event.AppendFragment(data, uint16(board), e.Run, e.ID, 0, s.Payload(collisions[e.ID], board))
+				}
+			}
+		}
 	}
 	return events
 }
 
-// BenchmarkStageOne follows the scenario's mix. Its ns/op is the mean.
-func BenchmarkStageOne(b *testing.B) {
-	s := fullSample(b)
-	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
-	events := coldEvents(s)
-	var all, busy []float64
-	evict := make([]byte, 256<<20)
-	seen := make([]bool, len(events))
-	for id := uint64(0); b.Loop(); id++ {
-		i := s.Pick(id)
-		for tries := 0; seen[i]; i = s.Pick(id) {
-			if id++; tries > 2 { // most have been used: push them out of the caches
-				b.StopTimer()
-				clear(seen)
-				for at := 0; at < len(evict); at += 64 {
-					evict[at]++
-				}
-				b.StartTimer()
-			}
-			tries++
+// draw is the beam's first n collisions that are wanted, with exactly the scenario's share of busy ones.
+func draw(s sample, n int, wanted func(collision int) bool) (collisions []int) {
+	busy := int(math.Round(float64(n) * s.Busy.Fraction))
+	left := map[bool]int{true: busy, false: n - busy}
+	for id := uint64(0); len(collisions) < n; id++ {
+		if i := s.Pick(id); left[s.Truth(i).Busy] > 0 && wanted(i) {
+			left[s.Truth(i).Busy]--
+			collisions = append(collisions, i)
 		}
-		seen[i] = true
+	}
+	return collisions
+}
+
+// measure judges the events in turn. Its ns/op is the mean. The other figures take
+// each event's least time in any pass, so other work on the machine moves them less.
+func measure(b *testing.B, s sample, collisions []int, judge func(e *event.Event)) {
+	events := coldEvents(b, s, collisions)
+	least := slices.Repeat([]float64{math.Inf(1)}, len(events))
+	timed := func(i int) {
 		start := time.Now()
-		ev.StageOne(&events[i], parcel.Setting{})
-		took := float64(time.Since(start)) / float64(time.Microsecond)
-		if all = append(all, took); s.Truth(i).Busy {
+		judge(&events[i])
+		least[i] = min(least[i], float64(time.Since(start))/float64(time.Microsecond))
+	}
+	for i := range events {
+		timed(i)
+	}
+	for i := 0; b.Loop(); i++ {
+		timed(i % len(events))
+	}
+	var sum float64
+	var busy []float64
+	for i, took := range least {
+		if sum += took; s.Truth(collisions[i]).Busy {
 			busy = append(busy, took)
 		}
 	}
-	b.ReportMetric(median(all), "median-µs")
-	if len(busy) > 0 {
-		b.ReportMetric(median(busy)/median(all), "busy-factor")
-	}
+	b.ReportMetric(sum/float64(len(least)), "mean-µs")
+	b.ReportMetric(median(least), "median-µs")
+	b.ReportMetric(median(busy), "busy-µs")
 }
 
-// BenchmarkBothStages judges ordinary events that pass stage one.
-func BenchmarkBothStages(b *testing.B) {
+func BenchmarkStageOne(b *testing.B) {
 	s := fullSample(b)
 	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
-	var parked []event.Event
-	for i, e := range coldEvents(s) {
-		if !s.Truth(i).Busy && ev.StageOne(&e, parcel.Setting{}).Reason == parcel.Parked {
-			parked = append(parked, e)
-		}
+	measure(b, s, draw(s, 8000, func(int) bool { return true }), func(e *event.Event) { ev.StageOne(e, parcel.Setting{}) })
+}
+
+// BenchmarkStageTwo judges the events that pass stage one. As on the farm, that includes stage one again.
+func BenchmarkStageTwo(b *testing.B) {
+	s := fullSample(b)
+	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
+	var e event.Event
+	parked := make([]bool, s.Len())
+	for i := range parked {
+		parked[i] = ev.StageOne(s.event(&e, i), parcel.Setting{}).Reason == parcel.Parked
 	}
-	for i := 0; b.Loop(); i++ {
-		ev.Full(&parked[i%len(parked)], parcel.Setting{})
-	}
+	measure(b, s, draw(s, 2000, func(i int) bool { return parked[i] }), func(e *event.Event) { ev.Full(e, parcel.Setting{}) })
 }

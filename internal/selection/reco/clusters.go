@@ -35,7 +35,7 @@ type seed struct {
 type clusterFinder struct {
 	reader
 	scale []float64 // by the board of a cluster's seed
-	cells []detector.Hit
+	cells query
 	seeds []seed
 }
 
@@ -44,8 +44,10 @@ func newClusters(s trigger.Setup) trigger.Algorithm {
 }
 
 func (c *clusterFinder) Run(in *trigger.Input, out *trigger.Table) {
-	c.begin(in)
-	defer c.end(in)
+	c.run(in, out, func() { c.search(out) })
+}
+
+func (c *clusterFinder) search(out *trigger.Table) {
 	c.findSeeds()
 	for seeds := c.seeds; len(seeds) > 0 && !c.exhausted(); {
 		if c.full = out.Len() == maxCandidates; c.full {
@@ -66,9 +68,9 @@ func (c *clusterFinder) Run(in *trigger.Input, out *trigger.Table) {
 
 func (c *clusterFinder) findSeeds() {
 	c.seeds = c.seeds[:0]
+	c.prefetch(detector.ECal, detector.HCal)
 	for layer := detector.ECal; layer <= detector.HCal; layer++ {
-		c.cells = c.find(c.cells, layer, wholeLayer)
-		for _, h := range c.cells {
+		for _, h := range c.whole(layer) {
 			if h.Amplitude() >= seedCounts {
 				c.seeds = append(c.seeds, seed{h, layer})
 			}
@@ -81,9 +83,8 @@ func (c *clusterFinder) findSeeds() {
 }
 
 func (c *clusterFinder) sum(layer detector.Layer, w window) float64 {
-	c.cells = c.find(c.cells, layer, w)
 	counts := 0
-	for _, h := range c.cells {
+	for _, h := range c.findOne(&c.cells, layer, w) {
 		counts += h.Amplitude()
 	}
 	return float64(counts)

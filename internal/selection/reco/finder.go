@@ -2,6 +2,7 @@ package reco
 
 import (
 	"math"
+	"slices"
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/internal/selection/exact"
@@ -42,29 +43,52 @@ const (
 // the tracker, where hits are sparsest.
 type finder struct {
 	reader
-	fieldTesla           float64
-	outer, second, inner []detector.Hit
-	found                []helix
+	fieldTesla float64
+	pairs      pairing
+	outer      query
+	second     query
+	inner      query
+	candidates candidates
+	found      []helix
 }
 
-func newFinder(s trigger.Setup) finder {
-	return finder{reader: newReader(s.Boards), fieldTesla: s.Calibration["field_tesla"]}
+// newFinder makes a finder of tracks above about minPt.
+func newFinder(s trigger.Setup, minPt float64) finder {
+	return finder{reader: newReader(s.Boards), fieldTesla: s.Calibration["field_tesla"], pairs: newPairing(outermost, outermost-1, minPt)}
 }
 
-// search overwrites f.found with the tracks above about minPt whose outermost
-// hit is in the region.
-func (f *finder) search(region window, minPt float64) {
+// searchRegion overwrites f.found with the tracks whose outermost hit is in the region.
+func (f *finder) searchRegion(region window) {
+	if f.found = f.found[:0]; f.boards == nil {
+		return
+	}
+	wider := region
+	wider.dPhi += f.pairs.dPhi
+	f.prefetchAround(outermost, region)
+	f.prefetchAround(outermost-1, wider)
+	outers := f.findOne(&f.outer, outermost, region)
+	f.unpackAround(outermost-1, wider)
+	f.search(outers, true)
+}
+
+// search overwrites f.found with the tracks that end in some hits of the outermost layer.
+func (f *finder) search(outers []detector.Hit, cold bool) {
 	f.found = f.found[:0]
-	pairs := newPairing(outermost, outermost-1, minPt)
-	f.outer = f.find(f.outer, outermost, region)
-	for _, outer := range f.outer {
-		f.second = f.find(f.second, outermost-1, pairs.window(outer))
-		for _, second := range f.second {
-			if f.exhausted() || len(f.found) == maxTracks {
+	c := &f.candidates
+	for outers := range slices.Chunk(outers, f.batch) {
+		for i, outer := range outers {
+			f.second.windows[i] = f.pairs.window(outer)
+		}
+		f.find(&f.second, outermost-1, len(outers))
+		for from := 0; from < len(f.second.hits); from += f.batch {
+			if f.exhausted() || len(f.found) >= maxTracks {
 				f.full = true
 				return
 			}
-			f.follow(outer, second, pairs.bend(outer, second))
+			n := copy(c.last[:f.batch], f.second.hits[from:])
+			f.second.pair(c.outer[:n], from, outers)
+			f.follow(n, cold)
+			f.full = f.full || f.batch > 1 && len(f.found) >= maxTracks
 		}
 		if f.exhausted() {
 			return
@@ -72,68 +96,39 @@ func (f *finder) search(region window, minPt float64) {
 	}
 }
 
-// steps lists, from the outside in, the layer to search, the two found layers
-// that with the outermost predict its hit, and how far off that may be. At
-// first the beam line stands in for a layer.
-var steps = [...]struct {
-	layer, far, near detector.Layer
-	acrossMM, zMM    float64
-}{
-	{3, 4, beamLine, 0.7, 1.0},
-	{2, 4, 3, 0.35, 0.6},
-	{1, 3, 2, 0.2, 0.6},
-	{0, 3, 1, 0.15, 0.6},
-}
-
-const beamLine detector.Layer = detector.TrackerLayers
-
-// follow adds the track that two hits begin, if every layer has a hit for it.
-// It works with each hit's sideways offset from the circle through the pair and
-// the beam line, which for a real track is a parabola in the radius.
-func (f *finder) follow(outer, second detector.Hit, bend float64) {
-	outerArc := exact.Arc(bend, outermost.RadiusMM())
-	var offsets [beamLine + 1]point
-	offsets[outermost] = point{outermost.RadiusMM(), 0}
-	t := helix{bend: bend}
-	accept := func(layer detector.Layer, arc float64, h detector.Hit) {
-		r := layer.RadiusMM()
-		offsets[layer] = point{r, exact.Mul(r, turn(outer, h)-exact.Mul(bend, arc-outerArc))}
-		t.cot = (millimetres(outer) - millimetres(h)) / (outerArc - arc)
-		t.z0 = millimetres(h) - exact.Mul(t.cot, arc)
+// follow adds the tracks that the first n candidates begin, if every layer has a hit for them.
+func (f *finder) follow(n int, cold bool) {
+	c := &f.candidates
+	c.start(&f.pairs, n)
+	if cold {
+		f.prefetchRoads(n)
 	}
-	accept(outermost-1, exact.Arc(bend, (outermost-1).RadiusMM()), second)
-	t.phi = radians(outer) - exact.Mul(bend, outerArc)
-	for i, step := range steps {
-		r := step.layer.RadiusMM()
-		arc := exact.Arc(bend, r)
-		offset := parabolaThrough(offsets[outermost], offsets[step.far], offsets[step.near]).at(r)
-		w := windowAt(t.phi+exact.Mul(bend, arc)+offset/r, step.acrossMM/r, t.z0+exact.Mul(t.cot, arc), step.zMM)
-		h, ok := f.nearest(step.layer, w)
-		if !ok {
+	for i := range steps {
+		step := &steps[i]
+		c.predict(step, &f.inner.windows)
+		f.find(&f.inner, step.layer, len(c.live))
+		f.work += uint64(fitWork*len(c.live) + len(f.inner.hits))
+		if c.keepNearest(&f.inner); len(c.live) == 0 {
 			return
 		}
 		if i == 0 {
-			t.middle = h
+			copy(c.middle[:n], c.last[:])
 		}
-		accept(step.layer, arc, h)
 	}
-	fit := parabolaThrough(offsets[outermost], offsets[3], offsets[0])
-	t.d0, t.phi, t.bend = fit.constant, exact.Wrap(t.phi+fit.linear), bend+fit.square
-	f.found = append(f.found, t)
+	f.found = c.appendTracks(f.found)
 }
 
-// nearest finds the hit closest to the centre of a window.
-func (f *finder) nearest(layer detector.Layer, w window) (best detector.Hit, ok bool) {
-	f.inner = f.find(f.inner, layer, w)
-	f.work += fitWork + uint64(len(f.inner))
-	least := math.MaxInt
-	for _, h := range f.inner {
-		across, along := int(int32(h.Phi()-w.phi)<<8>>8)*w.dZ, (h.Z()-w.z)*w.dPhi
-		if distance := across*across + along*along; distance < least {
-			best, least = h, distance
+// prefetchRoads asks memory at once for the boards that the candidates are likely to cross.
+func (f *finder) prefetchRoads(n int) {
+	c := &f.candidates
+	for s := range steps {
+		layer := steps[s].layer
+		for i := range n {
+			phi := int((c.phi[i] + exact.Mul(c.bend[i], layer.RadiusMM())) * (1 / detector.RadiansPerStep))
+			board := f.layout.Board(layer, phi&(detector.PhiSteps-1))
+			prefetch(f.event.Data, f.offsets[board:board+1], fragmentLines)
 		}
 	}
-	return best, len(f.inner) > 0
 }
 
 // write adds a row of trackColumns.
@@ -177,19 +172,4 @@ func (p *pairing) window(h detector.Hit) window {
 func (p *pairing) bend(from, to detector.Hit) float64 {
 	slope := turn(from, to) / p.gapMM
 	return slope / exact.Hypot(1, slope*p.meanRadiusMM)
-}
-
-type point struct{ x, y float64 }
-
-type parabola struct{ constant, linear, square float64 }
-
-func parabolaThrough(a, b, c point) parabola {
-	ab, bc := (b.y-a.y)/(b.x-a.x), (c.y-b.y)/(c.x-b.x)
-	square := (bc - ab) / (c.x - a.x)
-	linear := ab - exact.Mul(square, a.x+b.x)
-	return parabola{a.y - exact.Mul(a.x, linear+exact.Mul(square, a.x)), linear, square}
-}
-
-func (p parabola) at(x float64) float64 {
-	return p.constant + exact.Mul(x, p.linear+exact.Mul(x, p.square))
 }

@@ -2,6 +2,7 @@ package reco
 
 import (
 	"math"
+	"slices"
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/internal/selection/exact"
@@ -13,8 +14,10 @@ import (
 // makes a shower expensive.
 type stubFinder struct {
 	regionalFinder
-	pairs                     pairing
-	firsts, seconds, confirms []detector.Hit
+	stubPairs         pairing
+	seconds, confirms query
+	firsts            [maxBatch]detector.Hit
+	stubs             [maxBatch]helix
 }
 
 // muonFinder looks for each stub's track.
@@ -29,8 +32,8 @@ const (
 
 func newStubFinder(s trigger.Setup) stubFinder {
 	return stubFinder{
-		regionalFinder: regionalFinder{finder: newFinder(s)},
-		pairs:          newPairing(detector.MuonInner, detector.MuonMiddle, hardPt),
+		regionalFinder: regionalFinder{finder: newFinder(s, hardPt)},
+		stubPairs:      newPairing(detector.MuonInner, detector.MuonMiddle, hardPt),
 	}
 }
 
@@ -38,49 +41,67 @@ func newStubs(s trigger.Setup) trigger.Algorithm { return new(newStubFinder(s)) 
 func newMuons(s trigger.Setup) trigger.Algorithm { return &muonFinder{newStubFinder(s)} }
 
 func (m *stubFinder) Run(in *trigger.Input, out *trigger.Table) {
-	m.begin(in)
-	defer m.end(in)
-	m.eachStub(func(stub helix, _ detector.Hit) {
-		if m.full = out.Len() == maxTracks; !m.full {
-			out.Add(m.pt(stub), exact.Asinh(stub.cot), exact.Wrap(stub.phi))
-		}
+	m.run(in, out, func() {
+		m.eachStub(func(stub helix, _ detector.Hit) {
+			if m.full = m.full || out.Len() == maxTracks; !m.full {
+				out.Add(m.pt(stub), exact.Asinh(stub.cot), exact.Wrap(stub.phi))
+			}
+		})
 	})
 }
 
 func (m *muonFinder) Run(in *trigger.Input, out *trigger.Table) {
-	m.begin(in)
-	defer m.end(in)
-	m.eachStub(func(stub helix, first detector.Hit) {
-		m.search(stub.crossing(outermost, trackAcrossMM, trackZMM), hardPt)
-		for _, t := range m.found {
-			if math.Abs(t.bend) < 1.1*bendAtOneGeV/hardPt && t.crossing(detector.MuonInner, matchMM, matchMM).holds(first) {
-				m.writeOnce(out, t)
+	m.run(in, out, func() {
+		m.written = m.written[:0]
+		m.eachStub(func(stub helix, first detector.Hit) {
+			m.searchRegion(stub.crossing(outermost, trackAcrossMM, trackZMM))
+			for _, t := range m.found {
+				if math.Abs(t.bend) < 1.1*bendAtOneGeV/hardPt && t.crossing(detector.MuonInner, matchMM, matchMM).holds(first) {
+					m.writeOnce(out, t)
+				}
 			}
-		}
+		})
 	})
 }
 
 func (m *stubFinder) eachStub(found func(stub helix, first detector.Hit)) {
-	m.firsts = m.find(m.firsts, detector.MuonInner, wholeLayer)
-	for i := 0; i < len(m.firsts) && !m.exhausted(); i++ {
-		m.seconds = m.find(m.seconds, detector.MuonMiddle, m.pairs.window(m.firsts[i]))
-		for j := 0; j < len(m.seconds) && !m.exhausted(); j++ {
-			if stub, ok := m.confirm(m.firsts[i], m.seconds[j]); ok {
-				found(stub, m.firsts[i])
-			}
+	m.prefetch(detector.MuonInner, detector.MuonOuter)
+	firsts := m.whole(detector.MuonInner)
+	m.unpackLayer(detector.MuonMiddle)
+	for firsts := range slices.Chunk(firsts, m.batch) {
+		if m.exhausted() {
+			return
+		}
+		for i, first := range firsts {
+			m.seconds.windows[i] = m.stubPairs.window(first)
+		}
+		m.find(&m.seconds, detector.MuonMiddle, len(firsts))
+		for from := 0; from < len(m.seconds.hits) && !m.exhausted(); from += m.batch {
+			seconds := m.seconds.hits[from:min(from+m.batch, len(m.seconds.hits))]
+			m.seconds.pair(m.firsts[:len(seconds)], from, firsts)
+			m.confirm(seconds, found)
 		}
 	}
 }
 
-func (m *stubFinder) confirm(first, second detector.Hit) (stub helix, ok bool) {
-	m.work += fitWork
-	stub = helix{bend: m.pairs.bend(first, second)}
-	arc := exact.Arc(stub.bend, detector.MuonInner.RadiusMM())
-	stub.cot = (millimetres(second) - millimetres(first)) / (exact.Arc(stub.bend, detector.MuonMiddle.RadiusMM()) - arc)
-	stub.phi = radians(first) - exact.Mul(stub.bend, arc)
-	stub.z0 = millimetres(first) - exact.Mul(stub.cot, arc)
-	m.confirms = m.find(m.confirms, detector.MuonOuter, stub.crossing(detector.MuonOuter, stubAcrossMM, stubZMM))
-	return stub, len(m.confirms) > 0
+// confirm looks in the outer station for each pair of m.firsts and seconds.
+func (m *stubFinder) confirm(seconds []detector.Hit, found func(stub helix, first detector.Hit)) {
+	for i, second := range seconds {
+		first := m.firsts[i]
+		stub := helix{bend: m.stubPairs.bend(first, second)}
+		arc := exact.Arc(stub.bend, detector.MuonInner.RadiusMM())
+		stub.cot = (millimetres(second) - millimetres(first)) / (exact.Arc(stub.bend, detector.MuonMiddle.RadiusMM()) - arc)
+		stub.phi = radians(first) - exact.Mul(stub.bend, arc)
+		stub.z0 = millimetres(first) - exact.Mul(stub.cot, arc)
+		m.stubs[i], m.confirms.windows[i] = stub, stub.crossing(detector.MuonOuter, stubAcrossMM, stubZMM)
+	}
+	m.work += uint64(fitWork * len(seconds))
+	m.find(&m.confirms, detector.MuonOuter, len(seconds))
+	for i := range seconds {
+		if len(m.confirms.found(i)) > 0 {
+			found(m.stubs[i], m.firsts[i])
+		}
+	}
 }
 
 // crossing is the window around the point where t crosses a layer.
@@ -88,10 +109,6 @@ func (t helix) crossing(layer detector.Layer, acrossMM, zMM float64) window {
 	r := layer.RadiusMM()
 	arc := exact.Arc(t.bend, r)
 	return windowAt(t.phi+exact.Mul(t.bend, arc)+t.d0/r, acrossMM/r, t.z0+exact.Mul(t.cot, arc), zMM)
-}
-
-func (w window) holds(h detector.Hit) bool {
-	return (h.Phi()-w.phi+w.dPhi)&(detector.PhiSteps-1) < 2*w.dPhi && uint(h.Z()-w.z+w.dZ) <= uint(2*w.dZ)
 }
 
 func findDimuons(in *trigger.Input, out *trigger.Table) {

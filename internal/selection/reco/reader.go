@@ -1,13 +1,16 @@
 package reco
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/trigger"
 )
 
-// Work is counted in comparisons of one hit with a window. The weights make it
-// follow the measured time of an event that is not in cache.
+// Work is counted in comparisons of one hit with a window. The generator sizes its
+// events by it and it decides which searches are cut short, so neither the weights
+// nor what is counted may change, however much of it the code can skip.
 const (
 	boardWork  = 140 // fetching a fragment from memory
 	unpackWork = 2   // one hit of it
@@ -17,23 +20,48 @@ const (
 	workLimit = 100_000_000
 )
 
-// reader finds an event's in-time hits by region. It unpacks a board when it is
-// first needed, so a search pays only for the boards that it looks at.
+// instructionSet is a kind of processor. Each runs the kernels of those before it too,
+// and all give the same hits and work.
+type instructionSet int
+
+const (
+	portable instructionSet = iota
+	avx2
+	avx512
+)
+
+const (
+	// slack is how many hits a kernel may read or write past the last.
+	slack = 32
+	// fragmentLines is the cache lines of a usual fragment.
+	fragmentLines = 4
+	// maxBatch is how many candidates take a step together.
+	maxBatch = 128
+)
+
+// reader finds an event's in-time hits by region. A search is charged for a board
+// when it first looks at it, whenever that board was unpacked.
 type reader struct {
-	layout detector.Layout
-	event  *event.Event
-	work   uint64
-	full   bool           // a search had no room for more candidates
-	hits   []detector.Hit // of the boards unpacked so far
-	boards []unpacked
-	serial uint64 // counts events
+	layout  detector.Layout
+	event   *event.Event
+	offsets []uint32 // the event's
+	batch   int      // how many candidates may take a step together
+	work    uint64
+	full    bool           // a search had no room for more candidates
+	hits    []detector.Hit // of the boards unpacked so far
+	boards  []unpacked
+	stamp   uint32 // even, and new for each event
 }
 
-// unpacked is a board's place in hits, if serial is the current event's.
+// unpacked is a board's place in hits, if it has the current event's stamp. The kernels know its layout.
 type unpacked struct {
-	serial   uint64
-	from, to int32
+	stamp, from, count uint32
+	unpaid             uint32       // the work of unpacking it, until that is charged
+	least, most        detector.Hit // the bounds of its sector
 }
+
+// regular is set in the stamp of a board whose hits a kernel found in order and inside its sector.
+const regular = 1
 
 func newReader(boards int) reader {
 	layout, err := detector.NewLayout(boards)
@@ -41,7 +69,12 @@ func newReader(boards int) reader {
 		// Too few boards to be this detector: every region reads as empty.
 		return reader{}
 	}
-	return reader{layout: layout, boards: make([]unpacked, boards)}
+	r := reader{layout: layout, boards: make([]unpacked, boards)}
+	for board := range r.boards {
+		_, from, to := layout.Sector(board)
+		r.boards[board].least, r.boards[board].most = detector.NewHit(from, 0, 0, 0), detector.NewHit(to, 0, 0, 0)-1
+	}
+	return r
 }
 
 // layers is a Spec's StartBoards for an algorithm that always reads these layers.
@@ -58,39 +91,94 @@ func layers(read ...detector.Layer) func(boards int) []int {
 	}
 }
 
-func (r *reader) begin(in *trigger.Input) {
-	r.event, r.work, r.full, r.hits = in.Event, 0, false, r.hits[:0]
-	r.serial++
+// run calls search, which takes candidates in batches so that their waits overlap. That
+// matters only if it is cut short: the rows are then those of taking them one at a time.
+func (r *reader) run(in *trigger.Input, out *trigger.Table, search func()) {
+	for _, r.batch = range [...]int{maxBatch, 1} {
+		out.Reset()
+		r.begin(in.Event)
+		search()
+		if in.Exhausted = r.full || r.exhausted(); !in.Exhausted {
+			break
+		}
+	}
+	in.Work += r.work
+	r.event, r.offsets = nil, nil
 }
 
-func (r *reader) end(in *trigger.Input) {
-	in.Work += r.work
-	in.Exhausted = r.full || r.exhausted()
-	r.event = nil
+func (r *reader) begin(e *event.Event) {
+	r.event, r.offsets, r.work, r.full, r.hits = e, e.Offsets, 0, false, r.hits[:0]
+	if lacking := len(r.boards) - len(r.offsets); lacking > 0 {
+		r.offsets = slices.Concat(r.offsets, slices.Repeat([]uint32{event.Absent}, lacking))
+	}
+	if r.stamp += 2; r.stamp == 0 {
+		for board := range r.boards {
+			r.boards[board].stamp = 0
+		}
+		r.stamp = 2
+	}
 }
 
 func (r *reader) exhausted() bool { return r.work > workLimit }
 
+// prefetch starts to load some layers' boards from memory.
+func (r *reader) prefetch(from, to detector.Layer) {
+	first, _ := r.layout.Boards(from)
+	last, count := r.layout.Boards(to)
+	prefetch(r.event.Data, r.offsets[first:last+count], fragmentLines)
+}
+
+func (r *reader) unpackLayer(layer detector.Layer) {
+	first, count := r.layout.Boards(layer)
+	r.unpackQuickly(first, first+count-1)
+}
+
+// whole is all of a layer's hits. It must be the first look at that layer.
+func (r *reader) whole(layer detector.Layer) []detector.Hit {
+	if r.boards == nil {
+		return nil
+	}
+	first, count := r.layout.Boards(layer)
+	from := len(r.hits)
+	r.unpackLayer(layer)
+	for i, next := 0, from; i < count; i++ {
+		b := &r.boards[first+i]
+		if b.stamp&^regular != r.stamp { // the kernel passed it over, so the rest are out of place
+			for r.hits = r.hits[:next]; i < count; i++ {
+				r.unpack(first + i)
+				r.board(first + i)
+			}
+			break
+		}
+		next += int(b.count)
+		r.work, b.unpaid = r.work+uint64(b.unpaid), 0
+	}
+	r.work += windowWork + uint64(len(r.hits)-from)
+	return r.hits[from:]
+}
+
 func (r *reader) board(board int) []detector.Hit {
 	b := &r.boards[board]
-	if b.serial != r.serial {
-		from := len(r.hits)
-		payload := r.event.Payload(board)
-		r.hits = appendInTime(r.hits, payload)
-		r.work += boardWork + uint64(unpackWork*len(payload)/detector.HitBytes)
-		*b = unpacked{r.serial, int32(from), int32(len(r.hits))}
+	if b.stamp&^regular != r.stamp {
+		r.unpack(board)
 	}
-	return r.hits[b.from:b.to]
+	r.work += uint64(b.unpaid)
+	b.unpaid = 0
+	return r.hits[b.from : b.from+b.count]
+}
+
+func (r *reader) unpack(board int) {
+	b, from, payload := &r.boards[board], len(r.hits), r.event.Payload(board)
+	r.hits = appendInTime(r.hits, payload)
+	b.stamp, b.from, b.count = r.stamp, uint32(from), uint32(len(r.hits)-from)
+	b.unpaid = boardWork + uint32(unpackWork*len(payload)/detector.HitBytes)
 }
 
 // appendInTime stores every hit and then keeps it or not, since a branch on
 // the time would be mispredicted for every fourth hit.
 func appendInTime(hits []detector.Hit, payload []byte) []detector.Hit {
 	kept, count := len(hits), len(payload)/detector.HitBytes
-	if kept+count > cap(hits) {
-		hits = append(make([]detector.Hit, 0, 2*(kept+count)), hits...)
-	}
-	hits = hits[:kept+count]
+	hits = slices.Grow(hits, count+slack)[:kept+count]
 	for i := range count {
 		h := detector.HitAt(payload, i)
 		hits[kept] = h
@@ -99,79 +187,4 @@ func appendInTime(hits []detector.Hit, payload []byte) []detector.Hit {
 		}
 	}
 	return hits[:kept]
-}
-
-// window is a rectangle on a layer, as its centre and half-widths in steps.
-// dPhi is less than half a turn, or the whole layer is meant.
-type window struct{ phi, dPhi, z, dZ int }
-
-var wholeLayer = window{phi: detector.PhiSteps / 2, dPhi: detector.PhiSteps / 2, dZ: detector.MaxZ + 1}
-
-// windowAt makes a window from radians and millimetres.
-func windowAt(phi, dPhi, z, dZ float64) window {
-	return window{detector.PhiStep(phi), detector.PhiStep(dPhi), detector.ZStep(z), detector.ZStep(dZ)}
-}
-
-// find overwrites found with the layer's hits inside w. Hits that a board sent
-// out of order may be missed.
-func (r *reader) find(found []detector.Hit, layer detector.Layer, w window) []detector.Hit {
-	found = found[:0]
-	if r.boards == nil {
-		return found
-	}
-	r.work += windowWork
-	from := (w.phi - w.dPhi) & (detector.PhiSteps - 1)
-	to := from + 2*w.dPhi
-	found = r.appendRange(found, layer, from, min(to, detector.PhiSteps), w)
-	if to > detector.PhiSteps {
-		found = r.appendRange(found, layer, 0, to-detector.PhiSteps, w)
-	}
-	return found
-}
-
-func (r *reader) appendRange(found []detector.Hit, layer detector.Layer, from, to int, w window) []detector.Hit {
-	first, last := r.layout.Board(layer, from), r.layout.Board(layer, to-1)
-	for board := first; board <= last; board++ {
-		hits := r.board(board)
-		if board == first {
-			hits = hits[countBelow(hits, from):]
-		}
-		if board == last {
-			hits = hits[:countBelow(hits, to)]
-		}
-		r.work += uint64(len(hits))
-		found = appendWithinZ(found, hits, w.z-w.dZ, 2*w.dZ)
-	}
-	return found
-}
-
-func appendWithinZ(found, hits []detector.Hit, from, width int) []detector.Hit {
-	for _, h := range hits {
-		if uint(h.Z()-from) <= uint(width) {
-			found = append(found, h)
-		}
-	}
-	return found
-}
-
-// countBelow is the number of sorted hits before phi. Unlike a search from
-// package slices, it has no branch that depends on the hits.
-func countBelow(hits []detector.Hit, phi int) int {
-	below := 0
-	for n := len(hits); n > 0; n /= 2 {
-		half := (n + 1) / 2
-		below += half & ((hits[below+half-1].Phi() - phi) >> 63)
-	}
-	return below
-}
-
-// radians is a hit's azimuth.
-func radians(h detector.Hit) float64 { return float64(float64(h.Phi()) * detector.RadiansPerStep) }
-
-// millimetres is a hit's place along the beam.
-func millimetres(h detector.Hit) float64 { return float64(float64(h.Z()) * detector.MMPerStep) }
-
-// turn is the azimuth of b less that of a, the short way round.
-func turn(a, b detector.Hit) float64 {
-	return float64(float64(int32(b.Phi()-a.Phi())<<8>>8) * detector.RadiansPerStep)
 }

@@ -26,6 +26,10 @@ const (
 )
 
 func TestSameBitsOnEveryProcessor(t *testing.T) {
+	reco.EachInstructionSet(func(name string) { t.Run(name, testDigests) })
+}
+
+func testDigests(t *testing.T) {
 	s := smallSample(t)
 	m := releasedMenu(t)
 	ev := menu.NewEvaluator(m, s.Detector.Boards)

@@ -13,27 +13,30 @@ const hardPt = 2
 
 type allTracks struct{ finder }
 
-func newAllTracks(s trigger.Setup) trigger.Algorithm { return &allTracks{newFinder(s)} }
+func newAllTracks(s trigger.Setup) trigger.Algorithm {
+	const minPt = 0.48 // leaves room for the resolution at 0.5 GeV
+	return &allTracks{newFinder(s, minPt)}
+}
 
 func (a *allTracks) Run(in *trigger.Input, out *trigger.Table) {
-	const minPt = 0.48 // leaves room for the resolution at 0.5 GeV
-	a.begin(in)
-	defer a.end(in)
-	a.search(wholeLayer, minPt)
-	for _, t := range a.found {
-		a.write(out, t)
-	}
+	a.run(in, out, func() {
+		a.prefetch(outermost, outermost)
+		outers := a.whole(outermost)
+		for layer := outermost - 1; layer >= 0 && len(outers) > 0; layer-- {
+			a.prefetch(layer, layer)
+			a.unpackLayer(layer)
+		}
+		a.search(outers, false)
+		for _, t := range a.found {
+			a.write(out, t)
+		}
+	})
 }
 
 // regionalFinder writes each track once, though regions overlap.
 type regionalFinder struct {
 	finder
 	written []detector.Hit
-}
-
-func (f *regionalFinder) begin(in *trigger.Input) {
-	f.finder.begin(in)
-	f.written = f.written[:0]
 }
 
 func (f *regionalFinder) writeOnce(out *trigger.Table, t helix) {
@@ -51,22 +54,23 @@ func (f *regionalFinder) writeOnce(out *trigger.Table, t helix) {
 type clusterTracks struct{ regionalFinder }
 
 func newClusterTracks(s trigger.Setup) trigger.Algorithm {
-	return &clusterTracks{regionalFinder{finder: newFinder(s)}}
+	return &clusterTracks{regionalFinder{finder: newFinder(s, hardPt)}}
 }
 
 func (c *clusterTracks) Run(in *trigger.Input, out *trigger.Table) {
 	// A cluster's own reach, and what bending and the vertex's z add to it.
 	const reach = clusterReach + 0.12
-	c.begin(in)
-	defer c.end(in)
-	clusters := in.Needs[0]
-	for i := 0; i < clusters.Len() && !c.exhausted(); i++ {
-		cluster := clusters.Row(i)
-		c.search(around(outermost, cluster[clusterPhi], exact.Sinh(cluster[clusterEta]), reach), hardPt)
-		for _, t := range c.found {
-			c.writeOnce(out, t)
+	c.run(in, out, func() {
+		c.written = c.written[:0]
+		clusters := in.Needs[0]
+		for i := 0; i < clusters.Len() && !c.exhausted(); i++ {
+			cluster := clusters.Row(i)
+			c.searchRegion(around(outermost, cluster[clusterPhi], exact.Sinh(cluster[clusterEta]), reach))
+			for _, t := range c.found {
+				c.writeOnce(out, t)
+			}
 		}
-	}
+	})
 }
 
 // around is the window within about reach, in phi and in eta, of a direction.

@@ -1,0 +1,62 @@
+//go:build !purego
+
+package reco
+
+import (
+	"golang.org/x/sys/cpu"
+
+	"valmont.example/kestrel/detector"
+)
+
+//go:generate go run -C asm . -out ../kernels_amd64.s
+
+// kernels is the best that this processor can run. Only tests change it.
+var kernels = func() instructionSet {
+	switch x := &cpu.X86; {
+	case !x.HasAVX2 || !x.HasBMI2 || !x.HasPOPCNT:
+		return portable
+	case x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512VL:
+		return avx512
+	}
+	return avx2
+}()
+
+// prefetch starts to load that many cache lines from each of the offsets, which may lie outside data.
+//
+//go:noescape
+func prefetch(data []byte, offsets []uint32, lines int)
+
+//go:noescape
+func unpackAVX512(hits []detector.Hit, boards []unpacked, stamp uint32, data []byte, offsets []uint32) (kept int)
+
+//go:noescape
+func unpackAVX2(hits []detector.Hit, boards []unpacked, stamp uint32, data []byte, offsets []uint32) (kept int)
+
+//go:noescape
+func findAVX512(found []detector.Hit, ends []int, windows []window, boards []unpacked, stamp uint32, hits []detector.Hit) (done, work int)
+
+//go:noescape
+func findAVX2(found []detector.Hit, ends []int, windows []window, boards []unpacked, stamp uint32, hits []detector.Hit) (done, work int)
+
+// unpackQuickly unpacks those of the boards from first to last that are there and have room.
+func (r *reader) unpackQuickly(first, last int) {
+	boards, offsets := r.boards[first:last+1], r.offsets[first:last+1]
+	switch kernels {
+	case avx512:
+		r.hits = r.hits[:unpackAVX512(r.hits, boards, r.stamp, r.event.Data, offsets)]
+	case avx2:
+		r.hits = r.hits[:unpackAVX2(r.hits, boards, r.stamp, r.event.Data, offsets)]
+	}
+}
+
+// findQuickly sets ends for the windows before the first that has no room, or a board that
+// is not unpacked and regular. It leaves their hits in found, past its length.
+func (r *reader) findQuickly(found []detector.Hit, ends []int, windows []window, boards []unpacked) (done, work int) {
+	switch ends = ends[:len(windows)]; kernels {
+	case avx512:
+		return findAVX512(found, ends, windows, boards, r.stamp|regular, r.hits)
+	case avx2:
+		return findAVX2(found, ends, windows, boards, r.stamp|regular, r.hits)
+	}
+	return 0, 0
+}
