@@ -119,7 +119,10 @@ func (r *reader) begin(e *event.Event) {
 	}
 }
 
-func (r *reader) exhausted() bool { return r.work > workLimit }
+// exhausted reports whether to stop. Batches give up early, so that little is done twice.
+func (r *reader) exhausted() bool {
+	return r.work > workLimit || r.batch > 1 && (r.full || r.work > workLimit/4)
+}
 
 // prefetch starts to load some layers' boards from memory.
 func (r *reader) prefetch(from, to detector.Layer) {

@@ -13,9 +13,12 @@ import (
 const promptMM = 0.15
 
 // vertexFinder sorts the prompt tracks along the beam and cuts at the gaps.
-type vertexFinder struct{ prompt []promptTrack }
+type vertexFinder struct{ prompt, spare []promptTrack }
 
-type promptTrack struct{ z0, pt float64 }
+type promptTrack struct {
+	z0, pt float64
+	key    uint32 // 24 bits that never fall as z0 rises
+}
 
 func (v *vertexFinder) Run(in *trigger.Input, out *trigger.Table) {
 	const gapMM, sortWork = 0.5, 100
@@ -23,15 +26,10 @@ func (v *vertexFinder) Run(in *trigger.Input, out *trigger.Table) {
 	v.prompt = v.prompt[:0]
 	for i := range tracks.Len() {
 		if t := tracks.Row(i); math.Abs(t[trackD0]) < promptMM {
-			v.prompt = append(v.prompt, promptTrack{t[trackZ0], t[trackPt]})
+			v.prompt = append(v.prompt, promptTrack{t[trackZ0], t[trackPt], sortKey(t[trackZ0])})
 		}
 	}
-	slices.SortFunc(v.prompt, func(a, b promptTrack) int {
-		if a.z0 != b.z0 {
-			return cmp.Compare(a.z0, b.z0)
-		}
-		return cmp.Compare(a.pt, b.pt)
-	})
+	v.sort()
 	in.Work += sortWork * uint64(len(v.prompt))
 	var count, sumZ, sumPt float64
 	for i, t := range v.prompt {
@@ -43,6 +41,46 @@ func (v *vertexFinder) Run(in *trigger.Input, out *trigger.Table) {
 			out.Add(sumZ/count, count, sumPt)
 		}
 		count, sumZ, sumPt = 0, 0, 0
+	}
+}
+
+func sortKey(z0 float64) uint32 {
+	const reachMM = 511
+	if z0 > -reachMM {
+		return uint32((min(z0, reachMM) + reachMM) * (1 << 14))
+	}
+	return 0
+}
+
+// sort orders the tracks by z0 and then pt. It counts the bytes of their keys,
+// and compares only equal ones, since half of all comparisons are mispredicted.
+func (v *vertexFinder) sort() {
+	var places [3][256]uint32
+	for _, t := range v.prompt {
+		places[0][uint8(t.key)]++
+		places[1][uint8(t.key>>8)]++
+		places[2][uint8(t.key>>16)]++
+	}
+	for digit := range places {
+		place, sum := &places[digit], uint32(0)
+		for i, count := range place {
+			place[i], sum = sum, sum+count
+		}
+		sorted := slices.Grow(v.spare[:0], len(v.prompt))[:len(v.prompt)]
+		for _, t := range v.prompt {
+			at := &place[uint8(t.key>>(8*digit))]
+			sorted[*at] = t
+			*at++
+		}
+		v.prompt, v.spare = sorted, v.prompt
+	}
+	for from, to := 0, 1; from < len(v.prompt); from, to = to, to+1 {
+		for to < len(v.prompt) && v.prompt[to].key == v.prompt[from].key {
+			to++
+		}
+		if to-from > 1 {
+			slices.SortFunc(v.prompt[from:to], func(a, b promptTrack) int { return cmp.Or(cmp.Compare(a.z0, b.z0), cmp.Compare(a.pt, b.pt)) })
+		}
 	}
 }
 
