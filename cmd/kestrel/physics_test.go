@@ -80,8 +80,8 @@ func TestTheCalibrationExampleMovesThePeak(t *testing.T) {
 // The line feeds two prescaled streams, and a protected search keeps some of its events whatever they draw.
 const overlapping = `name: overlapping
 streams:
-  charm: {priority: low, prescales: [1, 4, 8, 16, 1000]}
-  express: {priority: low, prescales: [1, 8, 16, 32, 1000]}
+  charm: {priority: low, prescales: [1, 4, 8]}
+  express: {priority: low, prescales: [1, 8, 16]}
   search: {priority: protected}
 define:
   displaced: filter(cluster_tracks, pt > 2.5 and abs(d0) > 0.2)
@@ -108,7 +108,7 @@ buffer_bytes: 24MiB
 cluster: {readout: 2, farm: 2, store: 3, control: 1}
 beam: [{for: 16s}]
 steps: [{at: 0s, do: hold_stage2, for: 16s}, {at: 1500ms, do: silence_board, board: 20, for: 1s}]
-expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600}`)
+expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600, dead_time: 4000}`)
 	s.run("fill run.yaml --menu menu.yaml --dir data", 0)
 	defer s.up("up --dir data")()
 	s.run("export --format parquet --columns block,weight_d0 --out out --dir data", 0)
@@ -138,7 +138,7 @@ expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600}`)
 	if err != nil {
 		t.Fatal(err)
 	}
-	library, err := collision.NewLibrary(sc, 0, 0)
+	library, err := collision.NewLibrary(sc, 0, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -62,6 +62,10 @@ func TestWhatFormulasSayAndByWhichCandidates(t *testing.T) {
 		"any(muons, pt > 45) or any(jets, et > 500)":                         "muons1",
 		"count(hard) > 2 || ht == 130":                                       "jets0 jets1",
 		"any(jets, tracks >= 2) and not any(muons, pt > 60)":                 "jets0",
+		"count(muons, pt > 99) >= 0":                                         "",
+		"count(muons, pt > 99) > -1":                                         "",
+		"any(muons, pt > 99 or eta > 0.5)":                                   "muons2",
+		"any(muons, pt > 99) or ht > 1":                                      "jets0 jets1",
 		"none(muons, pt > 45)":                                               "false",
 		"all(hard, abs(eta) < 0.5)":                                          "muons0 muons1",
 		"any(jets, tracks != 3)":                                             "false",
@@ -82,6 +86,11 @@ func TestWhatFormulasSayAndByWhichCandidates(t *testing.T) {
 	} {
 		p, got := b.program(t, text), []string{"false"}
 		if holds, _ := p.Holds(); holds {
+			if gate := p.Gate(); gate != nil {
+				if open, _ := b.Compile(gate).Holds(); !open {
+					t.Errorf("%s holds, but not its gate %s", text, gate)
+				}
+			}
 			got = nil
 			p.Candidates(func(algorithm string, row int) { got = append(got, fmt.Sprint(algorithm, row)) })
 		}

@@ -5,6 +5,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/formula"
 )
 
 // Evaluator judges one event after another under one menu, in the calling
@@ -36,12 +37,13 @@ type line struct {
 	stages [2][]*requirement
 }
 
-// group is the lines that begin with the same algorithms. A rejected event costs one look
+// group is the lines that begin with the same algorithms and gate. A rejected event costs one look
 // at each group and at each different first requirement, however many lines there are.
 type group struct {
 	first []*table // none for the lines with no stage one
 	least int      // candidates
-	lines [][]int  // by first requirement
+	gate  *formula.Program
+	lines [][]int // by first requirement
 }
 
 // Result is a [parcel.Outcome] with lists in place of sets, so that making one
@@ -95,9 +97,9 @@ func (ev *Evaluator) addToGroup(line int, stageOne []*requirement, alike map[*re
 	var first *requirement
 	var own group
 	if len(stageOne) > 0 {
-		first, own = stageOne[0], group{first: stageOne[0].tables, least: stageOne[0].least}
+		first, own = stageOne[0], group{first: stageOne[0].tables, least: stageOne[0].least, gate: stageOne[0].gate}
 	}
-	at := slices.IndexFunc(ev.groups, func(g group) bool { return slices.Equal(g.first, own.first) })
+	at := slices.IndexFunc(ev.groups, func(g group) bool { return g.gate == own.gate && slices.Equal(g.first, own.first) })
 	if at < 0 {
 		at, ev.groups = len(ev.groups), append(ev.groups, own)
 	}
@@ -244,7 +246,7 @@ func (ev *Evaluator) examineGroup(g *group, dropped bool) {
 				continue
 			}
 			if !counted {
-				if candidates, good := ev.fillAll(g.first); good && candidates < g.least {
+				if candidates, good := ev.fillAll(g.first); good && (candidates < g.least || shut(g.gate)) {
 					return
 				}
 				counted = true

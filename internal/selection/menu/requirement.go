@@ -14,7 +14,8 @@ type requirement struct {
 	// least is how many candidates they must have in all for it to hold.
 	least   int
 	cuts    []cut
-	formula *formula.Program // if not nil, in place of least and cuts
+	formula *formula.Program // if not nil, in place of cuts
+	gate    *formula.Program // if not nil, the formula is tried only where this holds
 
 	serial uint64 // of the event that answer is about
 	answer answer
@@ -60,6 +61,9 @@ func (ts *tables) bind(stage int, r Requirement) *requirement {
 	}
 	if r.Formula != nil {
 		bound.formula = ts.stages[stage-1].formulas.Compile(r.Formula)
+		if gate := r.Formula.Gate(); gate != nil {
+			bound.gate = ts.stages[stage-1].formulas.Compile(gate)
+		}
 		if withNoCandidates, _ := bound.formula.Holds(); !withNoCandidates {
 			bound.least = 1
 		}
@@ -92,7 +96,7 @@ func (ts *tables) workOut(r *requirement, line int) answer {
 	switch {
 	case !good:
 		return failed
-	case candidates < r.least:
+	case candidates < r.least, shut(r.gate):
 		return unmet
 	case r.formula == nil:
 		return r.count()
@@ -107,6 +111,14 @@ func (ts *tables) workOut(r *requirement, line int) answer {
 		return met
 	}
 	return unmet
+}
+
+func shut(gate *formula.Program) bool {
+	if gate == nil {
+		return false
+	}
+	holds, ok := gate.Holds()
+	return ok && !holds
 }
 
 func (r *requirement) count() answer {

@@ -1,0 +1,40 @@
+package formula
+
+// Gate is a cheap condition without which f cannot hold, or nil. Lines that differ only in their
+// later cuts get the same one, so that one look at it rejects an event for all of them.
+func (f *Formula) Gate() *Formula {
+	switch f.op {
+	case "and":
+		if gate := f.args[0].Gate(); gate != nil {
+			return gate
+		}
+		return f.args[1].Gate()
+	case "or":
+		if left, right := f.args[0].Gate(), f.args[1].Gate(); left != nil && right != nil {
+			return apply("or", Condition, left, right)
+		}
+	case ">", ">=":
+		if count, least := f.args[0], f.args[1]; count.op == "count" && least.op == constant && (least.value > 0 || f.op == ">") {
+			return apply(">=", Condition, length(count.args[0].wider()), number(1))
+		}
+	}
+	return nil
+}
+
+// wider is a list that has a member whenever f does: an algorithm's, with at most the first cut on it.
+func (f *Formula) wider() *Formula {
+	if f.op == algorithm {
+		return f
+	}
+	if f.op != "filter" || f.args[0].op != algorithm {
+		return f.args[0].wider()
+	}
+	cut := f.args[1]
+	for cut.op == "and" {
+		cut = cut.args[0]
+	}
+	if len(cut.args) != 2 || cut.args[0].op != column || cut.args[1].op != constant {
+		return f.args[0]
+	}
+	return filter(f.args[0], cut)
+}
