@@ -79,11 +79,11 @@ func (b *Builder) beginRecord(stream []byte) error {
 		return nil
 	case h.typ == sheetRecord && h.value != uint64(b.offset-b.committed):
 		return b.refuse("a sheet that does not match the events before it")
-	case h.typ != eventRecord && h.typ != sheetRecord:
+	case !h.typ.isEvent() && h.typ != sheetRecord:
 		return b.refuse("a record out of place")
 	}
 	if b.Admit != nil {
-		if err := b.Admit(h.sealedBytes(), h.typ == eventRecord); err != nil {
+		if err := b.Admit(h.sealedBytes(), h.typ.isEvent()); err != nil {
 			return err
 		}
 	}

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
+	"sync"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/packed"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/uvarint"
 )
@@ -24,11 +27,12 @@ const (
 )
 
 // record returns the verified record of the given type and payload length at
-// offset. On a miss it reads on to until.
+// offset; an event's may be packed. On a miss it reads on to until.
 func (r *Reader) record(offset int64, typ recordType, length int, until int64) ([]byte, error) {
 	size := HeadBytes + length
 	return r.fetch(offset, size, offset, max(until, offset+int64(size)), func(b []byte) bool {
-		return recordType(b[0]) == typ && intact(b, stamp(r.ID.Name, offset))
+		found := recordType(b[0])
+		return (found == typ || found.isEvent() && typ.isEvent()) && intact(b, stamp(r.ID.Name, offset))
 	})
 }
 
@@ -122,6 +126,8 @@ func (r *Reader) places(want ids.Set) ([]place, error) {
 	return places, nil
 }
 
+var unpackingMemory = sync.Pool{New: func() any { return new([]byte) }}
+
 // Scan calls fn, in file order, for each event whose ID is in want, or for all
 // if want is nil. It reads no other event. The event's Data is valid only during fn.
 func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) error {
@@ -130,6 +136,8 @@ func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) 
 		return err
 	}
 	var until int64
+	unpacked := unpackingMemory.Get().(*[]byte)
+	defer unpackingMemory.Put(unpacked)
 	for i, p := range places {
 		if p.end() > until {
 			until = runEnd(places[i:])
@@ -141,7 +149,14 @@ func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) 
 		if le.Uint64(record[8:]) != p.id {
 			return r.malformed("index")
 		}
-		if err := fn(p.run, parcel.Stored{ID: p.id, Data: record[HeadBytes:len(record):len(record)]}); err != nil {
+		data := record[HeadBytes:]
+		if recordType(record[0]) == packedRecord {
+			if *unpacked, err = packed.Unpack((*unpacked)[:0], data); err != nil {
+				return r.malformed("packed event")
+			}
+			data = *unpacked
+		}
+		if err := fn(p.run, parcel.Stored{ID: p.id, Data: slices.Clip(data)}); err != nil {
 			return err
 		}
 	}
@@ -197,8 +212,11 @@ func (r *Reader) recordAt(offset int64) ([]byte, error) {
 
 // Verify checks every byte of the segment.
 func (r *Reader) Verify() error {
-	header := AppendHeader(nil, r.ID.Kind, r.ID.Name)
-	if found, err := r.fetch(0, HeaderBytes, 0, HeaderBytes, func(b []byte) bool { return bytes.Equal(b, header) }); err != nil {
+	isHeader := func(b []byte) bool {
+		v := b[len(magic)]
+		return v <= version && bytes.Equal(b, appendHeader(nil, v, r.ID.Kind, r.ID.Name))
+	}
+	if found, err := r.fetch(0, HeaderBytes, 0, HeaderBytes, isHeader); err != nil {
 		if newer := CheckVersion(found); newer != nil {
 			return newer
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"valmont.example/kestrel/internal/format/packed"
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -23,8 +24,9 @@ import (
 // pass. A writer sends records unstamped, and so can send one buffer to any
 // number of segments.
 const (
-	magic   = "KSEG"
-	version = 1
+	magic = "KSEG"
+	// Version 2 adds packed records, which only buffer segments have. The other kinds stay at 1.
+	version = 2
 
 	// HeaderBytes is the offset of the first record.
 	HeaderBytes = 24
@@ -44,7 +46,10 @@ const (
 	sheetsRecord                        // every sheet again, so that one read gets them all
 	indexRecord                         // the ID and length of every event
 	trailerRecord                       // value: the lengths of the sheets and index payloads, u32 each
+	packedRecord                        // an event record whose payload is packed
 )
+
+func (t recordType) isEvent() bool { return t == eventRecord || t == packedRecord }
 
 // ErrDamaged means that bytes failed a checksum, or are not what the format allows.
 var ErrDamaged = errors.New("damaged segment")
@@ -79,7 +84,7 @@ func parseHead(b []byte, stamp uint32) (h head, ok bool) {
 		return head{}, false
 	}
 	typ, length := le.Uint32(b), le.Uint32(b[4:])
-	if typ < uint32(eventRecord) || typ > uint32(trailerRecord) || length > MaxPayloadBytes ||
+	if typ < uint32(eventRecord) || typ > uint32(packedRecord) || length > MaxPayloadBytes ||
 		checksum(b[:checkAt])^stamp != le.Uint32(b[checkAt:]) {
 		return head{}, false
 	}
@@ -120,10 +125,30 @@ func EventBytes(p *parcel.Parcel) int {
 }
 
 // AppendParcel adds p's records to dst as a writer sends them.
-func AppendParcel(dst []byte, p *parcel.Parcel) []byte {
+func AppendParcel(dst []byte, p *parcel.Parcel) []byte { return appendParcel(dst, p, appendEvent) }
+
+// AppendPackedParcel is AppendParcel for a buffer segment, with the events packed where they can be.
+func AppendPackedParcel(dst []byte, p *parcel.Parcel) []byte {
+	return appendParcel(dst, p, appendPacked)
+}
+
+func appendEvent(dst []byte, e parcel.Stored) []byte {
+	return appendRecord(dst, eventRecord, e.ID, e.Data)
+}
+
+func appendPacked(dst []byte, e parcel.Stored) []byte {
+	longer, ok := packed.Append(append(dst, blankHead[:]...), e.Data)
+	if !ok {
+		return appendEvent(dst, e)
+	}
+	finishRecord(longer[len(dst):], packedRecord, e.ID)
+	return longer
+}
+
+func appendParcel(dst []byte, p *parcel.Parcel, add func([]byte, parcel.Stored) []byte) []byte {
 	start := len(dst)
 	for _, e := range p.Events {
-		dst = appendRecord(dst, eventRecord, e.ID, e.Data)
+		dst = add(dst, e)
 	}
 	sheetAt := len(dst)
 	dst = p.Sheet.Append(append(dst, blankHead[:]...))
@@ -136,6 +161,13 @@ func AppendEnd(dst []byte) []byte { return appendRecord(dst, trailerRecord, 0, n
 
 // AppendHeader adds the first bytes of a segment's file.
 func AppendHeader(dst []byte, kind Kind, name uint64) []byte {
+	if kind == Buffer {
+		return appendHeader(dst, version, kind, name)
+	}
+	return appendHeader(dst, 1, kind, name)
+}
+
+func appendHeader(dst []byte, version byte, kind Kind, name uint64) []byte {
 	start := len(dst)
 	dst = append(append(dst, magic...), version, byte(kind), 0, 0)
 	dst = le.AppendUint32(le.AppendUint64(dst, name), 0)
@@ -146,8 +178,8 @@ func AppendHeader(dst []byte, kind Kind, name uint64) []byte {
 // header that is merely damaged, since the records after it may be good.
 func CheckVersion(file []byte) error {
 	const sumAt = HeaderBytes - crc32.Size
-	if len(file) >= HeaderBytes && checksum(file[:sumAt]) == le.Uint32(file[sumAt:]) && file[len(magic)] != version {
-		return fmt.Errorf("segment format version %d, and this program reads %d", file[len(magic)], version)
+	if len(file) >= HeaderBytes && checksum(file[:sumAt]) == le.Uint32(file[sumAt:]) && file[len(magic)] > version {
+		return fmt.Errorf("segment format version %d, and this program reads up to %d", file[len(magic)], version)
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func Salvage(name uint64, file []byte) Salvaged {
 			at, soundFrom = end, end
 			continue
 		}
-		if h.typ > sheetRecord {
+		if h.typ != sheetRecord && !h.typ.isEvent() {
 			break // sealing had begun
 		}
 		toggle(file[at:], mark)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
@@ -25,7 +26,7 @@ func sample(eventBytes int) []*parcel.Parcel {
 
 func stream(parcels []*parcel.Parcel) (records []byte) {
 	for _, p := range parcels {
-		records = AppendParcel(records, p)
+		records = AppendPackedParcel(records, p)
 	}
 	return records
 }
@@ -88,8 +89,11 @@ func flipped(file []byte, places ...int) []byte {
 }
 
 func TestGoldenFile(t *testing.T) {
-	const path = "testdata/v1-sheets-v2.seg"
-	id, file := seal(t, sample(40))
+	const path = "testdata/v2.seg"
+	parcels := sample(40)
+	e := &parcels[0].Events[0] // the others are no fragments, and stay as they are
+	e.Data = event.AppendFragment(event.AppendFragment(nil, 0, 7, e.ID, 1, make([]byte, 80)), 1, 7, e.ID, 1, nil)
+	id, file := seal(t, parcels)
 	if *update {
 		if err := os.WriteFile(path, file, 0o644); err != nil {
 			t.Fatal(err)
@@ -99,7 +103,13 @@ func TestGoldenFile(t *testing.T) {
 	if err != nil || !bytes.Equal(golden, file) {
 		t.Fatalf("the format has changed: %v", err)
 	}
-	expectParcels(t, reader(id, golden), sample(40))
+	expectParcels(t, reader(id, golden), parcels)
+	if bytes.Contains(golden, e.Data) {
+		t.Error("the event is not packed")
+	}
+	if found := Salvage(testName, golden); len(found.Parcels) != len(parcels) || found.Ending != Clean {
+		t.Errorf("salvaged %d parcels, ending %v", len(found.Parcels), found.Ending)
+	}
 
 	released, err := os.ReadFile("testdata/v1.seg") // its sheets have version 1
 	if err != nil {

@@ -27,7 +27,7 @@ func encode(p *parcel.Parcel) *records {
 	if !ok {
 		r = &records{bytes: make([]byte, 0, 1<<class)}
 	}
-	r.bytes = segment.AppendParcel(r.bytes[:0], p)
+	r.bytes = segment.AppendPackedParcel(r.bytes[:0], p)
 	r.holders.Store(1)
 	return r
 }
