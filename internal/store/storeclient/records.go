@@ -20,14 +20,18 @@ type records struct {
 var recordPools [bits.UintSize]sync.Pool
 
 // encode returns p's records, with one holder.
-func encode(p *parcel.Parcel) *records {
+func encode(p *parcel.Parcel, pack bool) *records {
 	const sheetBytes, verdictBytes = 256, 8 // a guess: a longer sheet grows the memory
 	class := bits.Len(uint(segment.EventBytes(p) + sheetBytes + verdictBytes*len(p.Sheet.Verdicts) - 1))
 	r, ok := recordPools[class].Get().(*records)
 	if !ok {
 		r = &records{bytes: make([]byte, 0, 1<<class)}
 	}
-	r.bytes = segment.AppendPackedParcel(r.bytes[:0], p)
+	if pack {
+		r.bytes = segment.AppendPackedParcel(r.bytes[:0], p)
+	} else {
+		r.bytes = segment.AppendParcel(r.bytes[:0], p)
+	}
 	r.holders.Store(1)
 	return r
 }

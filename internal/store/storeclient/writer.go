@@ -17,6 +17,10 @@ import (
 // Parcels without events have as much again, so that they are never stuck behind those.
 const MaxQueuedBytes = 256 << 20
 
+// packFromBytes of unconfirmed events show that the stores are working hard. Only
+// then is packing worth its processor time (journal/packing-parked-events.md).
+const packFromBytes = 2 << 20
+
 // ErrClosed means that the Writer was closed before a parcel was confirmed.
 var ErrClosed = errors.New("the store writer is closed")
 
@@ -72,7 +76,10 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 // stores in two racks, however long that takes, or ErrClosed. Write itself waits
 // only while MaxQueuedBytes are unconfirmed.
 func (w *Writer) Write(p *parcel.Parcel) <-chan error {
-	q := queued{records: encode(p), parks: len(p.Events) > 0, done: make(chan error, 1)}
+	w.mu.Lock()
+	pack := w.queuedBytes[true] >= packFromBytes
+	w.mu.Unlock()
+	q := queued{records: encode(p, pack), parks: len(p.Events) > 0, done: make(chan error, 1)}
 	size := len(q.records.bytes)
 	w.mu.Lock()
 	defer w.mu.Unlock()
