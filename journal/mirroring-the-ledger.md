@@ -56,6 +56,11 @@ The benchmarks found two more. A store lost its feed after a second's silence; w
 takeover began a snapshot, and no mirror ever finished. Lateness is now counted in a rival's calls, and a snapshot starts in constant time.
 And one lost store has a few archives in every volume, so a limit on archives under repair let its repair unfile every run at once.
 
+A third showed only in a model whose stores call once a second: a leftover archive had its volume unfiled, which was filed again before the store had described it, for ever.
+
+At a load average of 400, data was lost when a second rack was wiped after `under_replicated` had ended. The cause was not established: the script also takes a status that
+times out for an all-clear. Reading the code for it gave two real ways, both now closed. A result written before the wipe could commit after the all-clear, and the alarm ended while the last copies were on silent stores.
+
 An upgrade by hand showed that `kestrel up` gave up on a stale ledger after a minute, and so stopped the nodes that `recover` needs.
 
 ## Weak verdicts
