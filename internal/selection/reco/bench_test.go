@@ -11,18 +11,21 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/hugepage"
 )
 
-// coldEvents lays collisions out as a builder does: in shared memory, in slices that have a piece from each
+// coldEvents lays collisions out as a builder does: on huge pages, in slices that have a piece from each
 // readout. They are far larger than the processor's caches, so a pass over them finds each in main memory.
 func coldEvents(b *testing.B, s sample, collisions []int) []event.Event {
 	const readouts, sliceEvents = 8, 128
 	boards := s.Detector.Boards
-	arena, err := unix.Mmap(-1, 0, 2*len(collisions)*int(s.Detector.EventBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON)
+	bytes := len(collisions) * int(s.Detector.EventBytes) * 11 / 10
+	memory, err := hugepage.Map(-1, bytes, unix.PROT_READ|unix.PROT_WRITE)
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.Cleanup(func() { _ = unix.Munmap(arena) })
+	b.Cleanup(func() { _ = memory.Close() })
+	arena := memory.Bytes
 	data, events := arena[:0], make([]event.Event, len(collisions))
 	for i := range events {
 		events[i] = event.Event{Run: 1, ID: uint64(i), Data: arena, Offsets: make([]uint32, boards)}

@@ -27,22 +27,33 @@ const beamLine detector.Layer = detector.TrackerLayers
 // candidates is a batch of pairs of hits that are being followed inwards, by column.
 // Each hit is taken as its sideways offset from the circle through the pair and
 // the beam line, which for a real track is a parabola in the radius.
+// The kernels know the order of the columns.
 type candidates struct {
-	outer, last, middle [maxBatch]detector.Hit
-	bend, phi           [maxBatch]float64 // of that circle
-	outerArc, lastArc   [maxBatch]float64
-	offsets             [beamLine + 1][maxBatch]float64 // 0 at both ends
-	live                []int                           // those that have a hit in every layer so far
+	outer, last        [maxBatch]detector.Hit
+	bend, phi          [maxBatch]float64 // of that circle, until they are fitted
+	outerArc, lastArc  [maxBatch]float64
+	centrePhi, centreZ [maxBatch]int
+	z0, cot, d0, eta   [maxBatch]float64
+	offsets            [beamLine + 1][maxBatch]float64 // 0 at both ends
+	middle             [maxBatch]detector.Hit
+	n                  int
+	live               []int // those that have a hit in every layer so far
 }
 
 // start begins n candidates from their outer and last hits.
 func (c *candidates) start(pairs *pairing, n int) {
-	c.live = c.live[:0]
+	c.n, c.live = n, c.live[:0]
+	for i := range n {
+		c.live = append(c.live, i)
+	}
+	if kernels == avx512 {
+		startAVX512(c, n)
+		return
+	}
 	for i := range n {
 		bend := pairs.bend(c.outer[i], c.last[i])
 		c.bend[i], c.outerArc[i], c.lastArc[i] = bend, exact.Arc(bend, outermost.RadiusMM()), exact.Arc(bend, (outermost-1).RadiusMM())
 		c.phi[i] = radians(c.outer[i]) - exact.Mul(bend, c.outerArc[i])
-		c.live = append(c.live, i)
 	}
 }
 
@@ -55,22 +66,38 @@ func (c *candidates) accept(i int, layer detector.Layer) (z0, cot float64) {
 }
 
 func (c *candidates) offset(i int, layer detector.Layer) point {
-	if layer == beamLine {
-		return point{}
-	}
-	return point{layer.RadiusMM(), c.offsets[layer][i]}
+	return point{radius(layer), c.offsets[layer][i]}
 }
 
-// predict makes a window for each live candidate.
-func (c *candidates) predict(s *step, windows *[maxBatch]window) {
+func radius(layer detector.Layer) float64 {
+	if layer == beamLine {
+		return 0
+	}
+	return layer.RadiusMM()
+}
+
+// predict sets the centre of each live candidate's next window.
+func (c *candidates) predict(s *step) {
 	r := s.layer.RadiusMM()
-	w := windowAt(0, s.acrossMM/r, 0, s.zMM)
-	for at, i := range c.live {
+	if kernels == avx512 {
+		predictAVX512(c, c.n, s.last, s.far, s.near, radius(s.last), radius(s.far), radius(s.near), r)
+		return
+	}
+	for _, i := range c.live {
 		z0, cot := c.accept(i, s.last)
 		arc := exact.Arc(c.bend[i], r)
 		offset := parabolaThrough(c.offset(i, outermost), c.offset(i, s.far), c.offset(i, s.near)).at(r)
-		w.phi, w.z = detector.PhiStep(c.phi[i]+exact.Mul(c.bend[i], arc)+offset/r), detector.ZStep(z0+exact.Mul(cot, arc))
-		windows[at], c.lastArc[i] = w, arc
+		c.centrePhi[i], c.centreZ[i] = detector.PhiStep(c.phi[i]+exact.Mul(c.bend[i], arc)+offset/r), detector.ZStep(z0+exact.Mul(cot, arc))
+		c.lastArc[i] = arc
+	}
+}
+
+// ask makes a window for each live candidate.
+func (c *candidates) ask(q *query, s *step) {
+	c.predict(s)
+	w := windowAt(0, s.acrossMM/s.layer.RadiusMM(), 0, s.zMM)
+	for at, i := range c.live {
+		q.windows[at] = window{c.centrePhi[i], w.dPhi, c.centreZ[i], w.dZ}
 	}
 }
 
@@ -98,14 +125,17 @@ func (w window) nearest(hits []detector.Hit) (best detector.Hit) {
 	return best
 }
 
-// appendTracks fits the candidates that are live after the last step.
-func (c *candidates) appendTracks(tracks []helix) []helix {
-	for _, i := range c.live {
-		z0, cot := c.accept(i, 0)
-		fit := parabolaThrough(c.offset(i, outermost), c.offset(i, 3), c.offset(i, 0))
-		tracks = append(tracks, helix{exact.Wrap(c.phi[i] + fit.linear), c.bend[i] + fit.square, fit.constant, z0, cot, c.middle[i]})
+// fit makes tracks of the candidates that are live after the last step.
+func (c *candidates) fit() {
+	if kernels == avx512 {
+		fitAVX512(c, c.n)
+		return
 	}
-	return tracks
+	for _, i := range c.live {
+		c.z0[i], c.cot[i] = c.accept(i, 0)
+		fit := parabolaThrough(c.offset(i, outermost), c.offset(i, 3), c.offset(i, 0))
+		c.phi[i], c.bend[i], c.d0[i], c.eta[i] = exact.Wrap(c.phi[i]+fit.linear), c.bend[i]+fit.square, fit.constant, exact.Asinh(c.cot[i])
+	}
 }
 
 type point struct{ x, y float64 }

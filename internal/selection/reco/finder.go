@@ -18,10 +18,13 @@ const (
 	bendAtOneGeV = detector.BendPerTesla * detector.FieldTesla
 )
 
-// helix is a track. At radius r it is at the azimuth
+// helix is a path. At radius r it is at the azimuth
 // phi + bend*Arc(bend, r) + d0/r, and at z0 + cot*Arc(bend, r).
-type helix struct {
-	phi, bend, d0, z0, cot float64
+type helix struct{ phi, bend, d0, z0, cot float64 }
+
+type track struct {
+	helix
+	eta float64
 	// middle is its hit in layer 3, which tells whether two are the same track.
 	middle detector.Hit
 }
@@ -49,7 +52,7 @@ type finder struct {
 	second     query
 	inner      query
 	candidates candidates
-	found      []helix
+	found      []track
 }
 
 // newFinder makes a finder of tracks above about minPt.
@@ -105,7 +108,7 @@ func (f *finder) follow(n int, cold bool) {
 	}
 	for i := range steps {
 		step := &steps[i]
-		c.predict(step, &f.inner.windows)
+		c.ask(&f.inner, step)
 		f.find(&f.inner, step.layer, len(c.live))
 		f.work += uint64(fitWork*len(c.live) + len(f.inner.hits))
 		if c.keepNearest(&f.inner); len(c.live) == 0 {
@@ -115,7 +118,10 @@ func (f *finder) follow(n int, cold bool) {
 			copy(c.middle[:n], c.last[:])
 		}
 	}
-	f.found = c.appendTracks(f.found)
+	c.fit()
+	for _, i := range c.live {
+		f.found = append(f.found, track{helix{c.phi[i], c.bend[i], c.d0[i], c.z0[i], c.cot[i]}, c.eta[i], c.middle[i]})
+	}
 }
 
 // prefetchRoads asks memory at once for the boards that the candidates are likely to cross.
@@ -126,15 +132,15 @@ func (f *finder) prefetchRoads(n int) {
 		for i := range n {
 			phi := int((c.phi[i] + exact.Mul(c.bend[i], layer.RadiusMM())) * (1 / detector.RadiansPerStep))
 			board := f.layout.Board(layer, phi&(detector.PhiSteps-1))
-			prefetch(f.event.Data, f.offsets[board:board+1], fragmentLines)
+			f.event.Prefetch(board, board)
 		}
 	}
 }
 
 // write adds a row of trackColumns.
-func (f *finder) write(out *trigger.Table, t helix) {
-	pt := f.pt(t)
-	out.Add(pt, exact.Asinh(t.cot), t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
+func (f *finder) write(out *trigger.Table, t track) {
+	pt := f.pt(t.helix)
+	out.Add(pt, t.eta, t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
 }
 
 func (f *finder) pt(t helix) float64 {

@@ -21,11 +21,6 @@ var kernels = func() instructionSet {
 	return avx2
 }()
 
-// prefetch starts to load that many cache lines from each of the offsets, which may lie outside data.
-//
-//go:noescape
-func prefetch(data []byte, offsets []uint32, lines int)
-
 //go:noescape
 func unpackAVX512(hits []detector.Hit, boards []unpacked, stamp uint32, data []byte, offsets []uint32) (kept int)
 
@@ -37,6 +32,15 @@ func findAVX512(found []detector.Hit, ends []int, windows []window, boards []unp
 
 //go:noescape
 func findAVX2(found []detector.Hit, ends []int, windows []window, boards []unpacked, stamp uint32, hits []detector.Hit) (done, work int)
+
+//go:noescape
+func startAVX512(c *candidates, n int)
+
+//go:noescape
+func predictAVX512(c *candidates, n int, last, far, near detector.Layer, lastMM, farMM, nearMM, mm float64)
+
+//go:noescape
+func fitAVX512(c *candidates, n int)
 
 // unpackQuickly unpacks those of the boards from first to last that are there and have room.
 func (r *reader) unpackQuickly(first, last int) {

@@ -6,7 +6,9 @@ import "valmont.example/kestrel/detector"
 
 var kernels = portable
 
-func prefetch([]byte, []uint32, int) {}
+func startAVX512(*candidates, int)                                                   {}
+func predictAVX512(_ *candidates, _ int, _, _, _ detector.Layer, _, _, _, _ float64) {}
+func fitAVX512(*candidates, int)                                                     {}
 
 func (r *reader) unpackQuickly(_, _ int) {}
 

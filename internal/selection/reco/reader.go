@@ -33,8 +33,6 @@ const (
 const (
 	// slack is how many hits a kernel may read or write past the last.
 	slack = 32
-	// fragmentLines is the cache lines of a usual fragment.
-	fragmentLines = 4
 	// maxBatch is how many candidates take a step together.
 	maxBatch = 128
 )
@@ -128,7 +126,7 @@ func (r *reader) exhausted() bool {
 func (r *reader) prefetch(from, to detector.Layer) {
 	first, _ := r.layout.Boards(from)
 	last, count := r.layout.Boards(to)
-	prefetch(r.event.Data, r.offsets[first:last+count], fragmentLines)
+	r.event.Prefetch(first, last+count-1)
 }
 
 func (r *reader) unpackLayer(layer detector.Layer) {

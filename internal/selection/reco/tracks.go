@@ -39,7 +39,7 @@ type regionalFinder struct {
 	written []detector.Hit
 }
 
-func (f *regionalFinder) writeOnce(out *trigger.Table, t helix) {
+func (f *regionalFinder) writeOnce(out *trigger.Table, t track) {
 	f.work += uint64(len(f.written))
 	switch {
 	case slices.Contains(f.written, t.middle):

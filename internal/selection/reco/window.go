@@ -96,7 +96,7 @@ func (r *reader) eachRun(layer detector.Layer, w window, visit func(first, last 
 func (r *reader) unpackAround(layer detector.Layer, w window) { r.eachRun(layer, w, r.unpackQuickly) }
 
 func (r *reader) prefetchAround(layer detector.Layer, w window) {
-	r.eachRun(layer, w, func(first, last int) { prefetch(r.event.Data, r.offsets[first:last+1], fragmentLines) })
+	r.eachRun(layer, w, r.event.Prefetch)
 }
 
 // appendWindow defines what a window finds and costs, and handles what the kernels leave.

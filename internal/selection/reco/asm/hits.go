@@ -42,27 +42,6 @@ type instructionSet interface {
 	find(from, left, out, compared reg.GPVirtual)
 }
 
-func prefetchKernel() {
-	TEXT("prefetch", NOSPLIT, "func(data []byte, offsets []uint32, lines int)")
-	dataBase, _, _ := slice("data")
-	offsetsBase, offsetsLen, _ := slice("offsets")
-	data, offset, left := load(dataBase), load(offsetsBase), load(offsetsLen)
-	JMP(label("next"))
-	Label("fragment")
-	line, lines := load32(at(offset, 0)), load(argument("lines"))
-	ADDQ(data, line)
-	Label("line")
-	PREFETCHT0(at(line, 0))
-	ADDQ(U8(64), line)
-	DECQ(lines)
-	JG(label("line"))
-	ADDQ(U8(4), offset)
-	Label("next")
-	DECQ(left)
-	JGE(label("fragment"))
-	RET()
-}
-
 func unpackKernel(set instructionSet) {
 	TEXT("unpack"+set.name(), NOSPLIT, "func(hits []uint64, boards []byte, stamp uint32, data []byte, offsets []uint32) (kept int)")
 	hitsBase, hitsLen, hitsCap := slice("hits")

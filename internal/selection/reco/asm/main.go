@@ -11,11 +11,11 @@ import (
 
 func main() {
 	build.ConstraintExpr("!purego")
-	prefetchKernel()
 	for _, set := range []instructionSet{new(avx512), new(avx2)} {
 		unpackKernel(set)
 		findKernel(set)
 	}
+	candidateKernels()
 	build.Generate()
 }
 

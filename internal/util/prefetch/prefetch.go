@@ -1,0 +1,11 @@
+// Package prefetch asks memory early for what will soon be read, so that waits overlap.
+package prefetch
+
+import "unsafe"
+
+// Slice starts to load s into the cache. It does nothing on processors other than x86-64.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
