@@ -18,6 +18,7 @@ type Evaluator struct {
 	off       []int     // lines that are switched off
 	prescales []lottery // by stream
 	routes    []*route
+	start     []boardRange
 	early     bool // some route may be dropped
 	result    Result
 	costings  uint64
@@ -70,7 +71,7 @@ func (r *Result) reset(reason parcel.Reason) *Result {
 
 // NewEvaluator prepares to judge events of a detector with that many boards.
 func NewEvaluator(m *Menu, boards int) *Evaluator {
-	ev := &Evaluator{tables: newTables(m, boards)}
+	ev := &Evaluator{tables: newTables(m, boards), start: rangesOf(m.StartBoards(parcel.Setting{}, boards))}
 	for _, s := range m.Streams {
 		ev.prescales = append(ev.prescales, newLottery("stream", s.Name))
 	}

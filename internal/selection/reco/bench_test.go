@@ -58,12 +58,14 @@ func draw(s sample, n int, wanted func(collision int) bool) (collisions []int) {
 
 // measure judges the events in turn. Its ns/op is the mean. The other figures take
 // each event's least time in any pass, so other work on the machine moves them less.
-func measure(b *testing.B, s sample, collisions []int, judge func(e *event.Event)) {
+func measure(b *testing.B, s sample, collisions []int, judge func(ev *menu.Evaluator, e *event.Event)) {
+	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
 	events := coldEvents(b, s, collisions)
 	least := slices.Repeat([]float64{math.Inf(1)}, len(events))
 	timed := func(i int) {
 		start := time.Now()
-		judge(&events[i])
+		ev.Prefetch(&events[(i+1)%len(events)], events[(i+2)%len(events)].Offsets)
+		judge(ev, &events[i])
 		least[i] = min(least[i], float64(time.Since(start))/float64(time.Microsecond))
 	}
 	for i := range events {
@@ -86,8 +88,7 @@ func measure(b *testing.B, s sample, collisions []int, judge func(e *event.Event
 
 func BenchmarkStageOne(b *testing.B) {
 	s := fullSample(b)
-	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
-	measure(b, s, draw(s, 8000, func(int) bool { return true }), func(e *event.Event) { ev.StageOne(e, parcel.Setting{}) })
+	measure(b, s, draw(s, 8000, func(int) bool { return true }), func(ev *menu.Evaluator, e *event.Event) { ev.StageOne(e, parcel.Setting{}) })
 }
 
 // BenchmarkStageTwo judges the events that pass stage one. As on the farm, that includes stage one again.
@@ -99,5 +100,5 @@ func BenchmarkStageTwo(b *testing.B) {
 	for i := range parked {
 		parked[i] = ev.StageOne(s.event(&e, i), parcel.Setting{}).Reason == parcel.Parked
 	}
-	measure(b, s, draw(s, 2000, func(i int) bool { return parked[i] }), func(e *event.Event) { ev.Full(e, parcel.Setting{}) })
+	measure(b, s, draw(s, 2000, func(i int) bool { return parked[i] }), func(ev *menu.Evaluator, e *event.Event) { ev.Full(e, parcel.Setting{}) })
 }

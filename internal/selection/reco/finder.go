@@ -138,14 +138,17 @@ func (f *finder) prefetchRoads(n int) {
 }
 
 // write adds a row of trackColumns.
-func (f *finder) write(out *trigger.Table, t track) {
-	pt := f.pt(t.helix)
-	out.Add(pt, t.eta, t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
+func (f *finder) write(out *trigger.Table, t *track) {
+	pt := f.pt(t.bend)
+	out.Values = append(out.Values, pt, t.eta, t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
 }
 
-func (f *finder) pt(t helix) float64 {
+func (f *finder) pt(bend float64) float64 {
 	const straightest = 1e-8 // bends below this are lost in the resolution
-	return detector.BendPerTesla * f.fieldTesla / max(math.Abs(t.bend), straightest)
+	if bend = math.Abs(bend); bend < straightest {
+		bend = straightest
+	}
+	return detector.BendPerTesla * f.fieldTesla / bend
 }
 
 // pairing relates the hits that one track leaves in two neighbouring layers.

@@ -44,7 +44,7 @@ func (m *stubFinder) Run(in *trigger.Input, out *trigger.Table) {
 	m.run(in, out, func() {
 		m.eachStub(func(stub helix, _ detector.Hit) {
 			if m.full = m.full || out.Len() == maxTracks; !m.full {
-				out.Add(m.pt(stub), exact.Asinh(stub.cot), exact.Wrap(stub.phi))
+				out.Add(m.pt(stub.bend), exact.Asinh(stub.cot), exact.Wrap(stub.phi))
 			}
 		})
 	})
@@ -57,7 +57,7 @@ func (m *muonFinder) Run(in *trigger.Input, out *trigger.Table) {
 			m.searchRegion(stub.crossing(outermost, trackAcrossMM, trackZMM))
 			for _, t := range m.found {
 				if math.Abs(t.bend) < 1.1*bendAtOneGeV/hardPt && t.crossing(detector.MuonInner, matchMM, matchMM).holds(first) {
-					m.writeOnce(out, t)
+					m.writeOnce(out, &t)
 				}
 			}
 		})

@@ -27,8 +27,8 @@ func (a *allTracks) Run(in *trigger.Input, out *trigger.Table) {
 			a.unpackLayer(layer)
 		}
 		a.search(outers, false)
-		for _, t := range a.found {
-			a.write(out, t)
+		for i := range a.found {
+			a.write(out, &a.found[i])
 		}
 	})
 }
@@ -39,7 +39,7 @@ type regionalFinder struct {
 	written []detector.Hit
 }
 
-func (f *regionalFinder) writeOnce(out *trigger.Table, t track) {
+func (f *regionalFinder) writeOnce(out *trigger.Table, t *track) {
 	f.work += uint64(len(f.written))
 	switch {
 	case slices.Contains(f.written, t.middle):
@@ -66,8 +66,8 @@ func (c *clusterTracks) Run(in *trigger.Input, out *trigger.Table) {
 		for i := 0; i < clusters.Len() && !c.exhausted(); i++ {
 			cluster := clusters.Row(i)
 			c.searchRegion(around(outermost, cluster[clusterPhi], exact.Sinh(cluster[clusterEta]), reach))
-			for _, t := range c.found {
-				c.writeOnce(out, t)
+			for i := range c.found {
+				c.writeOnce(out, &c.found[i])
 			}
 		}
 	})
