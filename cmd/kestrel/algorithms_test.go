@@ -184,8 +184,10 @@ func TestFarmNodesThatCannotRunAMenuAreNamedAndGetNoneOfItsWork(t *testing.T) {
 			t.Errorf("%v: %s", err, line)
 		}
 	}
-	if out := s.finish(s.startAs(s.path(changedAlgorithm), "replay --dir data"), 1); !strings.Contains(out, "gives other rows") {
-		t.Errorf("a replay by the changed program gave %s", out)
+	for _, command := range []string{"replay", "export"} {
+		if out := s.finish(s.startAs(s.path(changedAlgorithm), command+" --dir data"), 1); !strings.Contains(out, "gives other rows") {
+			t.Errorf("%s by the changed program gave %s", command, out)
+		}
 	}
 	for _, node := range others {
 		s.signal(node, syscall.SIGTERM)

@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
+	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -70,6 +71,10 @@ func TestTheCalibrationExampleMovesThePeak(t *testing.T) {
 	}
 	s.run("stage2 hold --dir data", 0)
 	s.run("run start --for 1s --dir data", 0)
+	s.eventually("the run's end", func() bool { return s.newestRun().Ended })
+	if tried := jsonRows[trial.Report](s, "menu try calibrated.yaml --parked --events 20")[0]; tried.Events != 20 || tried.Total.Passed != 1 {
+		t.Errorf("a trial on parked events gave %+v", tried)
+	}
 	calibrated, _ := os.ReadFile(s.path("calibrated.yaml"))
 	s.write("other.yaml", strings.Replace(string(calibrated), "field_tesla: 1.96 ", "field_tesla: 2 ", 1))
 	if refusal := s.run("stage2 move other.yaml --dir data", 1); !strings.Contains(refusal, "calibration field_tesla changes from 1.96 to 2") {

@@ -204,6 +204,8 @@ func (c *child) evaluator(key evaluatorKey, s *slot) (*evaluator, error) {
 	if ev, ok := c.evaluators[key]; ok {
 		return ev, nil
 	}
+	c.enter(readingMenu)
+	defer c.enter(noAlgorithm)
 	m, err := c.menus.ParseStored(string(bytes.TrimRight(s.version[:], "\x00")), s.text[:s.textBytes])
 	if err != nil {
 		return nil, err

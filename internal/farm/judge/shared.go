@@ -30,11 +30,14 @@ type settings struct {
 // childState is what a child shows to the watchdog.
 type childState struct {
 	progress atomic.Uint64 // changes whenever the child is not stuck in an algorithm
-	running  atomic.Int64  // the last algorithm to start on its current entry, or noAlgorithm
+	running  atomic.Int64  // the last algorithm to start on its current entry, or one of those below
 	_        [112]byte     // a cache line of its own
 }
 
-const noAlgorithm = -1
+const (
+	noAlgorithm = -1
+	readingMenu = -2
+)
 
 // A slot takes up to slotEntries events, and fewer if their sets would exceed slotSetBytes.
 const (

@@ -125,8 +125,8 @@ func (p *Pool) look(a assignment) (ran bool) {
 	pid, state := a.process.Pid, &p.shared.states[a.number]
 	cpu := cpuOf(pid) // before the progress word, so that it holds no later event's time
 	ran = a.stall.look(state.progress.Load(), cpu, func() processState { return stateOf(pid) })
-	algorithm := ""
-	if running := state.running.Load(); running >= 0 && int(running) < len(a.batch.Menu.Algorithms) {
+	algorithm, running := "", state.running.Load()
+	if running >= 0 && int(running) < len(a.batch.Menu.Algorithms) {
 		algorithm = a.batch.Menu.Algorithms[running].Name
 	}
 	switch {
@@ -137,6 +137,7 @@ func (p *Pool) look(a assignment) (ran bool) {
 				p.measures.Counter(api.FrozenChildren).Add(1)
 			}
 		}
+	case running == readingMenu: // that ends, and a new child would have to do it again
 	case a.stall.used >= CPULimit:
 		p.limits.noteHang(algorithm)
 		a.kill(hung)

@@ -90,7 +90,7 @@ func (p *Pool) serve(w *worker) {
 		return
 	}
 	p.config.Metrics.Counter("judge_deaths").Add(1)
-	r := result{reason: parcel.Suspect, death: w.deathBy(exit), culprit: int32(p.shared.states[w.number].running.Load())}
+	r := result{reason: parcel.Suspect, death: w.deathBy(exit), culprit: int32(max(p.shared.states[w.number].running.Load(), noAlgorithm))}
 	if run, id, blamed := p.queue.died(w, r); blamed && r.death != frozen && !p.config.Quiet {
 		slog.Warn("an event killed or held up its judging process", "run", run, "id", id, "exit", exit)
 	}

@@ -21,13 +21,17 @@ func (f *Formula) Gate() *Formula {
 	return nil
 }
 
-// wider is a list that has a member whenever f does: an algorithm's, with at most the first cut on it.
+// wider is a list that has a member whenever f does. It is the selection that f is made from, which is
+// usually a definition, or else an algorithm's candidates with at most the first cut on them.
 func (f *Formula) wider() *Formula {
 	if f.op == algorithm {
 		return f
 	}
-	if f.op != "filter" || f.args[0].op != algorithm {
-		return f.args[0].wider()
+	if from := f.args[0]; from.op != algorithm || f.op != "filter" {
+		for from.op != algorithm && (from.op != "filter" || from.args[0].op != algorithm) {
+			from = from.args[0]
+		}
+		return from
 	}
 	cut := f.args[1]
 	for cut.op == "and" {

@@ -2,6 +2,7 @@ package formula
 
 import (
 	"math"
+	"slices"
 
 	"valmont.example/kestrel/trigger"
 )
@@ -10,7 +11,7 @@ import (
 // share is worked out once for each event, and once warm it allocates nothing.
 type Machine struct {
 	tableOf func(algorithm string) *trigger.Table
-	shared  map[string]*Program
+	shared  map[identity]*Program
 	serial  uint64
 	steps   int // of the innermost formula about the event that is being worked out
 }
@@ -18,7 +19,7 @@ type Machine struct {
 // NewMachine takes the source of the algorithms' tables. Each must stay in its
 // place, and be filled before a program that names it is run.
 func NewMachine(tableOf func(algorithm string) *trigger.Table) *Machine {
-	return &Machine{tableOf: tableOf, shared: map[string]*Program{}, serial: 1}
+	return &Machine{tableOf: tableOf, shared: map[identity]*Program{}, serial: 1}
 }
 
 // Next forgets all results, as the tables have changed.
@@ -26,33 +27,44 @@ func (m *Machine) Next() { m.serial++ }
 
 // Program is a formula bound to a machine.
 type Program struct {
-	*Formula
-	machine *Machine
-	inputs  []*Program
 	// compute gives a number or a condition, or else sets rows.
 	compute func(candidate []float64) float64
+	machine *Machine
+	direct  bool   // it is not remembered
+	serial  uint64 // of the event that result and cost are about
+	result  float64
+	cost    int
+
+	*Formula
+	inputs []*Program
 
 	table *trigger.Table // of a list
 	rows  []int32        // its members
 	legs  [][2]int32     // for pairs: each one's rows in the tables of the two inputs
+}
 
-	serial uint64 // of the event that result and cost are about
-	result float64
-	cost   int
+// identity is what programs that may be one have in common.
+type identity struct {
+	op, leaf string
+	column   int
+	inputs   [4]*Program
 }
 
 // Compile binds a formula to the machine.
 func (m *Machine) Compile(f *Formula) *Program {
-	if p := m.shared[f.text]; p != nil && !f.free {
+	key := identity{op: f.op, column: f.column}
+	for i, arg := range f.args {
+		key.inputs[i] = m.Compile(arg)
+	}
+	if len(f.args) == 0 {
+		key.leaf = f.text
+	}
+	// A list about a candidate may be needed again, for another, while its rows are being gone through.
+	if p := m.shared[key]; p != nil && (!f.free || f.kind != List) {
 		return p
 	}
-	p := &Program{Formula: f, machine: m}
-	for _, arg := range f.args {
-		p.inputs = append(p.inputs, m.Compile(arg))
-	}
-	if p.compute = p.computation(); !f.free {
-		m.shared[f.text] = p
-	}
+	p := &Program{Formula: f, machine: m, direct: f.free || f.op == constant, inputs: slices.Clone(key.inputs[:len(f.args)])}
+	p.compute, m.shared[key] = p.computation(), p
 	return p
 }
 
@@ -68,9 +80,7 @@ func (p *Program) Holds() (holds, ok bool) {
 // event inside a cut is not charged for each candidate, but has steps of its own.
 func (p *Program) run(candidate []float64) float64 {
 	switch m := p.machine; {
-	case p.op == constant:
-		return p.value
-	case p.free:
+	case p.direct:
 		return p.compute(candidate)
 	case p.serial != m.serial:
 		outer := m.steps
@@ -93,15 +103,17 @@ func (m *Machine) spend(steps int) bool {
 func (p *Program) computation() func([]float64) float64 {
 	switch p.op {
 	case constant:
-		return nil
+		value := p.value
+		return func([]float64) float64 { return value }
 	case column:
-		return func(candidate []float64) float64 { return candidate[p.column] }
+		at := p.column
+		return func(candidate []float64) float64 { return candidate[at] }
 	case algorithm:
 		p.table = p.machine.tableOf(p.text)
 		return p.everyRow
 	case "filter":
 		p.table = p.inputs[0].table
-		return p.filter
+		return p.filter()
 	case "cone":
 		p.table = p.inputs[0].table
 		return p.cone()
@@ -109,7 +121,8 @@ func (p *Program) computation() func([]float64) float64 {
 		p.table = &trigger.Table{Width: len(p.shape.columns)}
 		return p.pairs()
 	case "count":
-		return func(c []float64) float64 { return float64(len(p.inputs[0].members(c))) }
+		list := p.inputs[0]
+		return func(c []float64) float64 { return float64(len(list.members(c))) }
 	case "sum":
 		return p.fold(0, operators["+"].of)
 	case "highest":
@@ -118,15 +131,19 @@ func (p *Program) computation() func([]float64) float64 {
 		return p.fold(math.Inf(1), functions["min"].of)
 	}
 	x, y := p.inputs[0], p.inputs[len(p.inputs)-1]
-	switch s, _ := signatureOf(p.op); {
+	s, _ := signatureOf(p.op)
+	switch of := s.of; {
 	case p.op == "and":
 		return func(c []float64) float64 { return truth(x.run(c) != 0 && y.run(c) != 0) }
 	case p.op == "or":
 		return func(c []float64) float64 { return truth(x.run(c) != 0 || y.run(c) != 0) }
 	case len(p.inputs) == 1:
-		return func(c []float64) float64 { return s.of(x.run(c), 0) }
+		return func(c []float64) float64 { return of(x.run(c), 0) }
+	case y.op == constant:
+		value := y.value
+		return func(c []float64) float64 { return of(x.run(c), value) }
 	default:
-		return func(c []float64) float64 { return s.of(x.run(c), y.run(c)) }
+		return func(c []float64) float64 { return of(x.run(c), y.run(c)) }
 	}
 }
 
@@ -143,18 +160,20 @@ func (p *Program) everyRow([]float64) float64 {
 	return 0
 }
 
-func (p *Program) filter(candidate []float64) float64 {
-	condition := p.inputs[1]
-	p.rows = p.rows[:0]
-	for _, row := range p.inputs[0].members(candidate) {
-		if !p.machine.spend(condition.terms) {
-			break
+func (p *Program) filter() func([]float64) float64 {
+	list, condition, steps := p.inputs[0], p.inputs[1], p.args[1].terms
+	return func(candidate []float64) float64 {
+		p.rows = p.rows[:0]
+		for _, row := range list.members(candidate) {
+			if !p.machine.spend(steps) {
+				break
+			}
+			if condition.run(p.table.Row(int(row))) != 0 {
+				p.rows = append(p.rows, row)
+			}
 		}
-		if condition.run(p.table.Row(int(row))) != 0 {
-			p.rows = append(p.rows, row)
-		}
+		return 0
 	}
-	return 0
 }
 
 func (p *Program) fold(empty float64, with func(x, y float64) float64) func([]float64) float64 {

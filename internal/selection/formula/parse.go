@@ -20,6 +20,7 @@ type Parser struct {
 	lists       map[string]*Formula // of algorithms
 	expanded    map[expansion]*Formula
 	expanding   []string
+	conditions  map[expansion]*Formula // by their text
 }
 
 // expansion is a definition as it reads where it is used, since it may name columns.
@@ -30,7 +31,10 @@ type expansion struct {
 
 // NewParser takes the source of each algorithm's columns.
 func NewParser(columnsOf func(algorithm string) ([]string, error)) *Parser {
-	return &Parser{columnsOf: columnsOf, definitions: map[string]ast.Node{}, lists: map[string]*Formula{}, expanded: map[expansion]*Formula{}}
+	return &Parser{
+		columnsOf: columnsOf, definitions: map[string]ast.Node{}, lists: map[string]*Formula{},
+		expanded: map[expansion]*Formula{}, conditions: map[expansion]*Formula{},
+	}
 }
 
 // Define gives a text a name. Only its syntax is checked until it is used.
@@ -68,11 +72,15 @@ func (p *Parser) AtLeast(count int, algorithm string, cuts []*Formula) *Formula 
 }
 
 func (p *Parser) read(text string, scope *shape) (*Formula, error) {
-	tree, err := syntax(text)
-	if err != nil {
-		return nil, err
+	key := expansion{text, scope}
+	if f := p.conditions[key]; f != nil {
+		return f, nil
 	}
-	return p.want(Condition, tree, scope)
+	tree, err := syntax(text)
+	if err == nil {
+		p.conditions[key], err = p.want(Condition, tree, scope)
+	}
+	return p.conditions[key], err
 }
 
 func syntax(text string) (ast.Node, error) {

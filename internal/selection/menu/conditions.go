@@ -65,7 +65,11 @@ func (p *parser) counted(n *yaml.Node, stage int) Requirement {
 	var formulas []*formula.Formula
 	for _, cut := range p.list(fields["cuts"], "cuts", maxCuts) {
 		text := p.text(cut, "a cut")
-		plain, err := parseCut(text, spec.Columns)
+		key, err := [2]string{spec.Name, text}, error(nil)
+		if p.cuts[key] == nil {
+			p.cuts[key], err = parseCut(text, spec.Columns)
+		}
+		plain := p.cuts[key]
 		if r.Cuts = append(r.Cuts, plain...); err == nil {
 			continue
 		}

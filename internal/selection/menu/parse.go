@@ -57,6 +57,7 @@ type parser struct {
 	pins     map[string]int // versions, by algorithm
 	formulas *formula.Parser
 	lines    map[string]*yaml.Node // by name
+	cuts     map[[2]string][]Cut   // by algorithm and text
 	stored   bool                  // the text was checked when it was stored, against the algorithms of its day
 }
 
@@ -75,7 +76,7 @@ func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 }
 
 func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
-	p.menu, p.lines = &Menu{Rules: 2, Text: text}, map[string]*yaml.Node{}
+	p.menu, p.lines, p.cuts = &Menu{Rules: 2, Text: text}, map[string]*yaml.Node{}, map[[2]string][]Cut{}
 	if p.document(root); p.err != nil {
 		return nil, p.err
 	}
