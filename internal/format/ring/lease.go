@@ -92,3 +92,6 @@ func (l *Lease) Fill() float64 {
 	r := l.reader.ring
 	return min(float64(r.Head()-l.at)/float64(r.Size()), 1)
 }
+
+// RingBytes is the size of the lease's ring.
+func (l *Lease) RingBytes() uint64 { return l.reader.ring.Size() }

@@ -163,6 +163,7 @@ func (h *Hold) Mark(beamNs int64, nextID uint64, batches []*book.Batch, overflow
 	for _, r := range overflow {
 		h.overflowed(r)
 	}
+	h.book.Weigh(batches)
 	for _, b := range batches {
 		h.add(b)
 	}
@@ -171,7 +172,7 @@ func (h *Hold) Mark(beamNs int64, nextID uint64, batches []*book.Batch, overflow
 	}
 	h.book.Mark(beamNs, nextID)
 	h.announce()
-	if oldest, _ := h.book.Oldest(); oldest.Fill >= book.SpillAtFill {
+	if oldest, _ := h.book.Oldest(); oldest.Fill >= h.book.SpillAtFill() {
 		wake(h.wakeSpill)
 	}
 	return nil

@@ -59,6 +59,24 @@ func TestAnOldEventHoldsUpNobodyElse(t *testing.T) {
 	})
 }
 
+// A ring is freed in order, so with no spill it is the ladder that makes room.
+func TestWithNoSpillAnOldEventCostsOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 256<<10, func(c *Config) { c.SpillBytes = 0 })
+		for range 100 { // four times the memory
+			r.beam(10 * time.Millisecond)
+			r.wantHeld(r.next-10, r.next)
+			r.Release(set(3, r.next))
+			if id, _, fill := r.Oldest(); fill > 0.75 {
+				r.GiveUp(set(id, 3))
+			}
+		}
+		if r.usedBytes() > 0 || r.count("dead_time_events") != 3 || r.count("overflow_events") > 0 {
+			t.Errorf("%d bytes in use, %d dead, %d overflowed", r.usedBytes(), r.count("dead_time_events"), r.count("overflow_events"))
+		}
+	})
+}
+
 func TestEventsThatAreGivenUpAreFreedButNeverReadAsReleased(t *testing.T) {
 	r := newRig(t, 1<<20, func(c *Config) { c.Start = c.Start.Add(time.Hour) })
 	must(t, r.write(100))
@@ -78,7 +96,7 @@ func TestEventsThatAreGivenUpAreFreedButNeverReadAsReleased(t *testing.T) {
 // Field report 10: a release must get through, and free memory, when all is full.
 func TestOverflowIsExactAndEndsWithARelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 80<<10, func(c *Config) { c.SpillBytes = 128 << 10 })
+		r := newRig(t, 64<<10, func(c *Config) { c.SpillBytes = 128 << 10 })
 		r.beam(time.Second)
 		c := r.read(0, 1000)
 		if len(c.lost) > 0 || !c.held.Covers(span(0, 100)) || c.overflow.Len() < 700 || c.overflow.Len() != r.count("dead_time_events") {

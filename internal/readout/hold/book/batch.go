@@ -85,6 +85,14 @@ func (b *Batch) Fill() (fill float64) {
 	return fill
 }
 
+// ringShare is the share that the batch's own records take, of the ring in which that is most.
+func (b *Batch) ringShare() (share float64) {
+	for _, p := range b.Parts {
+		share = max(share, float64(p.Offsets[b.Len()]-p.Offsets[0])/float64(p.Lease.RingBytes()))
+	}
+	return share
+}
+
 func (b *Batch) spacingNs() float64 { return float64(b.LastNs-b.FirstNs) / float64(max(b.Len()-1, 1)) }
 
 func (b *Batch) timeOf(id uint64) int64 { return b.FirstNs + int64(b.spacingNs()*float64(id-b.First)) }

@@ -38,6 +38,7 @@ type Book struct {
 	// Batches spill in order, so all below this ID are spilled and none above.
 	spilledTo    uint64
 	memoryEvents uint64
+	largestMark  float64 // lately, as a share of its ring
 }
 
 // New starts a book from what a journal kept, or from nothing but a block length.
@@ -186,8 +187,19 @@ func (k *Book) Oldest() (Oldest, bool) {
 	return Oldest{id, b.timeOf(id), b.Fill()}, true
 }
 
-// SpillAtFill leaves the beam a quarter of its ring while the spill is written.
-const SpillAtFill = 0.75
+// SpillAtFill leaves the beam a quarter of its ring while the spill is written, or
+// room for two marks' events if that is more, up to half.
+func (k *Book) SpillAtFill() float64 { return max(0.5, min(0.75, 1-2*k.largestMark)) }
+
+// Weigh takes all the batches of one mark.
+func (k *Book) Weigh(batches []*Batch) {
+	const kept = 0.99 // at each mark
+	var share float64
+	for _, b := range batches {
+		share += b.ringShare()
+	}
+	k.largestMark = max(kept*k.largestMark, share)
+}
 
 // Due returns copies of the oldest batches in memory: those with an unreleased
 // event from before beforeNs, or that hold up SpillAtFill of a ring. It stops
@@ -195,7 +207,7 @@ const SpillAtFill = 0.75
 func (k *Book) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
 	var due []Batch
 	for _, b := range k.inMemory() {
-		if b.Fill() < SpillAtFill && b.timeOf(k.firstWanted(b)) >= beforeNs || !fits(b) {
+		if b.Fill() < k.SpillAtFill() && b.timeOf(k.firstWanted(b)) >= beforeNs || !fits(b) {
 			break
 		}
 		due = append(due, *b)
