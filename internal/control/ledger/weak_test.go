@@ -37,6 +37,13 @@ func TestAWeakVerdictWaitsForTheLastRackIfAnotherMayHaveLostACopy(t *testing.T) 
 	for name, lose := range map[string]func(r *rig){
 		"wiped":   func(r *rig) { r.disks[0].wipe() },
 		"damaged": func(r *rig) { f := r.disks[0].files[r.disks[0].sorted()[0]]; f.rotten, f.damaged = true, true },
+		"lost from an open segment": func(r *rig) {
+			d := r.disks[0]
+			clear(d.files)
+			d.next.Losses = 1
+			r.pass(TickPeriod)
+			d.next.Losses = 0
+		},
 		"written off": func(r *rig) {
 			r.disks[0].silent = true
 			r.pass(SilentAfter + time.Second)

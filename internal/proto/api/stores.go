@@ -59,6 +59,8 @@ type StoreSync struct {
 	Offers    []Offer        `json:"offers,omitempty"`
 	Inventory *InventoryPage `json:"inventory,omitempty"`
 	Damaged   []segment.ID   `json:"damaged,omitempty"`
+	// Losses counts the open segments that have lost parcels in this boot. It is 0 once a call with that count was answered.
+	Losses uint64 `json:"losses,omitempty"`
 	// Deleted answers Delete: these are gone, or were never here.
 	Deleted []segment.ID `json:"deleted,omitempty"`
 	// Failed answers Copy orders that were given up.

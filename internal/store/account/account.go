@@ -44,6 +44,8 @@ type Account struct {
 	retired bool // so it takes no writes
 	news    bool // there is something to say that no request has carried
 
+	losses, lossesTold uint64 // open segments that lost parcels, and how many of those the ledger knows of
+
 	inventory inventory
 	round     round
 	copies    copies
@@ -150,6 +152,13 @@ func (a *Account) Closed(file string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.open, file)
+}
+
+// LostParcels notes that some of such a file's parcels could not be read.
+func (a *Account) LostParcels() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.losses, a.news = a.losses+1, true
 }
 
 // ToDescribe is the segments whose sheets must be read before they can be offered.

@@ -35,9 +35,13 @@ func (a *Account) Request() api.StoreSync {
 	a.seq++
 	a.news = false
 	a.advanceRound()
+	var losses uint64
+	if a.losses > a.lossesTold {
+		losses = a.losses
+	}
 	return api.StoreSync{
 		Seq: a.seq, Offers: a.offers(), Inventory: a.page(),
-		Damaged: a.next(damaged), Deleted: a.next(deleted),
+		Damaged: a.next(damaged), Deleted: a.next(deleted), Losses: losses,
 		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), api.MaxOffers)]),
 		Offered: a.round.finished, Scrubbed: a.scrubbed, Refusing: a.retired,
 	}
@@ -140,6 +144,7 @@ func (a *Account) Apply(sent api.StoreSync, orders api.StoreOrders) {
 
 // answered notes what the ledger has now seen.
 func (a *Account) answered(sent api.StoreSync) {
+	a.lossesTold = max(a.lossesTold, sent.Losses)
 	for _, offer := range sent.Offers {
 		delete(a.round.unsent, offer.Segment)
 	}

@@ -73,7 +73,7 @@ func TestParcelsAroundABadSectorOfAnOpenSegmentAreSalvaged(t *testing.T) {
 	for range readTries + 1 {
 		err = s.Tend()
 	}
-	if err != nil || len(s.List()) != 1 || len(s.Observer.(*news).open) > 0 || s.Metrics.Counter("damaged_segments").Value() != 1 {
+	if err != nil || len(s.List()) != 1 || len(s.Observer.(*news).open) > 0 || s.Observer.(*news).losses != 1 || s.Metrics.Counter("damaged_segments").Value() != 1 {
 		t.Fatalf("sealed %v: %v", s.List(), err)
 	}
 	want := segment.NewBuilder(segment.Buffer, 0)

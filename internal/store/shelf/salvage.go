@@ -124,6 +124,7 @@ func (s *Shelf) salvage(f abandoned) error {
 }
 
 func (s *Shelf) corruptOpen(file string, cause error) {
+	s.Observer.LostParcels()
 	s.Metrics.Counter("damaged_segments").Add(1)
 	s.Log.Error("an open segment is damaged; its lost parcels are left to the other copy", "file", file, "cause", cause)
 }

@@ -44,6 +44,8 @@ type Observer interface {
 	// parcels that are in no sealed segment.
 	Opened(path string)
 	Closed(path string)
+	// LostParcels comes before Closed, if some of them could not be read.
+	LostParcels()
 }
 
 // Config is what a Shelf needs.

@@ -25,12 +25,14 @@ import (
 type news struct {
 	open    map[string]bool
 	damaged []segment.ID
+	losses  int
 }
 
 func (*news) Found(segment.ID)              {}
 func (*news) Sealed(segment.ID, []api.Part) {}
 func (*news) Deleted(segment.ID)            {}
 func (n *news) Damaged(id segment.ID) bool  { n.damaged = append(n.damaged, id); return false }
+func (n *news) LostParcels()                { n.losses++ }
 func (n *news) Opened(file string)          { n.open[file] = true }
 func (n *news) Closed(file string)          { delete(n.open, file) }
 
@@ -270,7 +272,7 @@ func TestCorruptOpenSegmentIsReportedAndRenamed(t *testing.T) {
 	}
 	s := open(t, folder, 1<<30)
 	promised{parcels: []uint64{0, 2}}.kept(t, s, "after corruption")
-	if s.List()[0].Name == 1 || s.Metrics.Counter("damaged_segments").Value() != 1 {
+	if s.List()[0].Name == 1 || s.Observer.(*news).losses != 1 || s.Metrics.Counter("damaged_segments").Value() != 1 {
 		t.Errorf("salvaged as %v with metrics %v", s.List(), s.Metrics.Snapshot().Counters)
 	}
 	if files, _ := folder.List("buffer"); len(files) != 1 || path.Ext(files[0].Name) != sealedSuffix {
