@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -23,25 +24,52 @@ const (
 	wanting       // nothing is to replace it
 )
 
-// namedInHistory bounds the segments that one entry names. A store's log has all its archives.
-const namedInHistory = 16
+const (
+	// namedInHistory bounds the segments that one entry names. A store's log has all its archives.
+	namedInHistory = 16
+	// entrySpan is how long deletions with one cause go into one entry, so that a long overload does not flood the history.
+	entrySpan = time.Hour
+)
 
 // deletions gathers what is deleted or kept outside routine turnover, for the history.
 type deletions struct {
-	unrecorded map[string][]string // by why
-	kept       map[segment.ID]bool // the stores need not offer these again
+	entries map[string]*deletionEntry // by why
+	kept    map[segment.ID]bool       // the stores need not offer these again
 }
 
-func (d *deletions) note(why string, id segment.ID, st *store) {
-	d.unrecorded[why] = append(d.unrecorded[why], fmt.Sprintf("%v on %s", id, st.Node.Name()))
+type deletionEntry struct {
+	seq             uint64 // 0 until it is in the history
+	count, recorded int
+	named           []string
+}
+
+func (l *Ledger) noteDeletion(why string, id segment.ID, st *store) {
+	e := l.deletions.entries[why]
+	if e == nil || e.seq != 0 && e.count == e.recorded && l.now.Sub(l.history[e.seq-1].Time) >= entrySpan {
+		e = &deletionEntry{}
+		l.deletions.entries[why] = e
+	}
+	if e.count++; len(e.named) < namedInHistory {
+		e.named = append(e.named, fmt.Sprintf("%v on %s", id, st.Node.Name()))
+	}
 }
 
 func (l *Ledger) recordDeletions() {
-	for _, why := range slices.Sorted(maps.Keys(l.deletions.unrecorded)) {
-		all := l.deletions.unrecorded[why]
-		l.record("ledger", "segments deleted", fmt.Sprintf("%d %s: %v", len(all), why, all[:min(len(all), namedInHistory)]))
+	for _, why := range slices.Sorted(maps.Keys(l.deletions.entries)) {
+		e := l.deletions.entries[why]
+		if e.count == e.recorded {
+			continue
+		}
+		detail := fmt.Sprintf("%d %s: %v", e.count, why, e.named)
+		if e.recorded = e.count; e.seq == 0 {
+			l.record("ledger", "segments deleted", detail)
+			e.seq = l.HistoryLen()
+			continue
+		}
+		l.history = slices.Clone(l.history) // readers may still have its pages
+		l.history[e.seq-1].Detail = detail
+		l.dirty[numberedKey(changePrefix, e.seq)] = l.history[e.seq-1]
 	}
-	clear(l.deletions.unrecorded)
 }
 
 // deleteCopy has a store delete a segment once all that the ledger has done so far is safe.
@@ -106,7 +134,7 @@ func (l *Ledger) dropIfSpent(s *seg) {
 	}
 	for _, c := range s.copies {
 		if s.id.Kind == segment.Archive {
-			l.deletions.note("replaced by a fuller archive", s.id, c.store)
+			l.noteDeletion("replaced by a fuller archive", s.id, c.store)
 		}
 	}
 	l.discard(s)
@@ -160,7 +188,7 @@ func (l *Ledger) takeOrphan(st *store, o api.Offer) (kept bool) {
 	}
 	switch verdict {
 	case proven:
-		l.deletions.note("left over, and replaced", id, st)
+		l.noteDeletion("left over, and replaced", id, st)
 		l.deleteCopy(st, id)
 	case wanting:
 		l.keep(id)

@@ -105,7 +105,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 
 		mirror:    mirroring{records: map[string][]byte{}, reports: map[int]storeWord{}, moved: now},
 		filing:    filing{volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks)},
-		deletions: deletions{unrecorded: map[string][]string{}, kept: map[segment.ID]bool{}},
+		deletions: deletions{entries: map[string]*deletionEntry{}, kept: map[segment.ID]bool{}},
 	}
 	for _, n := range config.Nodes {
 		l.addMember(memberRecord{Node: n, Standing: api.Present}).listed = true

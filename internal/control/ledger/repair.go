@@ -231,7 +231,7 @@ func (l *Ledger) trim(s *seg) {
 		// lists it in an inventory, it may be needed again.
 		if c.store.live {
 			c.store.orderDelete(s.id, 0) // the other copies are the proof, and no commit
-			l.deletions.note("surplus copies", s.id, c.store)
+			l.noteDeletion("surplus copies", s.id, c.store)
 		}
 		l.forgetCopy(s, c.store)
 	}

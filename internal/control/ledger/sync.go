@@ -38,6 +38,10 @@ func (l *Ledger) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrders, 
 	if reply.Mirror = l.serveMirror(st, sync.Mirror); l.mirror.New {
 		return api.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
+	if sync.Losses > 0 {
+		l.noteRisk(st)
+		l.unsettle(st)
+	}
 	page := sync.Inventory
 	if page != nil && page.Number != st.inventory {
 		page = nil
@@ -274,7 +278,7 @@ func (l *Ledger) takeDamage(st *store, id segment.ID) {
 	if s != nil {
 		l.forgetCopy(s, st)
 	} else if l.cannotMatter(id) {
-		l.deletions.note("damaged, and needed by no block", id, st)
+		l.noteDeletion("damaged, and needed by no block", id, st)
 		l.deleteCopy(st, id)
 	}
 }
