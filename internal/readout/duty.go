@@ -60,7 +60,7 @@ func newDuty(env node.Env, buffers succession.Buffers) *duty {
 	readouts := env.Site.Of(site.Readout)
 	d := &duty{Env: env, saveDue: make(wakeUp, 1), takeDue: make(wakeUp, 1), outboxes: map[*dispatch.Builder]*wire.Outbox{}}
 	d.node = succession.New(time.Now(), succession.Config{
-		Self: env.Node.Index, Addr: env.Node.DataAddr(), Readouts: readouts, Boot: env.Boot, Buffers: buffers,
+		Self: env.Node.Index, Addr: env.Node.DataAddr(), Readouts: readouts, Farm: len(env.Site.Of(site.Farm)), Boot: env.Boot, Buffers: buffers,
 		Dispatch: dispatch.Config{
 			Timing: dispatch.TimingFor(len(readouts), env.Site.ReadoutBuffer), Readouts: len(readouts), EventBytes: env.Site.EventBytes(),
 			SpillBytes: env.Site.SpillBytes,

@@ -46,7 +46,7 @@ func startReadout(p *process) {
 	n := len(p.readouts)
 	r := &readout{process: p, started: p.wallClock(), state: p.readoutState, calls: make([]callState, n), links: map[*dispatch.Builder]*link{}}
 	r.duty = succession.New(p.wallClock(), succession.Config{
-		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Boot: p.id, Buffers: r,
+		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Farm: len(p.farm), Boot: p.id, Buffers: r,
 		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes},
 	}, r.state)
 	p.readout = r

@@ -59,6 +59,8 @@ type Config struct {
 	// Addr is this process's own, which on a spare is not the one in Readouts.
 	Addr     string
 	Readouts []site.Node
+	// Farm is how many farm nodes the site file lists.
+	Farm int
 	// Boot differs for each start of the process.
 	Boot     uint64
 	Dispatch dispatch.Config

@@ -120,18 +120,24 @@ func (l *lead) fills(now time.Time) (spill, memory float64) {
 // likely the one that is cut off, and must not decide what is lost or where the run ends: the rest may be going on.
 func (l *lead) outnumbered(now time.Time, t *tracker) bool { return l.balance(now, t) < 0 }
 
-// balance is by how many the readouts that are heard outnumber those that are not.
+// balance is by how many the readouts that are heard outnumber those that are not, and may be running.
 func (l *lead) balance(now time.Time, t *tracker) (balance int) {
 	for i := range l.peers {
 		switch {
 		case slices.Contains(l.node.state.Orders.Absent, i) || l.masked(t, i):
-		case l.silent(now.Add(l.stuckAfter()/2), i): // those that fall silent together are not called together
-			balance--
-		default:
+		case !l.silent(now.Add(l.stuckAfter()/2), i): // those that fall silent together are not called together
 			balance++
+		case !l.down(i):
+			balance--
 		}
 	}
 	return balance
+}
+
+// down reports whether most of the farm works for this readout and cannot reach that one.
+// It is then in no larger part of the site, which might be going on without this one.
+func (l *lead) down(readout int) bool {
+	return 2*(l.session.said-l.session.reaching[readout]) > l.node.Farm
 }
 
 // masked reports whether all of a readout's boards are masked, or soon will be.

@@ -128,7 +128,7 @@ func (r *rig) start(i int) {
 	m, n := r.machines[i], len(r.machines)
 	m.seen, m.due = 0, make([]time.Time, n)
 	m.Node = New(r.now, Config{
-		Self: i, Addr: r.nodes()[i].DataAddr(), Readouts: r.nodes(), Boot: uint64(r.now.UnixMicro()), Buffers: m,
+		Self: i, Addr: r.nodes()[i].DataAddr(), Readouts: r.nodes(), Farm: 1, Boot: uint64(r.now.UnixMicro()), Buffers: m,
 		Dispatch: dispatch.Config{Timing: dispatch.TimingFor(n, 2*time.Second), Readouts: n, EventBytes: 1000, SpillBytes: 1 << 30},
 	}, m.disk)
 }

@@ -93,7 +93,7 @@ func (s *session) neededMenus() map[string][]byte {
 	last := changes[len(changes)-1].Menu
 	delete(s.dropped, last)
 	need := func(menu string) {
-		if menu != last && s.refusedByAll(menu) {
+		if menu != last && s.blocksAll(menu, last) {
 			s.dropped[menu] = true
 		}
 		if text, ordered := s.lead.node.state.Orders.Menus[menu]; ordered {
@@ -118,8 +118,19 @@ func (s *session) neededMenus() map[string][]byte {
 	return needed
 }
 
-func (s *session) refusedByAll(menu string) bool {
-	return len(s.builders) > 0 && !slices.ContainsFunc(s.builders, func(b *dispatch.Builder) bool {
-		return s.obstacles[b] == nil || !slices.Contains(s.obstacles[b].Menus, menu)
-	})
+// blocksAll reports whether an earlier menu helps to leave every builder without work. A builder
+// works only if it can run all that are needed.
+func (s *session) blocksAll(menu, last string) (blocks bool) {
+	for _, b := range s.builders {
+		var refused []string
+		if obstacles := s.obstacles[b]; obstacles != nil {
+			refused = obstacles.Menus
+		}
+		if slices.Contains(refused, menu) {
+			blocks = true
+		} else if !slices.Contains(refused, last) {
+			return false
+		}
+	}
+	return blocks
 }

@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 func TestTheNextInLineTakesOverWithControlDownAndGivesWayAgain(t *testing.T) {
@@ -132,6 +133,19 @@ func TestSwitchingBackFromAMenuThatNoBuilderCanRunRestartsBuilding(t *testing.T)
 	}
 }
 
+func TestAFarmOfWhichNoNodeCanRunBothMenusGoesOnWithTheLater(t *testing.T) {
+	r := newRig(t, 2)
+	r.startRun()
+	r.run(500 * ms)
+	r.builder.cannot = "a"
+	old := r.machines[0].Join(r.now, "farm-1", 1<<20)
+	r.machines[0].Hinder(old, wire.Obstacles{Menus: []string{"b"}})
+	r.run(time.Second)
+	r.switchMenu("b")
+	r.run(2 * time.Second)
+	r.finish(1)
+}
+
 func TestAMaskHoldsFromItsRecordedIDAcrossTakeovers(t *testing.T) {
 	r := newRig(t, 3)
 	r.startRun()
@@ -242,6 +256,41 @@ func TestADispatcherThatIsCutOffFromMostReadoutsSkipsNone(t *testing.T) {
 	r.run(5 * time.Second)
 	clear(r.cut)
 	r.finish(1)
+	r.wantAllWhole(1)
+}
+
+func TestWhenMostReadoutsAreDownTheRestGoOnWithoutThem(t *testing.T) {
+	for left := range 3 {
+		r := newRig(t, 3)
+		r.startRun()
+		r.run(time.Second)
+		r.kill((left + 1) % 3)
+		r.kill((left + 2) % 3)
+		r.run(4 * time.Second)
+		r.wantAllWhole(1)
+		r.machines[left].spillFill = spillPressed
+		r.run(300 * ms)
+		r.machines[left].spillFill = 0
+		if h := r.machines[left].Health(r.now); len(h.Skipped) != 2 || r.ids(1, all).Len() < 5200 || r.ledger.Runs()[0].Blocks < 5 {
+			t.Fatalf("readout %d says %+v, and %v are built", left, h, r.ids(1, all))
+		}
+		r.start((left + 1) % 3)
+		r.start((left + 2) % 3)
+		r.run(2 * time.Second)
+		r.finish(1)
+		if lacking := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }).Span(); lacking.End > firstID+5500 {
+			t.Errorf("%v were built without readouts that were back", lacking)
+		}
+	}
+}
+
+func TestAReadoutThatIsCutOffWithLittleOfTheFarmSkipsNone(t *testing.T) {
+	r := newRig(t, 3)
+	r.machines[0].Farm = 2
+	r.startRun()
+	r.part(0, 1, 2)
+	r.builder.unlinked, r.machines[0].spillFill = []int{1, 2}, 1
+	r.run(5 * time.Second)
 	r.wantAllWhole(1)
 }
 
