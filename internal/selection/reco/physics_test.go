@@ -168,8 +168,18 @@ func TestBusyEventsTakeTheirFactorOfWork(t *testing.T) {
 	})
 }
 
+// The generator is sized by the released menu. A scenario's `cost` is paid in medians, so a
+// cheaper reference menu must not make busy events, or the mean, fewer medians than they were.
 func checkBusyFactor(t *testing.T, s sample) {
-	ev := menu.NewEvaluator(releasedMenu(t), s.Detector.Boards)
+	busy, mean := workInMedians(s, releasedMenu(t))
+	wantNear(t, "busy factor", busy, s.Busy.Factor, 0.1)
+	if nowBusy, nowMean := workInMedians(s, referenceMenu(t, 0, false)); nowBusy < busy || nowMean < mean {
+		t.Errorf("a busy event takes %.1f medians and the mean %.3f, against %.1f and %.3f under the released menu", nowBusy, nowMean, busy, mean)
+	}
+}
+
+func workInMedians(s sample, m *menu.Menu) (busyFactor, mean float64) {
+	ev := menu.NewEvaluator(m, s.Detector.Boards)
 	var e event.Event
 	var all, busy []float64
 	for id := uint64(0); len(busy) < 100; id++ {
@@ -184,8 +194,13 @@ func checkBusyFactor(t *testing.T, s sample) {
 			busy = append(busy, float64(ev.Work()))
 		}
 	}
-	t.Logf("median work: %.0f", median(all))
-	wantNear(t, "busy factor", median(busy)/median(all), s.Busy.Factor, 0.1)
+	for i, weight := range s.weights(20_000) {
+		if weight > 0 {
+			ev.StageOne(s.event(&e, i), parcel.Setting{})
+			mean += weight * float64(ev.Work())
+		}
+	}
+	return median(busy) / median(all), mean / median(all)
 }
 
 func TestVariantsHaveTheirOwnVersions(t *testing.T) {
