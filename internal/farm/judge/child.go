@@ -187,6 +187,7 @@ func (c *child) work(s *slot) (reply byte) {
 			c.enter(noAlgorithm)
 		} else {
 			c.event = event.Event{Run: s.run, ID: e.id, Data: c.arena.Bytes, Offsets: c.arena.Offsets(s.offsetsAt+4*s.boards*int(i), s.boards)}
+			c.prefetchAfter(ev, s, i)
 			judged := c.judge(ev, s, &e.result)
 			e.reason, e.partly, e.hasSets = judged.Reason, judged.Partly, s.widths.write(s.setsOf(int(i)), judged)
 		}

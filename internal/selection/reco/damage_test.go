@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/selection/reco"
@@ -132,6 +134,40 @@ func TestDamagedAndCrowdedEventsKeepTheirRows(t *testing.T) {
 			if c.exhausted[algorithm] == 0 {
 				t.Errorf("%s was never cut short", algorithm)
 			}
+		}
+	})
+}
+
+// A child may read an event while it is overwritten. A panic then does no harm, but a fault would end the process.
+func TestKernelsStayInsideTheEvent(t *testing.T) {
+	s := smallSample(t)
+	const room = 1 << 20
+	memory, err := unix.Mmap(-1, 0, 2*room, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err == nil {
+		defer func() { _ = unix.Munmap(memory) }()
+		err = unix.Mprotect(memory[room:], unix.PROT_NONE)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := s.event(new(event.Event), 0)
+	want := newChain(s.Detector.Boards).describe(e)
+	e.Data = append(memory[room-len(e.Data):room-len(e.Data):room], e.Data...)
+	reco.EachInstructionSet(func(name string) {
+		c := newChain(s.Detector.Boards)
+		for _, at := range e.Offsets {
+			length := binary.LittleEndian.Uint32(e.Data[at+4:])
+			for _, wrong := range []uint32{0, 31, uint32(len(e.Data)) - at + 64, 1 << 31, math.MaxUint32} {
+				binary.LittleEndian.PutUint32(e.Data[at+4:], wrong)
+				func() {
+					defer func() { _ = recover() }()
+					c.describe(e)
+				}()
+			}
+			binary.LittleEndian.PutUint32(e.Data[at+4:], length)
+		}
+		if got := c.describe(e); got != want {
+			t.Errorf("%s: at the end of its memory the event gives\n%sand elsewhere\n%s", name, got, want)
 		}
 	})
 }

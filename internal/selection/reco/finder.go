@@ -62,20 +62,29 @@ func newFinder(s trigger.Setup, minPt float64) finder {
 
 // searchRegion overwrites f.found with the tracks whose outermost hit is in the region.
 func (f *finder) searchRegion(region window) {
+	const (
+		coldWork  = 100_000                // past which waits for memory no longer matter
+		coreSteps = detector.PhiSteps / 42 // how far from the region's centre most tracks cross the inner layers
+	)
 	if f.found = f.found[:0]; f.boards == nil {
 		return
 	}
 	wider := region
 	wider.dPhi += f.pairs.dPhi
-	f.prefetchAround(outermost, region)
-	f.prefetchAround(outermost-1, wider)
+	if f.work < coldWork {
+		f.prefetchAround(outermost, region)
+		f.prefetchAround(outermost-1, wider)
+		for i := range steps {
+			f.prefetchAround(steps[i].layer, window{phi: region.phi, dPhi: coreSteps})
+		}
+	}
 	outers := f.findOne(&f.outer, outermost, region)
 	f.unpackAround(outermost-1, wider)
-	f.search(outers, true)
+	f.search(outers)
 }
 
 // search overwrites f.found with the tracks that end in some hits of the outermost layer.
-func (f *finder) search(outers []detector.Hit, cold bool) {
+func (f *finder) search(outers []detector.Hit) {
 	f.found = f.found[:0]
 	c := &f.candidates
 	for outers := range slices.Chunk(outers, f.batch) {
@@ -90,7 +99,7 @@ func (f *finder) search(outers []detector.Hit, cold bool) {
 			}
 			n := copy(c.last[:f.batch], f.second.hits[from:])
 			f.second.pair(c.outer[:n], from, outers)
-			f.follow(n, cold)
+			f.follow(n)
 			f.full = f.full || f.batch > 1 && len(f.found) >= maxTracks
 		}
 		if f.exhausted() {
@@ -100,12 +109,9 @@ func (f *finder) search(outers []detector.Hit, cold bool) {
 }
 
 // follow adds the tracks that the first n candidates begin, if every layer has a hit for them.
-func (f *finder) follow(n int, cold bool) {
+func (f *finder) follow(n int) {
 	c := &f.candidates
 	c.start(&f.pairs, n)
-	if cold {
-		f.prefetchRoads(n)
-	}
 	for i := range steps {
 		step := &steps[i]
 		c.ask(&f.inner, step)
@@ -121,19 +127,6 @@ func (f *finder) follow(n int, cold bool) {
 	c.fit()
 	for _, i := range c.live {
 		f.found = append(f.found, track{helix{c.phi[i], c.bend[i], c.d0[i], c.z0[i], c.cot[i]}, c.eta[i], c.middle[i]})
-	}
-}
-
-// prefetchRoads asks memory at once for the boards that the candidates are likely to cross.
-func (f *finder) prefetchRoads(n int) {
-	c := &f.candidates
-	for s := range steps {
-		layer := steps[s].layer
-		for i := range n {
-			phi := int((c.phi[i] + exact.Mul(c.bend[i], layer.RadiusMM())) * (1 / detector.RadiansPerStep))
-			board := f.layout.Board(layer, phi&(detector.PhiSteps-1))
-			f.event.Prefetch(board, board)
-		}
 	}
 }
 

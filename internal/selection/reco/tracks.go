@@ -26,7 +26,7 @@ func (a *allTracks) Run(in *trigger.Input, out *trigger.Table) {
 			a.prefetch(layer, layer)
 			a.unpackLayer(layer)
 		}
-		a.search(outers, false)
+		a.search(outers)
 		for i := range a.found {
 			a.write(out, &a.found[i])
 		}
