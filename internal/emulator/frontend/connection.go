@@ -198,7 +198,7 @@ func (c *connection) next() (kind uint32, mark board.Mark, packets []packet) {
 	beamNs := min(st.markNs, boundaryNs)
 	from := c.firstAfter(st.run, max(st.sentID, st.status.ReleasedBelow))
 	if from < len(c.kept) && c.kept[from].run == st.run { // a backlog is marked as it is sent
-		beamNs = min(beamNs, max(st.sentNs, st.schedule.TimeOf(c.kept[from].First))+2*int64(maxTick))
+		beamNs = min(beamNs, max(st.sentNs, st.schedule.TimeOf(c.kept[from].First))+2*int64(tick))
 	}
 	kind = board.KindMark
 	switch {

@@ -7,26 +7,25 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/board"
 )
 
 const (
-	// A tick is as long as it takes to bring tickBytes, within these bounds. Short
-	// ticks keep residence low, and long ones spare small machines their wake-ups.
-	minTick   = 3 * time.Millisecond
-	maxTick   = 10 * time.Millisecond
-	tickBytes = 64 << 10
+	// tick is the time between rounds. A longer one would add to residence, and a shorter
+	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
+	tick = 10 * time.Millisecond
 
 	// A round is shared out so that each goroutine has about shareNs of work, by a
 	// rough model. If the model is too hopeful the rounds grow, and so do the shares.
-	shareNs = 3e6
+	shareNs = 5e6
 	eventNs = 50
 	byteNs  = 0.1
 
 	// A packet ends at the first of these limits.
 	packetBytes  = 256 << 10
-	packetEvents = 4096
+	packetEvents = beam.MaxPlaces
 )
 
 // packet is one message in the ring.
@@ -50,6 +49,7 @@ type generator struct {
 type share struct {
 	packets []packet
 	ends    []uint32 // of all their events
+	places  []beam.Place
 }
 
 // generate writes each run's collisions as their times come, and never waits for room.
@@ -93,10 +93,10 @@ func (g *generator) round(r *run, fromNs, lengthNs int64) time.Duration {
 	switch missedNs, staleNs := int64(g.began.Sub(r.Start)), nowNs-int64(g.Buffer); {
 	case fromNs < missedNs:
 		toNs = min(missedNs, lengthNs)
-	case fromNs < staleNs-int64(maxTick):
+	case fromNs < staleNs-int64(tick):
 		toNs = min(staleNs, lengthNs)
 	default:
-		toNs = min(toNs, fromNs+2*int64(maxTick))
+		toNs = min(toNs, fromNs+2*int64(tick))
 		g.write(r, ids.Range{First: r.schedule.IDAt(fromNs), End: r.schedule.IDAt(toNs)})
 	}
 	g.update(func() {
@@ -111,8 +111,6 @@ func (g *generator) round(r *run, fromNs, lengthNs int64) time.Duration {
 	if toNs < nowNs {
 		return 0
 	}
-	comingBytes := float64(r.schedule.IDAt(toNs+int64(maxTick))-r.schedule.IDAt(toNs)) * r.source.MeanBytes()
-	tick := max(time.Duration(float64(maxTick)*tickBytes/max(comingBytes, tickBytes)), minTick)
 	return time.Until(r.Start.Add(time.Duration(toNs) + tick))
 }
 
@@ -163,32 +161,23 @@ func (s *share) measure(r *run, events ids.Range) {
 }
 
 func (s *share) emit(r *run) {
-	ends := s.ends
+	ends, places := s.ends, s.places[:0]
 	for _, p := range s.packets {
+		if len(places)+int(p.Len()) > beam.MaxPlaces {
+			r.source.Emit(places, r.schedule, r.Number)
+			places = places[:0]
+		}
 		if p.room != nil {
 			head := board.PacketHead{Range: p.Range, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: r.schedule.TimeOf(p.First), LastNs: r.schedule.TimeOf(p.End - 1)}
-			r.source.Emit(&sink{head.Lay(p.room, ends[:p.Len()])}, r.schedule, r.Number, p.First, p.End)
+			data, from := head.Lay(p.room, ends[:p.Len()]), uint32(0)
+			for i, end := range ends[:p.Len()] {
+				places, from = append(places, beam.Place{ID: p.First + uint64(i), Room: data[from:end]}), end
+			}
 		}
 		ends = ends[p.Len():]
 	}
-}
-
-// sink is the rest of a packet's data.
-type sink struct{ rest []byte }
-
-// Space is in the packet unless the record, before it is spoiled, is too long for it.
-func (s *sink) Space(n int) []byte {
-	if n > len(s.rest) {
-		return make([]byte, 0, n)
-	}
-	return s.rest[:0:len(s.rest)]
-}
-
-func (s *sink) Add(_ uint64, _ int64, record []byte) {
-	if len(record) > 0 && &record[0] != &s.rest[0] {
-		copy(s.rest, record)
-	}
-	s.rest = s.rest[len(record):]
+	r.source.Emit(places, r.schedule, r.Number)
+	s.places = places
 }
 
 // free moves the tail of a ring that feeds TCP. Packets are kept to be sent again

@@ -105,11 +105,11 @@ func TestTheBeamFollowsTheClockThroughAGapToAShortLastBlock(t *testing.T) {
 		r := g.welcome(3, 0, 1000, profile.Phase{For: time.Second, Rate: 1}, profile.Phase{For: 2 * time.Second}, profile.Phase{For: 500 * time.Millisecond, Rate: 2})
 		for range 500 {
 			time.Sleep(7 * time.Millisecond)
-			if now, mark := time.Since(r.Start), g.mark(r); now < mark || now > mark+maxTick {
+			if now, mark := time.Since(r.Start), g.mark(r); now < mark || now > mark+tick {
 				t.Fatalf("at %v the mark is at %v", now, mark)
 			}
 		}
-		time.Sleep(maxTick)
+		time.Sleep(tick)
 		g.want(r, 0, 2000)
 	})
 }
