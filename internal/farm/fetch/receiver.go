@@ -11,9 +11,6 @@ import (
 // askAgainAfter is the pause before a readout that has not got so far is asked again.
 const askAgainAfter = 20 * time.Millisecond
 
-// readBytes is how much of a piece is read before it is verified, so that it is still in the core's own cache.
-const readBytes = 256 << 10
-
 // receiver reads the answers on one connection.
 type receiver struct {
 	*Fetcher
@@ -55,12 +52,8 @@ func (r *receiver) receive() error {
 	}
 	j := asked.job
 	defer j.filling.Done()
-	v, end := j.verifier(&asked, &r.piece, at), at+r.piece.Bytes
-	for ; at < end; at += readBytes {
-		v.upTo(at)
-		if err := r.in.Fill(j.Data[at:min(at+readBytes, end)]); err != nil {
-			return err
-		}
+	if err := r.in.Fill(j.Data[at:][:r.piece.Bytes]); err != nil {
+		return err
 	}
 	came := arrival{bytes: r.piece.Bytes, granted: asked.at, began: began, ended: time.Since(r.start)}
 	came.previous = r.loss.next(asked.at, r.socket.Path().OutOfOrder, r.piece.LostPackets)
@@ -68,9 +61,9 @@ func (r *receiver) receive() error {
 	if came.previous.lossy {
 		r.lossy.Add(1)
 	}
-	// The port is free again, so the next grant goes out before the rest of this piece is verified.
+	// The port is free again, so the next grant goes out before this piece is verified.
 	r.change(func() { r.answered(); r.window.learn(came) })
-	flaws, doubtful := v.finish()
+	flaws, doubtful := j.Verify(&asked, &r.piece, at)
 	r.change(func() { j.Land(asked, flaws, doubtful) })
 	return nil
 }
