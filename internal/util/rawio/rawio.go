@@ -7,6 +7,7 @@ package rawio
 import (
 	"io"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -30,40 +31,61 @@ func Reader(conn io.Reader) io.Reader {
 	return conn
 }
 
-func (s Stream) Read(p []byte) (n int, err error) {
+// call is a read or write under way. A closure in its place would be allocated each time.
+type call struct {
+	bytes       []byte
+	done        int
+	errno       syscall.Errno
+	read, write func(fd uintptr) (over bool)
+}
+
+var calls = sync.Pool{New: func() any {
+	c := &call{}
+	c.read = func(fd uintptr) bool {
+		c.done, c.errno = Transfer(unix.SYS_READ, fd, unsafe.Pointer(&c.bytes[0]), len(c.bytes), 0)
+		return c.errno != unix.EAGAIN
+	}
+	c.write = func(fd uintptr) bool {
+		for c.errno = 0; c.errno == 0 && c.done < len(c.bytes); {
+			var n int
+			n, c.errno = Transfer(unix.SYS_WRITE, fd, unsafe.Pointer(&c.bytes[c.done]), len(c.bytes)-c.done, 0)
+			c.done += n
+		}
+		return c.errno != unix.EAGAIN
+	}
+	return c
+}}
+
+func begin(bytes []byte) *call {
+	c := calls.Get().(*call)
+	c.bytes, c.done = bytes, 0
+	return c
+}
+
+// end takes the error of the waiting, if any.
+func (c *call) end(name string, err error) (int, error) {
+	defer calls.Put(c)
+	if c.bytes = nil; err == nil && c.errno != 0 {
+		err = os.NewSyscallError(name, c.errno)
+	}
+	return c.done, err
+}
+
+func (s Stream) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	var errno syscall.Errno
-	err = s.Raw.Read(func(fd uintptr) bool {
-		n, errno = Transfer(unix.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p), 0)
-		return errno != unix.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError("read", errno)
-	case n == 0:
-		return 0, io.EOF
+	c := begin(p)
+	n, err := c.end("read", s.Raw.Read(c.read))
+	if n == 0 && err == nil {
+		err = io.EOF
 	}
-	return n, nil
+	return n, err
 }
 
-func (s Stream) Write(p []byte) (written int, err error) {
-	var errno syscall.Errno
-	err = s.Raw.Write(func(fd uintptr) bool {
-		for errno = 0; errno == 0 && written < len(p); {
-			var n int
-			n, errno = Transfer(unix.SYS_WRITE, fd, unsafe.Pointer(&p[written]), len(p)-written, 0)
-			written += n
-		}
-		return errno != unix.EAGAIN
-	})
-	if err == nil && errno != 0 {
-		err = os.NewSyscallError("write", errno)
-	}
-	return written, err
+func (s Stream) Write(p []byte) (int, error) {
+	c := begin(p)
+	return c.end("write", s.Raw.Write(c.write))
 }
 
 // Transfer makes a system call that moves bytes and does not block. It returns 0 with an error.
