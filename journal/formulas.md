@@ -13,3 +13,15 @@
 **Old menus** keep their form, since their versions hash its wording. A requirement becomes a formula only if one of its cuts is more than a comparison with a number.
 
 **Rejection.** Lines are grouped by the algorithms of their first requirement. Each formula is tried once on empty tables; if it fails there, an event with no candidates skips its whole group.
+
+That was not enough: most events have a soft cluster or track. Stage one for the 1,000 lines of `examples/large-menu`, on a busy machine, where the reference menu took 12 to 14 µs:
+
+| Step | µs for each event |
+|---|---|
+| A gate for each formula: its first cut alone, shared by many lines | 39 |
+| Cuts on one candidate shared too, for fewer cache misses | 27 |
+| The gate is the whole definition that a list is made from | 16 |
+
+In two fills side by side at 15,000 events/s, the whole job's steady CPU was 73 s against the reference menu's 63 s.
+
+**What is left.** Each judging process reads a menu when it first meets it: 80 ms for 1,000 lines. All do so at once at a switch. With 4,001 lines on an oversubscribed machine that fill reached a residence of 1.7 s, spilled and shed. The cure is to have the children read it, a few at a time, before the node tells control that it can run it.
