@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	identityBytes = event.TailBytes - 4
-	headBytes     = 4 + identityBytes
-	fixedBytes    = 4 + 3 + 3 // of a fragment, between its uvarints and its words
+	identityBytes     = event.TailBytes - 4
+	headBytes         = 4 + identityBytes
+	phiAndWidthsBytes = 3 + 3
+	fixedBytes        = 4 + phiAndWidthsBytes // of a fragment, between its uvarints and its words
 	// slackBytes lets every word be moved by one access of 8 bytes.
 	slackBytes = 8
 	mostBits   = 56
@@ -80,49 +81,63 @@ type widths struct{ amplitude, time, z, rise uint }
 
 func (w widths) bits() uint { return w.amplitude + w.time + w.z + w.rise }
 
+// valid is false for widths that no packed words have.
+func (w widths) valid() bool {
+	return w.bits() <= mostBits && w.amplitude <= timeAt && w.time-1 < zAt-timeAt && w.z-1 < phiAt-zAt && w.rise <= 64-phiAt
+}
+
+// bytes is the length of some words once they are packed.
+func (w widths) bytes(words []byte) int { return (len(words)/8*int(w.bits()) + 7) / 8 }
+
 func below(bit uint) uint64 { return 1<<(bit&63) - 1 }
 
-// measure finds the widths of some words. A signed field needs one bit above the
-// highest that differs from its neighbour.
-func measure(words []byte, phi uint64) widths {
-	var plain, edges, rises uint64
+// surveyPortably returns the bits that are set in any word, with the rise in the place of phi, and those
+// that differ from the next higher in any. Here and below, phi is the one before the words, in its place in a hit.
+func surveyPortably(words []byte, phi uint64) (plain, edges uint64) {
 	for ; len(words) >= 8; words = words[8:] {
 		w := le.Uint64(words)
-		plain, edges, rises, phi = plain|w, edges|(w^w>>1), rises|(w>>phiAt-phi), w>>phiAt
+		plain, edges, phi = plain|(w-phi), edges|(w^w>>1), w&^below(phiAt)
 	}
+	return plain, edges
+}
+
+// measure finds the widths of some words. A signed field needs one bit above its highest edge.
+func measure(words []byte, phi uint64) widths {
+	plain, edges := survey(words, phi)
 	length := func(set uint64, from, to uint) uint { return uint(bits.Len64(set >> from & below(to-from))) }
-	return widths{length(plain, 0, timeAt), length(edges, timeAt, zAt-1) + 1, length(edges, zAt, phiAt-1) + 1, length(rises, 0, 64-phiAt)}
+	return widths{length(plain, 0, timeAt), length(edges, timeAt, zAt-1) + 1, length(edges, zAt, phiAt-1) + 1, length(plain, phiAt, 64)}
 }
 
 // packWords writes a fragment from its first phi on, and returns the length of that.
 func packWords(out, words []byte) int {
 	var phi uint64
 	if len(words) > 0 {
-		phi = le.Uint64(words) >> phiAt
+		phi = le.Uint64(words) &^ below(phiAt)
 	}
 	w := measure(words, phi)
-	if w.bits() > mostBits {
+	if !w.valid() {
 		le.PutUint64(out, 0)
-		return 6 + copy(out[6:], words)
+		return phiAndWidthsBytes + copy(out[phiAndWidthsBytes:], words)
 	}
-	le.PutUint64(out, phi|uint64(w.amplitude|w.time<<6|w.z<<12|w.rise<<18)<<24)
-	return 6 + squeeze(out[6:], words, phi, w)
+	le.PutUint64(out, phi>>phiAt|uint64(w.amplitude|w.time<<6|w.z<<12|w.rise<<18)<<24)
+	squeeze(out[phiAndWidthsBytes:], words, phi, w)
+	return phiAndWidthsBytes + w.bytes(words)
 }
 
-func squeeze(out, words []byte, phi uint64, w widths) int {
+func squeezePortably(out, words []byte, phi uint64, w widths) {
 	timeTo, zTo, riseTo, size := w.amplitude, w.amplitude+w.time, w.amplitude+w.time+w.z, w.bits()
 	amplitudeMask, timeMask, zMask := below(timeTo), below(zTo)&^below(timeTo), below(riseTo)&^below(zTo)
+	phi >>= phiAt
 	var pending uint64
 	var bit uint
 	for ; len(words) >= 8; words = words[8:] {
 		hit := le.Uint64(words)
-		small := hit&amplitudeMask | hit>>((timeAt-timeTo)&63)&timeMask | hit>>((zAt-zTo)&63)&zMask | (hit>>phiAt-phi)&below(64-phiAt)<<(riseTo&63)
+		small := hit&amplitudeMask | hit>>((timeAt-timeTo)&63)&timeMask | hit>>((zAt-zTo)&63)&zMask | (hit>>phiAt-phi)&below(w.rise)<<(riseTo&63)
 		pending |= small << (bit & 7)
 		le.PutUint64(out[bit/8:], pending)
 		pending >>= (bit&7 + size) & 56
 		phi, bit = hit>>phiAt, bit+size
 	}
-	return int(bit+7) / 8
 }
 
 // Unpack appends to dst the event that Append was given.
@@ -163,18 +178,17 @@ func unpackWords(words, in []byte) (used int, ok bool) {
 	head := le.Uint64(in)
 	width := func(i int) uint { return uint(head >> (24 + 6*i) & 63) }
 	w := widths{width(0), width(1), width(2), width(3)}
-	if in = in[6:]; w.bits() == 0 {
-		return 6 + copy(words, in), len(words)+slackBytes <= len(in)
+	if in = in[phiAndWidthsBytes:]; w.bits() == 0 {
+		return phiAndWidthsBytes + copy(words, in), len(words)+slackBytes <= len(in)
 	}
-	used = (len(words)/8*int(w.bits()) + 7) / 8
-	if w.bits() > mostBits || used+slackBytes > len(in) {
+	if used = w.bytes(words); !w.valid() || used+slackBytes > len(in) {
 		return 0, false
 	}
 	expand(words, in, head<<phiAt, w)
-	return 6 + used, true
+	return phiAndWidthsBytes + used, true
 }
 
-func expand(words, in []byte, phi uint64, w widths) {
+func expandPortably(words, in []byte, phi uint64, w widths) {
 	timeTo, zTo, riseTo, size := w.amplitude, w.amplitude+w.time, w.amplitude+w.time+w.z, w.bits()
 	amplitudeMask, riseMask := below(timeTo), below(w.rise)
 	for bit := uint(0); len(words) >= 8; words, bit = words[8:], bit+size {
