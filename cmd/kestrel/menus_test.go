@@ -66,6 +66,7 @@ func TestDecisionsKeepTheirMenuWhenEveryCopyOfTheOrdersIsLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.whileUp(func() {
+		s.run("recover --dir data", 0)
 		s.run("stage2 resume --dir data", 0)
 		s.run("run stop --dir data", 0)
 		s.eventually("the run drained", func() bool { return s.newestRun().Drained })

@@ -49,12 +49,16 @@ func (l *Ledger) MaskBoards(who string, request api.MaskBoards, boards int, now 
 // Masked is the boards that are out of the detector.
 func (l *Ledger) Masked() parcel.Set { return l.head.Masked }
 
+// mask is the newest one, and where it begins. Of two open runs that is in the later, if the beam had reached it.
 func (l *Ledger) mask() api.Mask {
 	mask := api.Mask{Boards: l.head.Masked}
-	if open := l.openRuns(); len(open) > 0 {
-		mask.Run = open[0].Number
-		if masks := open[0].Schedule.Masks; len(masks) > 0 {
-			mask.FromID = masks[len(masks)-1].FromID
+	for _, r := range l.openRuns() {
+		var fromID uint64
+		if masks := r.Schedule.Masks; len(masks) > 0 {
+			fromID = masks[len(masks)-1].FromID
+		}
+		if mask.Run == 0 || fromID > 0 {
+			mask.Run, mask.FromID = r.Number, fromID
 		}
 	}
 	return mask
