@@ -63,3 +63,7 @@ On 30 one-core machines with the farm at 99%, 825 events were lost with the spil
 
 Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused, so
 an outage of 2.5 s with no spill costs about 1 s in the model, where 0.5 s would do.
+
+`short_farm.py cpu` is at the edge. At 60% of the farm it passed once, and then lost 2%, 4% and 4% of the beam in three runs at `59b5e4f`, whose trials set the beam 4 to 7% higher.
+At the top level the median event still costs about 0.6 ms of the 1 ms, for the protected lines. Of the core, on a busy machine, stage one had 87%, the builder 10% and stage two 3%.
+Slices there have about 20 events, because their size follows stage one's time on the clock, queueing included. Sizing them by processor time was not tried.

@@ -33,12 +33,13 @@ const (
 	bufferBlocked = 0.93
 )
 
-// Step 4: prescales for the farm's sake. Backlogs and ages are in units of Timing.Buffer.
+// Step 4: prescales for the farm's sake. Backlogs are in units of Timing.Buffer.
 const (
 	// The lossless steps are running out when the backlog has passed backlogHigh and the spill
-	// is past spillHigh or has less room than spillLow, or when memory has events of ageHigh.
-	backlogHigh, ageHigh = 0.45, 0.65
-	spillHigh, spillLow  = 0.75, 0.5
+	// is past spillHigh or has less room than spillLow, or when a memory is fuller than memoryHigh.
+	// Age would not do for that: below its peak rate a memory lasts longer.
+	backlogHigh, memoryHigh = 0.45, 0.65
+	spillHigh, spillLow     = 0.75, 0.5
 	// leastGrowth of the backlog, while slices get through, tells a short farm from one that was away.
 	leastGrowth = 0.05
 	// queueBand is the stretch of queue over which the levels are spread.
@@ -80,14 +81,14 @@ type pressure struct {
 	// beam is what comes in Timing.Buffer, backlog what is neither durable nor given up, and queue what no builder has.
 	beam, backlog, queue float64
 	spillRoom, spillFill float64
-	age                  time.Duration // of the oldest event in memory
-	stalled              bool          // nothing gets through
+	memoryFill           float64
+	stalled              bool // nothing gets through
 }
 
 func (d *Dispatcher) pressure(now time.Duration) pressure {
 	p := pressure{
 		beam: 4 * float64(d.beam.since(now-d.timing.Buffer/4)), queue: float64(d.fresh.Len() + d.again.Len()),
-		spillFill: d.memory.spillFill, age: d.memory.age, stalled: d.stalled(now),
+		spillFill: d.memory.spillFill, memoryFill: d.memory.fill, stalled: d.stalled(now),
 		spillRoom: (1 - d.memory.spillFill) * float64(d.config.SpillBytes) * float64(d.config.Readouts) / max(d.sizer.eventBytes, 1),
 	}
 	p.backlog = float64(d.released.Missing(d.beam.all()).Len()) - float64(d.givenUp.Len())
@@ -188,16 +189,16 @@ func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
 	if c.least = min(c.least, p.backlog); p.stalled {
 		c.least = p.backlog
 	}
-	old := float64(p.age) > ageHigh*float64(t.Buffer)
+	full := p.memoryFill > memoryHigh
 	if !c.active {
-		runningOut := old || p.backlog > backlogHigh*p.beam && (p.spillFill > spillHigh || p.spillRoom < spillLow*p.beam)
+		runningOut := full || p.backlog > backlogHigh*p.beam && (p.spillFill > spillHigh || p.spillRoom < spillLow*p.beam)
 		if !runningOut || p.beam == 0 || p.queue <= leastQueue*p.beam || p.backlog-c.least <= leastGrowth*p.beam {
 			return
 		}
 		c.active, c.needed, c.from, c.floor = true, now, p.queue, max(p.queue-mostDrain*p.beam, leastQueue*p.beam)
 	}
 	c.from = max(c.floor, c.from-drainRate*p.beam*float64(elapsed)/float64(t.Buffer))
-	if c.share = unit((p.queue - c.from) / max(queueBand*p.beam, 1)); old && p.queue > leastQueue*p.beam {
+	if c.share = unit((p.queue - c.from) / max(queueBand*p.beam, 1)); full && p.queue > leastQueue*p.beam {
 		c.share = 1
 	}
 	switch {

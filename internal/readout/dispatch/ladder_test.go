@@ -106,7 +106,7 @@ func TestAFarmShortOfStageOneParksUpToHalfTheBufferBeforeItSheds(t *testing.T) {
 	m.judging, m.fillIn = 0.9, 0.005
 	m.run(3 * s)
 	m.farm = 0.8
-	if m.run(8 * s); m.unjudged == 0 || m.early > 0 || m.memory.age > m.timing.Park*5/4 {
+	if m.run(8 * s); m.unjudged == 0 || m.early > 0 || m.memory.fill > 0.25*5/4 {
 		t.Errorf("with room in the buffer: %v", m)
 	}
 	for m.early == 0 && m.now < 60*s {
@@ -169,5 +169,16 @@ func TestNothingIsLeftToASpillThatHasNotShownItsSpeed(t *testing.T) {
 	m.farm = 0.85
 	if m.run(20 * s); m.dead > 0 || m.overflow || m.early == 0 {
 		t.Error(m)
+	}
+}
+
+func TestOldEventsInARoomyMemoryShedNothing(t *testing.T) {
+	var c farmControl
+	for i := range 100 {
+		backlog := float64(10 * i)
+		c.adjust(time.Duration(i)*TickEvery, TickEvery, TimingFor(2, modelBuffer), pressure{beam: 1000, backlog: backlog, queue: backlog, spillRoom: 1e6, memoryFill: 0.3})
+	}
+	if c.active {
+		t.Error("it sheds, with memory and spill nearly empty")
 	}
 }

@@ -37,9 +37,8 @@ type readoutLoad struct {
 
 // memory is what the dispatcher knows of the readouts' buffers. It keeps the worst of each figure.
 type memory struct {
-	readouts  []readoutLoad
-	age       time.Duration
-	spillFill float64
+	readouts        []readoutLoad
+	fill, spillFill float64
 	// stuckFrom is the lowest ID that a spill should have taken and has not.
 	stuckFrom uint64
 	// room is how many events fit in the memory that is nearest to full, which has those from oldest on. It is 0 if none is near.
@@ -80,7 +79,7 @@ func (m *memory) survey(now time.Duration, t Timing) {
 		if r.Age == 0 || now-r.since < t.Buffer/2 {
 			continue
 		}
-		if m.age = max(m.age, r.Age); r.MemoryFill > fullest {
+		if m.fill = max(m.fill, r.MemoryFill); r.MemoryFill > fullest {
 			fullest, m.room, m.oldest = r.MemoryFill, uint64(float64(r.events)/r.MemoryFill), r.Oldest
 		}
 	}
