@@ -17,16 +17,18 @@ import (
 // them against the promises. It shares no state with the nodes. This file has
 // what it checks on the way to the stores, and answers.go what readers are told.
 type checker struct {
-	w        *world
-	schedule beam.Schedule
-	events   map[api.EventRef]*history
-	menus    map[sessionBlock]string
-	masks    map[uint32][]api.MaskChange // by run
-	parcels  map[*parcel.Parcel]rackSet
-	segments map[segment.ID]*segmentHistory
-	blocks   map[blockRef]api.Block // as last seen
-	starts   map[uint32]time.Time   // of the runs that a reader was told of
-	stops    map[uint32]uint64      // the blocks after which the readouts first said that each run ends
+	w          *world
+	schedule   beam.Schedule
+	events     map[api.EventRef]*history
+	menus      map[sessionBlock]string
+	masks      map[uint32][]api.MaskChange // by run
+	parcels    map[*parcel.Parcel]rackSet
+	segments   map[segment.ID]*segmentHistory
+	blocks     map[blockRef]api.Block // as last seen
+	stopAsked  map[uint32]time.Time   // by run
+	firstStops map[uint32]uint64      // by run: where a readout first ended it
+	starts     map[uint32]time.Time   // of the runs that a reader was told of
+	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
 
 type blockRef struct {
@@ -86,6 +88,7 @@ func newChecker(w *world) *checker {
 	return &checker{
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
 		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{}, stops: map[uint32]uint64{},
+		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{},
 	}
 }
 

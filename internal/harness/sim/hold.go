@@ -118,6 +118,7 @@ func (h *holding) end() bool {
 	h.book.EndAt(stop)
 	h.book.DropFrom(h.book.Head.NextID)
 	h.logf("ends run %d at block %d", h.run.Number, stop)
+	h.checker.ended(h.run, stop)
 	h.saveJournal()
 	return true
 }

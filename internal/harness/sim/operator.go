@@ -271,5 +271,10 @@ func (o *operator) unfinished(s survey) string {
 	if len(s.runs) < o.runs || !s.runs[o.runs-1].Drained {
 		return "a run has not ended"
 	}
+	for _, m := range o.readouts {
+		if p := m.running; p != nil && p.readout != nil && len(p.readout.duty.Health(p.wallClock()).Skipped) > 0 {
+			return "a readout is still skipped"
+		}
+	}
 	return o.checker.untidy(s)
 }
