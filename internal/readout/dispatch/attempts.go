@@ -107,6 +107,9 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 		d.sizer.learn(a, r)
 	}
 	b, took := a.builder, min(now-a.given, d.timing.Buffer/2) // one stall must not spoil the averages
+	if a.from != fromDead && (!a.silenced || a.from == fromTrial) {
+		d.countSlow(b, took, r.Ending == wire.Durable)
+	}
 	switch refused := len(r.Released)+len(r.GivenUp) > 0; {
 	case r.Ending == wire.Dropped && !a.takenBack && !refused:
 		d.builders.suspend(b, now+d.timing.Patience)

@@ -10,11 +10,14 @@ const (
 	// doubtedWeight is that of a builder that is new, has been silent or has dropped a slice.
 	// It gets the beam's slices only when all the others have two to build.
 	doubtedWeight = Depth
-	// A builder is named as slow when slowAttempts in a row leave it at slowWeight or more.
-	slowWeight, slowAttempts = 4, 3
+	// A builder is named as slow when its attempts that take slowFactor times the typical, and half of
+	// Timing.Patience, have lately outnumbered the others by slowAttempts.
+	slowFactor, slowAttempts = 4, 3
 	// A slow builder's next trial is put off by restPerExcess times what it took over the typical, up to mostRest.
 	restPerExcess = 20
 	mostRest      = 5 * time.Second
+	// unsureRest is the most while it is open whether the builder is to be named.
+	unsureRest = time.Second
 )
 
 // Builder is the dispatcher's record of one connection to a builder.
@@ -36,7 +39,7 @@ type Builder struct {
 	// speed take turns, which matters because a machine that is never idle slows down.
 	weight  int
 	trialAt time.Duration
-	slow    int  // its attempts in a row that left it at slowWeight
+	slow    int  // its recent slow attempts, less the others
 	listed  bool // in farm.doubted
 	place   int  // in the ranking
 }
@@ -127,16 +130,27 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, took time.Duration) {
 	if b.pace = (cmp.Or(b.pace, took) + took) / 2; a.from == fromTrial {
 		b.pace = took
 	}
-	d.builders.setWeight(b, max(1, int((b.pace+usual/2)/usual)), now+min(restPerExcess*(b.pace-usual), mostRest))
-	if b.slow++; b.weight < slowWeight {
-		b.slow = 0
+	rest := min(restPerExcess*(b.pace-usual), mostRest)
+	if b.slow > 0 && b.slow < slowAttempts {
+		rest = min(rest, unsureRest)
+	}
+	d.builders.setWeight(b, max(1, int((b.pace+usual/2)/usual)), now+rest)
+}
+
+// countSlow takes the time of any attempt. One that was cut short can show that its builder is
+// slow, but not that it is quick. A very slow builder's trials all are, since the original is released first.
+func (d *Dispatcher) countSlow(b *Builder, took time.Duration, finished bool) {
+	if took >= max(slowFactor*d.flow.typical, d.timing.Patience/2) && d.flow.typical > 0 {
+		b.slow = min(b.slow+1, 2*slowAttempts)
+	} else if finished { // a limping machine is quick now and then
+		b.slow = max(b.slow-1, 0)
 	}
 }
 
 // Slow names the builders that keep taking several times as long as the others.
 func (d *Dispatcher) Slow() (names []string) {
-	for _, b := range d.builders.doubted {
-		if b.slow >= slowAttempts && !b.gone {
+	for _, b := range d.builders.ranking {
+		if b.slow >= slowAttempts {
 			names = append(names, b.Name)
 		}
 	}

@@ -43,6 +43,21 @@ func TestASlowBuilderIsSparedUntilItRecovers(t *testing.T) {
 	}
 }
 
+// Its trials end as "already released", so none gives its whole time.
+func TestABuilderTooSlowToFinishAnythingIsNamed(t *testing.T) {
+	b := unevenBench()
+	slow := b.all[0]
+	b.run(time.Second)
+	b.takes[slow], b.refused = 130*ms, slow
+	if b.run(4 * time.Second); len(b.Slow()) != 1 {
+		t.Errorf("%d builders are named as slow", len(b.Slow()))
+	}
+	b.takes[slow], b.refused = 20*ms, nil
+	if b.run(6 * time.Second); len(b.Slow()) > 0 {
+		t.Error("it is still named after it has recovered")
+	}
+}
+
 func TestARetryGoesToTheQuickestBuilderThatIsIdle(t *testing.T) {
 	b := unevenBench()
 	b.run(time.Second)

@@ -15,11 +15,12 @@ const ms = time.Millisecond
 // bench is a dispatcher with scripted builders, under a beam of one event a millisecond.
 type bench struct {
 	*Dispatcher
-	now   time.Duration
-	all   []*Builder
-	open  []Order
-	given []Order
-	beam  bool
+	refused *Builder // the readouts answer it "already released" where that is so
+	now     time.Duration
+	all     []*Builder
+	open    []Order
+	given   []Order
+	beam    bool
 	// A builder answers at once, unless it is hung (silent) or stalled (talks, but finishes nothing).
 	hung, stalled map[*Builder]bool
 	// It takes its time, if it has one.
@@ -80,6 +81,8 @@ func (b *bench) speak(builder *Builder) {
 		done := o.To == builder && !b.stalled[builder] && b.now-b.attempts[o.Attempt].given >= b.takes[builder]
 		if done && b.drops[builder] {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Ending: wire.Dropped})
+		} else if done && builder == b.refused && b.released.Covers(o.Range) {
+			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Ending: wire.Dropped, Released: ids.Of(o.Range)})
 		} else if done {
 			report.Results = append(report.Results, wire.Result{Attempt: o.Attempt, Bytes: 120000 * int(o.Range.Len())})
 		}
