@@ -29,7 +29,7 @@ type checker struct {
 
 // events checks events from first up to end, and reports whether any is new.
 func (c *checker) events(first, end uint64) (fresh bool, err error) {
-	if end <= c.resumed.NextID {
+	if end <= c.resumed.NextID || c.resumed.Ended {
 		return false, nil
 	}
 	first = max(first, c.resumed.NextID)
@@ -52,6 +52,9 @@ func (c *checker) events(first, end uint64) (fresh bool, err error) {
 
 // mark checks a mark, and has it accepted now or later.
 func (c *checker) mark(m mark) error {
+	if c.resumed.Ended {
+		return nil
+	}
 	if c.resumed.Started && m.beamNs < c.resumed.BeamNs && !m.end {
 		return c.checkRepeat(m)
 	}

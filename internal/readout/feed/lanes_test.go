@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/hold/book"
 )
 
 // driver has a ring, which outlives its connections.
@@ -201,5 +202,33 @@ func TestMistakesInPacketsAreNamed(t *testing.T) {
 	d.awaitRefusal(board.CodeMalformed, "kind 7")
 	if head, _ := f.Head(); head.BeamNs != 0 {
 		t.Errorf("the head moved to %+v", head)
+	}
+}
+
+func TestARunsPacketsWaitInTheRingForItsMarksWhenTheNextIsAnnounced(t *testing.T) {
+	f := startFed(t)
+	d := f.newDriver(0, 0)
+	d.write(f.packet(0, 2, 4, 5), f.packet(2, 3, 4, 5))
+	next := api.Run{Number: 4, Start: f.run.Start.Add(1000), Block: 1000, External: true}
+	h := f.open(next)
+	defer func() { must(t, h.Close()) }()
+	f.run.StopBlock = 1
+	f.server.Take([]api.Run{f.run, next}, []*hold.Hold{f.Hold, h})
+	for d.welcome.Run != 4 {
+		if r := d.receive(); r != nil {
+			t.Fatal(r)
+		}
+	}
+	d.write(packet(4, next.Start.UnixNano(), 0, 2, 4, 5))
+	d.send(mark2(4, 0, 0), mark2(3, 0, 0), mark2(3, 1000, 3), mark2(4, 500, 2))
+	d.await(board.Status{NextBlock: 1, TakenNs: 500, TakenID: 2})
+	f.want(0, 3, "45,45,45", 0, 3)
+}
+
+func TestWhatComesAfterTheEndIsIgnoredAfterARestartToo(t *testing.T) {
+	ended := book.Head{Started: true, Ended: true, BeamNs: 1000, NextID: 5}
+	c := checker{marks: book.Marks{Block: 1000, Head: ended, Boundaries: []uint64{0, 5}}, resumed: ended}
+	if fresh, err := c.events(5, 7); fresh || err != nil || c.mark(mark{beamNs: 1000, id: 5}) != nil || c.mark(mark{beamNs: 1500, id: 7}) != nil {
+		t.Errorf("events gave %v, %v, or a mark was refused", fresh, err)
 	}
 }

@@ -81,7 +81,7 @@ func (f *session) news() (out []byte, err error) {
 		}
 		st := f.newStream(r)
 		f.streams, out = append(f.streams, st), append(out, f.welcome(st)...)
-		err = f.readRing(st, 0) // what is left of earlier runs makes room
+		err = f.readRing(st, 0, 0) // what is left of earlier runs makes room
 	}
 	if old && err == nil && len(f.streams) == 0 {
 		err = board.Refuse(board.CodeNoRun, "no run is taking fragments from outside")

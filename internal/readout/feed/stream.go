@@ -78,7 +78,7 @@ func (f *session) take(m message) error {
 		}
 		return st.sorter.fragment(m.id, m.data)
 	}
-	if err := errors.Join(f.readRing(st, m.id), f.ctx.Err()); err != nil {
+	if err := errors.Join(f.readRing(st, m.beamNs, m.id), f.ctx.Err()); err != nil {
 		return err
 	}
 	err := st.checker.mark(mark{beamNs: m.beamNs, id: m.id, end: m.kind == board.KindEnd})
@@ -97,17 +97,21 @@ func (f *session) take(m message) error {
 	return err
 }
 
-// readRing takes the ring's packets up to an ID of a run, and so all of earlier runs.
-func (f *session) readRing(st *stream, below uint64) error {
+// readRing takes the ring's packets that a mark covers, and on the way those of earlier runs. The packets
+// of one that is still open wait for its own marks, unless the feeder has gone past the start of this run.
+func (f *session) readRing(st *stream, beamNs int64, below uint64) error {
 	for start := st.run.Start.UnixNano(); f.ring != nil && f.ctx.Err() == nil; {
+		var earlier bool
 		message, lease, err := f.ring.Next(func(message []byte) bool {
 			h, err := board.ParsePacketHead(message)
-			return err != nil || h.StartUnixNs < start || h.StartUnixNs == start && h.First < below
+			earlier = err == nil && h.StartUnixNs < start && (beamNs > 0 || f.streamOfPacket(&h) == nil)
+			return err != nil || earlier || h.StartUnixNs == start && h.First < below
 		})
 		if message == nil {
 			return err
 		}
-		if err := f.addPacket(message, lease); err != nil {
+		// What is wrong with a run that the feeder has left must not keep it from this one.
+		if err := f.addPacket(message, lease); err != nil && !earlier {
 			return err
 		}
 	}
