@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -11,10 +10,10 @@ import (
 
 	"valmont.example/kestrel-checker/drive"
 	"valmont.example/kestrel-checker/judge"
+	"valmont.example/kestrel-checker/record"
 )
 
-// TestSchedules takes a run for each of the four rare faults: everything killed at once, wiped disks, an absent
-// readout, and the dispatcher killed.
+// TestSchedules takes a check for each drill.
 func TestSchedules(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts real clusters")
@@ -25,10 +24,10 @@ func TestSchedules(t *testing.T) {
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building the product: %v\n%s", err, out)
 	}
-	for seed := uint64(1); seed <= 4; seed++ {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+	for seed, drill := range drive.Drills {
+		t.Run(string(drill), func(t *testing.T) {
 			t.Parallel()
-			takeRun(t, binary, seed)
+			takeRun(t, binary, uint64(len(drive.Drills)+seed))
 		})
 	}
 }
@@ -46,23 +45,29 @@ func takeRun(t *testing.T, binary string, seed uint64) {
 		}
 	})
 	c := drive.Defaults()
-	c.Binary, c.Dir, c.Seed, c.For = binary, dir, seed, 15*time.Second
+	c.Binary, c.Dir, c.Seed, c.For = binary, dir, seed, 12*time.Second
 	c.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
-	r, err := drive.Run(t.Context(), c)
+	runs, err := drive.Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := r.Save(filepath.Join(dir, "record.json.gz")); err != nil {
+	if err := record.Save(filepath.Join(dir, "record.json.gz"), runs); err != nil {
 		t.Error(err)
 	}
-	verdict := judge.Judge(r)
-	t.Log(verdict)
-	if len(verdict.Broken) > 0 {
-		t.Fail()
+	tested := map[string]bool{}
+	for _, r := range runs {
+		verdict := judge.Judge(r)
+		t.Log(verdict)
+		if len(verdict.Broken) > 0 {
+			t.Fail()
+		}
+		for what, count := range verdict.Tested {
+			tested[what] = tested[what] || count > 0
+		}
 	}
 	for _, what := range []string{"faults", "events_read", "quarantine_read", "files"} {
-		if verdict.Tested[what] == 0 {
-			t.Errorf("the run had no %s, so it shows little", what)
+		if !tested[what] {
+			t.Errorf("the check had no %s, so it shows little", what)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,7 +23,7 @@ func main() {
 	c := drive.Defaults()
 	flag.StringVar(&c.Binary, "kestrel", "kestrel", "the `program` to check")
 	flag.StringVar(&c.Dir, "dir", "", "a new `folder` for the cluster, its logs and the record (default: a temporary one, kept on failure)")
-	flag.StringVar(&c.Site, "site", "", "feed and record the running site of this `file`, with no faults")
+	flag.StringVar(&c.Site, "site", "", "feed and record the running site of this `file`, with operators' commands but no faults")
 	flag.StringVar(&c.BoardKey, "board-key", "", "that site's key `file` (default: credentials/board.key beside the site file)")
 	flag.Uint64Var(&c.Seed, "seed", 0, "fixes the events and the faults (default: a random one)")
 	flag.IntVar(&c.Rate, "rate", c.Rate, "events a second")
@@ -30,6 +31,9 @@ func main() {
 	flag.IntVar(&c.EventBytes, "event-bytes", c.EventBytes, "mean size of an event")
 	flag.Float64Var(&c.Signal, "signal", c.Signal, "share of events that pass stage one")
 	flag.Float64Var(&c.Flawed, "flawed", c.Flawed, "share of events with a damaged, missing, repeated or foreign fragment")
+	flag.Float64Var(&c.Failing, "failing", c.Failing, "share of events that make an algorithm panic or exit")
+	flag.StringVar((*string)(&c.Drill), "drill", "", fmt.Sprint("the rarest fault, one of ", drive.Drills, " (default: by the seed)"))
+	flag.StringVar((*string)(&c.Way), "way", "", "feed every readout by ring, tcp or v1 (default: by the seed)")
 	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
 	flag.IntVar(&c.Readouts, "readouts", c.Readouts, "readout nodes, 3 to 90, without --site")
 	flag.IntVar(&c.Farms, "farms", c.Farms, "farm nodes, 1 to 100, without --site")
@@ -59,6 +63,10 @@ func check(c drive.Config) (err error) {
 		return errors.New("--rate must be at least 1, and --for at least 1s")
 	case c.Readouts < 3 || c.Readouts > 90 || c.Farms < 1 || c.Farms > 100:
 		return errors.New("--readouts must be from 3 to 90, and --farms from 1 to 100")
+	case c.Drill != "" && !slices.Contains(drive.Drills, c.Drill):
+		return fmt.Errorf("--drill must be one of %v", drive.Drills)
+	case !slices.Contains([]record.Way{"", record.Ring, record.Packets, record.Version1}, c.Way), c.Way == record.Ring && c.Site != "":
+		return errors.New("--way must be tcp, v1 or, without --site, ring")
 	}
 	temporary := c.Dir == ""
 	if temporary {
@@ -73,29 +81,31 @@ func check(c drive.Config) (err error) {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	r, err := drive.Run(ctx, c)
+	runs, err := drive.Run(ctx, c)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(r.Save(filepath.Join(c.Dir, "record.json.gz")), report(r)); err != nil || !temporary {
+	if err := errors.Join(record.Save(filepath.Join(c.Dir, "record.json.gz"), runs), report(runs)); err != nil || !temporary {
 		return err
 	}
 	return os.RemoveAll(c.Dir)
 }
 
 func judgeFile(path string) error {
-	r, err := record.Load(path)
+	runs, err := record.Load(path)
 	if err != nil {
 		return err
 	}
-	return report(r)
+	return report(runs)
 }
 
-func report(r *record.Record) error {
-	verdict := judge.Judge(r)
-	fmt.Print(verdict)
-	if len(verdict.Broken) > 0 {
-		return fmt.Errorf("seed %d broke %d promises", r.Beam.Seed, len(verdict.Broken))
+func report(runs []*record.Record) (err error) {
+	for _, r := range runs {
+		verdict := judge.Judge(r)
+		fmt.Printf("run %d: %v", r.Beam.Run, verdict)
+		if len(verdict.Broken) > 0 {
+			err = errors.Join(err, fmt.Errorf("run %d of seed %d broke %d promises", r.Beam.Run, runs[0].Beam.Seed, len(verdict.Broken)))
+		}
 	}
-	return nil
+	return err
 }

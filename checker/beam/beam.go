@@ -16,6 +16,15 @@ type Beam struct {
 	Signal     float64 // share of events with a calorimeter deposit
 	Flawed     float64 // share of events with a Flaw
 	Voids      bool    // whether the flaw Void occurs
+	Failing    float64 // share of events that make the trap algorithm fail
+	Sick       []Sickness
+}
+
+// A Sickness gives one board the same flaw in the events [First, End).
+type Sickness struct {
+	Board      int
+	Flaw       Flaw
+	First, End uint64
 }
 
 // Of every cycle of blocks, one is empty and one a trickle.

@@ -54,7 +54,7 @@ func TestFlawsSpoilTheBoardsThatAbsentNames(t *testing.T) {
 		}
 		flaw, _ := b.Flaw(id)
 		seen[flaw] = true
-		if !slices.Equal(absent, b.Absent(id)) {
+		if flaw != OutOfStep && !slices.Equal(absent, b.Absent(id)) { // only the vote of all boards shows that one
 			t.Fatalf("event %d with flaw %d lacks %v, not %v", id, flaw, absent, b.Absent(id))
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	BadLength           // its length field spoiled
 	ForeignRun          // replaced by another run's
 	ForeignEvent        // replaced by another event's
+	OutOfStep           // intact, but with another collision's beam time
 	Conflicting         // two intact fragments that differ
 	OnlyAtStranger      // intact, but sent only by readouts that do not serve the board
 	Void                // nothing is sent for any board
@@ -38,6 +39,8 @@ const (
 	drawEnergy
 	drawPayload
 	drawBit
+	drawFailing
+	drawFatal
 )
 
 const framingBytes = 32
@@ -52,6 +55,11 @@ func (s Boards) Has(board int) bool { return board >= s.First && board < s.First
 
 // Flaw gives an event's flaw and the board that has it.
 func (b Beam) Flaw(id uint64) (Flaw, int) {
+	for _, s := range b.Sick {
+		if id >= s.First && id < s.End {
+			return s.Flaw, s.Board
+		}
+	}
 	if !b.chance(drawFlawed, id, b.Flawed) {
 		return Sound, 0
 	}
@@ -104,18 +112,20 @@ func (b Beam) AppendSent(dst []byte, id uint64, served Boards) []byte {
 	return dst
 }
 
-// AppendIntact appends one intact fragment of each of the boards, in order.
-func (b Beam) AppendIntact(dst []byte, id uint64, boards Boards) []byte {
+// AppendIntact appends one intact fragment of each of the boards but those left out, in order.
+func (b Beam) AppendIntact(dst []byte, id uint64, boards Boards, without []int) []byte {
 	e := b.event(id)
-	for i := range boards.Count {
-		dst = e.appendFragment(dst, boards.First+i)
+	for board := boards.First; boards.Has(board); board++ {
+		if !slices.Contains(without, board) {
+			dst = e.appendFragment(dst, board)
+		}
 	}
 	return dst
 }
 
-// WholeSum is the SHA-256 that an event must have if it is saved.
-func (b Beam) WholeSum(id uint64) string {
-	return Sum(b.AppendIntact(nil, id, Boards{0, b.Boards}))
+// IntactSum is the SHA-256 of an event that has all boards but those left out.
+func (b Beam) IntactSum(id uint64, without []int) string {
+	return Sum(b.AppendIntact(nil, id, Boards{0, b.Boards}, without))
 }
 
 // Sum is a SHA-256 in hexadecimal.
@@ -177,6 +187,8 @@ func (e event) appendFlawed(dst []byte, board int, flaw Flaw) []byte {
 		return otherRun.appendFragment(dst, board)
 	case ForeignEvent:
 		return otherEvent.appendFragment(dst, board)
+	case OutOfStep:
+		return e.variant().appendFragment(dst, board)
 	case Repeated:
 		dst = append(dst, intact...)
 	case DamagedThenOK:

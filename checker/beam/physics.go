@@ -10,6 +10,8 @@ const (
 	bigStream = "big"
 	jetStream = "jets"
 	LowStream = "soft"
+	// DebugStream is Kestrel's own.
+	DebugStream = "debug"
 )
 
 // energiesGeV are the deposits of signal events. Each is far from every cut, and has its own fate: see Outcome.
@@ -28,6 +30,21 @@ func (b Beam) SignalBoard() int {
 	return b.Boards - 2*max(1, b.Boards/30) - 3*max(1, b.Boards/60)
 }
 
+// TrapBoard is the board that the trap algorithm of docs/detector.md reads.
+const TrapBoard = 0
+
+// Fails reports whether an event is made to set off the trap.
+func (b Beam) Fails(id uint64) bool { return b.chance(drawFailing, id, b.Failing) }
+
+// appendTrap makes the trap panic or, one time in eight, end its process.
+func (e event) appendTrap(dst []byte) []byte {
+	kind := byte('P')
+	if e.beam.chance(drawFatal, e.id, 1.0/8) {
+		kind = 'X'
+	}
+	return append(append(dst, kind), "\x00\x08trap\xff\x00\x00\x08\xff\xff\xff\xff\xff"...)
+}
+
 // appendPayload gives the tracker out-of-time noise of varying length, and the calorimeter its deposit.
 func (e event) appendPayload(dst []byte, board int) []byte {
 	const outOfTime, timeBits = 100 << 12, 0xFF << 12
@@ -44,6 +61,9 @@ func (e event) appendPayload(dst []byte, board int) []byte {
 		noise = noise*6364136223846793005 + 1
 		dst = binary.LittleEndian.AppendUint64(dst, i<<48|noise>>16&^timeBits|outOfTime)
 	}
+	if board == TrapBoard && e.beam.Fails(e.id) {
+		return e.appendTrap(dst)
+	}
 	return dst
 }
 
@@ -59,6 +79,8 @@ lines:
   - {name: soft, stream: soft, stage1: [{algorithm: clusters, cuts: ["5 < et < 15"]}]}
   - {name: big, stream: big, stage1: [{algorithm: clusters, cuts: ["et > 80"]}]}
   - {name: huge, stream: soft, stage1: [{algorithm: clusters, cuts: ["et > 110"]}]}
+  - {name: trap, stream: big, stage1: [{algorithm: trap}]}
+  - {name: never, stream: soft, stage1: [{algorithm: muons}]}
   - name: jet
     stream: jets
     stage1: [{algorithm: clusters, cuts: ["et > 20"]}]

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"valmont.example/kestrel-checker/record"
 )
@@ -32,8 +33,9 @@ type cluster struct {
 	binary, dir string
 	died        func(node string)
 
-	mu      sync.Mutex
-	running map[string]*process
+	starting sync.Mutex // held while disks are changed
+	mu       sync.Mutex
+	running  map[string]*process
 }
 
 type process struct {
@@ -54,6 +56,11 @@ func claimSubnet() (subnet string, claim net.Listener, err error) {
 
 func writeSite(path, subnet string, c Config) error {
 	text := fmt.Sprintf(siteTemplate, subnet, 9+c.Readouts, 99+c.Farms, c.Rate, c.Boards, c.EventBytes, c.BufferBytes)
+	if c.Drill == ShortFarm {
+		// The beam keeps half of the farm's workers busy, and the spill lasts two seconds.
+		cost := time.Duration(c.Farms) * time.Second / time.Duration(2*c.Rate)
+		text += fmt.Sprintf("  cost: {stage1: %v}\n  spill_bytes: %d\n", cost, 2*c.Rate*c.EventBytes/c.Readouts)
+	}
 	return os.WriteFile(path, []byte(text), 0o644)
 }
 
@@ -118,15 +125,10 @@ func (c *cluster) kill(nodes []record.Node) {
 }
 
 func (c *cluster) startAll(nodes []record.Node) (err error) {
+	c.starting.Lock()
+	defer c.starting.Unlock()
 	for _, n := range nodes {
 		err = errors.Join(err, c.start(n))
-	}
-	return err
-}
-
-func (c *cluster) wipe(nodes []record.Node) (err error) {
-	for _, n := range nodes {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(c.dir, n.Name())))
 	}
 	return err
 }

@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"strings"
 	"time"
-
-	"valmont.example/kestrel-checker/record"
 )
 
 // kestrel runs a command of the product against the site.
@@ -70,7 +68,7 @@ func (s *session) await(ctx context.Context, try func() error) bool {
 		if time.Now().After(deadline) || !sleep(ctx, 200*time.Millisecond) {
 			status, _, _ := s.kestrel(ctx, "status") // only for whoever investigates
 			s.Log.Warn("stalled", "err", err, "status", string(status))
-			s.note(func(r *record.Record) { r.Stalls = append(r.Stalls, err.Error()) })
+			s.note(func() { s.site.Stalls = append(s.site.Stalls, err.Error()) })
 			return false
 		}
 	}

@@ -1,4 +1,4 @@
-// Package drive takes one run with the real program: it feeds the readouts, applies faults, polls, and records
+// Package drive takes runs with the real program: it feeds the readouts, applies faults, polls, and records
 // all of it. It knows Kestrel only through its commands and the board protocol.
 package drive
 
@@ -17,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel-checker/beam"
 	"valmont.example/kestrel-checker/record"
 )
 
@@ -25,7 +24,7 @@ import (
 type Config struct {
 	Binary string // the kestrel program
 	Dir    string // an empty folder, for the cluster and its logs
-	// Site, if set, is the file of a running site. It is fed and recorded, and gets no faults.
+	// Site, if set, is the file of a running site. It is fed and recorded, and gets only operators' commands.
 	Site string
 	// BoardKey is the site's board.key. The default is in the folder credentials beside the site file.
 	BoardKey string
@@ -36,6 +35,11 @@ type Config struct {
 	EventBytes int
 	Signal     float64
 	Flawed     float64
+	Failing    float64
+	// Drill is the rarest fault. If empty, the seed picks it.
+	Drill Drill
+	// Way is how all readouts are fed. If empty, the seed picks one for each.
+	Way record.Way
 
 	// The size of the checker's own cluster.
 	Boards, Readouts, Farms int
@@ -52,7 +56,7 @@ const roomyBuffer = 64 << 30
 // Defaults is a run that two cores can take.
 func Defaults() Config {
 	return Config{
-		Rate: 500, For: 15 * time.Second, EventBytes: 12000, Signal: 0.1, Flawed: 0.03,
+		Rate: 500, For: 15 * time.Second, EventBytes: 12000, Signal: 0.1, Flawed: 0.03, Failing: 0.002,
 		Boards: 48, Readouts: 3, Farms: 3, BufferBytes: roomyBuffer, Patience: 90 * time.Second, Log: slog.Default(),
 	}
 }
@@ -64,33 +68,33 @@ type session struct {
 	boardKey []byte
 	feeders  []*feeder
 
-	beam  beam.Beam
-	start time.Time
-	end   time.Duration // 0 if an operator stops the run
+	steps []step
+	block time.Duration
+	start time.Time     // of the first run
+	end   time.Duration // 0 if an operator stops the last run
 
 	drained   chan struct{}
 	switching sync.Mutex
+	running   sync.Mutex // held while a run is started or stopped
+	stopped   bool
 
-	mu     sync.Mutex
-	record record.Record
+	mu   sync.Mutex
+	runs []*run
+	site record.Site
 }
 
-func (s *session) note(change func(*record.Record)) {
+// note changes the record.
+func (s *session) note(change func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	change(&s.record)
+	change()
 }
 
-func (s *session) beamNow() time.Duration {
-	now := max(0, time.Since(s.start))
-	return min(now, cmp.Or(s.end, now))
-}
-
-// Run takes a run and gives its record. An error means that the run could not be taken as planned.
-func Run(ctx context.Context, c Config) (*record.Record, error) {
+// Run takes a check's runs and gives their records. An error means that they could not be taken as planned.
+func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 	s := &session{Config: c, drained: make(chan struct{})}
-	s.record.OutsideFaults, s.record.SmallBuffer = c.Site != "", c.BufferBytes < roomyBuffer
 	if c.Site == "" {
+		s.Drill = cmp.Or(c.Drill, Drills[c.Seed%uint64(len(Drills))])
 		subnet, claim, err := claimSubnet()
 		if err != nil {
 			return nil, err
@@ -101,19 +105,30 @@ func Run(ctx context.Context, c Config) (*record.Record, error) {
 		}
 		defer func() { s.cluster.kill(s.nodes) }()
 	}
+	defer func() {
+		for _, f := range s.feeders {
+			if f.ring != nil {
+				err = errors.Join(err, f.ring.close())
+			}
+		}
+	}()
 	if err := s.startRun(ctx); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(s.take(ctx), s.inspect(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return &s.record, nil
+	for _, r := range s.runs {
+		r.Site = s.site
+		records = append(records, &r.Record)
+	}
+	return records, nil
 }
 
 func (s *session) makeSite(ctx context.Context, subnet string) error {
 	s.Site = filepath.Join(s.Dir, "site.yaml")
 	s.cluster = &cluster{binary: s.Binary, dir: s.Dir, running: map[string]*process{}, died: func(node string) {
-		s.note(func(r *record.Record) { r.Deaths = append(r.Deaths, node) })
+		s.note(func() { s.site.Deaths = append(s.site.Deaths, node) })
 	}}
 	if err := writeSite(s.Site, subnet, s.Config); err != nil {
 		return err
@@ -134,33 +149,56 @@ func (s *session) startRun(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	menu, err := s.nextMenu(ctx)
+	menu, err := s.nextMenu(ctx, 0)
 	if err != nil {
 		return err
+	}
+	if err := s.makeFeeders(); err != nil {
+		return err
+	}
+	s.steps = plan(s.Seed, s.Drill, s.nodes, s.For)
+	if s.cluster == nil {
+		s.steps = slices.DeleteFunc(s.steps, func(st step) bool { return len(st.nodes) > 0 })
 	}
 	draw := rand.New(rand.NewPCG(s.Seed, 0))
-	s.beam = beam.Beam{
-		Seed: s.Seed, FirstID: []uint64{0, 1<<32 - 1000, draw.Uint64N(1 << 62)}[draw.IntN(3)], Rate: s.Rate,
-		Block:      []time.Duration{500 * time.Millisecond, time.Second}[draw.IntN(2)],
-		EventBytes: s.EventBytes, Signal: s.Signal, Flawed: s.Flawed, Voids: draw.IntN(4) == 0,
+	s.block = []time.Duration{500 * time.Millisecond, time.Second}[draw.IntN(2)]
+	// A lone run ends at a boundary, in the middle of a block, or when it is stopped.
+	if !slices.ContainsFunc(s.steps, func(st step) bool { return st.do == record.NextRun || st.do == record.PowerCut }) {
+		whole := (s.For + s.block - 1).Truncate(s.block)
+		s.end = []time.Duration{whole, whole + 37*markEvery, 0}[draw.IntN(3)]
 	}
-	// The run ends at a boundary, in the middle of a block, or when it is stopped.
-	whole := (s.For + s.beam.Block - 1).Truncate(s.beam.Block)
-	s.end = []time.Duration{whole, whole + 37*markEvery, 0}[draw.IntN(3)]
-
-	runs, err := ask[runLine](ctx, s, "run", "start", "--boards", "--menu", menu, "--block", s.beam.Block.String(), "--wait", s.Patience.String())
+	runs, err := ask[record.Run](ctx, s, "run", "start", "--boards", "--menu", menu, "--block", s.block.String(), "--wait", s.Patience.String())
 	if err != nil {
 		return err
 	}
-	s.beam.Run, s.start = runs[0].Run, runs[0].Start
-	for i, n := range s.nodes {
-		if n.Role == "readout" {
-			s.beam.Boards += n.Boards
-			s.feeders = append(s.feeders, &feeder{s, n, rand.New(rand.NewPCG(s.Seed, uint64(100+i))), make(chan struct{}, 1)})
-		}
+	s.start = s.runOf(runs[0].Run, runs[0].Start).Start
+	s.Log.Info("run started", "seed", s.Seed, "drill", s.Drill, "run", runs[0].Run, "start", s.start, "block", s.block, "end", s.end)
+	return nil
+}
+
+func (s *session) makeFeeders() (err error) {
+	ways := []record.Way{record.Version1, record.Packets, record.Packets}
+	if s.cluster != nil {
+		ways = append(ways, record.Ring, record.Ring, record.Ring)
 	}
-	s.note(func(r *record.Record) { r.Beam, r.Start, r.Nodes, r.End = s.beam, s.start, s.nodes, s.end })
-	s.Log.Info("run started", "seed", s.Seed, "run", s.beam.Run, "start", s.start, "first", s.beam.FirstID, "block", s.beam.Block, "end", s.end)
+	// A ring outlasts every fault, unless the ladder is to be climbed.
+	lasts := 30
+	if s.Drill == ShortFarm {
+		lasts = 2
+	}
+	for i, n := range s.nodes {
+		if n.Role != "readout" {
+			continue
+		}
+		f := &feeder{session: s, node: n, draw: rand.New(rand.NewPCG(s.Seed, uint64(100+i))), unplug: make(chan struct{}, 1)}
+		if f.way = cmp.Or(s.Way, ways[f.draw.IntN(len(ways))]); f.way == record.Ring {
+			if f.ring, err = newRing(s.Dir, lasts*s.Rate*s.EventBytes*5/4*n.Boards/s.Boards); err != nil {
+				return err
+			}
+		}
+		s.Log.Info("feeder", "readout", n.Name(), "way", f.way)
+		s.feeders = append(s.feeders, f)
+	}
 	return nil
 }
 
@@ -172,27 +210,17 @@ func readKey(path string) ([]byte, error) {
 	return hex.DecodeString(strings.TrimSpace(string(text)))
 }
 
-// A runLine is a line of `kestrel run list`.
-type runLine struct {
-	Run            uint32
-	Start          time.Time
-	Ended, Drained bool
-}
-
-// take feeds, polls and applies faults until the run has drained.
+// take feeds, polls and applies faults until the runs have drained.
 func (s *session) take(ctx context.Context) error {
-	var steps []step
-	if s.cluster != nil {
-		steps = plan(s.Seed, s.nodes, s.For)
-	}
 	var background, passing, lasting sync.WaitGroup
 	taking, stop := context.WithCancel(ctx)
 	for _, f := range s.feeders {
 		background.Go(func() { f.run(taking) })
 	}
 	background.Go(func() { s.observe(taking) })
-	errs := make([]error, len(steps))
-	for i, st := range steps {
+	background.Go(func() { s.watchBanner(taking) })
+	errs := make([]error, len(s.steps))
+	for i, st := range s.steps {
 		group := &passing
 		if st.lasting {
 			group = &lasting
@@ -202,7 +230,7 @@ func (s *session) take(ctx context.Context) error {
 
 	sleep(ctx, time.Until(s.start.Add(s.For)))
 	if s.end == 0 {
-		s.insist(ctx, "run", "stop")
+		s.stopRun(ctx)
 	}
 	passing.Wait()
 	s.await(ctx, func() error { return s.checkDrained(ctx) })
@@ -215,29 +243,32 @@ func (s *session) take(ctx context.Context) error {
 }
 
 func (s *session) checkDrained(ctx context.Context) error {
-	runs, err := ask[runLine](ctx, s, "run", "list")
+	listed, err := ask[record.Run](ctx, s, "run", "list")
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(runs, func(r runLine) bool { return r.Run == s.beam.Run })
-	if i < 0 {
-		return fmt.Errorf("run %d is not listed", s.beam.Run)
+	for _, line := range listed {
+		if r := s.runOf(line.Run, line.Start); r != nil {
+			s.note(func() { r.Listed = line })
+		}
 	}
-	if !runs[i].Drained {
-		return fmt.Errorf("run %d has not drained (ended: %t)", s.beam.Run, runs[i].Ended)
+	for _, r := range s.allRuns() {
+		if !r.Listed.Drained {
+			return fmt.Errorf("run %d has not drained: %+v", r.Beam.Run, r.Listed)
+		}
 	}
 	return nil
 }
 
-// inspect reads the finished run. On its own cluster it then kills everything, and reads the run again without
+// inspect reads the finished runs. On its own cluster it then kills everything, and reads them again without
 // one rack's stores, which shows that the second copies are real.
 func (s *session) inspect(ctx context.Context) error {
 	s.insist(ctx, "scrub")
-	s.readAll(ctx, record.Settled)
+	for _, r := range s.runs {
+		s.readAll(ctx, r, record.Settled)
+	}
+	s.await(ctx, func() error { return errors.Join(s.readBanner(ctx), s.noteHistory(ctx)) })
 	if s.cluster == nil {
-		if err := s.noteAbsences(ctx); err != nil {
-			s.Log.Warn("absent readouts will count as breaches", "err", err)
-		}
 		return nil
 	}
 	s.cluster.kill(s.nodes)
@@ -248,7 +279,9 @@ func (s *session) inspect(ctx context.Context) error {
 		return err
 	}
 	s.await(ctx, func() error { return s.checkAlive(ctx, rest) })
-	s.readAll(ctx, record.RackDown)
+	for _, r := range s.runs {
+		s.readAll(ctx, r, record.RackDown)
+	}
 	return nil
 }
 

@@ -19,21 +19,49 @@ func TestPlansStayWithinThePromises(t *testing.T) {
 		}
 	}
 	for seed := range uint64(200) {
-		steps := plan(seed, nodes, time.Minute)
-		if !reflect.DeepEqual(steps, plan(seed, nodes, time.Minute)) {
+		drill := Drills[seed%uint64(len(Drills))]
+		steps := plan(seed, drill, nodes, time.Minute)
+		if !reflect.DeepEqual(steps, plan(seed, drill, nodes, time.Minute)) {
 			t.Fatalf("seed %d gives two plans", seed)
 		}
-		wipedRacks := map[string]map[int]bool{"store": {}, "control": {}, "farm": {}, "readout": {}}
+		// Only a step that waits for an all-clear or for a recovery may destroy more.
+		destroyed := map[string]map[int]bool{"store": {}, "control": {}, "farm": {}, "readout": {}}
 		for _, s := range steps {
+			if s.do == record.LoseLedger {
+				destroyed["store"][s.then[0].Rack] = true
+			}
 			for _, n := range s.nodes {
-				if s.do == record.Wipe {
-					wipedRacks[n.Role][n.Rack] = true
+				if s.do == record.Wipe || s.do == record.Rollback || s.do == record.Corrupt {
+					destroyed[n.Role][n.Rack] = true
 				}
 			}
 		}
-		if len(wipedRacks["store"]) > 1 || len(wipedRacks["control"]) > 1 || len(wipedRacks["readout"]) > 0 {
-			t.Fatalf("seed %d wipes %v", seed, wipedRacks)
+		if stores := len(destroyed["store"]); stores > 1 || stores > 0 && drill == AllClear || len(destroyed["control"]) > 1 {
+			t.Fatalf("seed %d destroys %v", seed, destroyed)
 		}
+	}
+}
+
+func TestARingWrapsAndNeverPassesItsTail(t *testing.T) {
+	r, err := newRing(t.TempDir(), 200)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = r.close() }()
+	packet := func(id uint64) []byte {
+		p := append(appendHead(nil, kindPacket, 72), make([]byte, 72)...)
+		le.PutUint64(p[24:], id)
+		return p
+	}
+	if !r.put(packet(1)) || !r.put(packet(2)) || r.put(packet(3)) {
+		t.Fatal("200 bytes should take two packets of 80")
+	}
+	r.word(ringTail).Store(160)
+	if !r.put(packet(4)) || r.word(ringHead).Load() != 280 {
+		t.Fatalf("the head is at %d after a packet that starts the second lap", r.word(ringHead).Load())
+	}
+	if _, first := r.oldest(); first != 4 {
+		t.Errorf("the oldest packet has ID %d", first)
 	}
 }
 

@@ -3,29 +3,32 @@ package drive
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
-	"valmont.example/kestrel-checker/beam"
 	"valmont.example/kestrel-checker/record"
 )
 
 // apply waits for a step's time, applies it, undoes it and records it.
 func (s *session) apply(ctx context.Context, st step) error {
+	if st.old > 0 {
+		sleep(ctx, time.Until(s.start.Add(st.at-st.old)))
+		if err := s.cluster.snapshot(st.nodes); err != nil {
+			return err
+		}
+	}
 	if !sleep(ctx, time.Until(s.start.Add(st.at))) {
 		return nil
 	}
 	fault := record.Fault{Do: st.do, From: time.Now()}
-	for _, n := range st.nodes {
+	for _, n := range slices.Concat(st.nodes, st.then) {
 		fault.Nodes = append(fault.Nodes, n.Name())
 	}
-	s.Log.Info("fault", "at", st.at, "do", st.do, "nodes", fault.Nodes, "for", st.length, "lasting", st.lasting)
+	s.Log.Info("fault", "at", st.at, "do", st.do, "nodes", fault.Nodes, "for", st.length, "old", st.old, "lasting", st.lasting)
 	var index int
-	s.note(func(r *record.Record) { index, r.Faults = len(r.Faults), append(r.Faults, fault) })
-	defer s.note(func(r *record.Record) { r.Faults[index].Until = time.Now() })
+	s.note(func() { index, s.site.Faults = len(s.site.Faults), append(s.site.Faults, fault) })
+	defer s.note(func() { s.site.Faults[index].Until = time.Now() })
 
 	switch st.do {
 	case record.Pause:
@@ -34,33 +37,64 @@ func (s *session) apply(ctx context.Context, st step) error {
 		s.cluster.signal(st.nodes, syscall.SIGCONT)
 	case record.Kill:
 		s.cluster.kill(st.nodes)
-		sleep(ctx, st.length)
-		return s.cluster.startAll(st.nodes)
-	case record.Wipe:
+		return s.restart(ctx, st.nodes, st.length)
+	case record.Wipe, record.Rollback:
+		return errors.Join(s.destroy(st), s.restart(ctx, st.nodes, st.length))
+	case record.Corrupt:
+		s.cluster.corrupt(st.nodes)
+	case record.PowerCut:
 		s.cluster.kill(st.nodes)
 		sleep(ctx, st.length)
-		return errors.Join(s.cluster.wipe(st.nodes), s.cluster.startAll(st.nodes))
+		return errors.Join(s.cluster.whileDown(st.nodes, s.forget), s.cluster.startAll(st.nodes))
 	case record.Absent:
-		return s.absence(ctx, st)
+		return s.without(ctx, st, "node", "absent", "present")
+	case record.MaskDead:
+		return s.without(ctx, st, "board", "mask", "unmask")
+	case record.LoseLedger:
+		return s.loseLedger(ctx, st)
+	case record.ScrubAndWipe, record.RetireAndWipe:
+		return s.wipeAtAllClear(ctx, st)
 	case record.Unplug:
 		select {
 		case s.feeders[st.nodes[0].Index].unplug <- struct{}{}:
 		default:
 		}
-	case record.HoldStage2:
-		s.insist(ctx, "stage2", "hold")
-		sleep(ctx, st.length)
-		s.insist(ctx, "stage2", "resume")
-	case record.SwitchMenu:
-		return s.switchMenu(ctx)
+	default:
+		return s.operate(ctx, st)
 	}
 	return nil
 }
 
-func (s *session) absence(ctx context.Context, st step) error {
+func (s *session) restart(ctx context.Context, nodes []record.Node, after time.Duration) error {
+	sleep(ctx, after)
+	return s.cluster.startAll(nodes)
+}
+
+func (s *session) forget(n record.Node) error {
+	if n.Role == "readout" {
+		s.feeders[n.Index].forget()
+	}
+	return nil
+}
+
+// destroy kills a step's nodes, and leaves them an empty disk or an old one.
+func (s *session) destroy(st step) error {
+	for _, n := range st.nodes {
+		if n.Role == "readout" {
+			defer s.feeders[n.Index].loseSpill()
+		}
+	}
+	if st.old > 0 {
+		return s.cluster.rollBack(st.nodes)
+	}
+	return s.cluster.wipe(st.nodes)
+}
+
+// without kills a readout, and has the operator go on without it.
+func (s *session) without(ctx context.Context, st step, command, do, undo string) error {
 	s.cluster.kill(st.nodes)
 	sleep(ctx, st.length/2)
-	s.insist(ctx, "node", "absent", st.nodes[0].Name())
+	s.command(ctx, command, do, st.nodes[0].Name())
 	if st.lasting {
 		select {
 		case <-s.drained:
@@ -70,35 +104,33 @@ func (s *session) absence(ctx context.Context, st step) error {
 		sleep(ctx, st.length/2)
 	}
 	err := s.cluster.startAll(st.nodes)
-	s.insist(ctx, "node", "present", st.nodes[0].Name())
+	s.command(ctx, command, undo, st.nodes[0].Name())
 	return err
 }
 
-// switchMenu puts the next menu in force. Switches take turns, so the record has them in their true order.
-func (s *session) switchMenu(ctx context.Context) error {
-	s.switching.Lock()
-	defer s.switching.Unlock()
-	path, err := s.nextMenu(ctx)
-	if err == nil {
-		s.insist(ctx, "menu", "switch", path)
-	}
-	return err
+// loseLedger destroys control's disks and a rack's. The rack stays away until the ledger is rebuilt.
+func (s *session) loseLedger(ctx context.Context, st step) error {
+	err := errors.Join(s.destroy(st), s.cluster.wipe(st.then), s.restart(ctx, st.nodes, st.length))
+	s.insist(ctx, "recover")
+	return errors.Join(err, s.cluster.startAll(st.then))
 }
 
-// nextMenu writes a new menu's file, and records the menu with its version.
-func (s *session) nextMenu(ctx context.Context) (path string, err error) {
-	var menu beam.Menu
-	s.note(func(r *record.Record) { menu.Number = len(r.Menus) })
-	path = filepath.Join(s.Dir, fmt.Sprintf("menu-%d.yaml", menu.Number))
-	if err := os.WriteFile(path, []byte(menu.Text()), 0o644); err != nil {
-		return "", err
+// wipeAtAllClear takes the operator's all-clear at its word.
+func (s *session) wipeAtAllClear(ctx context.Context, st step) error {
+	var err error
+	first := st.nodes[0].Name()
+	if st.do == record.RetireAndWipe {
+		if !s.insist(ctx, "node", "retire", first) {
+			return nil
+		}
+		err = s.cluster.wipe(st.nodes)
+		defer s.insist(ctx, "node", "present", first)
+	} else {
+		err = errors.Join(s.cluster.wipe(st.nodes), s.restart(ctx, st.nodes, st.length/2))
+		if !s.insist(ctx, "scrub") {
+			return err
+		}
 	}
-	checked, err := ask[struct{ Version string }](ctx, s, "menu", "check", path)
-	if err != nil {
-		return "", err
-	}
-	s.note(func(r *record.Record) {
-		r.Menus = append(r.Menus, record.Menu{Menu: menu, Version: checked[0].Version})
-	})
-	return path, nil
+	s.Log.Info("all clear", "at", time.Since(s.start).Round(time.Millisecond))
+	return errors.Join(err, s.cluster.wipe(st.then), s.restart(ctx, slices.Concat(st.nodes, st.then), st.length/2))
 }

@@ -3,10 +3,9 @@ package drive
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel-checker/beam"
@@ -24,125 +23,231 @@ const (
 type feeder struct {
 	*session
 	node   record.Node
-	draw   *rand.Rand
+	way    record.Way
 	unplug chan struct{}
+
+	guard sync.Mutex
+	draw  *rand.Rand
+	feeds []*feed // in the order of their runs
+	ring  *ring   // nil unless that is the way
+	// keptFrom is the time of the oldest event that the boards can send again.
+	keptFrom time.Time
+}
+
+// A feed is how far a feeder has got with a run.
+type feed struct {
+	*run
+	made  time.Duration // the boards have made the events before this beam time
+	ended bool          // the readout has said so
+	over  bool          // the boards have gone on to the next run
+}
+
+// A welcome is where a connection takes up a feed.
+type welcome struct {
+	*feed
+	from     time.Duration
+	resumeID uint64
 }
 
 // run feeds until ctx ends, connecting again whenever it must.
 func (f *feeder) run(ctx context.Context) {
-	for again := false; sleep(ctx, 50*time.Millisecond); {
-		conn, err := dialFeed(ctx, f.node, f.boardKey)
-		if err != nil {
-			continue
-		}
-		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-		if welcome, err := readReply(conn, kindWelcome, welcomeBytes); err == nil && le.Uint32(welcome[8:]) == f.beam.Run {
-			f.serve(ctx, conn, welcome, again)
-			again = true
-		}
-		stop()
-		_ = conn.Close()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	if f.way == record.Ring {
+		writing.Go(func() { f.fillRing(ctx) })
 	}
+	for sleep(ctx, 50*time.Millisecond) {
+		if conn, err := f.dial(ctx); err == nil {
+			f.serve(ctx, conn)
+		}
+	}
+}
+
+func (f *feeder) dial(ctx context.Context) (net.Conn, error) {
+	if f.way == record.Ring {
+		return f.attachRing(ctx)
+	}
+	return dialFeed(ctx, f.node, f.boardKey, f.way)
 }
 
 // serve feeds one connection and records it.
-func (f *feeder) serve(ctx context.Context, conn net.Conn, welcome []byte, again bool) {
-	s := record.Session{
-		Readout: f.node.Name(),
-		Boards:  beam.Boards{First: int(le.Uint16(welcome[12:])), Count: int(le.Uint16(welcome[14:]))},
-		Welcome: parseStatus(f.node.Name(), welcome[32:]),
-	}
-	s.ResumeID = f.resumeID(s.Welcome, again)
-	var index int
-	f.note(func(r *record.Record) {
-		index, r.Sessions = len(r.Sessions), append(r.Sessions, s)
-		r.Statuses = append(r.Statuses, s.Welcome)
-	})
-
+func (f *feeder) serve(ctx context.Context, conn net.Conn) {
 	_ = conn.SetDeadline(time.Time{}) // fails only on a closed connection, as the next read will
 	ctx, cancel := context.WithCancel(ctx)
-	sent := make(chan struct{})
-	go func() {
-		defer close(sent)
-		f.send(ctx, conn, s)
-	}()
-	err := f.listen(conn)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	welcomes := make(chan welcome, maxRuns)
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		for w := range welcomes {
+			if !f.send(ctx, conn, w) {
+				return
+			}
+		}
+	})
+	f.listen(conn, welcomes)
+	close(welcomes)
 	cancel()
-	_ = conn.Close()
-	<-sent
-
-	refused, _ := errors.AsType[refusal](err)
-	f.note(func(r *record.Record) { r.Sessions[index].Refusal, r.Sessions[index].Cause = refused.code, err.Error() })
+	sending.Wait()
 }
 
-// resumeID draws one of the ways in which the protocol lets a feeder go on.
-func (f *feeder) resumeID(welcome record.Status, again bool) uint64 {
-	taken := max(welcome.TakenID, f.beam.FirstID)
-	if !again {
-		return taken
-	}
-	switch f.draw.IntN(4) {
-	case 0: // it has kept nothing
-		return max(taken, f.beam.Next(f.beamNow()))
-	case 1: // it repeats what was taken
-		return max(f.beam.FirstID, taken-min(taken, uint64(f.beam.Rate)))
-	}
-	return taken
-}
-
-func (f *feeder) listen(conn net.Conn) error {
+// listen records what the readout says, until the connection ends.
+func (f *feeder) listen(conn net.Conn, welcomes chan<- welcome) {
+	var newest *feed
+	var session int
 	for {
-		if err := conn.SetReadDeadline(time.Now().Add(silence)); err != nil {
-			return err
+		_ = conn.SetReadDeadline(time.Now().Add(silence)) // as in serve
+		kind, body, err := readReply(conn)
+		switch {
+		case err != nil && newest == nil:
+			return
+		case err != nil:
+			refused, _ := errors.AsType[refusal](err)
+			f.note(func() { newest.Sessions[session].Refusal, newest.Sessions[session].Cause = refused.code, err.Error() })
+			return
+		case kind == kindWelcome:
+			r := f.runOf(le.Uint32(body[8:]), time.Unix(0, int64(le.Uint64(body[16:]))))
+			if r == nil {
+				continue
+			}
+			s := record.Session{
+				Readout: f.node.Name(), Way: f.way, Welcome: parseStatus(f.node.Name(), body[32:]),
+				Boards: beam.Boards{First: int(le.Uint16(body[12:])), Count: int(le.Uint16(body[14:]))},
+			}
+			w := f.resume(r, s.Welcome)
+			newest, s.ResumeID = w.feed, w.resumeID
+			f.note(func() { session, r.Sessions = len(r.Sessions), append(r.Sessions, s) })
+			f.hear(r.Beam.Run, s.Welcome)
+			welcomes <- w
+		case f.way != record.Version1 && len(body) >= statusBytes+8:
+			f.hear(uint32(le.Uint64(body[statusBytes:])), parseStatus(f.node.Name(), body))
+		case newest != nil:
+			status := parseStatus(f.node.Name(), body)
+			// A connection of version 1 serves one run.
+			if f.hear(newest.Beam.Run, status); status.Ended > 0 && f.laterRun(newest.run) {
+				return
+			}
 		}
-		body, err := readReply(conn, kindStatus, statusBytes)
-		if err != nil {
-			return fmt.Errorf("reading a status: %w", err)
-		}
-		status := parseStatus(f.node.Name(), body)
-		f.note(func(r *record.Record) { r.Statuses = append(r.Statuses, status) })
 	}
 }
 
-// send writes the boundaries that the readout lacks and then the beam, by the clock.
-func (f *feeder) send(ctx context.Context, conn io.WriteCloser, s record.Session) {
-	t := min(f.beam.Time(s.ResumeID), time.Duration(s.Welcome.NextBlock)*f.beam.Block).Truncate(markEvery)
-	if f.end > 0 {
-		t = min(t, f.end)
+func (f *feeder) hear(number uint32, status record.Status) {
+	f.guard.Lock()
+	defer f.guard.Unlock()
+	for _, fd := range f.feeds {
+		if fd.Beam.Run == number {
+			fd.ended = status.Ended > 0
+			f.note(func() { fd.Statuses = append(fd.Statuses, status) })
+		}
 	}
+}
+
+// resume draws one of the ways in which the protocol lets a feeder go on.
+func (f *feeder) resume(r *run, status record.Status) welcome {
+	f.guard.Lock()
+	defer f.guard.Unlock()
+	w := welcome{feed: f.feedOf(r)}
+	due := max(status.TakenID, status.ReleasedBelow, r.Beam.FirstID)
+	w.resumeID = due
+	if f.way == record.Ring {
+		w.from = time.Duration(status.TakenNs)
+		return w
+	}
+	switch choice := f.draw.IntN(6); {
+	case choice == 0 && w.made > 0: // it has kept nothing
+		w.resumeID = max(due, r.nextAt(time.Now()))
+	case choice == 1: // it repeats what was taken
+		w.resumeID = max(r.Beam.FirstID, due-min(due, uint64(r.Beam.Rate)))
+	}
+	if w.resumeID = max(w.resumeID, r.nextAt(f.keptFrom)); w.resumeID > due {
+		f.noteGap(r, record.Gap{First: due, End: w.resumeID})
+	}
+	w.from = min(r.Beam.Time(w.resumeID), time.Duration(status.NextBlock)*r.Beam.Block).Truncate(markEvery)
+	if r.End > 0 {
+		w.from = min(w.from, r.End)
+	}
+	return w
+}
+
+func (f *feeder) feedOf(r *run) *feed {
+	for _, fd := range f.feeds {
+		if fd.run == r {
+			return fd
+		}
+	}
+	f.feeds = append(f.feeds, &feed{run: r})
+	return f.feeds[len(f.feeds)-1]
+}
+
+func (f *feeder) noteGap(r *run, gap record.Gap) {
+	gap.Readout, gap.At = f.node.Name(), time.Now()
+	f.note(func() { r.Gaps = append(r.Gaps, gap) })
+}
+
+// advance notes that the events before t are made, and reports whether the run needs no more.
+func (f *feeder) advance(fd *feed, t time.Duration) (over bool) {
+	f.guard.Lock()
+	defer f.guard.Unlock()
+	if t < fd.made {
+		return false
+	}
+	next := f.feeds[len(f.feeds)-1]
+	for _, other := range f.feeds {
+		if other.Beam.Run == fd.Beam.Run+1 {
+			next = other
+		}
+	}
+	followed := next != fd && t%fd.Beam.Block == 0 && !fd.Start.Add(t).Before(next.Start)
+	fd.made, fd.over = t, fd.ended || fd.endsAt(t) || followed
+	return fd.over
+}
+
+// send writes the boundaries that the readout lacks and then the beam, by the clock. It reports whether the
+// connection is fit for another run.
+func (f *feeder) send(ctx context.Context, conn net.Conn, w welcome) bool {
 	var out []byte
-	for id := s.ResumeID; sleep(ctx, time.Until(f.start.Add(t))); t += markEvery {
+	for id, t := w.resumeID, w.from; sleep(ctx, time.Until(w.Start.Add(t))); t += markEvery {
 		out = out[:0]
-		next := f.beam.Next(t)
-		for ; id < next; id++ {
-			out = appendEvent(out, f.beam, id, s.Boards)
+		if f.way != record.Ring {
+			next := w.Beam.Next(t)
+			out, id = w.appendEvents(out, id, next, f.node.Served(), f.way), max(id, next)
+		} else if !f.awaitRing(ctx, w.feed, t) {
+			return true
 		}
-		kind := uint32(kindMark)
-		if f.end > 0 && t == f.end {
-			kind = kindEnd
-		}
-		out = appendMark(out, kind, t, next)
+		out = w.appendMark(out, t, f.way)
 		select {
 		case <-f.unplug:
 			_, _ = conn.Write(out[:len(out)/2]) // in the middle of a message
 			_ = conn.Close()
-			return
+			return false
 		default:
 		}
 		// A failed write is left for listen to find, behind any error that the readout sent.
-		if _, err := conn.Write(out); err != nil || kind == kindEnd {
-			return
+		if _, err := conn.Write(out); err != nil {
+			return false
 		}
+		if f.way != record.Ring && f.advance(w.feed, t) {
+			return true
+		}
+	}
+	return false
+}
+
+// forget makes the boards lose all that they have made, as in a power cut. The readout must be down.
+func (f *feeder) forget() {
+	f.guard.Lock()
+	defer f.guard.Unlock()
+	f.keptFrom = time.Now()
+	if f.ring != nil {
+		f.ring.reset()
+		f.noteRingLoss()
 	}
 }
 
-// appendEvent appends an event's fragment message, if the readout has anything of it.
-func appendEvent(dst []byte, b beam.Beam, id uint64, served beam.Boards) []byte {
-	start := len(dst)
-	dst = b.AppendSent(le.AppendUint64(appendHead(dst, kindFragment, 0), id), id, served)
-	if len(dst) == start+16 {
-		return dst[:start]
+// loseSpill notes that a readout's disk is gone. Boards that write a ring keep nothing that was spilled.
+func (f *feeder) loseSpill() {
+	f.guard.Lock()
+	defer f.guard.Unlock()
+	if f.ring != nil {
+		f.noteRingLoss()
 	}
-	le.PutUint32(dst[start+4:], uint32(len(dst)-start-8))
-	return dst
 }

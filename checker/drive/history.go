@@ -8,12 +8,13 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
-// noteAbsences records, from a site's history, when others had a readout absent during the run.
-func (s *session) noteAbsences(ctx context.Context) error {
+// noteHistory records the alarms of a site's history, and when others had a readout absent during the run.
+func (s *session) noteHistory(ctx context.Context) error {
 	const clockSkew = time.Second
 	type change struct {
 		Time           time.Time
 		Action, Detail string
+		Alarm          record.Alarm
 	}
 	changes, err := ask[change](ctx, s, "history")
 	if err != nil {
@@ -21,13 +22,16 @@ func (s *session) noteAbsences(ctx context.Context) error {
 	}
 	since := map[string]time.Time{}
 	ended := func(node string, until time.Time) {
-		if from, absent := since[node]; absent && until.After(s.start) {
+		if from, absent := since[node]; absent && until.After(s.start) && s.cluster == nil {
 			fault := record.Fault{Do: record.Absent, Nodes: []string{node}, From: from.Add(-clockSkew), Until: until.Add(clockSkew)}
-			s.note(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
+			s.note(func() { s.site.Faults = append(s.site.Faults, fault) })
 		}
 		delete(since, node)
 	}
 	for _, c := range changes {
+		if c.Action == "alarm start" && c.Time.After(s.start) {
+			s.note(func() { s.site.Alarms = append(s.site.Alarms, c.Alarm) })
+		}
 		node, _, _ := strings.Cut(c.Detail, " ")
 		if _, absent := since[node]; c.Action == "node absent" && strings.HasPrefix(node, "readout-") && !absent {
 			since[node] = c.Time

@@ -21,6 +21,7 @@ const (
 
 // A scope is the blocks that a poll asks for, and when.
 type scope struct {
+	*run
 	phase       record.Phase
 	first, last int
 }
@@ -29,7 +30,9 @@ type scope struct {
 func (s *session) observe(ctx context.Context) {
 	draw := rand.New(rand.NewPCG(s.Seed, 2))
 	for round := 0; sleep(ctx, pollEvery); round++ {
-		blocks := s.blocks(ctx, record.During)
+		runs := s.allRuns()
+		r := runs[max(len(runs)-1-round%2*draw.IntN(len(runs)), 0)]
+		blocks := s.blocks(ctx, r, record.During)
 		if len(blocks) == 0 {
 			continue
 		}
@@ -41,7 +44,7 @@ func (s *session) observe(ctx context.Context) {
 			first = draw.IntN(len(blocks))
 		}
 		first = max(0, first-2)
-		sc := scope{record.During, first, min(first+pollBlocks, len(blocks)) - 1}
+		sc := scope{r, record.During, first, min(first+pollBlocks, len(blocks)) - 1}
 		s.read(ctx, sc)
 		s.lookUp(ctx, sc, draw)
 		if round%6 == 5 {
@@ -51,23 +54,36 @@ func (s *session) observe(ctx context.Context) {
 }
 
 // readAll reads the whole run in every way.
-func (s *session) readAll(ctx context.Context, phase record.Phase) {
-	blocks := s.blocks(ctx, phase)
+func (s *session) readAll(ctx context.Context, r *run, phase record.Phase) {
+	blocks := s.blocks(ctx, r, phase)
 	if len(blocks) == 0 {
 		return
 	}
-	sc := scope{phase, 0, len(blocks) - 1}
+	sc := scope{r, phase, 0, len(blocks) - 1}
 	s.read(ctx, sc)
 	s.exportAndReplay(ctx, sc)
 	if phase == record.Settled {
 		s.lookUp(ctx, sc, rand.New(rand.NewPCG(s.Seed, 3)))
-		s.poll(ctx, "audit", sc, nil, "audit", s.runFlag())
+		s.poll(ctx, "audit", sc, nil, "audit", sc.flag())
 	}
 }
 
-func (s *session) runFlag() string { return fmt.Sprintf("--run=%d", s.beam.Run) }
+// watchBanner reads the status until ctx ends.
+func (s *session) watchBanner(ctx context.Context) {
+	for sleep(ctx, pollEvery) {
+		_ = s.readBanner(ctx) // control may be down
+	}
+}
 
-func (sc scope) flag() string { return fmt.Sprintf("--block=%d-%d", sc.first, sc.last) }
+func (s *session) readBanner(ctx context.Context) error {
+	banners, err := ask[record.Banner](ctx, s, "status")
+	s.note(func() { s.site.Banners = append(s.site.Banners, banners...) })
+	return err
+}
+
+func (r *run) flag() string { return fmt.Sprintf("--run=%d", r.Beam.Run) }
+
+func (sc scope) blockFlag() string { return fmt.Sprintf("--block=%d-%d", sc.first, sc.last) }
 
 // A parser puts a command's output into its poll.
 type parser func(p *record.Poll, stdout []byte) error
@@ -82,16 +98,16 @@ func (s *session) poll(ctx context.Context, command string, sc scope, parse pars
 	if err != nil {
 		p.Failed, p.Stderr = true, err.Error()
 	}
-	s.note(func(r *record.Record) { r.Polls = append(r.Polls, p) })
+	s.note(func() { sc.Polls = append(sc.Polls, p) })
 	return p
 }
 
-func (s *session) blocks(ctx context.Context, phase record.Phase) []record.Block {
+func (s *session) blocks(ctx context.Context, r *run, phase record.Phase) []record.Block {
 	parse := func(p *record.Poll, stdout []byte) (err error) {
 		p.Blocks, err = parseLines[record.Block](stdout)
 		return err
 	}
-	return s.poll(ctx, "blocks", scope{phase: phase}, parse, "blocks", s.runFlag()).Blocks
+	return s.poll(ctx, "blocks", scope{run: r, phase: phase}, parse, "blocks", r.flag()).Blocks
 }
 
 func parseDecisions(p *record.Poll, stdout []byte) (err error) {
@@ -110,16 +126,16 @@ func parseReplay(p *record.Poll, stdout []byte) (err error) {
 }
 
 func (s *session) read(ctx context.Context, sc scope) {
-	s.poll(ctx, "decisions", sc, parseDecisions, "decisions", "--all", s.runFlag(), sc.flag())
-	s.poll(ctx, "events", sc, parseEvents, "events", s.runFlag(), sc.flag())
-	s.poll(ctx, "quarantine", sc, parseEvents, "events", "--quarantine", s.runFlag(), sc.flag())
+	s.poll(ctx, "decisions", sc, parseDecisions, "decisions", "--all", sc.flag(), sc.blockFlag())
+	s.poll(ctx, "events", sc, parseEvents, "events", sc.flag(), sc.blockFlag())
+	s.poll(ctx, "quarantine", sc, parseEvents, "events", "--quarantine", sc.flag(), sc.blockFlag())
 }
 
 // lookUp asks for the decision on one ID.
 func (s *session) lookUp(ctx context.Context, sc scope, draw *rand.Rand) {
-	first, end := s.beam.First(sc.first), s.beam.First(sc.last)
+	first, end := sc.Beam.First(sc.first), sc.Beam.First(sc.last)
 	if first < end {
-		s.poll(ctx, "lookup", sc, parseDecisions, "decisions", "--all", s.runFlag(), fmt.Sprint(first+draw.Uint64N(end-first)))
+		s.poll(ctx, "lookup", sc, parseDecisions, "decisions", "--all", sc.flag(), fmt.Sprint(first+draw.Uint64N(end-first)))
 	}
 }
 
@@ -133,9 +149,9 @@ func (s *session) exportAndReplay(ctx context.Context, sc scope) {
 		}
 		return err
 	}
-	exported := s.poll(ctx, "export", sc, readFiles, "export", "--format=raw", "--out", folder, s.runFlag(), sc.flag())
+	exported := s.poll(ctx, "export", sc, readFiles, "export", "--format=raw", "--out", folder, sc.flag(), sc.blockFlag())
 	if len(exported.Files) > 0 {
 		s.poll(ctx, "replay_files", sc, parseReplay, "replay", "--workers=1", "--batch=3", folder)
 	}
-	s.poll(ctx, "replay", sc, parseReplay, "replay", "--workers=2", s.runFlag(), sc.flag())
+	s.poll(ctx, "replay", sc, parseReplay, "replay", "--workers=2", sc.flag(), sc.blockFlag())
 }

@@ -12,13 +12,33 @@ import (
 type step struct {
 	do         record.Action
 	nodes      []record.Node
+	then       []record.Node // hit as well, in a step of two parts
 	at, length time.Duration
+	old        time.Duration // the age of the disk that comes back, if any does
 	// lasting faults are undone only when the run has drained.
 	lasting bool
 }
 
-// A planner draws faults that stay within the promises: data is destroyed in at most one rack of stores and on
-// one control member, and at most one readout is absent. No node has two faults at once.
+// A Drill is the rarest fault of a check.
+type Drill string
+
+// The drills.
+const (
+	KillAll     Drill = "kill-all"
+	WipeDisks   Drill = "wipe"
+	LoseReadout Drill = "readout-gone"
+	Succession  Drill = "succession"
+	LoseLedger  Drill = "ledger"
+	ShortFarm   Drill = "short-farm"
+	AllClear    Drill = "all-clear"
+	PowerCut    Drill = "power-cut"
+)
+
+// Drills is in the order in which seeds pick them.
+var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut}
+
+// A planner draws faults that stay within the promises: data is destroyed in one rack of stores between two
+// all-clears, and at most one readout is absent. No node is planned two faults at once.
 type planner struct {
 	draw  *rand.Rand
 	nodes []record.Node
@@ -26,64 +46,105 @@ type planner struct {
 	steps []step
 }
 
-// plan draws the faults of a run. The seed's remainder by 4 picks its rarest one, so that any four seeds
-// in a row have them all.
-func plan(seed uint64, nodes []record.Node, span time.Duration) []step {
+// plan draws the faults and the operators' commands of a check.
+func plan(seed uint64, drill Drill, nodes []record.Node, span time.Duration) []step {
 	p := planner{draw: rand.New(rand.NewPCG(seed, 1)), nodes: nodes, span: span}
-	wipedStores, wipedControl := p.rack(), p.some("control", 1)
-	switch seed % 4 {
-	case 0:
-		p.add(record.Kill, nodes)
-	case 1:
-		p.add(record.Wipe, wipedStores)
-		p.add(record.Wipe, wipedControl)
-	case 2:
-		p.add(record.Absent, p.readout())
-		p.steps[0].length += 2 * time.Second
-		p.steps[0].lasting = p.draw.IntN(2) == 0
-	case 3:
-		p.add(record.Kill, p.role("readout")[:1])
-	}
+	lostRack, lostMember := p.draw.IntN(racks), p.some("control", 1)
+	p.addDrill(drill, lostRack, lostMember)
 	p.add(record.SwitchMenu, nil)
-	menu := []func(){
+	if p.draw.IntN(2) == 0 {
+		p.add(record.Free, nil).lasting = true
+	}
+	faults := []func(){
 		func() { p.add(p.halt(), p.some("farm", 1+p.draw.IntN(len(p.role("farm"))))) },
-		func() { p.add(p.halt(), p.some("farm", 1)) },
 		func() { p.add(p.halt(), p.some("store", 1+p.draw.IntN(3))) },
-		func() { p.add(p.halt(), p.rack()) },
+		func() { p.add(p.halt(), p.rack(p.draw.IntN(racks))) },
 		func() { p.add(p.halt(), p.some("control", 1+p.draw.IntN(3))) },
 		func() { p.add(p.halt(), p.readout()) },
 		func() { p.add(p.halt(), p.some("readout", 1+p.draw.IntN(2))) },
 		func() { p.add(record.Unplug, p.readout()) },
 		func() { p.add(record.Wipe, p.some("farm", 2)) },
-		func() { p.add(record.Wipe, wipedStores) },
-		func() { p.add(record.Wipe, wipedControl) },
-		func() { p.add(record.SwitchMenu, nil) },
-		func() { p.add(record.HoldStage2, nil) },
+		func() { p.add(record.Wipe, p.readout()) },
+		func() { p.add(record.Wipe, lostMember) },
 	}
-	for range int(span / (1500 * time.Millisecond)) {
-		menu[p.draw.IntN(len(menu))]()
+	if drill != AllClear {
+		faults = append(faults,
+			func() { p.add(record.Wipe, p.rack(lostRack)) },
+			func() { p.add(record.Corrupt, p.rack(lostRack)) },
+			func() { p.add(record.Retire, p.some("store", 1)) })
+	}
+	commands := []record.Action{record.SwitchMenu, record.MoveBacklog, record.HoldStage2, record.MaskBoard, record.NextRun, record.Scrub, record.Recover}
+	for i := range int(span / (1500 * time.Millisecond)) {
+		if faults[p.draw.IntN(len(faults))](); i%2 == 0 {
+			p.add(commands[p.draw.IntN(len(commands))], nil)
+		}
 	}
 	slices.SortStableFunc(p.steps, func(a, b step) int { return int(a.at - b.at) })
 	return p.steps
 }
 
-// add plans a fault at a time when its nodes have no other, if it finds one.
-func (p *planner) add(do record.Action, nodes []record.Node) {
+func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) {
+	coin := p.draw.IntN(2) == 0
+	switch drill {
+	case KillAll:
+		p.add(record.Kill, p.nodes)
+	case WipeDisks:
+		for _, nodes := range [][]record.Node{p.rack(lostRack), lostMember, p.readout()} {
+			if s := p.add(record.Wipe, nodes); coin {
+				s.do, s.old = record.Rollback, p.age(s)
+			}
+		}
+	case LoseReadout:
+		s := p.add([]record.Action{record.Absent, record.MaskDead}[p.draw.IntN(2)], p.readout())
+		s.length, s.lasting = s.length+2*time.Second, coin
+	case Succession:
+		for i := range 3 {
+			p.add(p.halt(), p.role("readout")[i%2:][:1])
+		}
+		p.add(record.Kill, p.role("control"))
+	case LoseLedger:
+		s := p.add(record.LoseLedger, p.role("control"))
+		if s.then = p.rack(lostRack); coin {
+			s.old = p.age(s)
+		}
+	case ShortFarm:
+		farm := p.role("farm")
+		p.steps = append(p.steps,
+			step{do: record.Kill, nodes: farm[(len(farm)+1)/3:], at: p.span / 10, length: p.span * 7 / 10},
+			step{do: p.halt(), nodes: p.role("readout")[:1], at: p.between(p.span*4/10, p.span*7/10), length: p.between(0, time.Second)})
+	case AllClear:
+		s := p.add(record.ScrubAndWipe, p.rack(lostRack))
+		if s.then = p.rack((lostRack + 1) % racks); coin {
+			s.do, s.nodes = record.RetireAndWipe, s.nodes[:1]
+		}
+	case PowerCut:
+		if s := p.add(record.PowerCut, p.nodes); coin {
+			s.at = p.span - s.length/2 // the operator's stop is waiting when the power returns
+		}
+	}
+}
+
+// add plans a fault at a time when its nodes have no other. If it finds none, the step that it gives is in no plan.
+func (p *planner) add(do record.Action, nodes []record.Node) *step {
 	// Long runs have faults that outlast the 5 s after which a node counts as silent.
 	longest := min(max(4*time.Second, p.span/7), 12*time.Second)
 	for range 10 {
 		s := step{do: do, nodes: nodes, at: p.between(0, p.span), length: p.between(100*time.Millisecond, longest)}
 		if !slices.ContainsFunc(p.steps, s.collides) {
 			p.steps = append(p.steps, s)
-			return
+			return &p.steps[len(p.steps)-1]
 		}
 	}
+	return &step{}
 }
+
+// age draws how old a disk is: from just before the step to before the run.
+func (p *planner) age(s *step) time.Duration { return p.between(time.Millisecond, s.at+time.Second) }
 
 func (s step) collides(earlier step) bool {
 	const margin = 200 * time.Millisecond
 	// The end of an absence waits for control, so its time is not known.
-	over := earlier.do != record.Absent && earlier.at+earlier.length+margin < s.at
+	over := earlier.do != record.Absent && earlier.do != record.MaskDead && earlier.at+earlier.length+margin < s.at
 	if over || s.at+s.length+margin < earlier.at {
 		return false
 	}
@@ -108,7 +169,7 @@ func (p *planner) some(role string, count int) []record.Node {
 	return nodes[:min(count, len(nodes))]
 }
 
-// readout favours readout 0, which dispatches.
+// readout favours readout 0, which dispatches first.
 func (p *planner) readout() []record.Node {
 	if p.draw.IntN(3) == 0 {
 		return p.role("readout")[:1]
@@ -116,7 +177,6 @@ func (p *planner) readout() []record.Node {
 	return p.some("readout", 1)
 }
 
-func (p *planner) rack() []record.Node {
-	rack := p.draw.IntN(racks)
+func (p *planner) rack(rack int) []record.Node {
 	return slices.DeleteFunc(p.role("store"), func(n record.Node) bool { return n.Rack != rack })
 }

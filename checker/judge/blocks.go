@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel-checker/beam"
 	"valmont.example/kestrel-checker/record"
 )
 
@@ -19,11 +20,11 @@ func (j *judge) ends() (earliest, latest time.Duration) {
 	}
 	told := map[string]bool{}
 	for _, s := range j.Statuses {
-		if s.Ended != 1 {
+		if s.Ended == 0 {
 			continue
 		}
 		told[s.Readout], latest = true, max(latest, nanoseconds(s.TakenNs))
-		if !slices.ContainsFunc(j.Faults, func(f record.Fault) bool { return f.Do == record.Absent && f.Nodes[0] == s.Readout }) {
+		if !slices.ContainsFunc(j.Faults, func(f record.Fault) bool { return goesOnWithout(f) && f.Nodes[0] == s.Readout }) {
 			earliest = max(earliest, nanoseconds(s.TakenNs))
 		}
 	}
@@ -68,6 +69,11 @@ func (j *judge) checkTiling() bool {
 		j.broke(Decided, "the decisions end before ID %d, and the run before %d", next, j.Beam.Next(end))
 		return false
 	}
+	for _, s := range j.Statuses {
+		if s.ReleasedBelow > next && s.ReleasedBelow > j.Beam.FirstID {
+			j.broke(Released, "the run ends before ID %d, and %+v", next, s)
+		}
+	}
 	return true
 }
 
@@ -81,13 +87,17 @@ func (j *judge) checkBlocks() {
 		} else if want := j.tally(b); !reflect.DeepEqual(withoutZeros(b), want) {
 			j.broke(Blocks, "block %d is listed as %+v, and its decisions make it %+v", b.Block, b, want)
 		}
-		if m, known := j.menus[b.Menu]; !known || m.Number < menu {
+		if m, known := j.menus[b.Menu]; known && j.Menus[m.Number].Moved == j.Beam.Run {
+			j.Tested["blocks_moved"]++
+		} else if known && b.Events == 0 {
+			continue // no slice gave it a menu
+		} else if !known || m.Number < menu || j.Menus[m.Number].Moved != 0 {
 			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, b.Menu, menu)
 		} else {
 			menu = m.Number
 		}
-		if b.Level > 0 && !j.SmallBuffer && !j.OutsideFaults {
-			j.broke(Prescales, "block %d has level %d, though the buffer was nearly empty", b.Block, b.Level)
+		if shed := withoutZeros(b); len(shed.Prescaled)+len(shed.Unexamined) > 0 && !j.SmallBuffer && !j.Overload {
+			j.broke(Early, "block %d dropped %v and left %v unexamined, though buffer and spill were nearly empty", b.Block, shed.Prescaled, shed.Unexamined)
 		}
 	}
 	j.Tested["menu_switches"] = menu
@@ -95,8 +105,9 @@ func (j *judge) checkBlocks() {
 
 func (j *judge) tally(b record.Block) record.Block {
 	t := record.Block{
-		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level, Shares: b.Shares,
+		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level, Masked: b.Masked, Shares: b.Shares,
 		Events: b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
+		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
 	}
 	for _, d := range j.decisionsOn(b.First, b.End()) {
 		n := d.Last + 1 - d.First
@@ -110,21 +121,31 @@ func (j *judge) tally(b record.Block) record.Block {
 		default:
 			t.Undecided, t.State = t.Undecided+n, "open"
 		}
-		if d.Reason == "incomplete" {
+		switch d.Reason {
+		case "incomplete":
 			t.Incomplete += n
+		case "debug":
+			t.Debug += n
 		}
-		for _, stream := range d.Streams {
-			t.Streams[stream] += n
+		if d.Partly {
+			t.Partly += n
 		}
-		for _, stream := range d.DroppedFrom {
-			t.Prescaled[stream] += n
-		}
+		count(t.Streams, slices.DeleteFunc(slices.Clone(d.Streams), func(s string) bool { return s == beam.DebugStream }), n)
+		count(t.Prescaled, d.DroppedFrom, n)
+		count(t.Unexamined, d.Unexamined, n)
+		count(t.Quarantined, d.SelectedBy, n)
 	}
 	return t
 }
 
+func count(counts map[string]uint64, streams []string, n uint64) {
+	for _, stream := range streams {
+		counts[stream] += n
+	}
+}
+
 func withoutZeros(b record.Block) record.Block {
-	for _, counts := range []*map[string]uint64{&b.Streams, &b.Prescaled} {
+	for _, counts := range []*map[string]uint64{&b.Streams, &b.Prescaled, &b.Unexamined, &b.Quarantined} {
 		kept := map[string]uint64{}
 		maps.Copy(kept, *counts)
 		maps.DeleteFunc(kept, func(_ string, n uint64) bool { return n == 0 })

@@ -27,16 +27,22 @@ func (j *judge) checkDecisions() {
 			j.broke(Decided, "left undecided: %+v", d)
 			continue
 		}
-		if b := j.blocks[d.Block]; !b.Records(d.First, d.Last, d.Menu, d.Level) {
+		if d.Partly {
+			j.Tested["partly_built"] += int(d.Last + 1 - d.First)
+		}
+		if len(d.Unexamined) > 0 && (d.Level == 0 || !slices.Equal(d.Unexamined, lowOnly)) || d.Partly && (isSaved(d) || d.Quarantined) {
+			j.broke(Prescales, "no declared prescale explains %+v", d)
+		}
+		if b := j.blocks[d.Block]; !b.Records(d.First, d.Last, d.Menu, d.Level, d.Masked) {
 			j.broke(OneMenu, "%+v is in a block that does not give it that setting: %+v", d, b)
 		}
-		if isSaved(d) != (d.Reason == "selected") {
+		if isSaved(d) != (d.Reason == "selected" || d.Reason == "debug") {
 			j.broke(Right, "decision and reason disagree: %+v", d)
 		}
 		for id := d.First; id <= d.Last; id++ {
 			switch {
 			case d.Decision == "dead_time":
-				j.checkDeadTime(id)
+				j.checkDeadTime(id, d)
 			case d.Reason == "incomplete":
 				j.checkIncomplete(id, d)
 			default:
@@ -46,27 +52,65 @@ func (j *judge) checkDecisions() {
 	}
 }
 
+var lowOnly = []string{beam.LowStream}
+
+// has reports whether the algorithms could read a board of the events.
+func has(d record.Decision, board int) bool {
+	return !slices.Contains(d.Masked, board) && !slices.Contains(d.MissingBoards, board)
+}
+
+// outcome is what the menu makes of the boards that an event has, with no prescale.
+func (j *judge) outcome(id uint64, d record.Decision) (reason string, streams []string) {
+	energy := j.Beam.Energy(id)
+	if !has(d, j.Beam.SignalBoard()) {
+		energy = 0
+	}
+	reason, streams = j.menus[d.Menu].Outcome(energy)
+	if j.Beam.Fails(id) && has(d, beam.TrapBoard) {
+		reason = "debug"
+	}
+	return reason, streams
+}
+
+func without(boards, others []int) []int {
+	return slices.DeleteFunc(slices.Clone(boards), func(board int) bool { return slices.Contains(others, board) })
+}
+
 // checkJudged checks an event that Kestrel took for whole.
 func (j *judge) checkJudged(id uint64, d record.Decision) {
-	if absent := j.Beam.Absent(id); len(absent) > 0 && !d.Partly {
+	if absent := without(j.Beam.Absent(id), d.Masked); len(absent) > 0 && (!d.Partly || slices.Contains(absent, j.Beam.SignalBoard())) {
 		flaw, _ := j.Beam.Flaw(id)
 		j.broke(Whole, "event %d had flaw %d on boards %v, and got %+v", id, flaw, absent, d)
 		return
 	}
-	reason, streams := j.menus[d.Menu].Outcome(j.Beam.Energy(id))
-	low := []string{beam.LowStream}
-	if len(d.Unexamined) > 0 && (d.Level == 0 || !slices.Equal(d.Unexamined, low)) || d.Partly && isSaved(d) {
-		j.broke(Prescales, "no declared prescale explains %+v", d)
+	reason, streams := j.outcome(id, d)
+	if len(d.Unexamined) > 0 && slices.Equal(streams, lowOnly) {
+		if streams = nil; reason != "debug" {
+			reason = "stage1"
+		}
 	}
-	if len(d.Unexamined) > 0 && slices.Equal(streams, low) {
-		reason, streams = "stage1", nil
-	}
-	if d.Reason == "prescaled" {
-		if d.Level == 0 || !slices.Equal(streams, low) || !slices.Equal(d.DroppedFrom, low) {
+	got := slices.DeleteFunc(slices.Clone(d.Streams), func(s string) bool { return s == beam.DebugStream })
+	switch {
+	case (reason == "debug") != (d.Reason == "debug"):
+		j.broke(Debug, "event %d should be %s, and got %+v", id, reason, d)
+	case d.Reason == "prescaled":
+		if d.Level == 0 || !slices.Equal(streams, lowOnly) || !slices.Equal(d.DroppedFrom, lowOnly) {
 			j.broke(Prescales, "event %d belongs in %v, and got %+v", id, streams, d)
 		}
-	} else if d.Reason != reason || !slices.Equal(d.Streams, streams) {
+	case d.Reason != reason || !slices.Equal(got, streams):
 		j.broke(Right, "event %d of %d GeV should be %s %v, and got %+v", id, j.Beam.Energy(id), reason, streams, d)
+	}
+	if d.Reason == "selected" || d.Reason == "stage2" {
+		j.checkMoved(id, d)
+	}
+}
+
+// checkMoved wants a move to hold for the events that came after it.
+func (j *judge) checkMoved(id uint64, d record.Decision) {
+	for _, m := range j.Menus[j.menus[d.Menu].Number+1:] {
+		if m.Moved == j.Beam.Run && !m.Done.IsZero() && m.Done.Before(j.Start.Add(j.Beam.Time(id))) {
+			j.broke(OneMenu, "event %d came after the move to %s, and got %+v", id, m.Version, d)
+		}
 	}
 }
 
@@ -81,10 +125,11 @@ func (j *judge) blame(promise Promise, e excuse, n record.Node, id uint64) {
 	}
 }
 
-// checkDeadTime allows dead time only if nothing of the event need survive. The spill is never full here.
-func (j *judge) checkDeadTime(id uint64) {
+// checkDeadTime allows dead time only if nothing of the event need survive, or the ladder may be used up.
+func (j *judge) checkDeadTime(id uint64, d record.Decision) {
 	for _, n := range j.readouts {
-		if e := j.excuse(n, id); !e.lost && len(j.Beam.AppendSent(nil, id, n.Served())) > 0 {
+		counts := len(without(boardsOf(n), d.Masked)) > 0 && !j.Overload
+		if e := j.excuse(n, id); counts && !e.lost && len(j.Beam.AppendSent(nil, id, n.Served())) > 0 {
 			j.blame(DeadTime, e, n, id)
 			return
 		}
@@ -93,16 +138,19 @@ func (j *judge) checkDeadTime(id uint64) {
 
 // checkIncomplete wants exactly the spoiled boards named, and all those of any readout that lost the event.
 func (j *judge) checkIncomplete(id uint64, d record.Decision) {
-	spoiled := j.Beam.Absent(id)
+	spoiled := without(j.Beam.Absent(id), d.Masked)
+	if d.Partly { // a board that was not fetched cannot be missed
+		spoiled = without(spoiled, without(spoiled, d.MissingBoards))
+	}
 	var want []int
 	for _, n := range j.readouts {
-		all, named := boardsOf(n), within(d.MissingBoards, n)
+		all, named := without(boardsOf(n), d.Masked), within(d.MissingBoards, n)
 		e := j.excuse(n, id)
-		if slices.Equal(named, all) && !slices.Equal(within(spoiled, n), all) {
+		if len(named) > 0 && (slices.Equal(named, all) || d.Partly && e.lost) && !slices.Equal(within(spoiled, n), all) {
 			if !e.lost {
 				j.blame(Incomplete, e, n, id)
 			}
-			want = append(want, all...)
+			want = append(want, named...)
 		} else {
 			want = append(want, within(spoiled, n)...)
 		}
@@ -117,9 +165,8 @@ func (j *judge) checkIncomplete(id uint64, d record.Decision) {
 
 // wouldKeep reports whether the menu surely selects what is left of an event.
 func (j *judge) wouldKeep(id uint64, d record.Decision) bool {
-	reason, streams := j.menus[d.Menu].Outcome(j.Beam.Energy(id))
-	droppable := d.Level > 0 && slices.Equal(streams, []string{beam.LowStream})
-	return reason == "selected" && !droppable && !slices.Contains(d.MissingBoards, j.Beam.SignalBoard())
+	reason, streams := j.outcome(id, d)
+	return reason == "debug" || reason == "selected" && (d.Level == 0 || !slices.Equal(streams, lowOnly))
 }
 
 func boardsOf(n record.Node) (boards []int) {

@@ -24,7 +24,7 @@ func (j *judge) heldIn(firstBlock, lastBlock int, held func(record.Decision) boo
 // checkEvents checks every listing of saved or of quarantined events. An event must be listed once it has been
 // announced: by an earlier listing, by its decision, or by its block's closing.
 func (j *judge) checkEvents(command string, held func(record.Decision) bool) {
-	announced, sums := map[uint64]bool{}, map[uint64]string{}
+	announced, sums := map[uint64]bool{}, map[uint64][]string{}
 	j.settled(command)
 	for _, p := range j.polls(command, "decisions") {
 		for _, d := range p.Decisions {
@@ -53,50 +53,47 @@ func (j *judge) checkEvents(command string, held func(record.Decision) bool) {
 	j.Tested[command+"_read"] = len(sums)
 }
 
-func (j *judge) checkEvent(p record.Poll, e record.Event, held func(record.Decision) bool, sums map[uint64]string) {
+func (j *judge) checkEvent(p record.Poll, e record.Event, held func(record.Decision) bool, sums map[uint64][]string) {
 	found := j.decisionsOn(e.ID, e.ID+1)
 	if len(found) == 0 || !held(found[0]) {
 		j.broke(Final, "%s lists event %d, whose settled decision is %+v", j.name(p), e.ID, found)
 		return
 	}
 	d := found[0]
-	if sums[e.ID] == "" {
-		sums[e.ID] = j.sentSum(e.ID, d)
+	if sums[e.ID] == nil {
+		sums[e.ID] = j.sentSums(e.ID, d)
 	}
 	switch {
-	case e.SHA256 != sums[e.ID] && d.Quarantined:
+	case !slices.Contains(sums[e.ID], e.SHA256) && d.Quarantined:
 		j.broke(Quarantine, "%s shows %+v, and what arrived has SHA-256 %s: %+v", j.name(p), e, sums[e.ID], d)
-	case e.SHA256 != sums[e.ID] || isSaved(d) && e.Fragments != j.Beam.Boards:
+	case !slices.Contains(sums[e.ID], e.SHA256) || isSaved(d) && e.Fragments != j.Beam.Boards-len(d.Masked):
 		j.broke(Whole, "%s shows %+v, and what was sent has SHA-256 %s", j.name(p), e, sums[e.ID])
-	case e.Menu != d.Menu || isSaved(d) && !slices.Equal(e.Streams, d.Streams):
+	case e.Menu != d.Menu || !slices.Equal(e.Masked, d.Masked) || isSaved(d) && !slices.Equal(e.Streams, d.Streams):
 		j.broke(Final, "%s shows %+v, whose settled decision is %+v", j.name(p), e, d)
 	}
-	racks := map[int]bool{}
-	for _, store := range e.Stores {
-		if rack, known := j.racks[store]; known {
-			racks[rack] = true
-		}
-	}
-	if len(racks) < j.racksDue(p) {
+	if e.Racks(j.Nodes) < j.racksDue(p) {
 		j.broke(TwoRacks, "%s finds event %d only on %v", j.name(p), e.ID, e.Stores)
 	}
 }
 
-// sentSum is the SHA-256 of a saved or quarantined event. A readout gives quarantine just its own boards'
-// fragments if it has them all, and otherwise everything that it was sent.
-func (j *judge) sentSum(id uint64, d record.Decision) string {
+// sentSums gives the SHA-256 sums that a saved or quarantined event may have. A readout that lacks some of its boards
+// may give quarantine everything that it was sent, unless that has a masked board.
+func (j *judge) sentSums(id uint64, d record.Decision) []string {
+	out := slices.Concat(d.Masked, d.MissingBoards)
+	sums := []string{j.Beam.IntactSum(id, out)}
 	if !d.Quarantined {
-		return j.Beam.WholeSum(id)
+		return sums
 	}
 	var data []byte
 	for _, n := range j.readouts {
-		if missing := len(within(d.MissingBoards, n)); missing == 0 {
-			data = j.Beam.AppendIntact(data, id, n.Served())
-		} else if missing < n.Boards || !j.excuse(n, id).lost {
+		missing := len(within(d.MissingBoards, n))
+		if missing > 0 && (missing < n.Boards || !j.excuse(n, id).lost) && len(within(d.Masked, n)) == 0 {
 			data = j.Beam.AppendSent(data, id, n.Served())
+		} else {
+			data = j.Beam.AppendIntact(data, id, n.Served(), out)
 		}
 	}
-	return beam.Sum(data)
+	return append(sums, beam.Sum(data))
 }
 
 // racksDue is how many racks must give a poll each event. A copy may be out of reach or awaiting repair.
@@ -106,7 +103,7 @@ func (j *judge) racksDue(p record.Poll) int {
 	}
 	storeTrouble := func(f record.Fault) bool {
 		hitsStore := slices.ContainsFunc(j.Nodes, func(n record.Node) bool { return n.Role == "store" && slices.Contains(f.Nodes, n.Name()) })
-		return hitsStore && f.From.Before(p.Until) && (f.Do == record.Wipe || f.Until.After(p.From))
+		return hitsStore && f.From.Before(p.Until) && (f.Do != record.Kill && f.Do != record.Pause || f.Until.After(p.From))
 	}
 	if p.Phase == record.RackDown || p.Stderr != "" || j.OutsideFaults || slices.ContainsFunc(j.Faults, storeTrouble) {
 		return 1
@@ -148,10 +145,10 @@ func (j *judge) checkFile(p record.Poll, f record.File) (ids []uint64) {
 		return nil
 	}
 	for _, e := range f.Events {
-		if ids = append(ids, e.ID); e.SHA256 != j.Beam.WholeSum(e.ID) {
+		if ids = append(ids, e.ID); e.SHA256 != j.Beam.IntactSum(e.ID, h.Masked) {
 			j.broke(Whole, "%s has other bytes for event %d than were sent", j.name(p), e.ID)
 		}
-		if !j.blocks[h.Block].Records(e.ID, e.ID, h.Menu, h.Level) {
+		if !j.blocks[h.Block].Records(e.ID, e.ID, h.Menu, h.Level, h.Masked) {
 			j.broke(OneMenu, "%s has event %d in the file of menu %s and level %d", j.name(p), e.ID, h.Menu, h.Level)
 		}
 	}

@@ -37,6 +37,11 @@ const (
 	Progress    Promise = "progress"
 	Readable    Promise = "readable"
 	StaysAlive  Promise = "stays-alive"
+	Early       Promise = "too-early"
+	Masks       Promise = "masks"
+	Debug       Promise = "debug"
+	Loud        Promise = "loud"
+	Transferred Promise = "transferred"
 	maxEvidence         = 5
 )
 
@@ -72,7 +77,6 @@ type judge struct {
 	*record.Record
 	Verdict
 	readouts []record.Node
-	racks    map[string]int       // by node
 	menus    map[string]beam.Menu // by version
 
 	// What the settled run shows. Everything seen at any other time must agree with it.
@@ -84,9 +88,8 @@ type judge struct {
 
 // Judge checks every promise.
 func Judge(r *record.Record) Verdict {
-	j := &judge{Record: r, Verdict: Verdict{map[Promise]*Breach{}, map[string]int{}}, racks: map[string]int{}, menus: map[string]beam.Menu{}}
+	j := &judge{Record: r, Verdict: Verdict{map[Promise]*Breach{}, map[string]int{}}, menus: map[string]beam.Menu{}}
 	for _, n := range r.Nodes {
-		j.racks[n.Name()] = n.Rack
 		if n.Role == "readout" {
 			j.readouts = append(j.readouts, n)
 		}
@@ -109,6 +112,10 @@ func Judge(r *record.Record) Verdict {
 	j.checkEvents("quarantine", isQuarantined)
 	j.checkExports()
 	j.checkReplays()
+	j.checkMasks()
+	j.checkTotals()
+	j.checkAlarms()
+	j.checkTransfer()
 	return j.Verdict
 }
 
@@ -164,7 +171,7 @@ func (j *judge) checkConduct() {
 func (j *judge) checkFeed() {
 	const noRunHere, replaced = 1, 2
 	for _, s := range j.Sessions {
-		j.Tested["sessions"]++
+		j.Tested["sessions_"+string(s.Way)]++
 		if s.Refusal != 0 && s.Refusal != noRunHere && s.Refusal != replaced {
 			j.broke(NotRefused, "%s: %s", s.Readout, s.Cause)
 		}

@@ -8,13 +8,14 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
-// honest is the record of a real run in which a readout was killed and the menu switched.
+// honest is the record of a real run in which a readout lost events, a board was masked, the menu switched and
+// the blocks freed.
 func honest(t *testing.T) *record.Record {
-	r, err := record.Load("testdata/honest.json.gz")
+	runs, err := record.Load("testdata/honest.json.gz")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r
+	return runs[0]
 }
 
 func TestAnHonestRecordPasses(t *testing.T) {
@@ -90,7 +91,32 @@ var doctorings = []struct {
 		d := decision(r, settled, "stage2")
 		d.Reason, d.DroppedFrom = "prescaled", []string{"soft"}
 	}},
-	{"a level rises without cause", Prescales, func(r *record.Record) { poll(r, "blocks", settled).Blocks[0].Level = 1 }},
+	{"events are shed without cause", Early, func(r *record.Record) { poll(r, "blocks", settled).Blocks[1].Unexamined["soft"]++ }},
+	{"a protected stream is unexamined", Prescales, func(r *record.Record) {
+		d := decision(r, settled, "stage1")
+		d.Level, d.Unexamined = 1, []string{"jets"}
+	}},
+	{"a saved event is partly built", Prescales, func(r *record.Record) { decision(r, settled, "selected").Partly = true }},
+	{"a share changed its setting", Blocks, func(r *record.Record) {
+		blocks := poll(r, "blocks", rackDown).Blocks
+		blocks[slices.IndexFunc(blocks, func(b record.Block) bool { return len(b.Shares) > 1 })].Shares[1].Level++
+	}},
+	{"a failing event is rejected", Debug, func(r *record.Record) {
+		d := decision(r, settled, "debug")
+		d.Decision, d.Reason, d.Streams = "rejected", "stage1", nil
+	}},
+	{"a mask comes early", Masks, func(r *record.Record) { r.Listed.Masks[0].FromID += uint64(r.Beam.Rate) }},
+	{"a mask is forgotten", Masks, func(r *record.Record) { r.Masks[0].Masked = []int{r.Beam.Boards} }},
+	{"a move has no effect", OneMenu, func(r *record.Record) {
+		r.Menus = append(r.Menus, record.Menu{Version: "moved", Moved: r.Beam.Run, Done: r.Start})
+	}},
+	{"the run's totals are wrong", Blocks, func(r *record.Record) { r.Listed.Totals.Saved++ }},
+	{"the status hides a loss", Loud, func(r *record.Record) { r.Banners[len(r.Banners)-1].Incomplete-- }},
+	{"dead time raises no alarm", Loud, func(r *record.Record) {
+		r.Listed.Totals.DeadTime, r.Faults, r.Alarms, r.Banners = 1, nil, nil, []record.Banner{{}}
+	}},
+	{"a transferred file differs", Transferred, func(r *record.Record) { r.Transfer.Blocks[1].Found = "00" }},
+	{"a transfer lacks a block", Transferred, func(r *record.Record) { dropFirst(&r.Transfer.Blocks) }},
 	{"a block has other IDs", Blocks, func(r *record.Record) { poll(r, "blocks", settled).Blocks[1].First++ }},
 	{"a block miscounts", Blocks, func(r *record.Record) { poll(r, "blocks", settled).Blocks[1].Saved++ }},
 	{"a block opens again", Blocks, func(r *record.Record) { poll(r, "blocks", rackDown).Blocks[0].State = "open" }},
@@ -101,25 +127,20 @@ var doctorings = []struct {
 	{"a block never closes", Progress, func(r *record.Record) { poll(r, "blocks", settled).Blocks[0].State = "open" }},
 	{"the wrong board is named", Incomplete, func(r *record.Record) { decision(r, settled, "incomplete").MissingBoards[0]++ }},
 	{"fragments are lost with no fault", Incomplete, func(r *record.Record) {
-		r.Faults = nil
-		for i := range r.Sessions {
-			r.Sessions[i].ResumeID = 0
-		}
+		d := decision(r, settled, "stage1")
+		d.Reason, d.MissingBoards = "incomplete", without(boardsOf(r.Nodes[slices.IndexFunc(r.Nodes, func(n record.Node) bool { return n.Role == "readout" })]), d.Masked)
 	}},
 	{"released events are lost", Released, func(r *record.Record) {
-		r.Statuses = append(r.Statuses, record.Status{At: r.Start.Add(-time.Second), ReleasedBelow: r.Beam.Next(time.Hour)})
-		for i := range r.Sessions {
-			r.Sessions[i].Welcome.TakenID = max(r.Sessions[i].Welcome.TakenID, r.Sessions[i].ResumeID)
-		}
+		r.Statuses = append(r.Statuses, record.Status{At: r.Start.Add(-time.Second), ReleasedBelow: r.Gaps[0].End})
 	}},
-	{"nothing is quarantined", Quarantine, func(r *record.Record) {
-		for all, i := poll(r, "decisions", settled).Decisions, 0; i < len(all); i++ {
-			all[i].Quarantined = false
-		}
+	{"a run ends before what was released", Released, func(r *record.Record) { r.Statuses[0].ReleasedBelow = r.Beam.Next(time.Hour) }},
+	{"one selected event is not quarantined", Quarantine, func(r *record.Record) {
+		all := poll(r, "decisions", settled).Decisions
+		all[slices.IndexFunc(all, func(d record.Decision) bool { return len(d.SelectedBy) > 0 })].Quarantined = false
 	}},
 	{"quarantined bytes differ", Quarantine, func(r *record.Record) { poll(r, "quarantine", settled).Events[0].SHA256 = "00" }},
 	{"dead time without cause", DeadTime, func(r *record.Record) {
-		r.Faults, decision(r, settled, "stage1").Decision = nil, "dead_time"
+		r.Faults, r.Gaps, decision(r, settled, "stage1").Decision = nil, nil, "dead_time"
 	}},
 	{"a mark is invented", Protocol, func(r *record.Record) { r.Statuses[len(r.Statuses)-1].TakenID++ }},
 	{"a read fails with a rack down", Readable, func(r *record.Record) { poll(r, "events", rackDown).Failed = true }},

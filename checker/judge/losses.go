@@ -17,58 +17,45 @@ type loss struct {
 
 // findLosses works out from the record alone where docs/formats/board-protocol.md allows a loss.
 func (j *judge) findLosses() {
-	for _, n := range j.readouts {
-		var previous time.Time
-		for _, s := range j.Sessions {
-			if s.Readout != n.Name() {
-				continue
-			}
-			taken := max(s.Welcome.TakenID, j.Beam.FirstID)
-			j.losses = append(j.losses, loss{readout: n.Name(), first: taken, safe: taken, end: s.ResumeID})
-			if down, restarted := j.wentDown(n, previous, s.Welcome.At); restarted {
-				j.losses = append(j.losses, loss{readout: n.Name(), safe: j.releasedBy(down), end: taken})
-			}
-			previous = s.Welcome.At
-		}
-		// It may go down after its feeder's last session, and never welcome it again.
-		if down, restarted := j.wentDown(n, previous, j.Polls[len(j.Polls)-1].Until); restarted {
-			j.losses = append(j.losses, loss{readout: n.Name(), safe: j.releasedBy(down), end: math.MaxUint64})
+	for _, g := range j.Gaps {
+		j.losses = append(j.losses, loss{readout: g.Readout, first: g.First, safe: j.releasedBy(g.At), end: g.End})
+		if g.Overflow {
+			j.losses[len(j.losses)-1].safe = 0 // the others may have gone on without it already
+			j.Tested["ring_overflows"] += int(g.End - g.First)
 		}
 	}
 	// A readout takes nothing after its own end, and another's may be later.
 	ended := map[string]bool{}
 	for _, s := range j.Statuses {
-		if s.Ended == 1 && !ended[s.Readout] {
+		if s.Ended > 0 && !ended[s.Readout] {
 			ended[s.Readout] = true
 			j.losses = append(j.losses, loss{readout: s.Readout, first: s.TakenID, safe: s.TakenID, end: math.MaxUint64})
 		}
 	}
 	for _, f := range j.Faults {
-		if f.Do == record.Absent {
+		if goesOnWithout(f) {
 			j.losses = append(j.losses, loss{readout: f.Nodes[0], safe: j.releasedBy(f.From), end: j.endOfAbsence(f)})
+		}
+		// With a short spill the others cannot wait for a readout, and may overflow while nobody names dead time.
+		for _, n := range j.readouts {
+			if j.Overload && slices.Contains(f.Nodes, n.Name()) {
+				for _, other := range j.readouts {
+					j.losses = append(j.losses, j.overloadLoss(f, other, other == n))
+				}
+			}
 		}
 	}
 }
 
-// wentDown reports whether a readout may have been killed between two times, and a time when it still ran.
-func (j *judge) wentDown(n record.Node, after, before time.Time) (time.Time, bool) {
-	if j.OutsideFaults {
-		heard := after
-		for _, s := range j.Statuses {
-			if s.Readout == n.Name() && s.At.Before(before) {
-				heard = s.At
-			}
-		}
-		return heard, true
+func (j *judge) overloadLoss(f record.Fault, n record.Node, wasHit bool) loss {
+	l := loss{readout: n.Name(), safe: j.releasedBy(f.From), end: j.endOfAbsence(f)}
+	if !wasHit {
+		l.first = j.Beam.Next(max(0, f.From.Sub(j.Start)))
 	}
-	for _, f := range j.Faults {
-		killed := (f.Do == record.Kill || f.Do == record.Absent) && slices.Contains(f.Nodes, n.Name())
-		if killed && f.Until.After(after) && f.From.Before(before) {
-			return f.From, true
-		}
-	}
-	return time.Time{}, false
+	return l
 }
+
+func goesOnWithout(f record.Fault) bool { return f.Do == record.Absent || f.Do == record.MaskDead }
 
 // releasedBy is the highest released_below that any readout had told by a time.
 func (j *judge) releasedBy(t time.Time) (below uint64) {
@@ -84,7 +71,7 @@ func (j *judge) releasedBy(t time.Time) (below uint64) {
 func (j *judge) endOfAbsence(f record.Fault) uint64 {
 	back := j.Beam.Next(max(0, f.Until.Sub(j.Start)))
 	for _, d := range j.decisionsOn(back, math.MaxUint64) {
-		if d.Reason != "incomplete" && d.Decision != "dead_time" {
+		if d.Reason != "incomplete" && d.Decision != "dead_time" && !d.Partly && len(d.Masked) == 0 {
 			return j.Beam.First(d.Block + 1)
 		}
 	}

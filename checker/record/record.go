@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel-checker/beam"
@@ -21,16 +23,89 @@ type Record struct {
 	OutsideFaults bool
 	// SmallBuffer says that the stores' buffers may fill, so that prescales may rise.
 	SmallBuffer bool
+	// Overload says that the farm was made too small and the spill short, so that the whole ladder may be used.
+	Overload bool
 	// End is the beam time of the feeders' end, or 0 if an operator stopped the run.
 	End time.Duration
 
-	Menus    []Menu
-	Faults   []Fault
 	Sessions []Session
+	Gaps     []Gap
 	Statuses []Status
 	Polls    []Poll
-	Deaths   []string // nodes that exited by themselves
-	Stalls   []string // what was still awaited when patience ran out
+	Listed   Run       // once all had settled
+	Transfer *Manifest `json:",omitempty"`
+
+	Site
+}
+
+// Site is what the runs of one check have in common.
+type Site struct {
+	Menus   []Menu
+	Masks   []Mask
+	Faults  []Fault
+	Banners []Banner // the last was read once all had settled
+	Alarms  []Alarm  // from the history
+	Deaths  []string // nodes that exited by themselves
+	Stalls  []string // what was still awaited when patience ran out
+}
+
+// A Run is a line of `kestrel run list`.
+type Run struct {
+	Run            uint32
+	Start          time.Time
+	Ended, Drained bool
+	Totals         struct {
+		Rejected, Saved, Incomplete, Debug uint64
+		DeadTime                           uint64 `json:"dead_time"`
+	}
+	Masks []struct {
+		FromID uint64 `json:"from_id"`
+		Boards []int
+	}
+}
+
+// A Mask is the answer to `kestrel board mask` or `unmask`.
+type Mask struct {
+	Masked []int
+	Run    uint32
+	FromID uint64 `json:"from_id"`
+}
+
+// A Banner is the part of `kestrel status` that tells of losses.
+type Banner struct {
+	Time       time.Time
+	Alarms     []Alarm
+	Run        struct{ Run uint32 }
+	DeadTime   uint64 `json:"dead_time_events"`
+	Incomplete uint64 `json:"incomplete_events"`
+}
+
+// An Alarm names the parties at fault.
+type Alarm struct {
+	Name    string
+	Parties []struct{ Kind, Name string }
+}
+
+// A Manifest is that of `kestrel transfer`.
+type Manifest struct {
+	Complete bool
+	Blocks   []struct {
+		Block        int
+		First, End   uint64
+		Saved        uint64
+		File, SHA256 string
+		// Found is the SHA-256 of the file, as the checker read it.
+		Found string
+	}
+}
+
+// A Gap is IDs [First, End) whose fragments one readout's boards no longer had, or had no room for, at a time.
+type Gap struct {
+	Readout    string
+	First, End uint64
+	At         time.Time
+	// Overflow says that the ring was full.
+	Overflow bool
 }
 
 // A Node is a line of `kestrel site check --nodes`.
@@ -54,6 +129,9 @@ func (n Node) Served() beam.Boards { return beam.Boards{First: n.FirstBoard, Cou
 type Menu struct {
 	beam.Menu
 	Version string
+	// Moved, if not 0, is the run whose backlog was moved to it. Done is when the command had returned.
+	Moved uint32
+	Done  time.Time
 }
 
 // An Action is a kind of fault.
@@ -61,13 +139,35 @@ type Action string
 
 // The faults.
 const (
-	Kill       Action = "kill"
-	Pause      Action = "pause"
-	Wipe       Action = "wipe"
-	Absent     Action = "absent" // killed, and then recorded absent
-	Unplug     Action = "unplug" // the feeder drops its connection
-	SwitchMenu Action = "switch_menu"
-	HoldStage2 Action = "hold_stage2"
+	Kill     Action = "kill"
+	Pause    Action = "pause"
+	Wipe     Action = "wipe"
+	Rollback Action = "rollback"
+	Corrupt  Action = "corrupt"
+	Absent   Action = "absent"    // killed, and then recorded absent
+	MaskDead Action = "mask_dead" // killed, and then masked
+	Unplug   Action = "unplug"    // the feeder drops its connection
+	// PowerCut kills every node, and the boards lose what they had.
+	PowerCut Action = "power_cut"
+	// LoseLedger wipes or rolls back all of control with one rack gone, and recovers.
+	LoseLedger Action = "lose_ledger"
+	// ScrubAndWipe wipes a rack, and another as soon as a scrub has returned.
+	ScrubAndWipe Action = "scrub_and_wipe"
+	// RetireAndWipe wipes a store and another rack as soon as that store is retired.
+	RetireAndWipe Action = "retire_and_wipe"
+)
+
+// What operators do.
+const (
+	SwitchMenu  Action = "switch_menu"
+	MoveBacklog Action = "move_backlog"
+	HoldStage2  Action = "hold_stage2"
+	MaskBoard   Action = "mask_board"
+	NextRun     Action = "next_run"
+	Scrub       Action = "scrub"
+	Recover     Action = "recover"
+	Retire      Action = "retire"
+	Free        Action = "free" // transfer --follow --free
 )
 
 // A Fault began no sooner than From, and was undone by Until.
@@ -77,9 +177,20 @@ type Fault struct {
 	From, Until time.Time
 }
 
-// A Session is a connection that a readout welcomed.
+// A Way is how a readout is fed.
+type Way string
+
+// The ways.
+const (
+	Version1 Way = "v1"
+	Packets  Way = "tcp"
+	Ring     Way = "ring"
+)
+
+// A Session is a connection that a readout welcomed to the run.
 type Session struct {
 	Readout  string
+	Way      Way
 	Boards   beam.Boards
 	Welcome  Status
 	ResumeID uint64 // everything was sent from this ID on
@@ -123,40 +234,46 @@ type Poll struct {
 
 // A Block is a line of `kestrel blocks`.
 type Block struct {
-	Block      int               `json:"block"`
-	First      uint64            `json:"first"`
-	Last       int64             `json:"last"` // −1 in an empty block that opens a run at ID 0
-	State      string            `json:"state"`
-	Menu       string            `json:"menu"`
-	Level      int               `json:"prescale_level"`
-	Events     uint64            `json:"events"`
-	Rejected   uint64            `json:"rejected"`
-	Saved      uint64            `json:"saved"`
-	Undecided  uint64            `json:"undecided"`
-	DeadTime   uint64            `json:"dead_time_events"`
-	Incomplete uint64            `json:"incomplete"`
-	Streams    map[string]uint64 `json:"streams"`
-	Prescaled  map[string]uint64 `json:"prescaled"`
-	Shares     []Share           `json:"shares,omitempty"`
+	Block       int               `json:"block"`
+	First       uint64            `json:"first"`
+	Last        int64             `json:"last"` // −1 in an empty block that opens a run at ID 0
+	State       string            `json:"state"`
+	Menu        string            `json:"menu"`
+	Level       int               `json:"prescale_level"`
+	Events      uint64            `json:"events"`
+	Rejected    uint64            `json:"rejected"`
+	Saved       uint64            `json:"saved"`
+	Undecided   uint64            `json:"undecided"`
+	DeadTime    uint64            `json:"dead_time_events"`
+	Incomplete  uint64            `json:"incomplete"`
+	Streams     map[string]uint64 `json:"streams"`
+	Prescaled   map[string]uint64 `json:"prescaled"`
+	Unexamined  map[string]uint64 `json:"unexamined"`
+	Quarantined map[string]uint64 `json:"quarantined"`
+	Debug       uint64            `json:"debug"`
+	Partly      uint64            `json:"partly_built"`
+	Masked      []int             `json:"masked_boards,omitempty"`
+	Shares      []Share           `json:"shares,omitempty"`
 }
 
 // A Share is the IDs that were judged under one setting, in a block that has several.
 type Share struct {
-	Menu  string                         `json:"menu"`
-	Level int                            `json:"prescale_level"`
-	IDs   []struct{ First, Last uint64 } `json:"ids"`
+	Menu   string                         `json:"menu"`
+	Level  int                            `json:"prescale_level"`
+	Masked []int                          `json:"masked_boards,omitempty"`
+	IDs    []struct{ First, Last uint64 } `json:"ids"`
 }
 
-// Records reports whether a closed block gives the IDs from first to last that menu and level.
-func (b Block) Records(first, last uint64, menu string, level int) bool {
+// Records reports whether a closed block gives the IDs from first to last that menu, level and mask.
+func (b Block) Records(first, last uint64, menu string, level int, masked []int) bool {
 	for _, s := range b.Shares {
 		for _, r := range s.IDs {
 			if r.First <= first && last <= r.Last {
-				return s.Menu == menu && s.Level == level
+				return s.Menu == menu && s.Level == level && slices.Equal(s.Masked, masked)
 			}
 		}
 	}
-	return b.Shares == nil && b.Menu == menu && b.Level == level
+	return b.Shares == nil && b.Menu == menu && b.Level == level && slices.Equal(b.Masked, masked)
 }
 
 // End is the ID after the block's last.
@@ -176,6 +293,8 @@ type Decision struct {
 	Unexamined    []string `json:"unexamined,omitempty"`
 	Partly        bool     `json:"partly_built,omitempty"`
 	MissingBoards []int    `json:"missing_boards,omitempty"`
+	Masked        []int    `json:"masked_boards,omitempty"`
+	SelectedBy    []string `json:"selected_by,omitempty"`
 	Quarantined   bool     `json:"quarantined,omitempty"`
 }
 
@@ -187,6 +306,7 @@ type Event struct {
 	Fragments int      `json:"fragments"`
 	SHA256    string   `json:"sha256"`
 	Stores    []string `json:"stores"`
+	Masked    []int    `json:"masked_boards,omitempty"`
 }
 
 // A File is an exported raw file as the checker read it. Its events have only an ID and the SHA-256 of their bytes.
@@ -202,18 +322,18 @@ type Replay struct {
 	Differing int `json:"differing"`
 }
 
-// Save writes the record as compressed JSON.
-func (r *Record) Save(path string) error {
+// Save writes the records of a check's runs as compressed JSON.
+func Save(path string, runs []*Record) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	packer := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(packer).Encode(r), packer.Close(), file.Close())
+	return errors.Join(json.NewEncoder(packer).Encode(runs), packer.Close(), file.Close())
 }
 
 // Load reads what Save wrote.
-func Load(path string) (*Record, error) {
+func Load(path string) ([]*Record, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -223,9 +343,25 @@ func Load(path string) (*Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	var r Record
-	if err := json.NewDecoder(unpacker).Decode(&r); err != nil {
+	var runs []*Record
+	if err := json.NewDecoder(unpacker).Decode(&runs); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &r, nil
+	return runs, nil
+}
+
+// Racks counts the racks that gave an event. One that was freed comes from a URL, which counts as both.
+func (e Event) Racks(nodes []Node) int {
+	racks := map[int]bool{}
+	for _, store := range e.Stores {
+		if strings.Contains(store, "://") {
+			return 2
+		}
+		for _, n := range nodes {
+			if n.Role == "store" && n.Name() == store {
+				racks[n.Rack] = true
+			}
+		}
+	}
+	return len(racks)
 }

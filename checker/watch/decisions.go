@@ -24,7 +24,7 @@ func (j *judge) seeDecisions(b *block, rows []decision) {
 			continue
 		}
 		made = append(made, d)
-		if d.kind() != "dead_time" && b.closed() && !b.line.Records(d.First, d.Last, d.Menu, d.Level) {
+		if d.kind() != "dead_time" && b.closed() && !b.line.Records(d.First, d.Last, d.Menu, d.Level, d.Masked) {
 			j.broke("one-menu", "%+v is in %+v", d, b.line)
 		}
 		for id := d.First; id <= d.Last && d.kind() == "saved"; id++ {
@@ -99,7 +99,7 @@ func (j *judge) seeEvents(b *block, rows []event) {
 			j.broke("once", "event %d is listed twice", e.ID)
 		}
 		listed[e.ID] = true
-		if e.Fragments != boards || e.SHA256 == "" {
+		if e.Fragments != boards-len(e.Masked) || e.SHA256 == "" {
 			j.broke("whole", "%+v, with %d boards", e, boards)
 		}
 		j.checkEvent(b, e)
@@ -138,7 +138,7 @@ func (j *judge) checkEvent(b *block, e event) {
 }
 
 func (j *judge) checkRacks(e event) {
-	switch racks := racksOf(e, j.nodes); {
+	switch racks := e.Racks(j.nodes); {
 	case racks >= 2:
 		j.lastHealthy = j.now.At
 	case j.now.Final || racks == 0:

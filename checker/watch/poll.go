@@ -134,7 +134,7 @@ func (w *watcher) readAll(ctx context.Context, overdue bool) (final bool) {
 		return !blocks.Failed
 	}
 	decisions, events := w.askSpan(ctx, 0, len(blocks.Blocks)-1)
-	lacksCopy := slices.ContainsFunc(events.Events, func(e event) bool { return racksOf(e, w.nodes) < 2 })
+	lacksCopy := slices.ContainsFunc(events.Events, func(e event) bool { return e.Racks(w.nodes) < 2 })
 	final = ctx.Err() == nil && (overdue || !decisions.Failed && !events.Failed && !lacksCopy)
 	decisions.Final, events.Final = final, final
 	w.note(decisions, events)

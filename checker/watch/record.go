@@ -52,19 +52,6 @@ type event struct {
 	Block int `json:"block"`
 }
 
-// racksOf counts the racks that gave an event.
-func racksOf(e event, nodes []record.Node) int {
-	racks := map[int]bool{}
-	for _, store := range e.Stores {
-		for _, n := range nodes {
-			if n.Role == "store" && n.Name() == store {
-				racks[n.Rack] = true
-			}
-		}
-	}
-	return len(racks)
-}
-
 // appendPoll writes a gzip member of its own, so that the record can be judged or continued after any poll.
 func appendPoll(w io.Writer, p poll) error {
 	packer, err := gzip.NewWriterLevel(w, gzip.BestSpeed)

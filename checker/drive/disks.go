@@ -1,0 +1,82 @@
+package drive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"valmont.example/kestrel-checker/record"
+)
+
+func (c *cluster) folder(n record.Node) string { return filepath.Join(c.dir, n.Name()) }
+
+// whileDown kills the nodes, and changes each before anyone can start it.
+func (c *cluster) whileDown(nodes []record.Node, change func(record.Node) error) (err error) {
+	c.starting.Lock()
+	defer c.starting.Unlock()
+	c.kill(nodes)
+	for _, n := range nodes {
+		err = errors.Join(err, change(n))
+	}
+	return err
+}
+
+func (c *cluster) wipe(nodes []record.Node) error {
+	return c.whileDown(nodes, func(n record.Node) error { return os.RemoveAll(c.folder(n)) })
+}
+
+// snapshot stops the nodes for as long as it takes to copy their disks.
+func (c *cluster) snapshot(nodes []record.Node) error {
+	c.starting.Lock()
+	defer c.starting.Unlock()
+	c.signal(nodes, syscall.SIGSTOP)
+	defer c.signal(nodes, syscall.SIGCONT)
+	for _, n := range nodes {
+		old := c.folder(n) + ".old"
+		if err := errors.Join(os.RemoveAll(old), os.MkdirAll(c.folder(n), 0o755)); err != nil {
+			return err
+		}
+		if out, err := exec.Command("cp", "-a", c.folder(n), old).CombinedOutput(); err != nil {
+			return fmt.Errorf("copying %s: %w: %s", n.Name(), err, out)
+		}
+	}
+	return nil
+}
+
+// rollBack puts the snapshots in place of the disks.
+func (c *cluster) rollBack(nodes []record.Node) error {
+	return c.whileDown(nodes, func(n record.Node) error {
+		return errors.Join(os.RemoveAll(c.folder(n)), os.Rename(c.folder(n)+".old", c.folder(n)))
+	})
+}
+
+// corrupt flips a byte in one of every three files, under the running nodes. Files may come and go meanwhile.
+func (c *cluster) corrupt(nodes []record.Node) {
+	for _, n := range nodes {
+		_ = filepath.WalkDir(c.folder(n), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() && rand.IntN(3) == 0 {
+				flipByte(path)
+			}
+			return nil
+		})
+	}
+}
+
+func flipByte(path string) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }()
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		one, place := []byte{0}, rand.Int64N(info.Size())
+		if _, err := file.ReadAt(one, place); err == nil {
+			_, _ = file.WriteAt([]byte{^one[0]}, place)
+		}
+	}
+}
