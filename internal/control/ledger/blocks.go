@@ -28,6 +28,7 @@ type block struct {
 	Shares  []api.Share   `json:"shares,omitempty"`
 	Archive *segment.ID   `json:"archive,omitempty"`
 	Gone    packedSet     `json:"gone,omitzero"`
+	Dead    packedSet     `json:"provisional_dead,omitzero"` // those of Gone that are dead time
 	Freed   *api.Freed    `json:"freed,omitempty"`
 }
 
@@ -79,6 +80,7 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 	l.now = now
 	r, err := l.findRun(report.Run)
 	if err != nil {
+		l.mirror.used = true
 		return 0, err
 	}
 	limit := r.count() + api.MaxBlockCuts
@@ -125,18 +127,17 @@ func (l *Ledger) addBlock(r *run, cut api.BlockCut) {
 // archivable reports whether a block's results are all that it will ever get, and
 // which IDs they lack. It compares sets: a count would let a double hide a loss.
 func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
-	w := r.open[number]
-	if w == nil || number >= r.count() {
+	if number >= r.count() || !r.takes(number) {
 		return nil, false
 	}
-	span := r.block(number).Range()
+	w, span := cmp.Or(r.open[number], &work{}), r.block(number).Range()
 	if w.covered.Covers(span) {
 		return nil, true
 	}
-	destroyed := !r.expects(number)
-	if !destroyed && !r.claimed.Covers(span) {
+	if r.expects(number) && len(r.unanswered(span)) > 0 {
 		return nil, false
 	}
+	destroyed := !r.expects(number) || !r.claimed.Covers(span)
 	for _, s := range w.segments {
 		if s.awaitsJudging() {
 			return nil, false
@@ -149,6 +150,7 @@ func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
 // closeBlock makes a block final, with whatever its record now says.
 func (l *Ledger) closeBlock(r *run, b *block) {
 	b.Closed = l.now.UTC()
+	l.closeDead(r, b)
 	l.saveBlock(r, b)
 	if r.GivenUp.Has(b.Block) {
 		r.GivenUp.Remove(ids.One(b.Block))

@@ -105,7 +105,7 @@ func (l *Ledger) win(parts []api.Part, grade parcel.Grade, won byBlock) {
 		if all.Overlaps(free.Span()) {
 			free = free.Minus(all)
 		}
-		if len(free) > 0 {
+		if len(free) > 0 && !l.noteProvisional(p, free) {
 			won.add(keyOf(p.Run, p.Block), free)
 			all.AddSet(free)
 			byRun[p.Run] = all

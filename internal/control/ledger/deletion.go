@@ -141,29 +141,19 @@ func (l *Ledger) dropIfSpent(s *seg) {
 }
 
 // dismiss ends an offer that has nothing to win. It is kept if it may be all that is left of some
-// events: if their winner is destroyed, or is dead time that did not wait for its store.
+// events: if their winner is destroyed, or is an `incomplete` that did not wait for its store.
 func (l *Ledger) dismiss(s *seg) {
-	verdict := proven
-	for _, p := range s.offer.parts {
+	needed := func(p api.Part) bool {
 		r := l.run(p.Run)
 		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
-		switch {
-		case p.Grade == parcel.WeakDead:
-		case l.hasGone(keyOf(p.Run, p.Block)) || overruled && !r.takes(p.Block) && !r.closedWhole(p.Block):
-			verdict = wanting
-		case r.isFreed(p.Block) && len(p.IDs.Minus(r.claimed)) > 0: // past the end of the run
-			verdict = wanting
-		case overruled && r.takes(p.Block):
-			verdict = max(verdict, notYet)
-		}
+		tooLate := r.isFreed(p.Block) && len(p.IDs.Minus(r.claimed)) > 0
+		return p.Grade != parcel.WeakDead && (l.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
 	}
-	switch verdict {
-	case proven:
-		l.discard(s)
-	case wanting:
+	if slices.ContainsFunc(s.offer.parts, needed) {
 		l.keep(s.id)
 		l.forget(s)
-	case notYet:
+	} else {
+		l.discard(s)
 	}
 }
 

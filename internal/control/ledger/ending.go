@@ -84,7 +84,6 @@ func (l *Ledger) settleRuns() {
 			}
 			for number := r.firstOpen; number < r.count(); number++ {
 				if r.takes(number) && !r.expects(number) {
-					r.work(number)
 					l.considerArchive(r, number)
 				}
 			}
@@ -121,7 +120,7 @@ func (l *Ledger) extend(r *run) {
 		if r.Last != nil && r.Last.Block == cut.Block {
 			cut = *r.Last
 		} else if cut.Block == 0 {
-			cut.First = r.claimed.Span().First
+			cut.First = ids.Of(r.claimed.Span(), r.Dead.Span()).Span().First
 		}
 		cut.End = max(cut.First, cut.End, r.reach[cut.Block])
 		l.addBlock(r, cut)
@@ -162,6 +161,7 @@ func (l *Ledger) makeWay(k blockKey, won ids.Set) {
 // reopen undoes the closing of a block. Its archive becomes one of its results.
 func (l *Ledger) reopen(r *run, b *block) {
 	archive, decided := b.Archive, b.decided()
+	r.Dead.AddSet(b.Dead.Set)
 	*b = block{BlockCut: b.BlockCut}
 	l.saveBlock(r, b)
 	l.recount(r)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -126,21 +128,62 @@ func (r *rig) wantAllFiledBut(segments int) {
 	}
 }
 
-func TestAResultThatDeadTimeDidNotWaitForIsKept(t *testing.T) {
-	r := newRig(t, 2)
+// withoutStore2 has a weak verdict count on block 0, whose released result is left only on a store that is written off.
+func (r *rig) withoutStore2(grade parcel.Grade, awaited bool) (released segment.ID) {
 	r.cut(1, true)
-	released := r.park(span(0, 100), 0, 2)
+	released = r.park(span(0, 60), 0, 2)
 	r.disks[0].wipe()
 	r.disks[2].silent = true
-	r.park(weak(span(0, 100)), 1, 3)
+	late := graded(grade, span(0, 100))
+	if awaited {
+		r.park(late, 1, 3)
+	}
 	r.pass(time.Minute)
-	r.stand("store-2", api.Absent)
-	r.deadTime = true
+	if r.stand("store-2", api.Absent); !awaited {
+		r.park(late, 1, 3)
+	}
+	r.pass(time.Second)
+	return released
+}
+
+func TestAResultThatDeadTimeDidNotWaitForBecomesTheDecision(t *testing.T) {
+	for _, awaited := range []bool{false, true} {
+		for _, closed := range []bool{false, true} {
+			t.Run(fmt.Sprint("awaited ", awaited, ", closed ", closed), func(t *testing.T) {
+				r := newRig(t, 2)
+				r.withoutStore2(parcel.WeakDead, awaited)
+				if r.elect(); closed {
+					r.drain(1, 3)
+					r.wantStates(api.Damaged)
+					r.wantGone(0)
+					r.elect()
+				}
+				r.stand("store-2", api.Present)
+				r.disks[2].restart()
+				r.drain(1, 3)
+				r.drain(1, 3)
+				r.wantStates(api.Damaged)
+				r.wantGone(0)
+				if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
+					t.Errorf("the run has %+v", totals)
+				}
+				r.wantOnlyArchives()
+			})
+		}
+	}
+}
+
+func TestAResultThatAnIncompleteDecisionDidNotWaitForIsKept(t *testing.T) {
+	r := newRig(t, 2)
+	released := r.withoutStore2(parcel.WeakPartly, true)
 	r.drain(1, 3)
-	r.wantStates(api.Damaged)
+	before := r.blocks(1)[0].Archive.Segment
 	r.stand("store-2", api.Present)
 	r.disks[2].restart()
-	r.pass(time.Minute)
+	r.drain(1, 3)
+	if r.wantStates(api.Complete); r.blocks(1)[0].Archive.Segment != before {
+		t.Error("a complete block has changed")
+	}
 	r.wantOn(released, 2)
 	r.wantInHistory("segment kept", released.String())
 }

@@ -35,6 +35,7 @@ type mirroring struct {
 	sender  *mirror.Sender    // nil until the ledger is known to be current
 	records map[string][]byte // as stored, but for the segments', which are too many to keep twice
 	reports map[int]storeWord // by store; kept only while there is no sender
+	used    bool              // a readout has spoken of a run that the ledger lacks
 	moved   time.Time         // when the mirrors last advanced, or had all
 
 	// These gather what the answer in the making rests on.
@@ -251,8 +252,8 @@ func (l *Ledger) unheard(reports map[int]storeWord) (missing []*store) {
 		}
 	}
 	enough := len(doubtful) <= 1
-	if l.mirror.New { // it knows of no silent store, and a site must be able to start without some
-		enough = len(heard) >= 2
+	if l.mirror.New { // it knows of no silent store, and a site that is new too must be able to start without some
+		enough = len(heard) >= 2 && !l.mirror.used
 	}
 	if enough && !((restarted || l.mirror.New) && slices.ContainsFunc(missing, func(st *store) bool { return st.live })) {
 		return nil

@@ -312,3 +312,25 @@ func TestASegmentThatTheLedgerDoesNotKnowGoesOnlyOnceItsBlockIsArchived(t *testi
 	r.wantOn(stranger, 2, 3)
 	r.wantInHistory("segment kept", stranger.String())
 }
+
+// Two racks with empty disks and one that is silent look like a new site, except to the readouts.
+func TestAnEmptyLedgerWaitsForEveryStoreIfAReadoutKnowsOfARun(t *testing.T) {
+	r := newRig(t, 2)
+	for _, d := range r.disks {
+		if d.silent = d.node.Rack == 2; !d.silent {
+			d.wipe()
+		}
+	}
+	r.restore(nil)
+	if _, err := r.ReportBlocks(api.BlockReport{Run: 1}, r.clock); err == nil {
+		t.Fatal("the ledger takes blocks of a run that it lacks")
+	}
+	r.pass(time.Minute)
+	r.wantAwaited("store-2", "store-5")
+	r.disks[2].restart()
+	r.disks[5].restart()
+	r.pass(time.Second)
+	if r.recover(); len(r.Runs()) != 1 {
+		t.Errorf("the runs are %+v", r.Runs())
+	}
+}

@@ -30,7 +30,6 @@ type rig struct {
 	disks        []*disk
 	names        uint64
 	reads        int     // of manifests
-	deadTime     bool    // archives count their verdicts as that
 	parked       ids.Set // of run 1
 	endsAt       uint64  // the blocks after which the readouts end run 1, once all their IDs are parked
 	pageSegments int     // in a page of an inventory; 0 for all
@@ -292,9 +291,11 @@ func span(first, end uint64) []api.Part {
 	return parts
 }
 
-func weak(parts []api.Part) []api.Part {
+func weak(parts []api.Part) []api.Part { return graded(parcel.WeakDead, parts) }
+
+func graded(grade parcel.Grade, parts []api.Part) []api.Part {
 	for i := range parts {
-		parts[i].Grade = parcel.WeakDead
+		parts[i].Grade = grade
 	}
 	return parts
 }
@@ -374,9 +375,6 @@ func (r *rig) perform(task *api.Task, stores ...int) (commit api.Commit, ok bool
 				all.AddSet(p.IDs.Within(task.Cut.Range()))
 				commit.Counts.Rejected += p.IDs.Within(task.Cut.Range()).Len() // a double would show here
 			}
-		}
-		if r.deadTime {
-			commit.Counts = parcel.Counts{DeadTime: all.Len()}
 		}
 		commit.Parts = []api.Part{{Run: task.Run, Block: task.Block, IDs: all}}
 	}

@@ -47,6 +47,7 @@ type runRecord struct {
 	// Moves has the menu that decides the events parked under another.
 	Moves map[string]string `json:"moves,omitempty"`
 	ending
+	provisional
 }
 
 func (l *Ledger) addRun(record runRecord) *run {

@@ -66,11 +66,12 @@ func (q *tasks) add(t *task) {
 }
 
 func (l *Ledger) considerArchive(r *run, number uint64) {
-	if w := r.open[number]; w != nil && !w.hasTask {
-		if _, ok := r.archivable(number); ok {
-			w.hasTask = true
-			l.tasks.add(&task{block: keyOf(r.Number, number)})
-		}
+	if w := r.open[number]; w != nil && w.hasTask {
+		return
+	}
+	if _, ok := r.archivable(number); ok {
+		r.work(number).hasTask = true
+		l.tasks.add(&task{block: keyOf(r.Number, number)})
 	}
 }
 

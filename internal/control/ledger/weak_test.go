@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -77,7 +78,7 @@ func TestAnOperatorEndsTheWaitForARackThatIsGone(t *testing.T) {
 		d.restart()
 	}
 	r.disks[2].silent, r.disks[5].silent = true, true
-	only := r.park(weak(span(0, 100)), 0, 1)
+	only := r.park(graded(parcel.WeakPartly, span(0, 100)), 0, 1)
 	r.pass(time.Minute)
 	r.wantAwaited("store-2", "store-5")
 	r.stand("store-2", api.Absent)
@@ -114,7 +115,7 @@ func TestAStoreThatCannotFinishItsRoundIsAwaitedToo(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
 	r.disks[0].restart()
-	only := r.park(weak(span(0, 100)), 0, 1)
+	only := r.park(graded(parcel.WeakPartly, span(0, 100)), 0, 1)
 	stuck := r.disks[2]
 	stuck.silent = true // to the rig, which would finish its rounds
 	for range stalledAfter/time.Second + 2 {
