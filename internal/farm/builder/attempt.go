@@ -131,7 +131,7 @@ func (a *Attempt) enter(now time.Duration, next wire.Stage) wire.Stage {
 	a.stage, a.since = next, now
 	r := &a.Result
 	r.Bytes, r.Released, r.GivenUp = 4*int(a.Range.Len())*a.Boards()+a.Job.Bytes, a.Job.Released, a.Job.GivenUp
-	r.Fetching, r.Judging = a.took[wire.Fetching], a.took[wire.Judging]
+	r.Fetching, r.Judging, r.Waited = a.took[wire.Fetching], a.took[wire.Judging], a.Job.Waited
 	return next
 }
 

@@ -95,11 +95,10 @@ func (f *Fetcher) Move(moved []site.Node) {
 	}
 }
 
-// keepConnected dials s again whenever its connection fails, less often the more readouts there are.
+// keepConnected dials s again whenever its connection fails, less often the more readouts are away.
 func (f *Fetcher) keepConnected(ctx context.Context, s *source) {
-	const least = 20 * time.Millisecond
-	most := max(200*time.Millisecond, time.Duration(len(f.sources))*4*time.Millisecond)
-	for pause := least; ; pause = min(2*pause, most) {
+	const least, most, mostForEach = 20 * time.Millisecond, 80 * time.Millisecond, 4 * time.Millisecond
+	for pause := least; ; pause = min(2*pause, most+time.Duration(len(f.Unreached()))*mostForEach) {
 		if f.connect(ctx, s) {
 			pause = least
 		}

@@ -44,8 +44,8 @@ func (f *fields) release() Release {
 	return Release{Serial: serial, Set: f.Rest}
 }
 
-// MaxExerciseBytes is the most padding that a grant may ask for.
-const MaxExerciseBytes = 1 << 20
+// MaxExerciseBytes is the most padding that a grant may ask for. A whole farm may ask at once, under beam.
+const MaxExerciseBytes = 128 << 10
 
 // Grant lets a readout send its fragments of some events. Grants are answered in order.
 // One for no events exercises the link: its answer is NotYet, with MaxBytes of padding.

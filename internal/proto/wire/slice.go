@@ -90,6 +90,8 @@ type Result struct {
 	Bytes int
 	// Fetching and Judging are how long those stages took.
 	Fetching, Judging time.Duration
+	// Waited is the longest time from a grant to its answer.
+	Waited time.Duration
 	// Unjudged is how many events stage one did not reach.
 	Unjudged int
 	// Released and GivenUp are what a readout said was so already.
@@ -119,7 +121,7 @@ func (r *Report) Append(dst []byte) []byte {
 			b = appendNumbers(b, p.Attempt, uint64(p.Stage), p.Bytes, p.Judged)
 		}
 		for _, e := range r.Results {
-			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.Fetching), uint64(e.Judging), uint64(e.Unjudged))
+			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.Fetching), uint64(e.Judging), uint64(e.Waited), uint64(e.Unjudged))
 			b = e.GivenUp.Append(e.Released.Append(b))
 		}
 		return b
@@ -136,7 +138,7 @@ func DecodeReport(body []byte) (Report, error) {
 	for len(f.Rest) > 0 && !f.Bad {
 		r.Results = append(r.Results, Result{
 			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)),
-			Fetching: f.duration(), Judging: f.duration(), Unjudged: f.count(), Released: f.set(), GivenUp: f.set(),
+			Fetching: f.duration(), Judging: f.duration(), Waited: f.duration(), Unjudged: f.count(), Released: f.set(), GivenUp: f.set(),
 		})
 	}
 	return r, f.err()

@@ -19,9 +19,6 @@ const (
 	fromTrial // no queue: a copy of a slice, on which a builder proves itself
 )
 
-// leastFetches is how many slices may be fetched at once, however few get through.
-const leastFetches = 2 * Depth
-
 // Assign appends to orders the slices that can be given out now.
 func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
@@ -34,7 +31,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 			break
 		}
 		orders = append(orders, d.give(now, b, from, assign))
-		if from == fromFresh && d.hedges.spare() && assign.Age < d.timing.Park {
+		if from == fromFresh && d.hedges.spare() && !d.congested() && assign.Age < d.timing.Park {
 			if doubted := d.builders.dueForTrial(now); doubted != nil && assign.Range.Len() <= d.sizer.events(doubted.sliceBytes, assign.Setting.Early) {
 				d.hedges.budget--
 				assign.ParkAfter = 0
@@ -54,7 +51,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if len(d.again)+len(d.fresh) == 0 {
 		return fromFresh, ids.Range{}
 	}
-	inMemory := min(d.beam.idAt(now-d.timing.Live), d.memory.stuckFrom)
+	inMemory := d.inMemoryFrom(now)
 	if r := firstFrom(d.again, inMemory); !r.Empty() {
 		return fromAgain, r
 	}
@@ -67,7 +64,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 		}
 	}
 	switch old := (ids.Range{End: inMemory}); {
-	case b.free() < Depth:
+	case b.free() < Depth || !d.roomForBacklog(now):
 	case len(d.again) > 0:
 		return fromAgain, d.again[0]
 	case len(d.fresh) > 0 && old.Has(d.fresh[0].First):
@@ -76,18 +73,17 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	return fromFresh, ids.Range{}
 }
 
+// inMemoryFrom is the first ID that no readout has spilled.
+func (d *Dispatcher) inMemoryFrom(now time.Duration) uint64 {
+	return min(d.beam.idAt(now-d.timing.Live), d.memory.stuckFrom)
+}
+
 // firstFrom is the first range of the IDs of s that are not below id.
 func firstFrom(s ids.Set, id uint64) ids.Range {
 	if i := sort.Search(len(s), func(i int) bool { return s[i].End > id }); i < len(s) {
 		return s[i].Clip(ids.Range{First: id, End: math.MaxUint64})
 	}
 	return ids.Range{}
-}
-
-// readoutsBusy reports whether more slices would only queue at a slow readout, until they were spilled.
-func (d *Dispatcher) readoutsBusy(now time.Duration) bool {
-	f := &d.flow
-	return f.fetches >= leastFetches && float64(f.fetching) > f.done && uint64(f.fetching) > d.beam.since(now-d.timing.Park/2)
 }
 
 // gathering reports whether the slice at the front of r should wait for more events.
@@ -131,6 +127,9 @@ func (d *Dispatcher) give(now time.Duration, b *Builder, from queue, assign wire
 	a := &attempt{
 		number: d.numbered, slice: assign.Range, builder: b, from: from, early: assign.Setting.Early, parkAfter: assign.ParkAfter,
 		given: now, advanced: now, seen: wire.Progress{Attempt: d.numbered}, takenBack: from == fromTrial,
+	}
+	if a.backlog = !assign.Dead && a.slice.First < d.inMemoryFrom(now); a.backlog {
+		d.congestion.backlog++
 	}
 	d.attempts[a.number] = a
 	d.order = append(d.order, a)

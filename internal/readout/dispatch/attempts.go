@@ -15,6 +15,7 @@ type attempt struct {
 	builder   *Builder
 	from      queue
 	early     bool
+	backlog   bool // its events had been spilled
 	parkAfter time.Duration
 
 	given    time.Duration
@@ -105,6 +106,7 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	}
 	if a.from != fromDead {
 		d.sizer.learn(a, r)
+		d.congestion.learn(a, r, d.timing)
 	}
 	b, took := a.builder, min(now-a.given, d.timing.Buffer/2) // one stall must not spoil the averages
 	if a.from != fromDead && (!a.silenced || a.from == fromTrial) {
@@ -142,7 +144,9 @@ func (d *Dispatcher) takeBack(a *attempt) {
 		return
 	}
 	d.flow.count(a, -1)
-	a.takenBack = true
+	if a.takenBack = true; a.backlog {
+		d.congestion.backlog--
+	}
 	for _, r := range d.released.Missing(a.slice) {
 		d.again.AddSet(d.givenUp.Missing(r))
 		d.dead.AddSet(d.givenUp.Within(r))

@@ -72,10 +72,11 @@ type Dispatcher struct {
 	// The queues: IDs that were never given out, those that were, and dead time that is still to be recorded.
 	fresh, again, dead ids.Set
 
-	attempts map[uint64]*attempt
-	order    []*attempt // by number, with ended ones until the next Tick
-	numbered uint64
-	flow     flow
+	attempts   map[uint64]*attempt
+	order      []*attempt // by number, with ended ones until the next Tick
+	numbered   uint64
+	flow       flow
+	congestion congestion
 
 	release   wire.Release
 	releaseAt time.Duration // when release was encoded

@@ -1,6 +1,10 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
 
 const (
 	// hedgeShare is the second attempts that one success pays for, up to hedgeBurst in hand.
@@ -45,6 +49,9 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 
 // late reports whether an attempt has stopped moving, or has grown old.
 func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
+	if a.seen.Stage == wire.Fetching && d.congested() && now-a.given < d.flow.typical+3*d.congestion.waited {
+		return false
+	}
 	allowed := max(leastLate, 2*d.flow.typical)
 	if a.from == fromAgain { // it is half a slice, with the quickest builder, and late already
 		allowed /= 2

@@ -193,7 +193,7 @@ func (m *model) work(b *Builder) {
 		default:
 			result.Bytes, result.Unjudged = modelEventBytes*int(j.Range.Len()), j.unjudged
 			result.Judging = time.Duration(m.judging * float64(10*ms))
-			result.Fetching = j.fetched + ms
+			result.Fetching, result.Waited = j.fetched+ms, j.fetched
 			report.Results = append(report.Results, result)
 			m.count(j)
 			return true

@@ -142,7 +142,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	count, next := fewBoundaries, n.slowPeriod()
 	switch {
 	case readout == l.witness(now):
-		count, next, call.Brief = manyBoundaries, n.Dispatch.Timing.Gather/2, now.Sub(p.told) < callEvery && p.news == l.news
+		count, next, call.Brief = manyBoundaries, min(n.Dispatch.Timing.Gather/2, dispatch.TickEvery), now.Sub(p.told) < callEvery && p.news == l.news
 	case n.place(readout) < nextInLine:
 		count, next = manyBoundaries, callEvery
 	}

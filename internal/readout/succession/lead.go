@@ -127,7 +127,10 @@ func (l *lead) hear(now time.Time, readout int, status Status) {
 		}
 		l.observe(now, t, readout, s)
 	}
-	l.advance(now)
+	// Counting takes a look at every readout, so those far down the line wait for the next step.
+	if l.node.place(readout) < nextInLine || readout == l.witness(now) {
+		l.advance(now)
+	}
 }
 
 func (l *lead) observe(now time.Time, t *tracker, readout int, s RunStatus) {

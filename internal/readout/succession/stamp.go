@@ -20,8 +20,9 @@ func (s *session) stamp(block, first uint64) dispatch.Stamp {
 	s.menus[block] = stamp.Menu // orders that come late take effect at the next boundary
 	stamp.Levels = n.state.Orders.Menus[stamp.Menu].Levels
 	stamp.Masked, stamp.Until = s.ordered().MaskAt(first)
+	masks := !stamp.Masked.Empty()
 	for i, unasked := range s.unasked {
-		if first >= unasked || api.AllMasked(n.Readouts[i], stamp.Masked) {
+		if first >= unasked || masks && api.AllMasked(n.Readouts[i], stamp.Masked) {
 			stamp.Skip = append(stamp.Skip, i)
 		} else {
 			stamp.Until = min(stamp.Until, unasked)
