@@ -21,7 +21,7 @@ const (
 
 	// piecesInWindow keeps the port busy while a grant is on its way.
 	piecesInWindow = 4
-	mostPieceBytes = 2 << 20
+	mostPieceBytes = 3 << 20 // with its leeway it fits the usual send buffer of 4 MiB
 
 	// queueTime is the queue that a growing window may build at the port.
 	queueTime = 500 * time.Microsecond

@@ -44,10 +44,10 @@ func TimingFor(readouts int, buffer time.Duration) Timing {
 func (t Timing) NoteEvery() time.Duration { return t.Patience * 2 / 5 }
 
 const (
-	// messageBytes is what one readout should send for a slice: enough to make
-	// the cost of a message small, and little enough to be verified in cache.
-	messageBytes = 512 << 10
-	// leastSliceBytes keeps the cost of a slice small when readouts are few.
+	// messageBytes is what one readout should send for a slice, to make the cost of a message small.
+	// It is up to fewMessageBytes where readouts are so few that the slice stays within fewSliceBytes.
+	messageBytes, fewMessageBytes, fewSliceBytes = 512 << 10, 3 << 20, 40 << 20
+	// leastSliceBytes keeps the cost of the slice itself small.
 	leastSliceBytes = 16 << 20
 	// judgingTarget is how long stage one should take for a slice.
 	judgingTarget = 100 * time.Millisecond
@@ -56,7 +56,9 @@ const (
 )
 
 // SliceBytes is the size of a full slice, for a builder that can take it.
-func SliceBytes(readouts int) int { return max(readouts*messageBytes, leastSliceBytes) }
+func SliceBytes(readouts int) int {
+	return max(readouts*messageBytes, min(readouts*fewMessageBytes, fewSliceBytes), leastSliceBytes)
+}
 
 // BuilderSliceBytes is the largest slice for a builder with so many workers: what
 // up to four cores build in about a tenth of a second.
