@@ -41,6 +41,8 @@ type shownFault struct {
 	steps string // of the scenario, without their times
 	// What no step can do. With neither steps nor do, the fault is in the site from the start.
 	do, undo func(*shifter)
+	// spoil has the test itself feed the readouts, and changes what it sends while the fault lasts.
+	spoil func(*fedEvent)
 
 	banner  string // a regular expression
 	tone    view.Tone
@@ -62,7 +64,17 @@ const (
 
 func shownFaults() map[string]shownFault {
 	faults := map[string]shownFault{
-		"slow farm node": {steps: "do: slow, role: farm, rack: 1, factor: 10", banner: takingData, also: "farm-1"},
+		"slow farm node":    {steps: "do: slow, role: farm, rack: 1, factor: 10", banner: takingData, also: "farm-1"},
+		"limping farm node": {steps: "do: slow, role: farm, rack: 1, factor: 100", banner: takingData, tone: view.Warning, alarm: "farm_slow", parties: "farm-1"},
+		"frozen judging":    {do: freezeJudging, banner: takingData, tone: view.Warning, alarm: "judging_frozen", parties: "farm-1"},
+		"hot boards":        {spoil: heatMuonBoards, banner: `^(Taking data|Data is being lost at .*line)`, alarm: "algorithm_exhausted", parties: "algorithm muon_stubs", also: "line jpsi, line upsilon, line z"},
+		"wrong marks":       {spoil: glitchMarks, banner: takingData, tone: view.Good},
+		"lagging counter": {spoil: missTriggers, banner: `^Data is being lost at board 1\d, .*: live time 0%$`, tone: view.Critical, alarm: "marks_outvoted",
+			parties: "the feeder of readout-1", also: "readout-1, board 10, board 11, board 12, board 13, board 14", lost: true},
+		"most readouts": {site: noRoom, steps: "do: kill, role: readout, rack: 0; do: kill, role: readout, rack: 1",
+			banner: `^Data is being lost at readout-0, readout-1: live time 0%$`, tone: view.Critical, alarm: "readout_absent", parties: "readout-0, readout-1", lost: true},
+		"rollback control": {steps: "do: rollback, role: control, for: 1s", undo: command("recover"),
+			banner: `^Data is at risk at the control nodes$`, tone: view.Critical, alarm: "ledger_stale", parties: "the control nodes"},
 		"short farm": {site: noRoom + ", cost: {stage1: 400us}", steps: "do: slow, role: farm, count: 3, factor: 200",
 			banner: `^Data is being lost at the farm nodes`, alarm: "prescaled", parties: "the farm nodes", also: wholeFarm},
 		"no farm": {site: noRoom, steps: "do: kill, role: farm, count: 3",
@@ -160,10 +172,10 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 	if err := firewall.New("kestrel_check").Check(); err != nil && strings.Contains(f.steps, "do: cut") {
 		t.Skip(err)
 	}
-	s := takeShift(t, f.scenario(t), chromium)
+	s := takeShift(t, f.scenario(t), f.spoil, chromium)
 	defer s.leave()
 	begins := s.beam
-	if f.steps != "" || f.do != nil {
+	if f.steps != "" || f.do != nil || f.spoil != nil {
 		begins = begins.Add(faultAt)
 	}
 	time.Sleep(time.Until(begins))
@@ -186,7 +198,7 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 	ends := s.beam.Add(faultAt + faultLasts)
 	s.until(ends.Add(time.Minute), "waiting", func() string {
 		s.blamesOnly(guilty)
-		return unless(f.steps == "" || time.Now().After(ends), "time passes")
+		return unless(f.steps == "" && f.spoil == nil || time.Now().After(ends), "time passes")
 	})
 	if f.undo != nil {
 		f.undo(s)
@@ -283,22 +295,43 @@ func switchTo(requirement string) func(*shifter) {
 	}
 }
 
-// signalFeeder signals the synthetic boards of this site's readout-1.
+// processes is those of this site's that are wanted.
+func (s *shifter) processes(want func(proc procfs.Proc, line string) bool) procfs.Procs {
+	s.Helper()
+	all, err := procfs.AllProcs()
+	s.must(err)
+	all = slices.DeleteFunc(all, func(proc procfs.Proc) bool {
+		environment, _ := proc.Environ() // it may have ended
+		args, _ := proc.CmdLine()
+		return !slices.Contains(environment, scratchVariable+"="+s.dir) || !want(proc, strings.Join(args, " "))
+	})
+	if len(all) == 0 {
+		s.Fatal("the site has no such process")
+	}
+	return all
+}
+
+func (s *shifter) signalProcess(proc procfs.Proc, signal os.Signal) {
+	process, err := os.FindProcess(proc.PID)
+	s.must(err)
+	s.must(process.Signal(signal))
+	s.Cleanup(func() { _ = process.Signal(syscall.SIGCONT) })
+}
+
+// signalFeeder signals the synthetic boards of readout-1.
 func signalFeeder(signal os.Signal) func(*shifter) {
 	return func(s *shifter) {
-		all, err := procfs.AllProcs()
-		s.must(err)
-		for _, proc := range all {
-			environment, _ := proc.Environ()
-			args, _ := proc.CmdLine()
-			if slices.Contains(environment, scratchVariable+"="+s.dir) && slices.Contains(args, "detector") && strings.Contains(strings.Join(args, " "), "--index 1") {
-				process, err := os.FindProcess(proc.PID)
-				s.must(err)
-				s.must(process.Signal(signal))
-				s.Cleanup(func() { _ = process.Signal(syscall.SIGCONT) })
-				return
-			}
-		}
-		s.Fatal("readout-1 has no feeder")
+		s.signalProcess(s.processes(func(_ procfs.Proc, line string) bool { return strings.Contains(line, "detector --owned --index 1") })[0], signal)
+	}
+}
+
+// freezeJudging stops the children of farm-1.
+func freezeJudging(s *shifter) {
+	node := s.processes(func(_ procfs.Proc, line string) bool { return strings.Contains(line, "farm --index 1") })[0]
+	for _, child := range s.processes(func(proc procfs.Proc, _ string) bool {
+		stat, _ := proc.Stat()
+		return stat.PPID == node.PID
+	}) {
+		s.signalProcess(child, syscall.SIGSTOP)
 	}
 }

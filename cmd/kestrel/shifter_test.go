@@ -38,17 +38,25 @@ type shifter struct {
 	last   string
 }
 
-// takeShift starts a fill, and returns once its run has been ordered.
-func takeShift(t *testing.T, scenario string, chromium *browser.Tab) *shifter {
+// takeShift starts a fill, and returns once its run has been ordered. With spoil it starts a site, and feeds that itself.
+func takeShift(t *testing.T, scenario string, spoil func(*fedEvent), chromium *browser.Tab) *shifter {
 	s := &shifter{scratch: newScratch(t)}
 	s.write("s.yaml", scenario)
 	if chromium != nil {
 		s.page = new(chromium.Beside(t, "about:blank"))
 	}
-	s.fill = s.start("fill s.yaml --dir data")
-	s.await(s.fill, "Run 1 starts")
+	if spoil == nil {
+		s.fill = s.start("fill s.yaml --dir data")
+		s.await(s.fill, "Run 1 starts")
+	} else {
+		s.fill = s.start("up s.yaml --dir data")
+		s.await(s.fill, "ready: ")
+	}
 	layout, err := sitefile.Load(s.path("data/" + site.FileName))
 	s.must(err)
+	if spoil != nil {
+		s.startFedRun(layout, spoil)
+	}
 	creds, err := credentials.Load(layout.Credentials, credentials.Reader)
 	s.must(err)
 	s.control = api.NewClient(layout.Site, creds, site.Node{})

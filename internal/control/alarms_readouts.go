@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-func init() { rules = append(rules, heldUpAlarms, successionAlarms) }
+func init() { rules = append(rules, heldUpAlarms, successionAlarms, cablingAlarm) }
 
 const (
 	// uncalledAfterS is how long a readout may go without a dispatcher's call.
@@ -69,7 +69,7 @@ func heldUpAlarms(o *observation) {
 	}
 	names, _ = o.dispatcherSays("readout_out_of_step")
 	o.raiseIf(len(names) > 0, api.Critical, "marks_outvoted", "Blocks begin at other IDs than on the other readouts: "+someOf(names),
-		"Its marks do not count. Resynchronise its boards' event counter.", api.Parties(api.PartyFeeder, names...)...)
+		"Its marks do not count. Resynchronise its boards' event counter. If that was ahead, follow with `kestrel run next`, since IDs never go back within a run.", api.Parties(api.PartyFeeder, names...)...)
 }
 
 func successionAlarms(o *observation) {
@@ -90,4 +90,24 @@ func successionAlarms(o *observation) {
 		"Make room on its disk, or replace it. The beam goes on, but after a restart it needs control or a dispatcher.")
 	raise("orders_refused", 1, api.Critical, "orders_refused", "Control does not know of a run that these readouts have taken: ",
 		"The ledger is older than the site: run `kestrel recover`. Only if control and the stores were emptied on purpose, empty the readouts' folders too.")
+}
+
+// cablingAlarm is for a run that cannot be built, since the site file has gained or lost readouts after its start.
+func cablingAlarm(o *observation) {
+	if !o.running() || len(o.Run.Detector.Cabling) == 0 {
+		return
+	}
+	had, has := len(o.Run.Detector.Cabling), 0
+	for _, n := range o.Nodes {
+		if n.Role == site.Readout {
+			has++
+		}
+	}
+	if had != has {
+		o.raise(api.Alarm{
+			Name: "readouts_changed", Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyOperator, "the site file"),
+			Message: fmt.Sprintf("Nothing is built: run %d has %d readouts, and the site file %d", o.Run.Number, had, has),
+			Action:  "Restart all nodes with the old site file, and change it once the run has ended. Record a readout that is gone with `kestrel node absent`.",
+		})
+	}
 }

@@ -48,3 +48,16 @@ func TestAReadoutsTroubleIsNamedInOneAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestARunWithOtherReadoutsThanTheSiteFileRaisesAnAlarm(t *testing.T) {
+	for _, c := range []struct {
+		cabling       []int
+		ended, raised bool
+	}{{[]int{4, 4}, false, false}, {nil, false, false}, {[]int{8}, false, true}, {[]int{3, 3, 2}, false, true}, {[]int{8}, true, false}} {
+		run := &api.RunInfo{Run: api.Run{Ended: c.ended, Detector: api.Detector{Cabling: c.cabling}}}
+		o := &observation{Status: &api.Status{Run: run, Nodes: []api.NodeStatus{{Role: site.Readout}, {Role: site.Readout}, {Role: site.Farm}}}}
+		if cablingAlarm(o); c.raised != (len(o.raised) == 1) {
+			t.Errorf("%+v: %+v", c, o.raised)
+		}
+	}
+}

@@ -82,3 +82,12 @@ func TestAFarmNodeIsNamedOnceItHasBeenSlowForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestABoardThatSpoilsFewEventsIsStillNamedAsLosingThem(t *testing.T) {
+	o := spillingSite(new(causes), 0)
+	o.Nodes[1].FirstBoard, o.Nodes[1].Boards = 4, 4
+	o.Rates.Built, o.Rates.Incomplete, o.Rates.Boards = 10_000, 1, map[string]float64{"7": 1}
+	if got := partiesOf(o, "incomplete"); got != "[board 7]" {
+		t.Errorf("the loss is laid on %s", got)
+	}
+}
