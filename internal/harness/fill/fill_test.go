@@ -77,6 +77,12 @@ func TestEachExpectationCanFail(t *testing.T) {
 		{"never passed 55%", func(e *evidence) { shed(e, 0.55, 0.55) }},
 		{"at most 30% full", func(e *evidence) { shed(e, 0.3, 0.7) }},
 		{"", func(e *evidence) { shed(e, 0.3, 0.7); e.fills = slices.Delete(e.fills, 5, 15) }},
+		{"while the buffer was emptying", func(e *evidence) {
+			shed(e, 0.8, 0.8)
+			for i := range e.fills {
+				e.fills[i].fill -= 0.01 * float64(i)
+			}
+		}},
 		{"never raised", func(e *evidence) { shed(e, 0.7, 0.7); e.blocks = nil }},
 		{"waited more than 40 ms", func(e *evidence) {
 			shed(e, 0.7, 0.7)

@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"math"
 	"sort"
 	"time"
 )
@@ -27,17 +28,20 @@ type fillSample struct {
 // readouts measured. That the level is back at 0 after the drain has been waited for.
 func (e evidence) checkPrescales(f *findings, r *Report) {
 	var early, late bool
+	before := 0 // the highest level of the block before
 	for _, b := range e.blocks {
-		raised := false
+		raised, level := false, 0
 		for _, share := range b.EveryShare() {
-			early, raised = early || share.Early, raised || share.Level > 0 && !share.Early
+			early, raised, level = early || share.Early, raised || share.Level > 0 && !share.Early, max(level, share.Level)
 		}
 		// Spilled events are judged long after their block, under the setting of that time.
 		if late = late || raised; raised && r.SpilledEvents == 0 {
 			began := time.Duration(b.Block) * e.run.Block
-			most, known := e.mostFill(began-levelLag, began+e.run.Block+e.site.ReadoutBuffer)
+			most, falling, known := e.mostFill(began-levelLag, began+e.run.Block+e.site.ReadoutBuffer)
 			f.unless(!known || most > shedBelow, "block %d has raised prescales, with the buffer at most %.0f%% full", b.Block, 100*most)
+			f.unless(!known || !falling || level <= before || early, "prescales rose in block %d, while the buffer was emptying", b.Block)
 		}
+		before = level
 	}
 	f.unless(!late || r.BufferPeak > shedAbove || len(r.HostsLost) > 0, "prescales rose, though the buffer never passed %.0f%%", 100*r.BufferPeak)
 	f.unless(!early || r.ResidenceMs.Max > earlyAbove*e.site.ReadoutBuffer.Seconds()*1000,
@@ -46,16 +50,17 @@ func (e evidence) checkPrescales(f *findings, r *Report) {
 	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
 }
 
-// mostFill is the buffer's highest fill between two times, if control answered throughout.
-func (e evidence) mostFill(from, to time.Duration) (most float64, known bool) {
-	last := from
+// mostFill is the buffer's highest fill between two times, and whether it fell at every look, if control answered throughout.
+func (e evidence) mostFill(from, to time.Duration) (most float64, falling, known bool) {
+	last, previous, falling := from, math.Inf(1), true
 	for _, s := range e.fills[sort.Search(len(e.fills), func(i int) bool { return e.fills[i].at >= from }):] {
 		if s.at-last > levelLag {
 			break
 		}
+		falling, previous = falling && s.fill < previous, s.fill
 		if most, last = max(most, s.fill), s.at; last >= to {
-			return most, true
+			return most, falling, true
 		}
 	}
-	return 0, false
+	return 0, false, false
 }
