@@ -71,7 +71,8 @@ type Rung struct {
 // ladder chooses the prescale setting. Both of its parts make the level proportional to a
 // backlog, so each stops at the first level that lets the site keep up, with no model of what a level saves.
 type ladder struct {
-	levels int // of the menu of the last slice
+	levels int    // of the menu of the last slice
+	lost   uint64 // the events given up so far
 	buffer bufferControl
 	farm   farmControl
 }
@@ -80,6 +81,8 @@ type ladder struct {
 type pressure struct {
 	// beam is what comes in Timing.Buffer, backlog what is neither durable nor given up, and queue what no builder has.
 	beam, backlog, queue float64
+	// behind is the backlog as it would be with nothing given up. It goes on growing when memory is full.
+	behind               float64
 	spillRoom, spillFill float64
 	memoryFill           float64
 	stalled              bool // nothing gets through
@@ -92,6 +95,7 @@ func (d *Dispatcher) pressure(now time.Duration) pressure {
 		spillRoom: (1 - d.memory.spillFill) * float64(d.config.SpillBytes) * float64(d.config.Readouts) / max(d.sizer.eventBytes, 1),
 	}
 	p.backlog = float64(d.released.Missing(d.beam.all()).Len()) - float64(d.givenUp.Len())
+	p.behind = p.backlog + float64(d.ladder.lost)
 	return p
 }
 
@@ -177,7 +181,7 @@ func unit(x float64) float64 { return min(max(x, 0), 1) }
 
 // farmControl is step 4.
 type farmControl struct {
-	least  float64 // the smallest backlog since slices last began to get through
+	least  float64 // the least that it was behind since slices last began to get through
 	active bool
 	// The band begins at a queue of from events, which falls to floor.
 	from, floor float64
@@ -186,13 +190,13 @@ type farmControl struct {
 }
 
 func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
-	if c.least = min(c.least, p.backlog); p.stalled {
-		c.least = p.backlog
+	if c.least = min(c.least, p.behind); p.stalled {
+		c.least = p.behind
 	}
 	full := p.memoryFill > memoryHigh
 	if !c.active {
 		runningOut := full || p.backlog > backlogHigh*p.beam && (p.spillFill > spillHigh || p.spillRoom < spillLow*p.beam)
-		if !runningOut || p.beam == 0 || p.queue <= leastQueue*p.beam || p.backlog-c.least <= leastGrowth*p.beam {
+		if !runningOut || p.beam == 0 || p.queue <= leastQueue*p.beam || p.behind-c.least <= leastGrowth*p.beam {
 			return
 		}
 		c.active, c.needed, c.from, c.floor = true, now, p.queue, max(p.queue-mostDrain*p.beam, leastQueue*p.beam)
@@ -207,6 +211,6 @@ func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
 	case now-c.needed < t.Buffer/8: // whole events cost so much more that a dip in the queue is no reason for them
 		c.share = math.SmallestNonzeroFloat64
 	case now-c.needed > t.Buffer:
-		c.active, c.least = false, p.backlog
+		c.active, c.least = false, p.behind
 	}
 }

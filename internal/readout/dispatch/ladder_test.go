@@ -72,8 +72,26 @@ func TestAnOutageCostsOnlyWhatMemoryCannotHold(t *testing.T) {
 	m.farm = 0
 	m.run(2500 * ms)
 	m.farm = 2
-	if m.run(5 * s); m.dead > 0.5+0.5 || m.overflow || m.built+m.dead < m.now.Seconds()-0.1 {
+	if m.run(5 * s); m.dead > 0.5+0.4 || m.overflow || m.built+m.dead < m.now.Seconds()-0.1 {
 		t.Error(m)
+	}
+}
+
+// Memory is full when it returns, so the backlog cannot grow to show that it is short.
+func TestAFarmThatReturnsShortFromAnOutageStillClimbsTheLadder(t *testing.T) {
+	for _, speed := range []float64{0.9, 0.5, 0.33} {
+		for _, spill := range []float64{0, 0.17} {
+			m := newModel(4, len(charmPrescales), 2, spill)
+			m.run(3 * s)
+			m.farm = 0
+			m.run(2500 * ms)
+			m.farm = speed
+			m.run(2 * s)
+			before := m.dead
+			if m.run(15 * s); m.dead > before || m.overflow {
+				t.Errorf("at %v, with a spill of %v and %.2f s lost at first: %v", speed, spill, before, m)
+			}
+		}
 	}
 }
 

@@ -117,6 +117,7 @@ func (d *Dispatcher) giveUpOldest(now time.Duration) {
 func (d *Dispatcher) giveUp(now time.Duration, s ids.Set) {
 	for _, r := range s.Minus(d.released).Minus(d.givenUp) {
 		d.givenUp.Add(r)
+		d.ladder.lost += r.Len()
 		queued := append(d.fresh.Within(r), d.again.Within(r)...)
 		d.dequeue(r)
 		d.dead.AddSet(queued)
@@ -137,7 +138,7 @@ func (d *Dispatcher) liveFrom(now time.Duration) uint64 {
 	switch losing := now < m.gaveUpUntil; {
 	case m.spillFill < spillFull && (losing || now-m.spillingSince > t.Park):
 		from = d.beam.idAt(now - t.Live + lead)
-	case losing && m.room > 0:
+	case losing && m.room > 0 && d.ladder.farm.active: // a farm that was only away can still catch the oldest
 		from = d.filledFrom(giveUpTo) + d.beam.since(now-lead)
 	default:
 		return min(d.beam.idAt(now-t.Live), m.stuckFrom)
