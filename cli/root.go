@@ -55,10 +55,16 @@ func newRootCommand() *cobra.Command {
 		Version:       buildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		// A cluster that is named on the command line owes nothing to the environment.
+		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+			if !cmd.Flags().Changed("dir") && !cmd.Flags().Changed("site") {
+				o.dir, o.siteFile = os.Getenv("KESTREL_DIR"), os.Getenv("KESTREL_SITE")
+			}
+		},
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(&o.dir, "dir", os.Getenv("KESTREL_DIR"), "`folder` of a local cluster (or set KESTREL_DIR)")
-	flags.StringVar(&o.siteFile, "site", os.Getenv("KESTREL_SITE"), "`file` that lists a site's machines (or set KESTREL_SITE)")
+	flags.StringVar(&o.dir, "dir", "", "`folder` of a local cluster (or set KESTREL_DIR)")
+	flags.StringVar(&o.siteFile, "site", "", "`file` that lists a site's machines (or set KESTREL_SITE)")
 	flags.BoolVar(&o.json, "json", false, "print one JSON object a line")
 	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
 	cobra.CheckErr(root.MarkPersistentFlagFilename("site", "yaml", "yml"))

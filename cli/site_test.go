@@ -2,9 +2,15 @@ package cli
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/site"
 )
 
 func TestSiteSetUp(t *testing.T) {
@@ -37,5 +43,40 @@ func TestSiteSetUp(t *testing.T) {
 	}
 	if left, _ := os.ReadDir("."); len(left) != 3 {
 		t.Errorf("refused commands left files behind: %v", left)
+	}
+}
+
+func TestAFlagOutranksBothVariables(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for name, port := range map[string]string{"site.yaml": "21000", "other.yaml": "22000"} {
+		text := "dir: own\nreadout: [127.0.0.1]\nfarm: [127.0.0.1]\nstore: [{hosts: 127.0.0.1, nodes: 2}]\ncontrol: [{hosts: 127.0.0.1, port: " + port + "}]\n"
+		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, c := range []struct{ dirVariable, siteVariable, args, port, dir string }{
+		{"", "other.yaml", "", "22000", "own"},
+		{"", "other.yaml", "--dir .", "21000", "own"},
+		{"elsewhere", "", "--site other.yaml", "22000", "own"},
+		{"", "", "--site other.yaml --dir elsewhere", "22000", "elsewhere"},
+	} {
+		t.Setenv("KESTREL_DIR", c.dirVariable)
+		t.Setenv("KESTREL_SITE", c.siteVariable)
+		var got string
+		commands = append(commands, func(o *options) *cobra.Command {
+			return &cobra.Command{Use: "where", RunE: func(*cobra.Command, []string) error {
+				s, err := o.loadSite()
+				if err == nil {
+					got = fmt.Sprint(s.Of(site.Control)[0].Port, " ", filepath.Base(s.Dir))
+				}
+				return err
+			}}
+		})
+		root := newRootCommand()
+		commands = commands[:len(commands)-1]
+		root.SetArgs(strings.Fields("where " + c.args))
+		if err := root.ExecuteContext(t.Context()); err != nil || got != c.port+" "+c.dir {
+			t.Errorf("%+v: got %q, %v", c, got, err)
+		}
 	}
 }
