@@ -14,7 +14,7 @@ second stand for 30 million events. So these two can be run at full size, and be
 | Scale the fill down, and multiply | Not tried. It cannot show a cost that grows with the square |
 | **Let the real dispatcher make the load, through the stores' real accounts, into the real ledger and etcd** | The shape of the load is then a result and not a guess |
 
-The figures come from a 32-core machine with a load average of 70 to 220, so times are rough. `docs/capacity.md` has the current ones.
+The figures come from a 32-core machine with a load average of 70 to 220, so times are rough. [capacity-runs.md](capacity-runs.md) has the current ones.
 
 ## What broke
 
@@ -79,4 +79,4 @@ passes: at 3,000 events/s the backlog grew to 21 minutes, and after 29 minutes 3
 
 Switching stage two on and off was the mistake, since its speed when on depends on the machine. The third fill holds it once, for five minutes, and
 gives it a cost at which four workers just keep pace, so the backlog stands by itself. That passed twice, on two seeds and commits, with worst residences
-of 183 and 184 ms. A run between those was lost with its machine; it was clean when last seen, at 14 minutes. The figures are in `docs/capacity.md`.
+of 183 and 184 ms. A run between those was lost with its machine; it was clean when last seen, at 14 minutes. The figures are in [capacity-runs.md](capacity-runs.md).

@@ -64,7 +64,7 @@ Only the last of these ways to keep the plan was built:
 | Refuse to resume a run that the readouts cannot vouch for | Safe, but its open blocks never close |
 | Have control commit every change first | A dispatcher whose call is unanswered cannot tell if it landed. So control's failure at that moment would stop the beam on any site |
 | Hand the settings back in the orders | Orders can be stale, and lack the stop. In seed 63751 a finished run was taken up again |
-| Always send control a copy, and [wait for it](../docs/architecture.md#the-plan) only where the readouts are too few | With all of three or more present, the beam never waits for control |
+| Always send control a copy, and wait for it only where the readouts are too few | With all of three or more present, the beam never waits for control |
 
 Two holders are not enough to do without control: of two readouts, one can be wiped while the other is absent. The wait on a small
 site is a trade, ended after 10 s once spill is at 80%, to keep it short of dead time. In a real fill, a lone readout was wiped between two

@@ -1,6 +1,6 @@
 // Incast takes a fill in network namespaces, with each builder behind a port of
 // 1 Gbit/s that has a shallow queue, and reports what the ports carried and dropped.
-// It needs root. docs/traffic.md has the method and the figures.
+// It needs root. journal/incast-runs.md has the method and the figures.
 //
 //	go build ./cmd/kestrel && go run ./bench/incast bench/incast/saturated.yaml
 package main

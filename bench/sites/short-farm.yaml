@@ -1,5 +1,6 @@
 # For 130 machines: 40 readouts, 72 farm nodes, 15 stores in three racks and 3 control nodes.
-# Five sixths of the farm die at once for 45 s. docs/overload.md has the recipe.
+# Five sixths of the farm die at once for 45 s.
+# Run it with and without its steps: both must pass, and save the same muons and jets.
 name: short-farm
 seed: 1360
 rate: 30000

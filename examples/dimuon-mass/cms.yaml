@@ -1,5 +1,5 @@
 # Real CMS dimuons, laid over simulated pile-up, as a third of the beam.
-# Put the two files beside this one; docs/physicists.md says where they come from.
+# Put the two files beside this one; README.md says where they come from.
 name: cms-dimuons
 rate: 2000
 menu: {stage1_pass: 0.35, saved: 0.33, low_priority: 0}

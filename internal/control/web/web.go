@@ -1,5 +1,10 @@
 // Package web is the control room: a page, Prometheus metrics and health checks.
 // Every control member serves them from the leader's answers, and so does `kestrel room`.
+//
+// Package view chooses the words and colours. The page, in page/, has no build step. Its tests
+// drive Chromium if it is on PATH, and this checks its types:
+//
+//	npx -p typescript tsc --noEmit --checkJs --strict --target es2022 page/*.js
 package web
 
 import (

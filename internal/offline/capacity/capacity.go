@@ -1,6 +1,6 @@
 // Package capacity works out what a site needs for a given beam, and what it then
 // absorbs. It is arithmetic on measured costs, with the rules that the dispatcher
-// and the ledger size themselves by. docs/capacity.md compares it with real fills.
+// and the ledger size themselves by. journal/capacity-runs.md compares it with real fills.
 package capacity
 
 import (

@@ -27,7 +27,7 @@ func near(t *testing.T, what string, got, want, share float64) {
 	}
 }
 
-// The wanted figures were measured: journal/production-scale.md and docs/capacity.md have the fills.
+// The wanted figures were measured: journal/production-scale.md and journal/capacity-runs.md have the fills.
 func TestThePlanAgreesWithRealFills(t *testing.T) {
 	p := plan(t, func(n *Needs) {
 		small := Machine{Cores: 1, LinkGbitS: 1.55, DiskMBS: 250}

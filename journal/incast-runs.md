@@ -1,41 +1,6 @@
-# Traffic
+# Fills through a shallow switch port
 
-If 480 readouts answer one builder at once, its switch port overflows, and TCP stalls for 200 ms at a time. So a readout
-sends only on a *grant*, and a builder keeps the bytes that it has granted within a *window*. There is nothing to configure.
-
-## Grants
-
-A grant names some events, perhaps only some of the readout's boards, and a limit in bytes. The readout answers with one *piece*: the leading events that fit, and
-at least one. The builder asks again for the rest. It serves its oldest slice first, starts each slice at another readout,
-and cuts a large message into pieces that take turns with the other readouts', so a hot board sets nobody's pace.
-
-Before a builder first uses a link, it asks for one piece of padding, so that no event waits for a network's first large packets.
-Links open with a TCP receive window of 1 MiB, since TCP sends no packet larger than half of that window.
-
-Stage two's reads, and that padding, take room in the same window: at most half, and after the beam's unless they have waited 20 ms.
-
-## The window
-
-| Network | It starts at | A piece is at most |
-|---|---|---|
-| MTU 1500 | 80 TCP segments, 116 KB | 29 KB |
-| MTU 9000 | 80 segments, 716 KB | 179 KB |
-| Tunnel with MTU 60,000 | 4 MiB, which is 69 messages of one segment | 1 MiB |
-| Loopback | 16 MiB | 2 MiB |
-
-| Sign | Response |
-|---|---|
-| The port delivers more than the window in 1.25 round trips plus 0.5 ms | The window rises to that, up to 16 MiB. A full 1 Gbit/s port on a local network never causes this. |
-| 4 of the last 32 pieces lost a packet | It falls by a third, to no less than 8 segments. |
-| No such loss for a second | It recovers by an eighth. The wait doubles, up to a minute, while that keeps ending in loss. |
-| Delay, reordering or a needless retransmission | None. A loss counts only if the builder saw a hole and the readout's second copy was needed. |
-
-Farm nodes report `window_bytes`, `pieces` and `lossy_pieces`.
-
-## Into the stores
-
-Writes to a store are not granted. A store fetches its repair copies in pieces of 10 segments, four at a time. A builder whose
-window is under 256 KiB keeps about two pieces of a parcel unacknowledged on each store.
+[traffic-shaping.md](traffic-shaping.md) compares grants with other designs. These are the runs of the one that was chosen.
 
 ## The incast test
 
@@ -71,5 +36,3 @@ On a 32-core AMD EPYC virtual machine with Linux 7.3, shared but mostly idle. Ea
 - A hung builder costs the gathering of a slice, its silence and a refetch. With 480 readouts the first two alone are 390 ms.
 - Many builders can still choose one store at the same moment. The test has three.
 - Growth on fast networks, jumbo frames and lossy tunnels are tested against a model of the port (`window_test.go`), not in namespaces.
-
-[journal/traffic-shaping.md](../journal/traffic-shaping.md) compares grants with a calendar and with unscheduled push.
