@@ -28,10 +28,14 @@ type driver struct {
 }
 
 func (f *fed) newDriver(firstBoard, boards uint16) *driver {
+	return f.newDriverWith(hello2(firstBoard, boards, 0, 1))
+}
+
+func (f *fed) newDriverWith(hello []byte) *driver {
 	memory, file, err := ring.Create(1)
 	must(f, err)
 	f.Cleanup(func() { _, _ = memory.Close(), file.Close() })
-	d := &driver{ring: memory, file: file, hello: hello2(firstBoard, boards, 0, 1)}
+	d := &driver{ring: memory, file: file, hello: hello}
 	d.attach(f)
 	return d
 }

@@ -252,3 +252,20 @@ func TestWhatAFeederSentBeforeItClosedIsTaken(t *testing.T) {
 		t.Errorf("the head is %+v", head)
 	}
 }
+
+// All readouts of the synthetic detector must end at the same ID.
+func TestASyntheticRunGoesBackToAStopThatIsHeardLate(t *testing.T) {
+	f := startFed(t)
+	f.run.External = false
+	f.restart()
+	d := f.newDriverWith(board.Encode(board.KindHello, []byte(board.Magic), uint32(2), board.Hello{FirstBoard: 4, Boards: 2, Lanes: 1, Flags: board.Synthetic}))
+	d.write(f.packet(0, 2, 4, 5), f.packet(2, 4, 4, 5), f.packet(4, 5, 4, 5))
+	d.send(mark2(3, 0, 0), mark2(3, 1000, 2), mark2(3, 2000, 4), mark2(3, 2500, 5))
+	d.await(board.Status{NextBlock: 3, TakenNs: 2500, TakenID: 5})
+	f.stopAt(1)
+	d.await(board.Status{NextBlock: 2, TakenNs: 1000, TakenID: 2, StopBlock: 1, Ended: board.Ended})
+	f.want(0, 2, "45,45", 0, 2)
+	if f.Release(ids.Of(ids.Range{End: 2})); f.OldestAge() != 0 || d.ring.Tail() != d.ring.Head() {
+		t.Errorf("the ring still holds %d bytes", d.ring.Head()-d.ring.Tail())
+	}
+}
