@@ -65,30 +65,23 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 		bytes := min(g.MaxBytes, len(padding))
 		return s.send(&wire.Piece{Answer: wire.NotYet, Bytes: bytes}, [][]byte{padding[:bytes]}, false)
 	}
-	if err := s.intake.releaseRiding(g); err != nil {
+	if err := s.intake.releases.Take(g, s.intake.release); err != nil {
 		return err
 	}
-	refusal, err := wire.Piece{Answer: wire.NotYet}, error(nil)
-	s.intake.with(g.Run, func(h *hold.Hold) {
-		if !s.await(h, g.Events.Span().End) || !s.duty.state.Load().Serves(g.Run, g.Events.Span()) {
-			return
-		}
-		refusal.Answer = wire.Sent
-		err = s.read(ctx, h, g)
-		switch {
-		case errors.Is(err, hold.ErrGivenUp):
-			refusal, err = wire.Piece{Answer: wire.GivenUp, Gone: h.GivenUpWithin(g.Events.Span())}, nil
-		case errors.Is(err, hold.ErrReleased):
-			refusal, err = wire.Piece{Answer: wire.Released, Gone: h.Released()}, nil
-		case errors.Is(err, hold.ErrClosed):
-			refusal.Answer, err = wire.NotYet, nil
-		}
-	})
+	var h *hold.Hold
+	s.intake.with(g.Run, func(open *hold.Hold) { h = open })
+	span := g.Events.Span()
+	arrived := h != nil && s.await(h, span.End)
+	refusal := wire.Piece{Answer: s.duty.state.Load().Fence(g.Run, span, arrived)}
 	if refusal.Answer == wire.Sent {
-		return err
-	}
-	if s.duty.state.Load().Over(g.Run) {
-		refusal = wire.Piece{Answer: wire.Deposed}
+		switch err := s.read(ctx, h, g); {
+		case errors.Is(err, hold.ErrGivenUp) || errors.Is(err, hold.ErrReleased):
+			refusal = h.Refusal(span)
+		case errors.Is(err, hold.ErrClosed):
+			refusal.Answer = wire.NotYet
+		default:
+			return err
+		}
 	}
 	return s.send(&refusal, nil, false)
 }

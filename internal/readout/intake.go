@@ -2,7 +2,6 @@ package readout
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -15,9 +14,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
-	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/disk"
 )
@@ -28,8 +27,8 @@ type intake struct {
 	boards *feed.Server
 	swept  uint32 // the files of runs up to this one are gone
 
-	taking atomic.Pointer[[]taking]       // oldest first
-	merged atomic.Pointer[wire.ReleaseID] // the last release that came with a grant
+	taking   atomic.Pointer[[]taking] // oldest first
+	releases succession.Releases
 }
 
 // taking is a run that is open.
@@ -43,7 +42,6 @@ func newIntake(env node.Env) *intake {
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Metrics: env.Metrics,
 	})}
 	in.taking.Store(new([]taking))
-	in.merged.Store(&wire.ReleaseID{})
 	return in
 }
 
@@ -87,21 +85,6 @@ func (in *intake) release(run uint32, durable, givenUp ids.Set) {
 		h.GiveUp(givenUp)
 		h.Release(durable)
 	})
-}
-
-// releaseRiding takes the release on a grant, unless another grant has brought it or a newer one.
-func (in *intake) releaseRiding(g *wire.Grant) error {
-	last := in.merged.Load()
-	if g.Release.Serial == 0 || last.Run == g.Run && last.Term == g.Term && last.Serial >= g.Release.Serial {
-		return nil
-	}
-	in.merged.Store(&wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial})
-	durable, givenUp, err := g.Release.Decode()
-	if err != nil {
-		return errors.Join(wire.ErrMalformed, err)
-	}
-	in.release(g.Run, durable, givenUp)
-	return nil
 }
 
 // take makes just these runs open, oldest first. The files of any that

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -46,25 +45,15 @@ func (s *Store) reportToLedger(ctx context.Context) {
 
 // syncOnce makes one call, and reports whether the ledger waits for the next.
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
-	request := s.account.Request()
-	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledgerID, s.shelf.Room()
-	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
+	request := s.caller.Request()
 	orders, err := s.Ledger.StoreSync(ctx, request)
-	switch {
-	case err != nil:
-		return false, err
-	case orders.Held:
-	case orders.Ledger == "" || s.ledgerID != "" && orders.Ledger != s.ledgerID:
-		return false, api.ErrConflict.With("ledger %q answered a store of ledger %q", orders.Ledger, s.ledgerID)
-	case s.ledgerID == "":
-		if err := s.shelf.SetLedger(orders.Ledger); err != nil {
-			return false, fmt.Errorf("recording the ledger's ID: %w", err)
-		}
-		s.ledgerID = orders.Ledger
+	if err == nil {
+		err = s.caller.Accept(request, orders)
 	}
-	s.account.Apply(request, orders)
-	s.manifests, err = s.exchangeManifests(ctx, orders)
-	return orders.Mirror.Urgent() || len(s.manifests) > 0, errors.Join(err, s.mirror.Apply(orders.Mirror))
+	if err != nil {
+		return false, err
+	}
+	return s.caller.Write(orders)
 }
 
 // deleteDoomed removes one file at a time, since an unlink can stall the disk.

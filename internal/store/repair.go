@@ -57,18 +57,12 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	for i, n := range order.From {
 		names[i] = n.Name()
 	}
-	return s.Peers.Read(ctx, id, names, func(r *segment.Reader) error { return s.rebuild(ctx, r, order.Unblocks) })
+	return s.Peers.Read(ctx, id, names, func(r *segment.Reader) error { return s.rebuild(ctx, r, shelf.CopyPurpose(order, s.shelf.Has(id))) })
 }
 
 // rebuild writes the segment afresh, each record from whichever copy has it
 // intact, this store's damaged one included.
-func (s *Store) rebuild(ctx context.Context, r *segment.Reader, unblocks bool) error {
-	purpose := shelf.Whole
-	if s.shelf.Has(r.ID) {
-		purpose = shelf.Replacement
-	} else if unblocks {
-		purpose = shelf.Unblocking
-	}
+func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose shelf.Purpose) error {
 	switch own, err := s.shelf.Read(r.ID, disk.Cache); {
 	case err == nil:
 		defer func() { _ = own.Close() }() // only read

@@ -15,7 +15,6 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
-	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/account"
@@ -75,10 +74,8 @@ type Store struct {
 	Config
 	shelf       *shelf.Shelf
 	account     *account.Account
-	ledgerID    string          // used only by the goroutine that calls the ledger
-	mirror      *mirror.Replica // likewise
+	caller      account.Caller // used only by the goroutine that calls the ledger
 	mirrorFiles *mirrorFiles
-	manifests   []api.Manifest // read for the next call
 	throttle    *throttle
 	health      health
 	suspects    chan segment.ID // readers found these bad
@@ -98,10 +95,11 @@ func Open(c Config) (*Store, error) {
 	if s.shelf, err = shelf.Open(shelf.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log}); err != nil {
 		return nil, err
 	}
-	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
+	s.caller = account.Caller{Node: c.Node, Boot: c.Boot, Account: s.account, Disk: ledgerDisk{s.shelf, s}}
+	if s.mirrorFiles, s.caller.Mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
-	if s.ledgerID, err = s.shelf.Ledger(); err != nil {
+	if s.caller.Ledger, err = s.shelf.Ledger(); err != nil {
 		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)
 	}
 	return s, nil

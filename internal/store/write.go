@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/storewire"
+	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/shelf"
 )
 
@@ -16,9 +17,6 @@ const (
 	// progressGap is the longest that part of a parcel goes unacknowledged, so that
 	// a large one on a slow link does not look like silence.
 	progressGap = 50 * time.Millisecond
-	// sealGrace is given when a segment's life is over. A store that was paused
-	// then acknowledges what had queued up, and the writer need not send it again.
-	sealGrace = 250 * time.Millisecond
 	// putTimeout bounds a pause in a Put, whose writer judges events as it goes.
 	putTimeout = 10 * time.Minute
 )
@@ -33,7 +31,7 @@ func (c *session) append(request storewire.Request) error {
 		return c.refuse(err)
 	}
 	if err = c.reply(storewire.OK, 0); err == nil {
-		a := appender{session: c, draft: draft, life: request.Life}
+		a := appender{session: c, draft: draft, life: account.Life{Account: c.account, Length: request.Life}}
 		err = c.refuse(a.run())
 	}
 	if _, err := draft.Seal(); err != nil && !errors.Is(err, shelf.ErrEmpty) {
@@ -46,13 +44,11 @@ func (c *session) append(request storewire.Request) error {
 type appender struct {
 	*session
 	draft *shelf.Draft
-	life  time.Duration
+	life  account.Life
 
 	acked    int64
 	syncedAt time.Time // when the last sync began
 	dirtyAt  time.Time // when the oldest unacknowledged byte came
-	sealAt   time.Time // zero until the first byte
-	graced   bool
 }
 
 // run returns why the segment ends.
@@ -76,7 +72,7 @@ func (a *appender) run() error {
 		}
 		next := a.syncDue()
 		if next.IsZero() {
-			next = a.sealAt
+			next = a.life.Due
 		}
 		if !next.Equal(deadline) {
 			deadline = next
@@ -87,8 +83,8 @@ func (a *appender) run() error {
 
 // take accounts for n new bytes, and returns an error if the segment must end.
 func (a *appender) take(now time.Time, n int) error {
-	if a.sealAt.IsZero() && a.account.Retired() {
-		return storewire.Ended // the ledger may have been told that no more can come
+	if a.life.Refused() {
+		return storewire.Ended
 	}
 	if a.draft.Taken() == a.acked {
 		a.dirtyAt = now
@@ -96,14 +92,7 @@ func (a *appender) take(now time.Time, n int) error {
 	if err := a.draft.Advance(n); err != nil {
 		return err
 	}
-	switch over := !now.Before(a.sealAt); {
-	case a.draft.Ended():
-		return storewire.Ended
-	case a.sealAt.IsZero():
-		a.sealAt = now.Add(a.life)
-	case over && !a.graced:
-		a.sealAt, a.graced = now.Add(sealGrace), true
-	case over:
+	if a.draft.Ended() || a.life.Over(now) {
 		return storewire.Ended
 	}
 	return nil

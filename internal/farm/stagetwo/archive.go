@@ -11,33 +11,33 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-func (l *lane) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
+func (w *Worker) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
 	inputs, parts := make([]input, len(task.Inputs)), make([][]parcel.Sheet, len(task.Inputs))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, source := range task.Inputs {
 		group.Go(func() error {
-			sheets, err := l.Stores.Sheets(reading, source.Segment, source.Stores)
-			for _, s := range Counting(sheets, source) {
+			sheets, err := w.Stores.Sheets(reading, source.Segment, source.Stores)
+			for _, s := range counting(sheets, source) {
 				parts[i] = append(parts[i], partOf(task, s))
 			}
 			inputs[i] = input{Source: source, held: heldBy(parts[i])}
-			l.advance()
+			w.Advance()
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return api.Commit{}, err
 	}
-	shares, err := BlockSheets(task, slices.Concat(parts...))
+	shares, err := blockSheets(task, slices.Concat(parts...))
 	if err != nil {
 		return api.Commit{}, err
 	}
-	return l.write(ctx, task, segment.Archive, shares, inputs)
+	return w.write(ctx, task, segment.Archive, shares, inputs)
 }
 
-// Counting leaves out the dead time of an earlier archive of the block that has been made good.
-func Counting(sheets []parcel.Sheet, source api.Source) []parcel.Sheet {
+// counting leaves out the dead time of an earlier archive of the block that has been made good.
+func counting(sheets []parcel.Sheet, source api.Source) []parcel.Sheet {
 	if len(source.Lost) == 0 {
 		return sheets
 	}

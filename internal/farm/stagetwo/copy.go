@@ -47,7 +47,7 @@ type input struct {
 }
 
 // scan calls fn once for each wanted event, with the record that counts.
-func (l *lane) scan(ctx context.Context, in *input, want byRun, fn func(run uint32, e parcel.Stored) error) error {
+func (w *Worker) scan(ctx context.Context, in *input, want byRun, fn func(run uint32, e parcel.Stored) error) error {
 	var anyRun ids.Set
 	for _, set := range want {
 		anyRun.AddSet(set)
@@ -56,8 +56,8 @@ func (l *lane) scan(ctx context.Context, in *input, want byRun, fn func(run uint
 		return nil
 	}
 	seen := map[api.EventRef]int{}
-	return l.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
-		l.advance()
+	return w.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
+		w.Advance()
 		event := api.EventRef{Run: run, ID: e.ID}
 		if seen[event]++; !want[run].Has(e.ID) || seen[event] != in.shadowed[event]+1 {
 			return nil
@@ -67,22 +67,22 @@ func (l *lane) scan(ctx context.Context, in *input, want byRun, fn func(run uint
 }
 
 // write puts sheets, and the events that they hold, on two racks.
-func (l *lane) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
-	l.enter(api.Writing)
-	id, stores, err := l.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
+func (w *Worker) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
+	w.Enter(api.Writing)
+	id, stores, err := w.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
 		for i := range sheets {
-			if err := l.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
+			if err := w.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return CommitOf(task, sheets, id, stores), err
+	return commitOf(task, sheets, id, stores), err
 }
 
 // writeSheet adds a sheet with its events in ID order. It makes one parcel,
 // unless the events are too many to hold: then one for each range of IDs.
-func (l *lane) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
+func (w *Worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
 	var (
 		events []parcel.Stored
 		bytes  int
@@ -91,7 +91,7 @@ func (l *lane) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, 
 	cut := func(end uint64) error {
 		p := parcel.Parcel{Sheet: s.Restrict(ids.Set{{First: from, End: end}}), Events: events}
 		events, bytes, from = nil, 0, end
-		defer l.advance()
+		defer w.Advance()
 		return add(&p)
 	}
 	for window := range slices.Chunk(slices.Collect(each(s.Held())), windowEvents) {
@@ -100,7 +100,7 @@ func (l *lane) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, 
 				return err
 			}
 		}
-		fetched, err := l.fetch(ctx, inputs, s.Run, window)
+		fetched, err := w.fetch(ctx, inputs, s.Run, window)
 		if err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (l *lane) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, 
 }
 
 // fetch returns copies of the events with the given IDs, which are sorted.
-func (l *lane) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
+func (w *Worker) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
 	var want ids.Set
 	for _, id := range window {
 		want.Add(ids.One(id))
@@ -123,7 +123,7 @@ func (l *lane) fetch(ctx context.Context, inputs []input, run uint32, window []u
 	for i := range inputs {
 		if share := inputs[i].held[run].Intersect(want); len(share) > 0 {
 			group.Go(func() error {
-				return l.scan(ctx, &inputs[i], byRun{run: share}, func(_ uint32, e parcel.Stored) error {
+				return w.scan(ctx, &inputs[i], byRun{run: share}, func(_ uint32, e parcel.Stored) error {
 					found[i] = append(found[i], parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
 					return nil
 				})

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/farm/judge"
-	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
@@ -24,7 +23,7 @@ func (c crashesError) Error() string {
 // judging is a judge task under way. It remembers verdicts and no event's
 // bytes: the few that are kept are read again to be written.
 type judging struct {
-	*lane
+	*Worker
 	task     *api.Task
 	input    input
 	sheets   []parcel.Sheet
@@ -34,29 +33,26 @@ type judging struct {
 	crashes  crashesError
 }
 
-func (l *lane) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
-	j := &judging{lane: l, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
+func (w *Worker) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
+	j := &judging{Worker: w, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
 	undecided, err := j.open(ctx)
 	if err != nil {
 		return api.Commit{}, err
 	}
-	l.enter(api.Judging)
-	if err := l.pipeline.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
+	w.Enter(api.Judging)
+	if err := w.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
 		return api.Commit{}, err
 	}
-	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, l.Node.Name()) }) {
+	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, w.Name) }) {
 		return api.Commit{}, j.crashes
 	}
 	decided, err := j.decide()
 	if err != nil {
 		return api.Commit{}, err
 	}
-	commit, err := l.write(ctx, task, segment.Result, decided, []input{j.input})
-	if err == nil {
-		l.Metrics.Counter("stage2_events").Add(int64(len(j.verdicts)))
-		for i := range decided {
-			tally.StageTwo(l.Metrics, j.menus[i], &j.sheets[i], new(decided[i].Final()))
-		}
+	commit, err := w.write(ctx, task, segment.Result, decided, []input{j.input})
+	for i := 0; i < len(decided) && err == nil; i++ {
+		w.Judged(j.menus[i], &j.sheets[i], new(decided[i].Final()), int(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
 	}
 	return commit, err
 }
@@ -68,7 +64,7 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if j.sheets, err = ToJudge(j.task, all); err != nil {
+	if j.sheets, err = sheetsToJudge(j.task, all); err != nil {
 		return nil, err
 	}
 	j.input = input{Source: source, held: heldBy(j.sheets), shadowed: shadowed(all, source.Lost)}
@@ -78,7 +74,7 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 		if len(waiting) == 0 {
 			continue
 		}
-		if j.menus[i], err = j.lane.menus.get(ctx, s.Menu); err != nil {
+		if j.menus[i], err = j.Menu(ctx, s.Menu); err != nil {
 			return nil, err
 		}
 		if !j.task.Suspects { // they wait for a task of their own
@@ -115,7 +111,7 @@ func (j *judging) decide() (decided []parcel.Sheet, err error) {
 		if len(s.Undecided()) > 0 {
 			s.JudgedBy(program.ID())
 		}
-		if s, err = Decide(s, func(id uint64) parcel.Verdict { return of(id).Verdict }); err != nil {
+		if s, err = decide(s, func(id uint64) parcel.Verdict { return of(id).Verdict }); err != nil {
 			return nil, err
 		}
 		decided = append(decided, s.WithSamples(func(id uint64) int { return of(id).Bytes }))

@@ -14,9 +14,9 @@ import (
 
 // This file says what a task makes of its sheets. It does no I/O.
 
-// Winning is the verdicts that count in one segment, as the shares of each
+// winning is the verdicts that count in one segment, as the shares of each
 // block, in order of run and block.
-func Winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, error) {
+func winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, error) {
 	byBlock := map[[2]uint64][]parcel.Sheet{}
 	for _, s := range parcel.Winners(sheets, lost) {
 		if key := [2]uint64{uint64(s.Run), s.Block}; len(s.Verdicts) > 0 {
@@ -34,8 +34,8 @@ func Winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, er
 	return merged, nil
 }
 
-// ToJudge is the sheets that a judge task is to decide, given all those of its input.
-func ToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
+// sheetsToJudge is the sheets that a judge task is to decide, given all those of its input.
+func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 	if task.Suspects {
 		all = slices.Clone(all)
 		for i := range all {
@@ -47,11 +47,11 @@ func ToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 			}
 		}
 	}
-	sheets, err := Winning(all, task.Inputs[0].Lost)
+	sheets, err := winning(all, task.Inputs[0].Lost)
 	if err != nil || len(task.Moves) == 0 {
 		return sheets, err
 	}
-	return Winning(moved(sheets, task.Moves), nil)
+	return winning(moved(sheets, task.Moves), nil)
 }
 
 // moved gives the undecided verdicts the menus that their backlogs have moved to. Final ones keep theirs.
@@ -83,10 +83,10 @@ func shadowed(sheets []parcel.Sheet, lost map[uint32]ids.Set) map[api.EventRef]i
 	return counts
 }
 
-// Decide returns the sheet with each undecided verdict replaced by what judged
+// decide returns the sheet with each undecided verdict replaced by what judged
 // says of the event, which must be final unless the event is or becomes Suspect.
 // Only suspects and what is saved or quarantined stay held.
-func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
+func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
 	out := s
 	out.Verdicts = nil
 	for _, before := range s.Verdicts {
@@ -116,9 +116,9 @@ func Decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 	return out, nil
 }
 
-// BlockSheets is the shares that an archive task makes of its inputs' sheets. It
+// blockSheets is the shares that an archive task makes of its inputs' sheets. It
 // fails unless they give each ID of the block exactly one final verdict.
-func BlockSheets(task *api.Task, sheets []parcel.Sheet) ([]parcel.Sheet, error) {
+func blockSheets(task *api.Task, sheets []parcel.Sheet) ([]parcel.Sheet, error) {
 	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Setting: parcel.Setting{Menu: task.Cut.Menu, Level: task.Cut.Level}}
 	for _, r := range task.Gone {
 		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
@@ -149,9 +149,9 @@ func partOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
 	return s.Restrict(task.Gone.Missing(task.Cut.Range()).Minus(s.Undecided())) // another result has decided its suspects
 }
 
-// CommitOf describes a task's output from the sheets that were written, and not
+// commitOf describes a task's output from the sheets that were written, and not
 // from what the task was given, so that the ledger's check means something.
-func CommitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []string) api.Commit {
+func commitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []string) api.Commit {
 	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
 	for _, s := range sheets {
 		suspects := s.Undecided()

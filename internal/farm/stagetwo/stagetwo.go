@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -109,7 +110,7 @@ func (l *lane) doLeased(ctx context.Context, task *api.Task) error {
 	l.enter(api.Reading)
 	go func() { end(l.renew(leased, task.Lease)) }()
 
-	commit, err := l.do(leased, task)
+	commit, err := l.worker().Do(leased, task)
 	if err == nil {
 		l.enter(api.Committing)
 		// Not under leased: the commit itself ends the lease.
@@ -127,6 +128,16 @@ func (l *lane) doLeased(ctx context.Context, task *api.Task) error {
 		failure.Menu = refusal.version
 	}
 	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), l.Control.Fail(ctx, failure))
+}
+
+func (l *lane) worker() *Worker {
+	return &Worker{
+		Name: l.Node.Name(), Stores: l.Stores, Menu: l.menus.get, Judge: l.pipeline.Judge, Enter: l.enter, Advance: l.advance,
+		Judged: func(m *menu.Menu, before, after *parcel.Sheet, events int) {
+			l.Metrics.Counter("stage2_events").Add(int64(events))
+			tally.StageTwo(l.Metrics, m, before, after)
+		},
+	}
 }
 
 func (l *lane) enter(step api.Step) {
@@ -149,14 +160,4 @@ func (l *lane) renew(ctx context.Context, lease uint64) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (l *lane) do(ctx context.Context, task *api.Task) (api.Commit, error) {
-	switch {
-	case task.Kind == api.Judge && len(task.Inputs) == 1:
-		return l.judge(ctx, task)
-	case task.Kind == api.Archive:
-		return l.archive(ctx, task)
-	}
-	return api.Commit{}, fmt.Errorf("this binary cannot do a %q task with %d inputs", task.Kind, len(task.Inputs))
 }

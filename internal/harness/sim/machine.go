@@ -21,7 +21,7 @@ type machine struct {
 	downUntil, darkUntil         time.Duration // no process runs; nor does the kernel answer
 	slowDiskUntil, slowLinkUntil time.Duration
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
-	destroyed                    bool
+	destroyed, writtenOff        bool
 
 	readoutState succession.State
 	readoutDisks map[uint32]*readoutDisk // by run

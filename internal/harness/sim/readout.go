@@ -26,6 +26,7 @@ type readout struct {
 	saving   bool
 	calls    []callState // by readout
 	links    map[*dispatch.Builder]*link
+	releases succession.Releases
 	holdings []*holding // of state.Runs
 }
 
@@ -246,31 +247,23 @@ func (r *readout) Free(run uint32, released, givenUp ids.Set) {
 	}
 }
 
-func (r *readout) answer(g wire.Grant) wire.Piece {
-	if g.Release.Serial != 0 {
-		durable, givenUp, err := g.Release.Decode()
-		if err != nil {
-			r.failf("a release does not decode: %v", err)
-		}
-		r.Free(g.Run, durable, givenUp)
+func (r *readout) answer(g wire.Grant) (piece wire.Piece) {
+	if err := r.releases.Take(&g, r.Free); err != nil {
+		r.failf("a release does not decode: %v", err)
 	}
-	switch h := r.holdingOf(g.Run); {
-	case r.state.Over(g.Run):
-		r.seen["deposed grant"]++
-		return wire.Piece{Answer: wire.Deposed}
-	case h == nil || !r.state.Serves(g.Run, g.Events.Span()) || h.book.Head.NextID < g.Events.Span().End:
-		return wire.Piece{Answer: wire.NotYet}
-	case h.book.GivenUp.Overlaps(g.Events.Span()):
-		r.seen["grant of events given up"]++
-		return wire.Piece{Answer: wire.GivenUp, Gone: h.book.GivenUp.Within(g.Events.Span())}
-	case h.book.Released.Overlaps(g.Events.Span()):
-		r.seen["grant of released events"]++
-		return wire.Piece{Answer: wire.Released, Gone: h.book.Released.Clone()}
-	default:
-		var piece wire.Piece
-		for _, events := range g.Events {
-			piece.Index = append(piece.Index, h.index(events)...)
+	h, span := r.holdingOf(g.Run), g.Events.Span()
+	piece.Answer = r.state.Fence(g.Run, span, h != nil && h.book.Head.NextID >= span.End)
+	for i := 0; i < len(g.Events) && piece.Answer == wire.Sent; i++ {
+		if h.book.Refusal(g.Events[i]).Answer != wire.Sent {
+			piece = h.book.Refusal(span)
+		} else {
+			piece.Index = append(piece.Index, h.index(g.Events[i])...)
 		}
-		return piece
 	}
+	if path, rare := rareAnswers[piece.Answer]; rare {
+		r.seen[path]++
+	}
+	return piece
 }
+
+var rareAnswers = map[wire.Answer]string{wire.Deposed: "deposed grant", wire.GivenUp: "grant of events given up", wire.Released: "grant of released events"}

@@ -1,28 +1,31 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/farm/stagetwo"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
 )
-
-// This file mirrors farm/stagetwo and storeclient/put.go. A task goes on after
-// its lease is lost, which the product's may too if it has not heard yet.
 
 // suspectOneIn is how many parked events there are to one that stage two sets aside.
 const suspectOneIn = 97
 
+// task gives the product's stagetwo.Worker its inputs from memory, and carries its output to the
+// stores. It goes on after its lease is lost, which the product's may too if it has not heard yet.
 type task struct {
 	*farmNode
 	*api.Task
-	inputs content
-	sheets []parcel.Sheet // of those, as far as they count in an archive
+	inputs map[segment.ID]content
+	output content
 	over   bool
 }
 
@@ -40,7 +43,7 @@ func (f *farmNode) leaseTask() {
 		}
 		f.logf("leases %+v", *leased)
 		f.checker.counted(leased.Inputs)
-		t := &task{farmNode: f, Task: leased}
+		t := &task{farmNode: f, Task: leased, inputs: map[segment.ID]content{}}
 		t.renew()
 		t.readFrom(0)
 	})
@@ -66,59 +69,59 @@ func (t *task) readFrom(input int) {
 			t.giveBack()
 			return
 		}
-		t.inputs, t.sheets = append(t.inputs, c...), append(t.sheets, stagetwo.Counting(c.sheets(), t.Inputs[input])...)
+		t.inputs[t.Inputs[input].Segment] = c
 		t.readFrom(input + 1)
 	})
 }
 
-// decide returns the kind and the sheets of the task's output.
-func (t *task) decide() (segment.Kind, []parcel.Sheet, error) {
-	if t.Kind == api.Archive {
-		shares, err := stagetwo.BlockSheets(t.Task, t.sheets)
-		return segment.Archive, shares, err
-	}
-	sheets, err := stagetwo.ToJudge(t.Task, t.inputs.sheets())
-	for i := 0; i < len(sheets) && err == nil; i++ {
-		s := sheets[i]
-		sheets[i], err = stagetwo.Decide(s, func(id uint64) parcel.Verdict {
-			if id%suspectOneIn == 0 && !t.Suspects {
-				t.seen["suspect"]++
-				return parcel.Verdict{Outcome: parcel.Outcome{Reason: parcel.Suspect}}
-			}
-			return parcel.Verdict{Outcome: decision(s.Run, id, s.Setting)}
-		})
-	}
-	return segment.Result, sheets, err
+// These three are stagetwo.Stores.
+
+func (t *task) Sheets(_ context.Context, id segment.ID, _ []string) ([]parcel.Sheet, error) {
+	return t.inputs[id].sheets(), nil
 }
 
-// withEvents gives each sheet the events that it holds, from the parcels whose verdicts count.
-func (t *task) withEvents(sheets []parcel.Sheet) (output content) {
-	winners := parcel.Winners(t.sheets, nil)
-	for _, s := range sheets {
-		p, held := &parcel.Parcel{Sheet: s}, s.Held()
-		for i, input := range t.inputs {
-			for _, e := range input.Events {
-				if _, counts := winners[i].Find(e.ID); counts && input.Sheet.Run == s.Run && held.Has(e.ID) {
-					p.Events = append(p.Events, e)
-				}
+func (t *task) Scan(_ context.Context, id segment.ID, _ []string, want ids.Set, fn func(uint32, parcel.Stored) error) (err error) {
+	for _, p := range t.inputs[id] {
+		for _, e := range p.Events {
+			if want.Has(e.ID) && err == nil {
+				err = fn(p.Sheet.Run, e)
 			}
 		}
-		output = append(output, p)
 	}
-	return output
+	return err
+}
+
+func (t *task) Put(_ context.Context, kind segment.Kind, name uint64, write func(func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
+	err := write(func(p *parcel.Parcel) error { t.output = append(t.output, p); return nil })
+	return t.output.id(kind, name), nil, err
+}
+
+func (t *task) judge(_ context.Context, produce func(func(judge.Case) error) error, consume func(judge.Judged)) error {
+	return produce(func(c judge.Case) error {
+		v := parcel.Verdict{Range: ids.One(c.ID), Outcome: decision(c.Run, c.ID, c.Setting)}
+		if c.ID%suspectOneIn == 0 && !c.Suspect {
+			t.seen["suspect"]++
+			v.Outcome = parcel.Outcome{Reason: parcel.Suspect}
+		}
+		consume(judge.Judged{Verdict: v, Run: c.Run, Bytes: len(c.Data)})
+		return nil
+	})
 }
 
 func (t *task) write() {
-	kind, sheets, err := t.decide()
+	worker := stagetwo.Worker{
+		Name: t.node.Name(), Stores: t, Judge: t.judge, Menu: func(context.Context, string) (*menu.Menu, error) { return nil, nil },
+		Enter: func(api.Step) {}, Advance: func() {}, Judged: func(*menu.Menu, *parcel.Sheet, *parcel.Sheet, int) {},
+	}
+	commit, err := worker.Do(context.Background(), t.Task)
 	if err != nil {
 		t.failf("a task (%s) can never be done: %v", t.Kind, err)
 		return
 	}
-	output := t.withEvents(sheets)
-	id, candidates := output.id(kind, t.Lease), slices.Clone(t.stores)
+	candidates := slices.Clone(t.stores)
 	t.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	t.put(id, output, candidates, nil, func(stores []string) {
-		commit := stagetwo.CommitOf(t.Task, sheets, id, stores)
+	t.put(commit.Segment, t.output, candidates, nil, func(stores []string) {
+		commit.Stores = stores
 		t.finish(func(l *ledger.Ledger, now time.Time) error { return l.Commit(commit, now) })
 	})
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -9,24 +11,22 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/shelf"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
 )
 
-// This file mirrors store/ledger.go, write.go and repair.go, and the shelf under them.
-
+// store puts the product's account and its rules for room on a simulated disk.
 type store struct {
 	*process
-	disk      *storeDisk
-	account   *account.Account
-	mirror    *mirror.Replica
-	manifests []api.Manifest
+	disk    *storeDisk
+	account *account.Account
+	caller  account.Caller
 }
 
 func startStore(p *process) {
-	s := &store{process: p, disk: &p.storeDisk, account: account.New(), mirror: p.storeDisk.mirror.Open()}
+	s := &store{process: p, disk: &p.storeDisk, account: account.New()}
+	s.caller = account.Caller{Node: p.node, Boot: p.id, Ledger: s.disk.ledger, Account: s.account, Mirror: s.disk.mirror.Open(), Disk: s}
 	p.store = s
 	if s.disk.sealed == nil {
 		s.disk.sealed = map[segment.ID]content{}
@@ -42,57 +42,65 @@ func startStore(p *process) {
 	s.report()
 }
 
-// left is the room below a percentage of the buffer.
-func (s *store) left(percent int64) int64 {
-	return max(0, s.bufferBytes/100*percent-s.disk.bufferUsed())
+func (s *store) buffer() shelf.Buffer {
+	return shelf.Buffer{Limit: s.bufferBytes, Disk: math.MaxInt64, Used: s.disk.bufferUsed()}
+}
+
+// These four are account.Disk.
+
+func (s *store) Room() api.Room { return s.buffer().Room() }
+
+func (s *store) SetLedger(id string) error {
+	s.disk.ledger = id
+	return nil
+}
+
+func (s *store) WriteManifest(m api.Manifest) error {
+	c := content{{Events: []parcel.Stored{{Data: m.Text}}}}
+	s.publish(c.id(segment.Manifest, m.Name), c)
+	return nil
+}
+
+func (s *store) ReadManifest(id segment.ID) (text []byte, _ error) {
+	if c := s.disk.sealed[id]; c != nil {
+		text = c[0].Events[0].Data
+		s.seen["manifest read"]++
+	}
+	return text, nil
 }
 
 func (s *store) report() {
-	request := s.account.Request()
-	request.Node, request.Boot, request.Ledger = s.node, s.id, s.disk.ledger
-	request.Room = api.Room{BufferBytes: s.bufferBytes, UsedBytes: s.disk.bufferUsed(), Full: s.left(97) == 0}
-	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
+	request := s.caller.Request()
 	sync := func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) { return l.StoreSync(request, now) }
 	ask(s.process, sync, func(orders api.StoreOrders, err error) {
-		if err != nil {
-			s.failf("the ledger refuses %s: %v", s.node.Name(), err)
+		if err == nil {
+			err = s.caller.Accept(request, orders)
+		}
+		if errors.Is(err, api.ErrConflict) && s.writtenOff {
+			s.after(api.SyncPeriod, s.report)
 			return
+		} else if err != nil {
+			s.failf("%s and the ledger fall out: %v", s.node.Name(), err)
 		}
 		if len(request.Offers)+len(orders.Delete)+len(orders.Copy) > 0 || orders.Round+orders.Inventory != 0 {
 			s.logf("offers %v, round %x; is to delete %v, copy %v; round %x, inventory %x", request.Offers, request.Offered, orders.Delete, orders.Copy, orders.Round, orders.Inventory)
 		}
-		if !orders.Held {
-			s.disk.ledger = orders.Ledger
-		}
-		s.account.Apply(request, orders)
 		s.after(s.between(0, 100*time.Millisecond), s.work)
 		var writing time.Duration
 		if len(orders.Mirror.Frame) > 0 || orders.WriteManifest != nil {
 			writing = s.syncTime()
 		}
-		s.after(writing, func() { s.keepLedger(orders) })
+		s.after(writing, func() { s.write(orders) })
 	})
 }
 
-// keepLedger does what a reply asks of the mirror and the manifests, and goes on to the next call.
-func (s *store) keepLedger(orders api.StoreOrders) {
-	if err := s.mirror.Apply(orders.Mirror); err != nil {
+func (s *store) write(orders api.StoreOrders) {
+	switch urgent, err := s.caller.Write(orders); {
+	case err != nil:
 		s.failf("%s: %v", s.node.Name(), err)
-	}
-	if m := orders.WriteManifest; m != nil {
-		c := content{{Events: []parcel.Stored{{Data: m.Text}}}}
-		s.publish(c.id(segment.Manifest, m.Name), c)
-	}
-	s.manifests = nil
-	for _, id := range orders.ReadManifests {
-		if c := s.disk.sealed[id]; c != nil {
-			s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: c[0].Events[0].Data})
-			s.seen["manifest read"]++
-		}
-	}
-	if len(orders.Mirror.Frame) > 0 || orders.Mirror.Read != nil {
+	case urgent:
 		s.after(s.between(api.SyncPeriod/10, api.SyncPeriod/2), s.report)
-	} else {
+	default:
 		s.after(s.between(api.SyncPeriod/4, api.SyncPeriod), s.report)
 	}
 }
@@ -122,7 +130,7 @@ func (s *store) work() {
 func (s *store) obtain(order api.CopyOrder) {
 	id := order.Segment
 	keep := func(c content, ok bool) {
-		if !ok || id.Kind == segment.Buffer && !order.Unblocks && s.disk.sealed[id] == nil && s.left(98) < id.Bytes {
+		if !ok || id.Kind == segment.Buffer && !s.buffer().Fits(shelf.CopyPurpose(order, s.disk.sealed[id] != nil), false, id.Bytes) {
 			s.account.CopyEnded(id, &api.CopyFailure{Segment: id})
 			return
 		}
@@ -189,44 +197,53 @@ type appender struct {
 	socket  *socket
 	draft   *draft
 	acked   func(synced int64, room placement.Room) // runs in the writer
+	life    account.Life
 	syncing bool
 }
 
 // append takes a builder's segment, and seals it however the connection ends.
-func (s *store) append(far *socket, name uint64, need int64, acked func(int64, placement.Room)) *appender {
+func (s *store) append(far *socket, open placement.Action, life time.Duration, acked func(int64, placement.Room)) *appender {
 	if s.account.Retired() {
 		far.close()
 		return nil
 	}
-	if s.left(94) < need {
+	if _, room := s.buffer().Offer(); room < open.Need {
 		s.seen["buffer full"]++
 		far.close()
 		return nil
 	}
-	d := &draft{file: strconv.FormatUint(s.random.Uint64(), 16), name: name}
+	d := &draft{file: strconv.FormatUint(s.random.Uint64(), 16), name: open.Name}
 	s.disk.drafts = append(s.disk.drafts, d)
 	far.onClosed = func() { s.seal(d) }
-	a := &appender{store: s, socket: far, draft: d, acked: acked}
+	a := &appender{store: s, socket: far, draft: d, acked: acked, life: account.Life{Account: s.account, Length: life}}
 	a.reply()
 	return a
 }
 
 func (a *appender) reply() {
 	synced := bytesOf(a.draft.parcels[:a.draft.synced]...)
-	room := placement.Room{Fill: min(1, float64(a.disk.bufferUsed())/float64(a.bufferBytes)), Bytes: a.left(94)}
-	a.socket.send(func() { a.acked(synced, room) })
+	fill, bytes := a.buffer().Offer()
+	a.socket.send(func() { a.acked(synced, placement.Room{Fill: fill, Bytes: bytes}) })
 }
 
 func (a *appender) take(p *parcel.Parcel) {
-	if bytesOf(p) > a.left(100) || len(p.Events) > 0 && bytesOf(p) > a.left(96) || len(a.draft.parcels) == 0 && a.account.Retired() {
+	if a.life.Refused() || !a.buffer().Fits(shelf.Live, len(p.Events) > 0, bytesOf(p)) {
 		a.socket.close()
 		return
 	}
 	if a.draft.parcels = append(a.draft.parcels, p); len(a.draft.parcels) == 1 {
 		a.account.Opened(a.draft.file)
-		a.after(a.sealAfter*3/2+placement.MaxPatience+250*time.Millisecond, a.socket.close)
+		a.age()
 	}
 	a.sync()
+}
+
+func (a *appender) age() {
+	if now := a.wallClock(); a.life.Over(now) {
+		a.socket.close()
+	} else if !a.socket.closed {
+		a.after(a.life.Due.Sub(now), a.age)
+	}
 }
 
 func (a *appender) sync() {

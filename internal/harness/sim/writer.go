@@ -9,8 +9,7 @@ import (
 	"valmont.example/kestrel/internal/store/storeclient/placement"
 )
 
-// This file mirrors storeclient/writer.go and leg.go.
-
+// writer puts the product's placement.Machine on simulated sockets.
 type writer struct {
 	*process
 	machine *placement.Machine
@@ -78,7 +77,7 @@ func (w *writer) act() {
 func (w *writer) open(a placement.Action) *leg {
 	l := &leg{}
 	l.socket = w.connect(w.stores[a.Store], func(far *socket) {
-		l.appender = far.owner.store.append(far, a.Name, a.Need, func(synced int64, room placement.Room) {
+		l.appender = far.owner.store.append(far, a, w.machine.Life(), func(synced int64, room placement.Room) {
 			w.machine.Acked(w.now, a.Leg, synced, room)
 			w.act()
 		})

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/hold/book"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -256,11 +257,11 @@ func (h *Hold) GiveUp(s ids.Set) {
 	}
 }
 
-// GivenUpWithin is the events of r that have been given up, released since or not.
-func (h *Hold) GivenUpWithin(r ids.Range) ids.Set {
+// Refusal is the answer to a grant of r, some of which Read has found gone.
+func (h *Hold) Refusal(r ids.Range) wire.Piece {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.book.GivenUp.Within(r)
+	return h.book.Refusal(r)
 }
 
 // Released is a copy of all that has been released. A restart can forget the

@@ -88,7 +88,7 @@ func TestEventsThatAreGivenUpAreFreedButNeverReadAsReleased(t *testing.T) {
 		t.Errorf("%d bytes in use, %d dead, released %v", r.usedBytes(), r.count("dead_time_events"), r.Released())
 	}
 	r.Release(set(0, 120))
-	if _, err := r.tryRead(t.Context(), span(15, 25), nil); !errors.Is(err, ErrGivenUp) || !slices.Equal(r.GivenUpWithin(span(15, 25)), set(20, 25)) {
+	if _, err := r.tryRead(t.Context(), span(15, 25), nil); !errors.Is(err, ErrGivenUp) || !slices.Equal(r.Refusal(span(15, 25)).Gone, set(20, 25)) {
 		t.Errorf("a read gave %v", err)
 	}
 }

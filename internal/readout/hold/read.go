@@ -101,12 +101,12 @@ func (h *Hold) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Ra
 }
 
 func (h *Hold) refusal(r ids.Range) error {
-	switch {
+	switch answer := h.book.Refusal(r).Answer; {
 	case h.closed:
 		return ErrClosed
-	case h.book.GivenUp.Overlaps(r):
+	case answer == wire.GivenUp:
 		return ErrGivenUp
-	case h.book.Released.Overlaps(r):
+	case answer == wire.Released:
 		return ErrReleased
 	}
 	return nil

@@ -122,7 +122,7 @@ func (n *Node) Obey(now time.Time, orders api.Orders) {
 	n.adopt(now, &orders)
 	n.refused = orders.Epoch().Lacks(n.state.Orders.Epoch())
 	n.forgotten = 0
-	if open := orders.Open; len(open) > 0 && n.state.Over(open[0].Number) && !open[0].Start.After(n.state.Orders.Run.Start) {
+	if open := orders.Open; len(open) > 0 && n.state.over(open[0].Number) && !open[0].Start.After(n.state.Orders.Run.Start) {
 		n.forgotten = open[0].Number
 	}
 }

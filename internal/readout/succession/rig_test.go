@@ -324,7 +324,7 @@ func (r *rig) try(a wire.Assign, able bool) (result wire.Result, over bool) {
 		}
 		if m.Node == nil {
 			able = false
-		} else if state, _ := m.State(); !state.Serves(run, a.Range) || m.Progress(run, 0, 0).NextID < a.Range.End {
+		} else if state, _ := m.State(); state.Fence(run, a.Range, m.Progress(run, 0, 0).NextID >= a.Range.End) != wire.Sent {
 			able = false
 		}
 	}

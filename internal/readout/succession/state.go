@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -31,15 +30,8 @@ func (s *State) run(number uint32) *Run {
 	return nil
 }
 
-// Over reports whether a run is known to have ended in the ledger.
-func (s *State) Over(run uint32) bool { return run <= s.Orders.Epoch().Ended }
-
-// Serves reports whether a grant may be answered with records. Refusing those past
-// the run's end here keeps a dispatcher that missed the stop from getting any result.
-func (s *State) Serves(run uint32, r ids.Range) bool {
-	open := s.run(run)
-	return open != nil && (open.End == nil || r.End <= *open.End)
-}
+// over reports whether a run is known to have ended in the ledger.
+func (s *State) over(run uint32) bool { return run <= s.Orders.Epoch().Ended }
 
 // State is what must be written to disk, and a number that rises when it changes.
 func (n *Node) State() (state State, edit uint64) { return n.state, n.edits }

@@ -415,7 +415,7 @@ func TestTheEndIsReportedOnlyOnceEveryReadoutHasItOnDisk(t *testing.T) {
 		r.run(10 * ms)
 	}
 	for i, m := range r.machines {
-		if restarted := m.disk; restarted.Serves(1, ids.One(firstID+1000)) || !m.runs[1].Released.Covers(ids.Range{First: firstID, End: firstID + 1000}) {
+		if restarted := m.disk; restarted.Fence(1, ids.One(firstID+1000), true) == wire.Sent || !m.runs[1].Released.Covers(ids.Range{First: firstID, End: firstID + 1000}) {
 			t.Errorf("readout %d has %+v on disk, and has released %v", i, restarted.Runs, m.runs[1].Released)
 		}
 	}

@@ -28,7 +28,7 @@ type round struct {
 	unsent           map[segment.ID]bool // nil until open is empty
 }
 
-// Request builds the next call. The caller fills in Node, Boot, Ledger, Room, Mirror and Manifests.
+// Request builds the account's part of the next call.
 func (a *Account) Request() api.StoreSync {
 	a.mu.Lock()
 	defer a.mu.Unlock()

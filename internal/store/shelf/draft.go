@@ -94,16 +94,7 @@ func (s *Shelf) create(kind segment.Kind, name uint64, purpose Purpose) (*Draft,
 }
 
 func (d *Draft) admit(bytes int, event bool) error {
-	percent := int64(sheetsPercent)
-	switch {
-	case d.purpose == Unblocking:
-		percent = wholeDisk
-	case d.purpose == Whole:
-		percent = copyingPercent
-	case event:
-		percent = parkingPercent
-	}
-	err := d.shelf.room.take(int64(bytes), percent)
+	err := d.shelf.room.take(d.purpose, event, int64(bytes))
 	if err == nil {
 		d.charged += int64(bytes)
 	}

@@ -66,7 +66,7 @@ func (s *Shelf) Health(now time.Time) Health {
 		r.refusedAt = now
 	}
 	refusing, measured := now.Sub(r.refusedAt) < refusalShown, h.Bytes > 0
-	diskBound := r.capacity < r.limit && r.left(offeredPercent) < min(r.limit/8, leastRoomBytes)
+	diskBound := r.Disk < r.Limit && r.left(offeredPercent) < min(r.Limit/8, leastRoomBytes)
 	h.Full = diskBound || refusing && disk.OutOfSpace(r.refusal)
 	h.Failing = refusing && !disk.OutOfSpace(r.refusal)
 	soon := perS > 0 && h.FullInS < min(warnAhead, trustedWindows*watched).Seconds()

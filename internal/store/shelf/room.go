@@ -11,20 +11,8 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// How far, in percent, each kind of write may fill the buffer. Only stage two
-// frees room, and it takes only segments that are on two racks and whose
-// neighbours' verdicts can be written, so parking must stop first. Results and
-// archives are outside the buffer, and bounded by the disk alone.
-const (
-	offeredPercent = 94 // what writers are told; the gap to the next covers their writes in flight
-	parkingPercent = 96
-	copyingPercent = 98
-	sheetsPercent  = 100
-	wholeDisk      = -1 // in place of a percentage: past the buffer's limit
-
-	// diskReserveBytes of the file system are never given to parking or copying.
-	diskReserveBytes = 256 << 20
-)
+// diskReserveBytes of the file system are never given to parking or copying.
+const diskReserveBytes = 256 << 20
 
 // ErrFull means that the buffer has no room for this kind of write.
 var ErrFull = errors.New("the buffer is full")
@@ -36,11 +24,8 @@ var ErrFailing = errors.New("the disk is refusing writes")
 type room struct {
 	fill, peak *telemetry.Gauge
 
-	mu       sync.Mutex
-	limit    int64 // as configured
-	capacity int64 // the limit, or less if the disk is smaller
-	disk     int64 // what the file system could hold of them
-	used     int64
+	mu sync.Mutex
+	Buffer
 	archived int64 // bytes of results and archives
 	space    disk.Space
 	growth   growth
@@ -51,7 +36,7 @@ type room struct {
 }
 
 func (r *room) init(limit int64, metrics *telemetry.Set) {
-	r.limit, r.capacity, r.disk = limit, limit, limit
+	r.Limit, r.Disk = limit, limit
 	r.fill, r.peak = metrics.Gauge("buffer_fill"), metrics.Gauge("buffer_fill_peak")
 }
 
@@ -73,28 +58,16 @@ func (r *room) count(kind segment.Kind, bytes int64) {
 }
 
 func (r *room) change(bytes int64) {
-	r.used += bytes
-	r.fill.Set(r.share())
-	r.peak.Raise(r.share())
+	r.Used += bytes
+	fill, _ := r.Offer()
+	r.fill.Set(fill)
+	r.peak.Raise(fill)
 }
 
-func (r *room) share() float64 { return min(1, float64(r.used)/float64(max(r.capacity, 1))) }
-
-// left is the room below a percentage of the buffer.
-func (r *room) left(percent int64) int64 {
-	switch percent {
-	case sheetsPercent:
-		return r.limit - r.used // sheets may use the disk's reserve
-	case wholeDisk:
-		return r.disk - r.used
-	}
-	return max(0, r.capacity/100*percent-r.used)
-}
-
-func (r *room) take(bytes, percent int64) error {
+func (r *room) take(purpose Purpose, event bool, bytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if bytes > r.left(percent) {
+	if !r.Fits(purpose, event, bytes) {
 		return ErrFull
 	}
 	r.change(bytes)
@@ -129,8 +102,7 @@ func (s *Shelf) measureDisk() {
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.space, r.disk = space, max(0, r.used+space.FreeBytes-diskReserveBytes)
-	r.capacity = min(r.limit, r.disk)
+	r.space, r.Disk = space, max(0, r.Used+space.FreeBytes-diskReserveBytes)
 	r.change(0)
 }
 
@@ -138,7 +110,7 @@ func (s *Shelf) measureDisk() {
 func (s *Shelf) Offer() (fill float64, bytes int64) {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
-	return s.room.share(), s.room.left(offeredPercent)
+	return s.room.Offer()
 }
 
 // Room is what the ledger is told.
@@ -146,5 +118,7 @@ func (s *Shelf) Room() api.Room {
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return api.Room{BufferBytes: max(r.capacity, 1), UsedBytes: r.used, Full: r.failing || r.left(copyingPercent-1) == 0}
+	room := r.Room()
+	room.Full = room.Full || r.failing
+	return room
 }

@@ -31,7 +31,7 @@ func (w *Writer) startLeg(open placement.Action) *leg {
 	store := w.stores[open.Store]
 	request := storewire.Request{
 		Op: storewire.Append, Segment: segment.ID{Kind: segment.Buffer, Name: open.Name},
-		Length: int(min(open.Need, math.MaxInt32)), Life: w.life,
+		Length: int(min(open.Need, math.MaxInt32)), Life: w.machine.Life(),
 	}
 	w.running.Go(func() {
 		w.listen(ctx, l, store, request)

@@ -28,7 +28,6 @@ var ErrClosed = errors.New("the store writer is closed")
 // placement.Machine, and is safe for concurrent use.
 type Writer struct {
 	client    *Client
-	life      time.Duration // of a segment, if its stores must seal it themselves
 	start     time.Time
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -59,7 +58,7 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
 	w := &Writer{
-		client: c, life: sealAfter*3/2 + placement.MaxPatience, start: time.Now(),
+		client: c, start: time.Now(),
 		rewritten: c.config.Metrics.Counter("store_rewritten_bytes"),
 		confirmUs: c.config.Metrics.Histogram("store_confirm_us"),
 		machine:   placement.New(sealAfter, seed),

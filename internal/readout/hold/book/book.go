@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // Hooks tell the book's owner what to do. All must be set.
@@ -105,6 +106,18 @@ func (k *Book) GiveUp(s ids.Set, nowNs int64) uint64 {
 		k.forget(r, nowNs)
 	}
 	return dead
+}
+
+// Refusal is the answer to a grant of r if any of it is gone, and otherwise wire.Sent.
+// What was given up has no result, and must never be called released.
+func (k *Book) Refusal(r ids.Range) wire.Piece {
+	switch {
+	case k.GivenUp.Overlaps(r):
+		return wire.Piece{Answer: wire.GivenUp, Gone: k.GivenUp.Within(r)}
+	case k.Released.Overlaps(r):
+		return wire.Piece{Answer: wire.Released, Gone: k.Released.Clone()}
+	}
+	return wire.Piece{Answer: wire.Sent}
 }
 
 // Overflowed notes events that found no room, and returns how many of them were still wanted.

@@ -285,3 +285,6 @@ func (m *Machine) end(l *lane) {
 		m.current = nil
 	}
 }
+
+// Life is how long after its first byte the stores are to seal a segment that this writer has not ended.
+func (m *Machine) Life() time.Duration { return m.sealAfter*3/2 + MaxPatience }
