@@ -66,6 +66,8 @@ type storeWord struct {
 	boot   uint64
 }
 
+func (w storeWord) knowsLedger() bool { return w.ledger != "" || w.Mark.Era != 0 || w.Copy.Era != 0 }
+
 // current reports whether the ledger may act on the stores.
 func (m *mirroring) current() bool { return m.sender != nil }
 
@@ -241,6 +243,8 @@ func (l *Ledger) unheard(reports map[int]storeWord) (missing []*store) {
 	doubtful, heard, restarted := map[int]bool{}, map[int]bool{}, false
 	for _, st := range l.stores {
 		switch word, answered := reports[st.Node.Index]; {
+		case st.Standing == api.Absent && !st.Silent: // written off since the last leader that was current
+			doubtful[st.Node.Rack] = true
 		case st.Standing == api.Absent || st.Emptied:
 		case answered:
 			heard[st.Node.Rack], restarted = true, restarted || word.boot != st.Boot

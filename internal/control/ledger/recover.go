@@ -142,6 +142,8 @@ func (l *Ledger) advanceRecovery() {
 	case best != nil:
 	case len(unanswered) > 0 && (!r.loseData || slices.ContainsFunc(unanswered, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(unanswered)
+	case l.mirror.New && len(unanswered) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(l.mirror.reports)), storeWord.knowsLedger):
+		r.records = map[string][]byte{} // the only mirror of a site's first commits is lost, and none of them was safe
 	case len(r.lacking) > 0:
 		later := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(r.lacking))...))))
 		r.failure = api.ErrConflict.With("%v know of commits that are in no mirror that can be read; "+

@@ -334,3 +334,34 @@ func TestAnEmptyLedgerWaitsForEveryStoreIfAReadoutKnowsOfARun(t *testing.T) {
 		t.Errorf("the runs are %+v", r.Runs())
 	}
 }
+
+func TestAnOldLedgerDoesNotTakeAWrittenOffRackForHeard(t *testing.T) {
+	r := newRig(t, 2)
+	backup := r.backup()
+	r.disks[2].silent, r.disks[5].silent = true, true
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	for _, d := range r.disks {
+		d.silent = d.node.Rack != 2
+	}
+	r.restore(backup)
+	r.pass(time.Minute)
+	r.stand("store-0", api.Absent)
+	r.stand("store-3", api.Absent)
+	r.elect()
+	r.pass(time.Minute)
+	r.wantAwaited("store-1", "store-4")
+}
+
+func TestASiteWhoseFirstCommitsAreAllLostStartsAfresh(t *testing.T) {
+	r := newRig(t, 2)
+	for _, d := range r.disks[1:] {
+		d.wipe()
+	}
+	if r.restore(nil); r.Stale() == "" {
+		t.Fatal("the ledger does not notice the mirror on store-0")
+	}
+	r.disks[0].wipe()
+	r.pass(time.Second)
+	r.recover()
+}

@@ -206,5 +206,5 @@ func (c *checker) finish(s survey) {
 // the boards stayed off, or they went on without each other. What was released must be decided all the same.
 func (c *checker) mayEndShort(run uint32, id uint64) bool {
 	stop, ended := c.stops[run]
-	return ended && id >= c.rangeOf(stop).First || run == c.w.darkRun
+	return ended && id >= c.rangeOf(stop).First || c.w.isDark(run)
 }

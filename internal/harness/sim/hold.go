@@ -94,7 +94,7 @@ func (h *holding) generate() {
 	if h.nowNs() < 0 || k.Head.Ended {
 		return
 	}
-	if h.run.Number == h.darkRun {
+	if h.isDark(h.run.Number) {
 		if h.run.StopBlock != 0 {
 			k.EndAt(h.run.StopBlock)
 			k.End()

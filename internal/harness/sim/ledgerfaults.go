@@ -33,16 +33,16 @@ func restoreControl(w *world, lasts time.Duration) {
 
 // stopAfterPowerCut has the boards stay off, so that the readouts never learn how far the run got.
 func stopAfterPowerCut(w *world, lasts time.Duration) {
-	if w.darkRun != 0 {
+	if w.dark != 0 {
 		return
 	}
 	powerLoss(w, lasts)
-	if w.darkRun = w.operator.started; w.oneIn(2) {
+	if w.dark = w.operator.started; w.oneIn(2) {
 		for _, m := range w.readouts {
 			m.wipeReadout(lasts / 4)
 		}
 	}
-	w.operator.stopRun(w.darkRun)
+	w.operator.stopRun(w.dark)
 }
 
 // loseSecondRack wipes a rack, scrubs, and wipes another as soon as the scrub gives the all-clear.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,9 +22,10 @@ type operator struct {
 	repeating bool        // those are to be given again
 	listed    []api.Block // of a survey that is not over
 	givenUp   bool        // a recovery waits only for stores that are destroyed
-	started   uint32
-	given     uint64 // commands so far
-	done      uint64 // the last that a leader has run
+	started   int
+	numbers   map[int]uint32 // of the runs that it has started, since a recovery may pass some over
+	given     uint64         // commands so far
+	done      uint64         // the last that a leader has run
 }
 
 type command func(l *ledger.Ledger, now time.Time) error
@@ -43,7 +45,7 @@ type survey struct {
 }
 
 func startOperator(p *process) {
-	o := &operator{process: p}
+	o := &operator{process: p, numbers: map[int]uint32{}}
 	p.operator = o
 	for _, menu := range menus {
 		o.command("menu put", func(l *ledger.Ledger, now time.Time) error { l.PutMenu("sim", menu, now); return nil })
@@ -80,17 +82,19 @@ func (o *operator) repeatWishes() {
 func (o *operator) startRun(length time.Duration, next bool) {
 	o.started++
 	number := o.started
-	request := api.StartRun{Token: strconv.Itoa(int(number)), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block}
-	if next {
-		o.command("run next", nextRun(request))
-	} else {
-		o.command("run start", func(l *ledger.Ledger, now time.Time) error {
-			_, err := l.StartRun("sim", request, nil, now)
-			return err
-		})
-	}
+	request := api.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block}
+	o.command("run start", func(l *ledger.Ledger, now time.Time) (err error) {
+		var run api.Run
+		if next {
+			run, err = nextRun(l, request, now)
+		} else {
+			run, err = l.StartRun("sim", request, nil, now)
+		}
+		o.numbers[number] = cmp.Or(run.Number, o.numbers[number])
+		return err
+	})
 	o.after(api.StartLead+length, func() {
-		if int(o.started) < o.runs && o.darkRun == 0 && o.started == number && o.oneIn(2) {
+		if o.started < o.runs && o.dark == 0 && o.started == number && o.oneIn(2) {
 			o.startRun(2*time.Second, true)
 		} else {
 			o.stopRun(number)
@@ -98,9 +102,9 @@ func (o *operator) startRun(length time.Duration, next bool) {
 	})
 }
 
-func (o *operator) stopRun(number uint32) {
+func (o *operator) stopRun(number int) {
 	o.command(fmt.Sprintf("run %d: stop", number), func(l *ledger.Ledger, now time.Time) error {
-		_, err := l.StopRun("sim", number, now)
+		_, err := l.StopRun("sim", o.numbers[number], now)
 		return err
 	})
 }
@@ -232,7 +236,8 @@ func (o *operator) review(s survey, err error) {
 	if o.checker.surveyed(s); s.storage.Unchecked > 0 {
 		o.seen["check of filed archives"]++
 	}
-	if len(s.runs) == int(o.started) && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
+	s.runs = slices.DeleteFunc(slices.Clone(s.runs), func(r api.RunInfo) bool { return r.StartedBy != "sim" })
+	if len(s.runs) == o.started && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
 		o.startRun(time.Second, false)
 	}
 	unfinished := o.unfinished(s)

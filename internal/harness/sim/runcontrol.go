@@ -28,17 +28,15 @@ func maskBoard(w *world, lasts time.Duration) {
 }
 
 // nextRun has a run follow on from the one before, or start afresh if that has been stopped meanwhile.
-func nextRun(request api.StartRun) command {
-	return func(l *ledger.Ledger, now time.Time) error {
-		_, err := l.StartRun("sim", api.StartRun{Token: request.Token, Next: true}, nil, now)
-		if errors.Is(err, api.ErrConflict) {
-			_, err = l.StartRun("sim", request, nil, now)
-		}
-		if errors.Is(err, api.ErrConflict) {
-			return api.ErrNotReady.With("%v", err)
-		}
-		return err
+func nextRun(l *ledger.Ledger, request api.StartRun, now time.Time) (api.Run, error) {
+	run, err := l.StartRun("sim", api.StartRun{Token: request.Token, Next: true}, nil, now)
+	if errors.Is(err, api.ErrConflict) {
+		run, err = l.StartRun("sim", request, nil, now)
 	}
+	if errors.Is(err, api.ErrConflict) {
+		err = api.ErrNotReady.With("%v", err)
+	}
+	return run, err
 }
 
 // ordered takes the masks that a leader has recorded, whether or not they will last.

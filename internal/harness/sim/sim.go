@@ -84,7 +84,7 @@ type world struct {
 
 	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
 	lostAt   time.Duration // when they last did
-	darkRun  uint32        // whose boards did not come back after a power cut
+	dark     int           // the operator's run whose boards did not come back after a power cut
 	calmAt   time.Duration // when the last fault so far is over
 	finished bool
 	failure  error
@@ -132,6 +132,8 @@ func (w *world) addMachines(role site.Role, count int, program func(*process)) [
 	}
 	return added
 }
+
+func (w *world) isDark(run uint32) bool { return w.dark != 0 && w.operator.numbers[w.dark] == run }
 
 func nodesOf(machines []*machine) []site.Node {
 	nodes := make([]site.Node, len(machines))
