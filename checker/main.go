@@ -34,6 +34,7 @@ func main() {
 	flag.Float64Var(&c.Failing, "failing", c.Failing, "share of events that make an algorithm panic or exit")
 	flag.StringVar((*string)(&c.Drill), "drill", "", fmt.Sprint("the rarest fault, one of ", drive.Drills, " (default: by the seed)"))
 	flag.StringVar((*string)(&c.Way), "way", "", "feed every readout by ring, tcp or v1 (default: by the seed)")
+	flag.BoolVar(&c.Cuts, "cuts", false, "also cut the network, which needs nft and root")
 	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
 	flag.IntVar(&c.Readouts, "readouts", c.Readouts, "readout nodes, 3 to 90, without --site")
 	flag.IntVar(&c.Farms, "farms", c.Farms, "farm nodes, 1 to 100, without --site")

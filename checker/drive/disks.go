@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"unsafe"
 
 	"valmont.example/kestrel-checker/record"
 )
@@ -77,6 +79,18 @@ func flipByte(path string) {
 		one, place := []byte{0}, rand.Int64N(info.Size())
 		if _, err := file.ReadAt(one, place); err == nil {
 			_, _ = file.WriteAt([]byte{^one[0]}, place)
+		}
+	}
+}
+
+// limitFiles sets how large the running nodes' files may be. With 0 all their writes fail, as on a full disk.
+func (c *cluster) limitFiles(nodes []record.Node, bytes uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	limit := syscall.Rlimit{Cur: bytes, Max: math.MaxUint64}
+	for _, n := range nodes {
+		if p := c.running[n.Name()]; p != nil { // it may just have died, which start reports
+			_, _, _ = syscall.RawSyscall6(syscall.SYS_PRLIMIT64, uintptr(p.pid), syscall.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
 		}
 	}
 }

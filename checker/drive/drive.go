@@ -38,6 +38,8 @@ type Config struct {
 	Failing    float64
 	// Drill is the rarest fault. If empty, the seed picks it.
 	Drill Drill
+	// Cuts adds network cuts, which need nft and root.
+	Cuts bool
 	// Way is how all readouts are fed. If empty, the seed picks one for each.
 	Way record.Way
 
@@ -156,7 +158,7 @@ func (s *session) startRun(ctx context.Context) (err error) {
 	if err := s.makeFeeders(); err != nil {
 		return err
 	}
-	s.steps = plan(s.Seed, s.Drill, s.nodes, s.For)
+	s.steps = plan(s.Seed, s.Drill, s.Cuts, s.nodes, s.For)
 	if s.cluster == nil {
 		s.steps = slices.DeleteFunc(s.steps, func(st step) bool { return len(st.nodes) > 0 })
 	}

@@ -20,8 +20,8 @@ func TestPlansStayWithinThePromises(t *testing.T) {
 	}
 	for seed := range uint64(200) {
 		drill := Drills[seed%uint64(len(Drills))]
-		steps := plan(seed, drill, nodes, time.Minute)
-		if !reflect.DeepEqual(steps, plan(seed, drill, nodes, time.Minute)) {
+		steps := plan(seed, drill, true, nodes, time.Minute)
+		if !reflect.DeepEqual(steps, plan(seed, drill, true, nodes, time.Minute)) {
 			t.Fatalf("seed %d gives two plans", seed)
 		}
 		// Only a step that waits for an all-clear or for a recovery may destroy more.

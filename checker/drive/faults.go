@@ -3,6 +3,9 @@ package drive
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -42,6 +45,17 @@ func (s *session) apply(ctx context.Context, st step) error {
 		return errors.Join(s.destroy(st), s.restart(ctx, st.nodes, st.length))
 	case record.Corrupt:
 		s.cluster.corrupt(st.nodes)
+	case record.FullDisk:
+		s.cluster.limitFiles(st.nodes, 0)
+		sleep(ctx, st.length)
+		s.cluster.limitFiles(st.nodes, math.MaxUint64)
+	case record.Cut, record.CutOneWay:
+		heal, err := cut(fmt.Sprintf("checker_%d_%d", os.Getpid(), index), st.nodes, s.nodes, st.do == record.CutOneWay)
+		if err != nil {
+			return err
+		}
+		sleep(ctx, st.length)
+		return heal()
 	case record.PowerCut:
 		s.cluster.kill(st.nodes)
 		sleep(ctx, st.length)

@@ -38,6 +38,7 @@ type feeder struct {
 type feed struct {
 	*run
 	made  time.Duration // the boards have made the events before this beam time
+	stop  time.Duration // the boundary at which the readout will end the run, if it has said
 	ended bool          // the readout has said so
 	over  bool          // the boards have gone on to the next run
 }
@@ -135,7 +136,7 @@ func (f *feeder) hear(number uint32, status record.Status) {
 	defer f.guard.Unlock()
 	for _, fd := range f.feeds {
 		if fd.Beam.Run == number {
-			fd.ended = status.Ended > 0
+			fd.ended, fd.stop = status.Ended > 0, time.Duration(status.StopBlock)*fd.Beam.Block
 			f.note(func() { fd.Statuses = append(fd.Statuses, status) })
 		}
 	}
@@ -196,7 +197,7 @@ func (f *feeder) advance(fd *feed, t time.Duration) (over bool) {
 			next = other
 		}
 	}
-	followed := next != fd && t%fd.Beam.Block == 0 && !fd.Start.Add(t).Before(next.Start)
+	followed := next != fd && t >= fd.stop && t%fd.Beam.Block == 0 && !fd.Start.Add(t).Before(next.Start)
 	fd.made, fd.over = t, fd.ended || fd.endsAt(t) || followed
 	return fd.over
 }

@@ -47,7 +47,7 @@ type planner struct {
 }
 
 // plan draws the faults and the operators' commands of a check.
-func plan(seed uint64, drill Drill, nodes []record.Node, span time.Duration) []step {
+func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Duration) []step {
 	p := planner{draw: rand.New(rand.NewPCG(seed, 1)), nodes: nodes, span: span}
 	lostRack, lostMember := p.draw.IntN(racks), p.some("control", 1)
 	p.addDrill(drill, lostRack, lostMember)
@@ -66,6 +66,16 @@ func plan(seed uint64, drill Drill, nodes []record.Node, span time.Duration) []s
 		func() { p.add(record.Wipe, p.some("farm", 2)) },
 		func() { p.add(record.Wipe, p.readout()) },
 		func() { p.add(record.Wipe, lostMember) },
+		func() { p.add(record.FullDisk, p.some("store", 1+p.draw.IntN(3))) },
+	}
+	if cuts {
+		how := func() record.Action { return []record.Action{record.Cut, record.CutOneWay}[p.draw.IntN(2)] }
+		faults = append(faults,
+			func() { p.add(how(), p.readout()) },
+			func() { p.add(how(), slices.Concat(p.readout(), p.some("farm", 1), p.some("control", 1))) },
+			func() { p.add(how(), slices.Concat(p.rack(p.draw.IntN(racks)), p.some("control", 1))) },
+			func() { p.add(how(), p.some("control", 1+p.draw.IntN(3))) },
+			func() { p.add(how(), p.some("farm", 1)) })
 	}
 	if drill != AllClear {
 		faults = append(faults,

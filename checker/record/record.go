@@ -139,14 +139,17 @@ type Action string
 
 // The faults.
 const (
-	Kill     Action = "kill"
-	Pause    Action = "pause"
-	Wipe     Action = "wipe"
-	Rollback Action = "rollback"
-	Corrupt  Action = "corrupt"
-	Absent   Action = "absent"    // killed, and then recorded absent
-	MaskDead Action = "mask_dead" // killed, and then masked
-	Unplug   Action = "unplug"    // the feeder drops its connection
+	Kill      Action = "kill"
+	Pause     Action = "pause"
+	Wipe      Action = "wipe"
+	Rollback  Action = "rollback"
+	FullDisk  Action = "full_disk"
+	Cut       Action = "cut"
+	CutOneWay Action = "cut_one_way"
+	Corrupt   Action = "corrupt"
+	Absent    Action = "absent"    // killed, and then recorded absent
+	MaskDead  Action = "mask_dead" // killed, and then masked
+	Unplug    Action = "unplug"    // the feeder drops its connection
 	// PowerCut kills every node, and the boards lose what they had.
 	PowerCut Action = "power_cut"
 	// LoseLedger wipes or rolls back all of control with one rack gone, and recovers.
