@@ -2,12 +2,14 @@ package main
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/storewire"
@@ -50,6 +52,22 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 
 	up = s.start("up --dir data")
 	s.await(up, "ready: ")
+	s.run("status --dir kestrel-ada", 1)
+	s.signal(up, syscall.SIGTERM)
+	s.finish(up, 0)
+
+	for _, control := range []string{"control-0", "control-1", "control-2"} {
+		if err := os.RemoveAll(s.path("data/" + control)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	up = s.start("up --dir data")
+	s.await(up, "ready")
+	s.awaitAlarmOn("ledger_stale", api.Party{Kind: api.PartyRole, Name: "control"})
+	if refusal := s.run("recover --lose-data --dir kestrel-ada", 1); !strings.Contains(refusal, "revoked") {
+		t.Error(refusal)
+	}
+	s.run("recover --dir data", 0)
 	s.run("status --dir kestrel-ada", 1)
 	s.run("site revoke ada --undo --dir data", 0)
 	s.run("status --dir kestrel-ada", 0)

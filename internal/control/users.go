@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -20,6 +21,19 @@ func (l *leader) revoked(peer credentials.Identity) bool {
 		return false
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ledger.Revoked(peer.Name)
+	revoked, stale := l.ledger.Revoked(peer.Name), l.ledger.Stale() != ""
+	l.mu.Unlock()
+	return revoked || stale && l.roster.anyRevokes(peer.Name)
+}
+
+// anyRevokes reports whether some node has a user on its list of the revoked.
+func (r *roster) anyRevokes(user string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.nodes {
+		if p.last.Heartbeat != nil && slices.Contains(p.last.Revoked, user) {
+			return true
+		}
+	}
+	return false
 }

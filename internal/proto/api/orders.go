@@ -87,6 +87,8 @@ type Heartbeat struct {
 	Ready   bool               `json:"ready"`   // a run may start
 	Metrics telemetry.Snapshot `json:"metrics"`
 	Seen    uint64             `json:"seen"` // Version of the last Orders received
+	// Revoked is a store's copy of Orders.Revoked, for a ledger that has lost it.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.

@@ -22,10 +22,18 @@ func CheckUserName(name string) error {
 // Revoke replaces the list of users whom this holder no longer serves.
 func (s *Set) Revoke(users []string) { s.revoked.Store(&users) }
 
+// Revoked is that list.
+func (s *Set) Revoked() []string {
+	if revoked := s.revoked.Load(); revoked != nil {
+		return *revoked
+	}
+	return nil
+}
+
 // Caller is Peer, but a revoked user is nobody.
 func (s *Set) Caller(state *tls.ConnectionState) Identity {
 	peer := Peer(state)
-	if revoked := s.revoked.Load(); revoked != nil && slices.Contains(*revoked, peer.Name) {
+	if slices.Contains(s.Revoked(), peer.Name) {
 		return Identity{}
 	}
 	return peer

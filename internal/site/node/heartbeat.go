@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -25,6 +26,9 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 	reached := true
 	for {
 		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen}
+		if e.Node.Role == site.Store {
+			beat.Revoked = e.Credentials.Revoked()
+		}
 		orders, err := e.Control.Heartbeat(ctx, beat)
 		switch {
 		case ctx.Err() != nil:
