@@ -46,8 +46,8 @@ func (c *candidates) start(pairs *pairing, n int) {
 	for i := range n {
 		c.live = append(c.live, i)
 	}
-	if kernels == avx512 {
-		startAVX512(c, n)
+	if kernels != portable {
+		c.startQuickly()
 		return
 	}
 	for i := range n {
@@ -79,8 +79,8 @@ func radius(layer detector.Layer) float64 {
 // predict sets the centre of each live candidate's next window.
 func (c *candidates) predict(s *step) {
 	r := s.layer.RadiusMM()
-	if kernels == avx512 {
-		predictAVX512(c, c.n, s.last, s.far, s.near, radius(s.last), radius(s.far), radius(s.near), r)
+	if kernels != portable {
+		c.predictQuickly(s)
 		return
 	}
 	for _, i := range c.live {
@@ -127,8 +127,8 @@ func (w window) nearest(hits []detector.Hit) (best detector.Hit) {
 
 // fit makes tracks of the candidates that are live after the last step.
 func (c *candidates) fit() {
-	if kernels == avx512 {
-		fitAVX512(c, c.n)
+	if kernels != portable {
+		c.fitQuickly()
 		return
 	}
 	for _, i := range c.live {

@@ -13,7 +13,7 @@ import (
 // kernels is the best that this processor can run. Only tests change it.
 var kernels = func() instructionSet {
 	switch x := &cpu.X86; {
-	case !x.HasAVX2 || !x.HasBMI2 || !x.HasPOPCNT:
+	case !x.HasAVX2 || !x.HasBMI1 || !x.HasBMI2 || !x.HasPOPCNT:
 		return portable
 	case x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512VL:
 		return avx512
@@ -41,6 +41,39 @@ func predictAVX512(c *candidates, n int, last, far, near detector.Layer, lastMM,
 
 //go:noescape
 func fitAVX512(c *candidates, n int)
+
+//go:noescape
+func startAVX2(c *candidates, n int)
+
+//go:noescape
+func predictAVX2(c *candidates, n int, last, far, near detector.Layer, lastMM, farMM, nearMM, mm float64)
+
+//go:noescape
+func fitAVX2(c *candidates, n int)
+
+func (c *candidates) startQuickly() {
+	if kernels == avx512 {
+		startAVX512(c, c.n)
+	} else {
+		startAVX2(c, c.n)
+	}
+}
+
+func (c *candidates) predictQuickly(s *step) {
+	if kernels == avx512 {
+		predictAVX512(c, c.n, s.last, s.far, s.near, radius(s.last), radius(s.far), radius(s.near), radius(s.layer))
+	} else {
+		predictAVX2(c, c.n, s.last, s.far, s.near, radius(s.last), radius(s.far), radius(s.near), radius(s.layer))
+	}
+}
+
+func (c *candidates) fitQuickly() {
+	if kernels == avx512 {
+		fitAVX512(c, c.n)
+	} else {
+		fitAVX2(c, c.n)
+	}
+}
 
 // unpackQuickly unpacks those of the boards from first to last that are there and have room.
 func (r *reader) unpackQuickly(first, last int) {

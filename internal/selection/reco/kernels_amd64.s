@@ -31,6 +31,7 @@ board:
 	MOVL (CX), R8
 	MOVQ data_len+64(FP), DI
 	SUBQ R8, DI
+	SUBQ $0x00000000, DI
 	CMPQ DI, $0x20
 	JL   skip
 	ADDQ data_base+56(FP), R8
@@ -49,16 +50,20 @@ board:
 	MOVL R10, 12(AX)
 	MOVL SI, 4(AX)
 
-	// The stamp is odd if the board is regular. With no hits, its last is the least.
-	MOVQ         16(AX), SI
-	TESTQ        R9, R9
-	CMOVQNE      (R8)(R9*8), SI
-	MOVL         stamp+48(FP), DI
-	CMPQ         24(AX), SI
-	SBBL         $-1, DI
-	ADDQ         $0x08, R8
-	VPBROADCASTQ 16(AX), Z3
-	KXORB        K1, K1, K1
+	// The stamp is odd if the board is regular. With no hits, both ends are the least.
+	MOVQ    16(AX), SI
+	MOVQ    16(AX), R10
+	TESTQ   R9, R9
+	CMOVQNE 8(R8), SI
+	CMOVQNE (R8)(R9*8), R10
+	MOVL    stamp+48(FP), DI
+	CMPQ    24(AX), R10
+	SBBL    $-1, DI
+	CMPQ    SI, 16(AX)
+	CMOVLCS stamp+48(FP), DI
+	ADDQ    $0x08, R8
+	VPXORQ  Z0, Z0, Z3
+	KXORB   K1, K1, K1
 
 round:
 	MOVQ          $-1, SI
@@ -284,527 +289,24 @@ return:
 	VZEROUPPER
 	RET
 
-// func unpackAVX2(hits []uint64, boards []byte, stamp uint32, data []byte, offsets []uint32) (kept int)
-// Requires: AVX, AVX2, CMOV, POPCNT
-TEXT ·unpackAVX2(SB), NOSPLIT, $0-112
-	MOVQ         boards_base+24(FP), AX
-	MOVQ         offsets_base+80(FP), CX
-	MOVQ         boards_len+32(FP), DX
-	MOVQ         hits_base+0(FP), BX
-	MOVQ         hits_len+8(FP), SI
-	LEAQ         (BX)(SI*8), BX
-	MOVQ         $0x8000000000000000, DI
-	VMOVQ        DI, X0
-	VPBROADCASTQ X0, Y0
-	MOVQ         $0x0000c000, DI
-	VMOVQ        DI, X1
-	VPBROADCASTQ X1, Y1
-	MOVQ         $0x000ff000, DI
-	VMOVQ        DI, X2
-	VPBROADCASTQ X2, Y2
-	MOVQ         $0x00018000, DI
-	VMOVQ        DI, X3
-	VPBROADCASTQ X3, Y3
-	JMP          next
-
-board:
-	MOVL (AX), DI
-	ANDL $-2, DI
-	CMPL DI, stamp+48(FP)
-	JE   skip
-
-	// The fragment must lie inside data, and its hits must have room.
-	MOVL (CX), R8
-	MOVQ data_len+64(FP), DI
-	SUBQ R8, DI
-	CMPQ DI, $0x20
-	JL   skip
-	ADDQ data_base+56(FP), R8
-	MOVL 4(R8), R9
-	CMPQ R9, DI
-	JG   skip
-	SUBQ $0x20, R9
-	JL   skip
-	MOVQ R9, R10
-	SHRQ $0x03, R9
-	LEAQ 32(SI)(R9*1), DI
-	CMPQ DI, hits_cap+16(FP)
-	JG   skip
-	SHRQ $0x02, R10
-	ADDQ $0x0000008c, R10
-	MOVL R10, 12(AX)
-	MOVL SI, 4(AX)
-
-	// The stamp is odd if the board is regular. With no hits, its last is the least.
-	MOVQ         16(AX), SI
-	TESTQ        R9, R9
-	CMOVQNE      (R8)(R9*8), SI
-	MOVL         stamp+48(FP), DI
-	CMPQ         24(AX), SI
-	SBBL         $-1, DI
-	ADDQ         $0x08, R8
-	MOVQ         16(AX), SI
-	VMOVQ        SI, X4
-	VPBROADCASTQ X4, Y4
-	VPXOR        Y0, Y4, Y4
-	VPXOR        Y5, Y5, Y5
-
-round:
-	MOVQ         R9, SI
-	VMOVQ        SI, X6
-	VPBROADCASTQ X6, Y6
-	VPCMPGTQ     places<>+0(SB), Y6, Y8
-	VPMASKMOVQ   (R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+32(SB), Y6, Y8
-	VPMASKMOVQ   32(R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+64(SB), Y6, Y8
-	VPMASKMOVQ   64(R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+96(SB), Y6, Y8
-	VPMASKMOVQ   96(R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+128(SB), Y6, Y8
-	VPMASKMOVQ   128(R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+160(SB), Y6, Y8
-	VPMASKMOVQ   160(R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+192(SB), Y6, Y8
-	VPMASKMOVQ   192(R8), Y8, Y7
-	VPXOR        Y0, Y7, Y9
-	VPERMQ       $0x93, Y9, Y10
-	VPBLENDD     $0x03, Y4, Y10, Y11
-	VMOVDQA      Y10, Y4
-	VPCMPGTQ     Y9, Y11, Y11
-	VPAND        Y8, Y11, Y11
-	VPOR         Y11, Y5, Y5
-	VPADDQ       Y1, Y7, Y11
-	VPAND        Y2, Y11, Y11
-	VPCMPGTQ     Y3, Y11, Y11
-	VPANDN       Y8, Y11, Y11
-	VMOVMSKPD    Y11, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	VPCMPGTQ     places<>+224(SB), Y6, Y7
-	VPMASKMOVQ   224(R8), Y7, Y6
-	VPXOR        Y0, Y6, Y8
-	VPERMQ       $0x93, Y8, Y9
-	VPBLENDD     $0x03, Y4, Y9, Y10
-	VMOVDQA      Y9, Y4
-	VPCMPGTQ     Y8, Y10, Y10
-	VPAND        Y7, Y10, Y10
-	VPOR         Y10, Y5, Y5
-	VPADDQ       Y1, Y6, Y10
-	VPAND        Y2, Y10, Y10
-	VPCMPGTQ     Y3, Y10, Y10
-	VPANDN       Y7, Y10, Y10
-	VMOVMSKPD    Y10, SI
-	LEAQ         packings<>+0(SB), R10
-	VPMOVZXBD    (R10)(SI*8), Y7
-	VPERMD       Y6, Y7, Y6
-	VMOVDQU      Y6, (BX)
-	POPCNTL      SI, SI
-	LEAQ         (BX)(SI*8), BX
-	ADDQ         $0x00000100, R8
-	SUBQ         $0x20, R9
-	JG           round
-	VPTEST       Y5, Y5
-	CMOVLNE      stamp+48(FP), DI
-	MOVL         DI, (AX)
-	MOVQ         BX, SI
-	SUBQ         hits_base+0(FP), SI
-	SHRQ         $0x03, SI
-	MOVQ         SI, DI
-	SUBL         4(AX), DI
-	MOVL         DI, 8(AX)
-
-skip:
-	ADDQ $0x20, AX
-	ADDQ $0x04, CX
-
-next:
-	DECQ DX
-	JGE  board
-	MOVQ SI, kept+104(FP)
-	VZEROUPPER
-	RET
-
-DATA places<>+0(SB)/8, $0x0000000000000000
-DATA places<>+8(SB)/8, $0x0000000000000001
-DATA places<>+16(SB)/8, $0x0000000000000002
-DATA places<>+24(SB)/8, $0x0000000000000003
-DATA places<>+32(SB)/8, $0x0000000000000004
-DATA places<>+40(SB)/8, $0x0000000000000005
-DATA places<>+48(SB)/8, $0x0000000000000006
-DATA places<>+56(SB)/8, $0x0000000000000007
-DATA places<>+64(SB)/8, $0x0000000000000008
-DATA places<>+72(SB)/8, $0x0000000000000009
-DATA places<>+80(SB)/8, $0x000000000000000a
-DATA places<>+88(SB)/8, $0x000000000000000b
-DATA places<>+96(SB)/8, $0x000000000000000c
-DATA places<>+104(SB)/8, $0x000000000000000d
-DATA places<>+112(SB)/8, $0x000000000000000e
-DATA places<>+120(SB)/8, $0x000000000000000f
-DATA places<>+128(SB)/8, $0x0000000000000010
-DATA places<>+136(SB)/8, $0x0000000000000011
-DATA places<>+144(SB)/8, $0x0000000000000012
-DATA places<>+152(SB)/8, $0x0000000000000013
-DATA places<>+160(SB)/8, $0x0000000000000014
-DATA places<>+168(SB)/8, $0x0000000000000015
-DATA places<>+176(SB)/8, $0x0000000000000016
-DATA places<>+184(SB)/8, $0x0000000000000017
-DATA places<>+192(SB)/8, $0x0000000000000018
-DATA places<>+200(SB)/8, $0x0000000000000019
-DATA places<>+208(SB)/8, $0x000000000000001a
-DATA places<>+216(SB)/8, $0x000000000000001b
-DATA places<>+224(SB)/8, $0x000000000000001c
-DATA places<>+232(SB)/8, $0x000000000000001d
-DATA places<>+240(SB)/8, $0x000000000000001e
-DATA places<>+248(SB)/8, $0x000000000000001f
-GLOBL places<>(SB), RODATA|NOPTR, $256
-
-DATA packings<>+0(SB)/8, $0x0000000000000000
-DATA packings<>+8(SB)/8, $0x0000000000000100
-DATA packings<>+16(SB)/8, $0x0000000000000302
-DATA packings<>+24(SB)/8, $0x0000000003020100
-DATA packings<>+32(SB)/8, $0x0000000000000504
-DATA packings<>+40(SB)/8, $0x0000000005040100
-DATA packings<>+48(SB)/8, $0x0000000005040302
-DATA packings<>+56(SB)/8, $0x0000050403020100
-DATA packings<>+64(SB)/8, $0x0000000000000706
-DATA packings<>+72(SB)/8, $0x0000000007060100
-DATA packings<>+80(SB)/8, $0x0000000007060302
-DATA packings<>+88(SB)/8, $0x0000070603020100
-DATA packings<>+96(SB)/8, $0x0000000007060504
-DATA packings<>+104(SB)/8, $0x0000070605040100
-DATA packings<>+112(SB)/8, $0x0000070605040302
-DATA packings<>+120(SB)/8, $0x0706050403020100
-GLOBL packings<>(SB), RODATA|NOPTR, $128
-
-// func findAVX2(found []uint64, ends []int, windows []byte, boards []byte, stamp uint32, hits []uint64) (done int, work int)
-// Requires: AVX, AVX2, CMOV, POPCNT
-TEXT ·findAVX2(SB), NOSPLIT, $16-144
-	MOVQ         windows_base+48(FP), AX
-	MOVQ         found_base+0(FP), CX
-	MOVQ         found_cap+16(FP), SI
-	LEAQ         -136(CX)(SI*8), SI
-	MOVQ         SI, (SP)
-	MOVQ         found_len+8(FP), SI
-	LEAQ         (CX)(SI*8), CX
-	XORL         DX, DX
-	MOVQ         DX, work+136(FP)
-	MOVQ         $0x8000000000000000, BX
-	VMOVQ        BX, X0
-	VPBROADCASTQ X0, Y0
-	MOVQ         $0x00080000, BX
-	VMOVQ        BX, X1
-	VPBROADCASTQ X1, Y1
-	JMP          next
-
-window:
-	MOVL         $0x00000014, BX
-	MOVQ         16(AX), DI
-	MOVQ         24(AX), R8
-	SUBQ         R8, DI
-	ADDQ         R8, R8
-	MOVQ         DI, SI
-	VMOVQ        SI, X2
-	VPBROADCASTQ X2, Y2
-	VPXOR        Y0, Y2, Y2
-	MOVQ         R8, SI
-	VMOVQ        SI, X3
-	VPBROADCASTQ X3, Y3
-	VPXOR        Y0, Y3, Y3
-	VPADDQ       Y1, Y2, Y2
-	MOVQ         (AX), DI
-	MOVQ         8(AX), R8
-	SUBQ         R8, DI
-	ANDL         $0x00ffffff, DI
-	LEAQ         (DI)(R8*2), R8
-
-	// What lies past a full turn is a second range.
-range:
-	LEAQ         -16777216(R8), SI
-	MOVQ         SI, 8(SP)
-	MOVL         $0x01000000, SI
-	CMPQ         R8, SI
-	CMOVQGT      SI, R8
-	MOVQ         DI, R9
-	LEAQ         -1(R8), R10
-	IMULQ        boards_len+80(FP), R9
-	SHRQ         $0x18, R9
-	SHLQ         $0x05, R9
-	ADDQ         boards_base+72(FP), R9
-	IMULQ        boards_len+80(FP), R10
-	SHRQ         $0x18, R10
-	SHLQ         $0x05, R10
-	ADDQ         boards_base+72(FP), R10
-	SUBQ         DI, R8
-	SHLQ         $0x28, R8
-	DECQ         R8
-	SHLQ         $0x28, DI
-	MOVQ         DI, SI
-	VMOVQ        SI, X4
-	VPBROADCASTQ X4, Y4
-	VPXOR        Y0, Y4, Y4
-	MOVQ         R8, SI
-	VMOVQ        SI, X5
-	VPBROADCASTQ X5, Y5
-	VPXOR        Y0, Y5, Y5
-
-board:
-	MOVL (R9), SI
-	CMPL SI, stamp+96(FP)
-	JNE  return
-	MOVL 12(R9), SI
-	MOVL $0x00000000, 12(R9)
-	ADDQ SI, work+136(FP)
-	MOVL 4(R9), SI
-	MOVL 8(R9), DI
-	SHLQ $0x03, SI
-	ADDQ hits_base+104(FP), SI
-
-round:
-	CMPQ         CX, (SP)
-	JG           return
-	MOVQ         DI, R8
-	VMOVQ        R8, X6
-	VPBROADCASTQ X6, Y6
-	VPCMPGTQ     places<>+0(SB), Y6, Y8
-	VMOVDQU      (SI), Y7
-	VPSUBQ       Y4, Y7, Y9
-	VPCMPGTQ     Y5, Y9, Y9
-	VPANDN       Y8, Y9, Y8
-	VMOVMSKPD    Y8, R8
-	POPCNTL      R8, R8
-	ADDQ         R8, BX
-	VPSLLQ       $0x18, Y7, Y9
-	VPSRLQ       $0x2c, Y9, Y9
-	VPXOR        Y1, Y9, Y9
-	VPSUBQ       Y2, Y9, Y9
-	VPCMPGTQ     Y3, Y9, Y9
-	VPANDN       Y8, Y9, Y9
-	VMOVMSKPD    Y9, R8
-	LEAQ         packings<>+0(SB), R11
-	VPMOVZXBD    (R11)(R8*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (CX)
-	POPCNTL      R8, R8
-	LEAQ         (CX)(R8*8), CX
-	VPCMPGTQ     places<>+32(SB), Y6, Y8
-	VMOVDQU      32(SI), Y7
-	VPSUBQ       Y4, Y7, Y9
-	VPCMPGTQ     Y5, Y9, Y9
-	VPANDN       Y8, Y9, Y8
-	VMOVMSKPD    Y8, R8
-	POPCNTL      R8, R8
-	ADDQ         R8, BX
-	VPSLLQ       $0x18, Y7, Y9
-	VPSRLQ       $0x2c, Y9, Y9
-	VPXOR        Y1, Y9, Y9
-	VPSUBQ       Y2, Y9, Y9
-	VPCMPGTQ     Y3, Y9, Y9
-	VPANDN       Y8, Y9, Y9
-	VMOVMSKPD    Y9, R8
-	LEAQ         packings<>+0(SB), R11
-	VPMOVZXBD    (R11)(R8*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (CX)
-	POPCNTL      R8, R8
-	LEAQ         (CX)(R8*8), CX
-	VPCMPGTQ     places<>+64(SB), Y6, Y8
-	VMOVDQU      64(SI), Y7
-	VPSUBQ       Y4, Y7, Y9
-	VPCMPGTQ     Y5, Y9, Y9
-	VPANDN       Y8, Y9, Y8
-	VMOVMSKPD    Y8, R8
-	POPCNTL      R8, R8
-	ADDQ         R8, BX
-	VPSLLQ       $0x18, Y7, Y9
-	VPSRLQ       $0x2c, Y9, Y9
-	VPXOR        Y1, Y9, Y9
-	VPSUBQ       Y2, Y9, Y9
-	VPCMPGTQ     Y3, Y9, Y9
-	VPANDN       Y8, Y9, Y9
-	VMOVMSKPD    Y9, R8
-	LEAQ         packings<>+0(SB), R11
-	VPMOVZXBD    (R11)(R8*8), Y8
-	VPERMD       Y7, Y8, Y7
-	VMOVDQU      Y7, (CX)
-	POPCNTL      R8, R8
-	LEAQ         (CX)(R8*8), CX
-	VPCMPGTQ     places<>+96(SB), Y6, Y7
-	VMOVDQU      96(SI), Y6
-	VPSUBQ       Y4, Y6, Y8
-	VPCMPGTQ     Y5, Y8, Y8
-	VPANDN       Y7, Y8, Y7
-	VMOVMSKPD    Y7, R8
-	POPCNTL      R8, R8
-	ADDQ         R8, BX
-	VPSLLQ       $0x18, Y6, Y8
-	VPSRLQ       $0x2c, Y8, Y8
-	VPXOR        Y1, Y8, Y8
-	VPSUBQ       Y2, Y8, Y8
-	VPCMPGTQ     Y3, Y8, Y8
-	VPANDN       Y7, Y8, Y8
-	VMOVMSKPD    Y8, R8
-	LEAQ         packings<>+0(SB), R11
-	VPMOVZXBD    (R11)(R8*8), Y7
-	VPERMD       Y6, Y7, Y6
-	VMOVDQU      Y6, (CX)
-	POPCNTL      R8, R8
-	LEAQ         (CX)(R8*8), CX
-	ADDQ         $0x00000080, SI
-	SUBQ         $0x10, DI
-	JG           round
-	ADDQ         $0x20, R9
-	CMPQ         R9, R10
-	JLE          board
-	XORL         DI, DI
-	MOVQ         8(SP), R8
-	TESTQ        R8, R8
-	JG           range
-	ADDQ         BX, work+136(FP)
-	MOVQ         CX, SI
-	SUBQ         found_base+0(FP), SI
-	SHRQ         $0x03, SI
-	MOVQ         ends_base+24(FP), BX
-	MOVQ         SI, (BX)(DX*8)
-	INCQ         DX
-	ADDQ         $0x20, AX
-
-next:
-	CMPQ DX, windows_len+56(FP)
-	JL   window
-
-return:
-	MOVQ DX, done+128(FP)
-	VZEROUPPER
-	RET
-
 // func startAVX512(c *byte, n int)
 // Requires: AVX, AVX512DQ, AVX512F
 TEXT ·startAVX512(SB), NOSPLIT, $0-16
 	MOVQ c+0(FP), AX
 	MOVQ n+8(FP), CX
 
-eight:
+next:
 	VMOVUPD      (AX), Z0
 	VMOVUPD      1024(AX), Z1
 	VPSRLQ       $0x28, Z0, Z0
 	VPSRLQ       $0x28, Z1, Z1
 	VPSUBQ       Z0, Z1, Z0
-	VPSLLQ       $0x28, Z0, Z0
-	VPSRAQ       $0x28, Z0, Z0
-	VCVTQQ2PD    Z0, Z0
+	VBROADCASTSD float0000000000ffffff<>+0(SB), Z1
+	VANDPD       Z1, Z0, Z0
+	VBROADCASTSD float4338000000800000<>+0(SB), Z1
+	VXORPD       Z1, Z0, Z0
+	VBROADCASTSD float4338000000800000<>+0(SB), Z1
+	VSUBPD       Z1, Z0, Z0
 	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Z1
 	VMULPD       Z1, Z0, Z0
 	VBROADCASTSD floatc059000000000000<>+0(SB), Z1
@@ -867,7 +369,10 @@ eight:
 	VMOVUPD      Z2, 5120(AX)
 	VMOVUPD      (AX), Z2
 	VPSRLQ       $0x28, Z2, Z2
-	VCVTQQ2PD    Z2, Z2
+	VBROADCASTSD float4338000000000000<>+0(SB), Z3
+	VXORPD       Z3, Z2, Z2
+	VBROADCASTSD float4338000000000000<>+0(SB), Z3
+	VSUBPD       Z3, Z2, Z2
 	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Z3
 	VMULPD       Z3, Z2, Z2
 	VMULPD       Z1, Z0, Z0
@@ -875,9 +380,15 @@ eight:
 	VMOVUPD      Z0, 3072(AX)
 	ADDQ         $0x40, AX
 	SUBQ         $0x08, CX
-	JG           eight
+	JG           next
 	VZEROUPPER
 	RET
+
+DATA float0000000000ffffff<>+0(SB)/8, $0x0000000000ffffff
+GLOBL float0000000000ffffff<>(SB), RODATA|NOPTR, $8
+
+DATA float4338000000800000<>+0(SB)/8, $0x4338000000800000
+GLOBL float4338000000800000<>(SB), RODATA|NOPTR, $8
 
 DATA float3e9921fb54442d18<>+0(SB)/8, $0x3e9921fb54442d18
 GLOBL float3e9921fb54442d18<>(SB), RODATA|NOPTR, $8
@@ -915,13 +426,16 @@ GLOBL float3fc5555555555555<>(SB), RODATA|NOPTR, $8
 DATA float4085e00000000000<>+0(SB)/8, $0x4085e00000000000
 GLOBL float4085e00000000000<>(SB), RODATA|NOPTR, $8
 
+DATA float4338000000000000<>+0(SB)/8, $0x4338000000000000
+GLOBL float4338000000000000<>(SB), RODATA|NOPTR, $8
+
 // func predictAVX512(c *byte, n int, last int, far int, near int, lastMM float64, farMM float64, nearMM float64, mm float64)
 // Requires: AVX, AVX512DQ, AVX512F
 TEXT ·predictAVX512(SB), NOSPLIT, $0-72
 	MOVQ c+0(FP), AX
 	MOVQ n+8(FP), CX
 
-eight:
+next:
 	VBROADCASTSD lastMM+40(FP), Z0
 	VMOVUPD      (AX), Z1
 	VMOVUPD      1024(AX), Z2
@@ -930,9 +444,12 @@ eight:
 	VPSRLQ       $0x28, Z1, Z5
 	VPSRLQ       $0x28, Z2, Z6
 	VPSUBQ       Z5, Z6, Z5
-	VPSLLQ       $0x28, Z5, Z5
-	VPSRAQ       $0x28, Z5, Z5
-	VCVTQQ2PD    Z5, Z5
+	VBROADCASTSD float0000000000ffffff<>+0(SB), Z6
+	VANDPD       Z6, Z5, Z5
+	VBROADCASTSD float4338000000800000<>+0(SB), Z6
+	VXORPD       Z6, Z5, Z5
+	VBROADCASTSD float4338000000800000<>+0(SB), Z6
+	VSUBPD       Z6, Z5, Z5
 	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Z6
 	VMULPD       Z6, Z5, Z5
 	VMOVUPD      2048(AX), Z6
@@ -940,14 +457,22 @@ eight:
 	VMULPD       Z7, Z6, Z6
 	VSUBPD       Z6, Z5, Z5
 	VMULPD       Z5, Z0, Z0
-	VPSLLQ       $0x18, Z2, Z2
-	VPSRAQ       $0x2c, Z2, Z2
-	VCVTQQ2PD    Z2, Z2
+	VPSRLQ       $0x14, Z2, Z2
+	VBROADCASTSD float00000000000fffff<>+0(SB), Z5
+	VANDPD       Z5, Z2, Z2
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VXORPD       Z5, Z2, Z2
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VSUBPD       Z5, Z2, Z2
 	VBROADCASTSD float3fa0000000000000<>+0(SB), Z5
 	VMULPD       Z5, Z2, Z2
-	VPSLLQ       $0x18, Z1, Z1
-	VPSRAQ       $0x2c, Z1, Z1
-	VCVTQQ2PD    Z1, Z1
+	VPSRLQ       $0x14, Z1, Z1
+	VBROADCASTSD float00000000000fffff<>+0(SB), Z5
+	VANDPD       Z5, Z1, Z1
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VXORPD       Z5, Z1, Z1
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VSUBPD       Z5, Z1, Z1
 	VBROADCASTSD float3fa0000000000000<>+0(SB), Z5
 	VMULPD       Z5, Z1, Z1
 	VSUBPD       Z2, Z1, Z1
@@ -1022,20 +547,30 @@ eight:
 	VADDPD       Z0, Z3, Z0
 	VBROADCASTSD float41445f306dc9c883<>+0(SB), Z3
 	VMULPD       Z3, Z0, Z0
-	VCVTPD2QQ    Z0, Z0
+	VBROADCASTSD float4338000000000000<>+0(SB), Z3
+	VADDPD       Z3, Z0, Z0
+	VPSUBQ       Z3, Z0, Z0
 	VMOVUPD      Z0, 6144(AX)
 	VMULPD       Z4, Z1, Z0
 	VADDPD       Z0, Z2, Z0
 	VBROADCASTSD float4040000000000000<>+0(SB), Z1
 	VMULPD       Z1, Z0, Z0
-	VCVTPD2QQ    Z0, Z0
+	VBROADCASTSD float4338000000000000<>+0(SB), Z1
+	VADDPD       Z1, Z0, Z0
+	VPSUBQ       Z1, Z0, Z0
 	VMOVUPD      Z0, 7168(AX)
 	VMOVUPD      Z4, 5120(AX)
 	ADDQ         $0x40, AX
 	SUBQ         $0x08, CX
-	JG           eight
+	JG           next
 	VZEROUPPER
 	RET
+
+DATA float00000000000fffff<>+0(SB)/8, $0x00000000000fffff
+GLOBL float00000000000fffff<>(SB), RODATA|NOPTR, $8
+
+DATA float4338000000080000<>+0(SB)/8, $0x4338000000080000
+GLOBL float4338000000080000<>(SB), RODATA|NOPTR, $8
 
 DATA float3fa0000000000000<>+0(SB)/8, $0x3fa0000000000000
 GLOBL float3fa0000000000000<>(SB), RODATA|NOPTR, $8
@@ -1055,7 +590,7 @@ TEXT ·fitAVX512(SB), NOSPLIT, $0-16
 	MOVQ c+0(FP), AX
 	MOVQ n+8(FP), CX
 
-eight:
+next:
 	VBROADCASTSD float4049000000000000<>+0(SB), Z0
 	VMOVUPD      (AX), Z1
 	VMOVUPD      1024(AX), Z2
@@ -1064,9 +599,12 @@ eight:
 	VPSRLQ       $0x28, Z1, Z5
 	VPSRLQ       $0x28, Z2, Z6
 	VPSUBQ       Z5, Z6, Z5
-	VPSLLQ       $0x28, Z5, Z5
-	VPSRAQ       $0x28, Z5, Z5
-	VCVTQQ2PD    Z5, Z5
+	VBROADCASTSD float0000000000ffffff<>+0(SB), Z6
+	VANDPD       Z6, Z5, Z5
+	VBROADCASTSD float4338000000800000<>+0(SB), Z6
+	VXORPD       Z6, Z5, Z5
+	VBROADCASTSD float4338000000800000<>+0(SB), Z6
+	VSUBPD       Z6, Z5, Z5
 	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Z6
 	VMULPD       Z6, Z5, Z5
 	VMOVUPD      2048(AX), Z6
@@ -1074,14 +612,22 @@ eight:
 	VMULPD       Z7, Z6, Z6
 	VSUBPD       Z6, Z5, Z5
 	VMULPD       Z5, Z0, Z0
-	VPSLLQ       $0x18, Z2, Z2
-	VPSRAQ       $0x2c, Z2, Z2
-	VCVTQQ2PD    Z2, Z2
+	VPSRLQ       $0x14, Z2, Z2
+	VBROADCASTSD float00000000000fffff<>+0(SB), Z5
+	VANDPD       Z5, Z2, Z2
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VXORPD       Z5, Z2, Z2
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VSUBPD       Z5, Z2, Z2
 	VBROADCASTSD float3fa0000000000000<>+0(SB), Z5
 	VMULPD       Z5, Z2, Z2
-	VPSLLQ       $0x18, Z1, Z1
-	VPSRAQ       $0x2c, Z1, Z1
-	VCVTQQ2PD    Z1, Z1
+	VPSRLQ       $0x14, Z1, Z1
+	VBROADCASTSD float00000000000fffff<>+0(SB), Z5
+	VANDPD       Z5, Z1, Z1
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VXORPD       Z5, Z1, Z1
+	VBROADCASTSD float4338000000080000<>+0(SB), Z5
+	VSUBPD       Z5, Z1, Z1
 	VBROADCASTSD float3fa0000000000000<>+0(SB), Z5
 	VMULPD       Z5, Z1, Z1
 	VSUBPD       Z2, Z1, Z1
@@ -1124,53 +670,64 @@ eight:
 	VMOVUPD      Z3, 10240(AX)
 	VMOVUPD      Z2, 8192(AX)
 	VMOVUPD      Z1, 9216(AX)
-	VBROADCASTSD float8000000000000000<>+0(SB), Z0
-	VBROADCASTSD float3fe6a09e667f3bcd<>+0(SB), Z2
-	VANDNPD      Z1, Z0, Z3
-	VMULPD       Z1, Z1, Z4
-	VBROADCASTSD float3ff0000000000000<>+0(SB), Z5
-	VADDPD       Z5, Z4, Z4
-	VSQRTPD      Z4, Z4
+	VBROADCASTSD float3fe6a09e667f3bcd<>+0(SB), Z0
+	VBROADCASTSD float7fffffffffffffff<>+0(SB), Z2
+	VANDPD       Z2, Z1, Z2
+	VMULPD       Z1, Z1, Z3
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Z4
 	VADDPD       Z4, Z3, Z3
-	VBROADCASTSD float3ff6a09e667f3bcd<>+0(SB), Z4
-	VMULPD       Z4, Z3, Z3
-	VGETMANTPD   $0x02, Z3, Z4
-	VSUBPD       Z2, Z4, Z5
-	VADDPD       Z2, Z4, Z2
-	VDIVPD       Z2, Z5, Z2
-	VADDPD       Z2, Z2, Z4
-	VMULPD       Z2, Z2, Z2
-	VBROADCASTSD float3fb3b13b13b13b14<>+0(SB), Z5
-	VMULPD       Z5, Z2, Z5
-	VBROADCASTSD float3fb745d1745d1746<>+0(SB), Z6
-	VADDPD       Z6, Z5, Z5
-	VMULPD       Z5, Z2, Z5
-	VBROADCASTSD float3fbc71c71c71c71c<>+0(SB), Z6
-	VADDPD       Z6, Z5, Z5
-	VMULPD       Z5, Z2, Z5
-	VBROADCASTSD float3fc2492492492492<>+0(SB), Z6
-	VADDPD       Z6, Z5, Z5
-	VMULPD       Z5, Z2, Z5
-	VBROADCASTSD float3fc999999999999a<>+0(SB), Z6
-	VADDPD       Z6, Z5, Z5
-	VMULPD       Z5, Z2, Z5
-	VBROADCASTSD float3fd5555555555555<>+0(SB), Z6
-	VADDPD       Z6, Z5, Z5
-	VMULPD       Z5, Z2, Z2
-	VBROADCASTSD float3ff0000000000000<>+0(SB), Z5
-	VADDPD       Z5, Z2, Z2
-	VMULPD       Z2, Z4, Z2
-	VGETEXPPD    Z3, Z3
-	VBROADCASTSD float3fe62e42fefa39ef<>+0(SB), Z4
-	VMULPD       Z4, Z3, Z3
+	VSQRTPD      Z3, Z3
 	VADDPD       Z3, Z2, Z2
-	VANDNPD      Z2, Z0, Z2
-	VANDPD       Z1, Z0, Z0
-	VORPD        Z2, Z0, Z0
+	VBROADCASTSD float3ff6a09e667f3bcd<>+0(SB), Z3
+	VMULPD       Z3, Z2, Z2
+	VBROADCASTSD float000fffffffffffff<>+0(SB), Z3
+	VANDPD       Z3, Z2, Z3
+	VBROADCASTSD float3fe0000000000000<>+0(SB), Z4
+	VXORPD       Z4, Z3, Z3
+	VSUBPD       Z0, Z3, Z4
+	VADDPD       Z0, Z3, Z0
+	VDIVPD       Z0, Z4, Z0
+	VADDPD       Z0, Z0, Z3
+	VMULPD       Z0, Z0, Z0
+	VBROADCASTSD float3fb3b13b13b13b14<>+0(SB), Z4
+	VMULPD       Z4, Z0, Z4
+	VBROADCASTSD float3fb745d1745d1746<>+0(SB), Z5
+	VADDPD       Z5, Z4, Z4
+	VMULPD       Z4, Z0, Z4
+	VBROADCASTSD float3fbc71c71c71c71c<>+0(SB), Z5
+	VADDPD       Z5, Z4, Z4
+	VMULPD       Z4, Z0, Z4
+	VBROADCASTSD float3fc2492492492492<>+0(SB), Z5
+	VADDPD       Z5, Z4, Z4
+	VMULPD       Z4, Z0, Z4
+	VBROADCASTSD float3fc999999999999a<>+0(SB), Z5
+	VADDPD       Z5, Z4, Z4
+	VMULPD       Z4, Z0, Z4
+	VBROADCASTSD float3fd5555555555555<>+0(SB), Z5
+	VADDPD       Z5, Z4, Z4
+	VMULPD       Z4, Z0, Z0
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Z4
+	VADDPD       Z4, Z0, Z0
+	VMULPD       Z0, Z3, Z0
+	VPSRLQ       $0x34, Z2, Z2
+	VBROADCASTSD float4338000000000000<>+0(SB), Z3
+	VXORPD       Z3, Z2, Z2
+	VBROADCASTSD float4338000000000000<>+0(SB), Z3
+	VSUBPD       Z3, Z2, Z2
+	VBROADCASTSD float408ff80000000000<>+0(SB), Z3
+	VSUBPD       Z3, Z2, Z2
+	VBROADCASTSD float3fe62e42fefa39ef<>+0(SB), Z3
+	VMULPD       Z3, Z2, Z2
+	VADDPD       Z2, Z0, Z0
+	VBROADCASTSD float7fffffffffffffff<>+0(SB), Z2
+	VANDPD       Z2, Z0, Z0
+	VBROADCASTSD float8000000000000000<>+0(SB), Z2
+	VANDPD       Z2, Z1, Z1
+	VORPD        Z0, Z1, Z0
 	VMOVUPD      Z0, 11264(AX)
 	ADDQ         $0x40, AX
 	SUBQ         $0x08, CX
-	JG           eight
+	JG           next
 	VZEROUPPER
 	RET
 
@@ -1183,14 +740,20 @@ GLOBL float407f400000000000<>(SB), RODATA|NOPTR, $8
 DATA float401921fb54442d18<>+0(SB)/8, $0x401921fb54442d18
 GLOBL float401921fb54442d18<>(SB), RODATA|NOPTR, $8
 
-DATA float8000000000000000<>+0(SB)/8, $0x8000000000000000
-GLOBL float8000000000000000<>(SB), RODATA|NOPTR, $8
-
 DATA float3fe6a09e667f3bcd<>+0(SB)/8, $0x3fe6a09e667f3bcd
 GLOBL float3fe6a09e667f3bcd<>(SB), RODATA|NOPTR, $8
 
+DATA float7fffffffffffffff<>+0(SB)/8, $0x7fffffffffffffff
+GLOBL float7fffffffffffffff<>(SB), RODATA|NOPTR, $8
+
 DATA float3ff6a09e667f3bcd<>+0(SB)/8, $0x3ff6a09e667f3bcd
 GLOBL float3ff6a09e667f3bcd<>(SB), RODATA|NOPTR, $8
+
+DATA float000fffffffffffff<>+0(SB)/8, $0x000fffffffffffff
+GLOBL float000fffffffffffff<>(SB), RODATA|NOPTR, $8
+
+DATA float3fe0000000000000<>+0(SB)/8, $0x3fe0000000000000
+GLOBL float3fe0000000000000<>(SB), RODATA|NOPTR, $8
 
 DATA float3fb3b13b13b13b14<>+0(SB)/8, $0x3fb3b13b13b13b14
 GLOBL float3fb3b13b13b13b14<>(SB), RODATA|NOPTR, $8
@@ -1210,5 +773,1078 @@ GLOBL float3fc999999999999a<>(SB), RODATA|NOPTR, $8
 DATA float3fd5555555555555<>+0(SB)/8, $0x3fd5555555555555
 GLOBL float3fd5555555555555<>(SB), RODATA|NOPTR, $8
 
+DATA float408ff80000000000<>+0(SB)/8, $0x408ff80000000000
+GLOBL float408ff80000000000<>(SB), RODATA|NOPTR, $8
+
 DATA float3fe62e42fefa39ef<>+0(SB)/8, $0x3fe62e42fefa39ef
 GLOBL float3fe62e42fefa39ef<>(SB), RODATA|NOPTR, $8
+
+DATA float8000000000000000<>+0(SB)/8, $0x8000000000000000
+GLOBL float8000000000000000<>(SB), RODATA|NOPTR, $8
+
+// func unpackAVX2(hits []uint64, boards []byte, stamp uint32, data []byte, offsets []uint32) (kept int)
+// Requires: AVX, AVX2, CMOV, POPCNT
+TEXT ·unpackAVX2(SB), NOSPLIT, $0-112
+	MOVQ         boards_base+24(FP), AX
+	MOVQ         offsets_base+80(FP), CX
+	MOVQ         boards_len+32(FP), DX
+	MOVQ         hits_base+0(FP), BX
+	MOVQ         hits_len+8(FP), SI
+	LEAQ         (BX)(SI*8), BX
+	MOVL         $0x0000c000, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x000ff000, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Y1
+	MOVL         $0x00018000, DI
+	VMOVD        DI, X2
+	VPBROADCASTD X2, Y2
+	JMP          next
+
+board:
+	MOVL (AX), DI
+	ANDL $-2, DI
+	CMPL DI, stamp+48(FP)
+	JE   skip
+
+	// The fragment must lie inside data, and its hits must have room.
+	MOVL (CX), R8
+	MOVQ data_len+64(FP), DI
+	SUBQ R8, DI
+	SUBQ $0x00000100, DI
+	CMPQ DI, $0x20
+	JL   skip
+	ADDQ data_base+56(FP), R8
+	MOVL 4(R8), R9
+	CMPQ R9, DI
+	JG   skip
+	SUBQ $0x20, R9
+	JL   skip
+	MOVQ R9, R10
+	SHRQ $0x03, R9
+	LEAQ 32(SI)(R9*1), DI
+	CMPQ DI, hits_cap+16(FP)
+	JG   skip
+	SHRQ $0x02, R10
+	ADDQ $0x0000008c, R10
+	MOVL R10, 12(AX)
+	MOVL SI, 4(AX)
+
+	// The stamp is odd if the board is regular. With no hits, both ends are the least.
+	MOVQ    16(AX), SI
+	MOVQ    16(AX), R10
+	TESTQ   R9, R9
+	CMOVQNE 8(R8), SI
+	CMOVQNE (R8)(R9*8), R10
+	MOVL    stamp+48(FP), DI
+	CMPQ    24(AX), R10
+	SBBL    $-1, DI
+	CMPQ    SI, 16(AX)
+	CMOVLCS stamp+48(FP), DI
+	ADDQ    $0x08, R8
+	VPXOR   Y0, Y0, Y3
+
+round:
+	MOVL         R9, SI
+	VMOVD        SI, X4
+	VPBROADCASTD X4, Y4
+	LEAQ         packings<>+0(SB), SI
+	VMOVDQU      (R8), Y5
+	VMOVDQU      32(R8), Y6
+	VSHUFPS      $0xdd, Y6, Y5, Y8
+	VMOVDQU      8(R8), Y7
+	VSHUFPS      $0xdd, 40(R8), Y7, Y7
+	VPSRLD       $0x08, Y8, Y8
+	VPSRLD       $0x08, Y7, Y7
+	VPCMPGTD     Y7, Y8, Y8
+	VPCMPGTD     places<>+128(SB), Y4, Y7
+	VPAND        Y7, Y8, Y8
+	VPOR         Y8, Y3, Y3
+	VSHUFPS      $0x88, Y6, Y5, Y8
+	VPADDD       Y0, Y8, Y8
+	VPAND        Y1, Y8, Y8
+	VPCMPGTD     Y2, Y8, Y8
+	VPCMPGTD     places<>+0(SB), Y4, Y7
+	VPANDN       Y7, Y8, Y8
+	VMOVMSKPS    Y8, R10
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y7
+	VPERMD       Y5, Y7, Y5
+	VMOVDQU      Y5, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y5
+	VPERMD       Y6, Y5, Y6
+	VMOVDQU      Y6, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	VMOVDQU      64(R8), Y5
+	VMOVDQU      96(R8), Y6
+	VSHUFPS      $0xdd, Y6, Y5, Y8
+	VMOVDQU      72(R8), Y7
+	VSHUFPS      $0xdd, 104(R8), Y7, Y7
+	VPSRLD       $0x08, Y8, Y8
+	VPSRLD       $0x08, Y7, Y7
+	VPCMPGTD     Y7, Y8, Y8
+	VPCMPGTD     places<>+160(SB), Y4, Y7
+	VPAND        Y7, Y8, Y8
+	VPOR         Y8, Y3, Y3
+	VSHUFPS      $0x88, Y6, Y5, Y8
+	VPADDD       Y0, Y8, Y8
+	VPAND        Y1, Y8, Y8
+	VPCMPGTD     Y2, Y8, Y8
+	VPCMPGTD     places<>+32(SB), Y4, Y7
+	VPANDN       Y7, Y8, Y8
+	VMOVMSKPS    Y8, R10
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y7
+	VPERMD       Y5, Y7, Y5
+	VMOVDQU      Y5, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y5
+	VPERMD       Y6, Y5, Y6
+	VMOVDQU      Y6, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	VMOVDQU      128(R8), Y5
+	VMOVDQU      160(R8), Y6
+	VSHUFPS      $0xdd, Y6, Y5, Y8
+	VMOVDQU      136(R8), Y7
+	VSHUFPS      $0xdd, 168(R8), Y7, Y7
+	VPSRLD       $0x08, Y8, Y8
+	VPSRLD       $0x08, Y7, Y7
+	VPCMPGTD     Y7, Y8, Y8
+	VPCMPGTD     places<>+192(SB), Y4, Y7
+	VPAND        Y7, Y8, Y8
+	VPOR         Y8, Y3, Y3
+	VSHUFPS      $0x88, Y6, Y5, Y8
+	VPADDD       Y0, Y8, Y8
+	VPAND        Y1, Y8, Y8
+	VPCMPGTD     Y2, Y8, Y8
+	VPCMPGTD     places<>+64(SB), Y4, Y7
+	VPANDN       Y7, Y8, Y8
+	VMOVMSKPS    Y8, R10
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y7
+	VPERMD       Y5, Y7, Y5
+	VMOVDQU      Y5, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y5
+	VPERMD       Y6, Y5, Y6
+	VMOVDQU      Y6, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	VMOVDQU      192(R8), Y5
+	VMOVDQU      224(R8), Y6
+	VSHUFPS      $0xdd, Y6, Y5, Y8
+	VMOVDQU      200(R8), Y7
+	VSHUFPS      $0xdd, 232(R8), Y7, Y7
+	VPSRLD       $0x08, Y8, Y8
+	VPSRLD       $0x08, Y7, Y7
+	VPCMPGTD     Y7, Y8, Y8
+	VPCMPGTD     places<>+224(SB), Y4, Y7
+	VPAND        Y7, Y8, Y8
+	VPOR         Y8, Y3, Y3
+	VSHUFPS      $0x88, Y6, Y5, Y8
+	VPADDD       Y0, Y8, Y8
+	VPAND        Y1, Y8, Y8
+	VPCMPGTD     Y2, Y8, Y8
+	VPCMPGTD     places<>+96(SB), Y4, Y7
+	VPANDN       Y7, Y8, Y8
+	VMOVMSKPS    Y8, R10
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y4
+	VPERMD       Y5, Y4, Y5
+	VMOVDQU      Y5, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	MOVQ         R10, R11
+	SHRL         $0x02, R10
+	ANDL         $0x33, R11
+	SHLL         $0x05, R11
+	VMOVDQU      (SI)(R11*1), Y4
+	VPERMD       Y6, Y4, Y6
+	VMOVDQU      Y6, (BX)
+	POPCNTL      R11, R11
+	LEAQ         (BX)(R11*8), BX
+	ADDQ         $0x00000100, R8
+	SUBQ         $0x20, R9
+	JG           round
+	VPTEST       Y3, Y3
+	CMOVLNE      stamp+48(FP), DI
+	MOVL         DI, (AX)
+	MOVQ         BX, SI
+	SUBQ         hits_base+0(FP), SI
+	SHRQ         $0x03, SI
+	MOVQ         SI, DI
+	SUBL         4(AX), DI
+	MOVL         DI, 8(AX)
+
+skip:
+	ADDQ $0x20, AX
+	ADDQ $0x04, CX
+
+next:
+	DECQ DX
+	JGE  board
+	MOVQ SI, kept+104(FP)
+	VZEROUPPER
+	RET
+
+DATA packings<>+0(SB)/8, $0x0000000000000000
+DATA packings<>+8(SB)/8, $0x0000000000000000
+DATA packings<>+16(SB)/8, $0x0000000000000000
+DATA packings<>+24(SB)/8, $0x0000000000000000
+DATA packings<>+32(SB)/8, $0x0000000100000000
+DATA packings<>+40(SB)/8, $0x0000000000000000
+DATA packings<>+48(SB)/8, $0x0000000000000000
+DATA packings<>+56(SB)/8, $0x0000000000000000
+DATA packings<>+64(SB)/8, $0x0000000300000002
+DATA packings<>+72(SB)/8, $0x0000000000000000
+DATA packings<>+80(SB)/8, $0x0000000000000000
+DATA packings<>+88(SB)/8, $0x0000000000000000
+DATA packings<>+96(SB)/8, $0x0000000100000000
+DATA packings<>+104(SB)/8, $0x0000000300000002
+DATA packings<>+112(SB)/8, $0x0000000000000000
+DATA packings<>+120(SB)/8, $0x0000000000000000
+DATA packings<>+128(SB)/8, $0x0000000000000000
+DATA packings<>+136(SB)/8, $0x0000000000000000
+DATA packings<>+144(SB)/8, $0x0000000000000000
+DATA packings<>+152(SB)/8, $0x0000000000000000
+DATA packings<>+160(SB)/8, $0x0000000100000000
+DATA packings<>+168(SB)/8, $0x0000000000000000
+DATA packings<>+176(SB)/8, $0x0000000000000000
+DATA packings<>+184(SB)/8, $0x0000000000000000
+DATA packings<>+192(SB)/8, $0x0000000300000002
+DATA packings<>+200(SB)/8, $0x0000000000000000
+DATA packings<>+208(SB)/8, $0x0000000000000000
+DATA packings<>+216(SB)/8, $0x0000000000000000
+DATA packings<>+224(SB)/8, $0x0000000100000000
+DATA packings<>+232(SB)/8, $0x0000000300000002
+DATA packings<>+240(SB)/8, $0x0000000000000000
+DATA packings<>+248(SB)/8, $0x0000000000000000
+DATA packings<>+256(SB)/8, $0x0000000000000000
+DATA packings<>+264(SB)/8, $0x0000000000000000
+DATA packings<>+272(SB)/8, $0x0000000000000000
+DATA packings<>+280(SB)/8, $0x0000000000000000
+DATA packings<>+288(SB)/8, $0x0000000100000000
+DATA packings<>+296(SB)/8, $0x0000000000000000
+DATA packings<>+304(SB)/8, $0x0000000000000000
+DATA packings<>+312(SB)/8, $0x0000000000000000
+DATA packings<>+320(SB)/8, $0x0000000300000002
+DATA packings<>+328(SB)/8, $0x0000000000000000
+DATA packings<>+336(SB)/8, $0x0000000000000000
+DATA packings<>+344(SB)/8, $0x0000000000000000
+DATA packings<>+352(SB)/8, $0x0000000100000000
+DATA packings<>+360(SB)/8, $0x0000000300000002
+DATA packings<>+368(SB)/8, $0x0000000000000000
+DATA packings<>+376(SB)/8, $0x0000000000000000
+DATA packings<>+384(SB)/8, $0x0000000000000000
+DATA packings<>+392(SB)/8, $0x0000000000000000
+DATA packings<>+400(SB)/8, $0x0000000000000000
+DATA packings<>+408(SB)/8, $0x0000000000000000
+DATA packings<>+416(SB)/8, $0x0000000100000000
+DATA packings<>+424(SB)/8, $0x0000000000000000
+DATA packings<>+432(SB)/8, $0x0000000000000000
+DATA packings<>+440(SB)/8, $0x0000000000000000
+DATA packings<>+448(SB)/8, $0x0000000300000002
+DATA packings<>+456(SB)/8, $0x0000000000000000
+DATA packings<>+464(SB)/8, $0x0000000000000000
+DATA packings<>+472(SB)/8, $0x0000000000000000
+DATA packings<>+480(SB)/8, $0x0000000100000000
+DATA packings<>+488(SB)/8, $0x0000000300000002
+DATA packings<>+496(SB)/8, $0x0000000000000000
+DATA packings<>+504(SB)/8, $0x0000000000000000
+DATA packings<>+512(SB)/8, $0x0000000500000004
+DATA packings<>+520(SB)/8, $0x0000000000000000
+DATA packings<>+528(SB)/8, $0x0000000000000000
+DATA packings<>+536(SB)/8, $0x0000000000000000
+DATA packings<>+544(SB)/8, $0x0000000100000000
+DATA packings<>+552(SB)/8, $0x0000000500000004
+DATA packings<>+560(SB)/8, $0x0000000000000000
+DATA packings<>+568(SB)/8, $0x0000000000000000
+DATA packings<>+576(SB)/8, $0x0000000300000002
+DATA packings<>+584(SB)/8, $0x0000000500000004
+DATA packings<>+592(SB)/8, $0x0000000000000000
+DATA packings<>+600(SB)/8, $0x0000000000000000
+DATA packings<>+608(SB)/8, $0x0000000100000000
+DATA packings<>+616(SB)/8, $0x0000000300000002
+DATA packings<>+624(SB)/8, $0x0000000500000004
+DATA packings<>+632(SB)/8, $0x0000000000000000
+DATA packings<>+640(SB)/8, $0x0000000500000004
+DATA packings<>+648(SB)/8, $0x0000000000000000
+DATA packings<>+656(SB)/8, $0x0000000000000000
+DATA packings<>+664(SB)/8, $0x0000000000000000
+DATA packings<>+672(SB)/8, $0x0000000100000000
+DATA packings<>+680(SB)/8, $0x0000000500000004
+DATA packings<>+688(SB)/8, $0x0000000000000000
+DATA packings<>+696(SB)/8, $0x0000000000000000
+DATA packings<>+704(SB)/8, $0x0000000300000002
+DATA packings<>+712(SB)/8, $0x0000000500000004
+DATA packings<>+720(SB)/8, $0x0000000000000000
+DATA packings<>+728(SB)/8, $0x0000000000000000
+DATA packings<>+736(SB)/8, $0x0000000100000000
+DATA packings<>+744(SB)/8, $0x0000000300000002
+DATA packings<>+752(SB)/8, $0x0000000500000004
+DATA packings<>+760(SB)/8, $0x0000000000000000
+DATA packings<>+768(SB)/8, $0x0000000500000004
+DATA packings<>+776(SB)/8, $0x0000000000000000
+DATA packings<>+784(SB)/8, $0x0000000000000000
+DATA packings<>+792(SB)/8, $0x0000000000000000
+DATA packings<>+800(SB)/8, $0x0000000100000000
+DATA packings<>+808(SB)/8, $0x0000000500000004
+DATA packings<>+816(SB)/8, $0x0000000000000000
+DATA packings<>+824(SB)/8, $0x0000000000000000
+DATA packings<>+832(SB)/8, $0x0000000300000002
+DATA packings<>+840(SB)/8, $0x0000000500000004
+DATA packings<>+848(SB)/8, $0x0000000000000000
+DATA packings<>+856(SB)/8, $0x0000000000000000
+DATA packings<>+864(SB)/8, $0x0000000100000000
+DATA packings<>+872(SB)/8, $0x0000000300000002
+DATA packings<>+880(SB)/8, $0x0000000500000004
+DATA packings<>+888(SB)/8, $0x0000000000000000
+DATA packings<>+896(SB)/8, $0x0000000500000004
+DATA packings<>+904(SB)/8, $0x0000000000000000
+DATA packings<>+912(SB)/8, $0x0000000000000000
+DATA packings<>+920(SB)/8, $0x0000000000000000
+DATA packings<>+928(SB)/8, $0x0000000100000000
+DATA packings<>+936(SB)/8, $0x0000000500000004
+DATA packings<>+944(SB)/8, $0x0000000000000000
+DATA packings<>+952(SB)/8, $0x0000000000000000
+DATA packings<>+960(SB)/8, $0x0000000300000002
+DATA packings<>+968(SB)/8, $0x0000000500000004
+DATA packings<>+976(SB)/8, $0x0000000000000000
+DATA packings<>+984(SB)/8, $0x0000000000000000
+DATA packings<>+992(SB)/8, $0x0000000100000000
+DATA packings<>+1000(SB)/8, $0x0000000300000002
+DATA packings<>+1008(SB)/8, $0x0000000500000004
+DATA packings<>+1016(SB)/8, $0x0000000000000000
+DATA packings<>+1024(SB)/8, $0x0000000700000006
+DATA packings<>+1032(SB)/8, $0x0000000000000000
+DATA packings<>+1040(SB)/8, $0x0000000000000000
+DATA packings<>+1048(SB)/8, $0x0000000000000000
+DATA packings<>+1056(SB)/8, $0x0000000100000000
+DATA packings<>+1064(SB)/8, $0x0000000700000006
+DATA packings<>+1072(SB)/8, $0x0000000000000000
+DATA packings<>+1080(SB)/8, $0x0000000000000000
+DATA packings<>+1088(SB)/8, $0x0000000300000002
+DATA packings<>+1096(SB)/8, $0x0000000700000006
+DATA packings<>+1104(SB)/8, $0x0000000000000000
+DATA packings<>+1112(SB)/8, $0x0000000000000000
+DATA packings<>+1120(SB)/8, $0x0000000100000000
+DATA packings<>+1128(SB)/8, $0x0000000300000002
+DATA packings<>+1136(SB)/8, $0x0000000700000006
+DATA packings<>+1144(SB)/8, $0x0000000000000000
+DATA packings<>+1152(SB)/8, $0x0000000700000006
+DATA packings<>+1160(SB)/8, $0x0000000000000000
+DATA packings<>+1168(SB)/8, $0x0000000000000000
+DATA packings<>+1176(SB)/8, $0x0000000000000000
+DATA packings<>+1184(SB)/8, $0x0000000100000000
+DATA packings<>+1192(SB)/8, $0x0000000700000006
+DATA packings<>+1200(SB)/8, $0x0000000000000000
+DATA packings<>+1208(SB)/8, $0x0000000000000000
+DATA packings<>+1216(SB)/8, $0x0000000300000002
+DATA packings<>+1224(SB)/8, $0x0000000700000006
+DATA packings<>+1232(SB)/8, $0x0000000000000000
+DATA packings<>+1240(SB)/8, $0x0000000000000000
+DATA packings<>+1248(SB)/8, $0x0000000100000000
+DATA packings<>+1256(SB)/8, $0x0000000300000002
+DATA packings<>+1264(SB)/8, $0x0000000700000006
+DATA packings<>+1272(SB)/8, $0x0000000000000000
+DATA packings<>+1280(SB)/8, $0x0000000700000006
+DATA packings<>+1288(SB)/8, $0x0000000000000000
+DATA packings<>+1296(SB)/8, $0x0000000000000000
+DATA packings<>+1304(SB)/8, $0x0000000000000000
+DATA packings<>+1312(SB)/8, $0x0000000100000000
+DATA packings<>+1320(SB)/8, $0x0000000700000006
+DATA packings<>+1328(SB)/8, $0x0000000000000000
+DATA packings<>+1336(SB)/8, $0x0000000000000000
+DATA packings<>+1344(SB)/8, $0x0000000300000002
+DATA packings<>+1352(SB)/8, $0x0000000700000006
+DATA packings<>+1360(SB)/8, $0x0000000000000000
+DATA packings<>+1368(SB)/8, $0x0000000000000000
+DATA packings<>+1376(SB)/8, $0x0000000100000000
+DATA packings<>+1384(SB)/8, $0x0000000300000002
+DATA packings<>+1392(SB)/8, $0x0000000700000006
+DATA packings<>+1400(SB)/8, $0x0000000000000000
+DATA packings<>+1408(SB)/8, $0x0000000700000006
+DATA packings<>+1416(SB)/8, $0x0000000000000000
+DATA packings<>+1424(SB)/8, $0x0000000000000000
+DATA packings<>+1432(SB)/8, $0x0000000000000000
+DATA packings<>+1440(SB)/8, $0x0000000100000000
+DATA packings<>+1448(SB)/8, $0x0000000700000006
+DATA packings<>+1456(SB)/8, $0x0000000000000000
+DATA packings<>+1464(SB)/8, $0x0000000000000000
+DATA packings<>+1472(SB)/8, $0x0000000300000002
+DATA packings<>+1480(SB)/8, $0x0000000700000006
+DATA packings<>+1488(SB)/8, $0x0000000000000000
+DATA packings<>+1496(SB)/8, $0x0000000000000000
+DATA packings<>+1504(SB)/8, $0x0000000100000000
+DATA packings<>+1512(SB)/8, $0x0000000300000002
+DATA packings<>+1520(SB)/8, $0x0000000700000006
+DATA packings<>+1528(SB)/8, $0x0000000000000000
+DATA packings<>+1536(SB)/8, $0x0000000500000004
+DATA packings<>+1544(SB)/8, $0x0000000700000006
+DATA packings<>+1552(SB)/8, $0x0000000000000000
+DATA packings<>+1560(SB)/8, $0x0000000000000000
+DATA packings<>+1568(SB)/8, $0x0000000100000000
+DATA packings<>+1576(SB)/8, $0x0000000500000004
+DATA packings<>+1584(SB)/8, $0x0000000700000006
+DATA packings<>+1592(SB)/8, $0x0000000000000000
+DATA packings<>+1600(SB)/8, $0x0000000300000002
+DATA packings<>+1608(SB)/8, $0x0000000500000004
+DATA packings<>+1616(SB)/8, $0x0000000700000006
+DATA packings<>+1624(SB)/8, $0x0000000000000000
+DATA packings<>+1632(SB)/8, $0x0000000100000000
+DATA packings<>+1640(SB)/8, $0x0000000300000002
+DATA packings<>+1648(SB)/8, $0x0000000500000004
+DATA packings<>+1656(SB)/8, $0x0000000700000006
+GLOBL packings<>(SB), RODATA|NOPTR, $1664
+
+DATA places<>+0(SB)/4, $0x00000000
+DATA places<>+4(SB)/4, $0x00000001
+DATA places<>+8(SB)/4, $0x00000004
+DATA places<>+12(SB)/4, $0x00000005
+DATA places<>+16(SB)/4, $0x00000002
+DATA places<>+20(SB)/4, $0x00000003
+DATA places<>+24(SB)/4, $0x00000006
+DATA places<>+28(SB)/4, $0x00000007
+DATA places<>+32(SB)/4, $0x00000008
+DATA places<>+36(SB)/4, $0x00000009
+DATA places<>+40(SB)/4, $0x0000000c
+DATA places<>+44(SB)/4, $0x0000000d
+DATA places<>+48(SB)/4, $0x0000000a
+DATA places<>+52(SB)/4, $0x0000000b
+DATA places<>+56(SB)/4, $0x0000000e
+DATA places<>+60(SB)/4, $0x0000000f
+DATA places<>+64(SB)/4, $0x00000010
+DATA places<>+68(SB)/4, $0x00000011
+DATA places<>+72(SB)/4, $0x00000014
+DATA places<>+76(SB)/4, $0x00000015
+DATA places<>+80(SB)/4, $0x00000012
+DATA places<>+84(SB)/4, $0x00000013
+DATA places<>+88(SB)/4, $0x00000016
+DATA places<>+92(SB)/4, $0x00000017
+DATA places<>+96(SB)/4, $0x00000018
+DATA places<>+100(SB)/4, $0x00000019
+DATA places<>+104(SB)/4, $0x0000001c
+DATA places<>+108(SB)/4, $0x0000001d
+DATA places<>+112(SB)/4, $0x0000001a
+DATA places<>+116(SB)/4, $0x0000001b
+DATA places<>+120(SB)/4, $0x0000001e
+DATA places<>+124(SB)/4, $0x0000001f
+DATA places<>+128(SB)/4, $0x00000001
+DATA places<>+132(SB)/4, $0x00000002
+DATA places<>+136(SB)/4, $0x00000005
+DATA places<>+140(SB)/4, $0x00000006
+DATA places<>+144(SB)/4, $0x00000003
+DATA places<>+148(SB)/4, $0x00000004
+DATA places<>+152(SB)/4, $0x00000007
+DATA places<>+156(SB)/4, $0x00000008
+DATA places<>+160(SB)/4, $0x00000009
+DATA places<>+164(SB)/4, $0x0000000a
+DATA places<>+168(SB)/4, $0x0000000d
+DATA places<>+172(SB)/4, $0x0000000e
+DATA places<>+176(SB)/4, $0x0000000b
+DATA places<>+180(SB)/4, $0x0000000c
+DATA places<>+184(SB)/4, $0x0000000f
+DATA places<>+188(SB)/4, $0x00000010
+DATA places<>+192(SB)/4, $0x00000011
+DATA places<>+196(SB)/4, $0x00000012
+DATA places<>+200(SB)/4, $0x00000015
+DATA places<>+204(SB)/4, $0x00000016
+DATA places<>+208(SB)/4, $0x00000013
+DATA places<>+212(SB)/4, $0x00000014
+DATA places<>+216(SB)/4, $0x00000017
+DATA places<>+220(SB)/4, $0x00000018
+DATA places<>+224(SB)/4, $0x00000019
+DATA places<>+228(SB)/4, $0x0000001a
+DATA places<>+232(SB)/4, $0x0000001d
+DATA places<>+236(SB)/4, $0x0000001e
+DATA places<>+240(SB)/4, $0x0000001b
+DATA places<>+244(SB)/4, $0x0000001c
+DATA places<>+248(SB)/4, $0x0000001f
+DATA places<>+252(SB)/4, $0x00000020
+GLOBL places<>(SB), RODATA|NOPTR, $256
+
+// func findAVX2(found []uint64, ends []int, windows []byte, boards []byte, stamp uint32, hits []uint64) (done int, work int)
+// Requires: AVX, AVX2, BMI, BMI2, CMOV, POPCNT
+TEXT ·findAVX2(SB), NOSPLIT, $16-144
+	MOVQ windows_base+48(FP), AX
+	MOVQ found_base+0(FP), CX
+	MOVQ found_cap+16(FP), SI
+	LEAQ -136(CX)(SI*8), SI
+	MOVQ SI, (SP)
+	MOVQ found_len+8(FP), SI
+	LEAQ (CX)(SI*8), CX
+	XORL DX, DX
+	MOVQ DX, work+136(FP)
+	JMP  next
+
+window:
+	MOVL         $0x00000014, BX
+	MOVQ         16(AX), DI
+	MOVQ         24(AX), R8
+	SUBQ         R8, DI
+	ADDQ         R8, R8
+	LEAQ         536870912(DI), SI
+	ORQ          R8, SI
+	SHRQ         $0x1e, SI
+	JNE          return
+	MOVQ         DI, SI
+	BTCL         $0x1f, SI
+	VMOVD        SI, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         R8, SI
+	BTCL         $0x1f, SI
+	VMOVD        SI, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         (AX), DI
+	MOVQ         8(AX), R8
+	SUBQ         R8, DI
+	ANDL         $0x00ffffff, DI
+	LEAQ         (DI)(R8*2), R8
+
+	// What lies past a full turn is a second range.
+range:
+	LEAQ         -16777216(R8), SI
+	MOVQ         SI, 8(SP)
+	MOVL         $0x01000000, SI
+	CMPQ         R8, SI
+	CMOVQGT      SI, R8
+	MOVQ         DI, R9
+	LEAQ         -1(R8), R10
+	IMULQ        boards_len+80(FP), R9
+	SHRQ         $0x18, R9
+	SHLQ         $0x05, R9
+	ADDQ         boards_base+72(FP), R9
+	IMULQ        boards_len+80(FP), R10
+	SHRQ         $0x18, R10
+	SHLQ         $0x05, R10
+	ADDQ         boards_base+72(FP), R10
+	SUBQ         DI, R8
+	SHLQ         $0x28, R8
+	DECQ         R8
+	SHLQ         $0x28, DI
+	SHRQ         $0x20, DI
+	SHRQ         $0x20, R8
+	MOVQ         DI, SI
+	BTCL         $0x1f, SI
+	VMOVD        SI, X2
+	VPBROADCASTD X2, Y2
+	MOVQ         R8, SI
+	BTCL         $0x1f, SI
+	VMOVD        SI, X3
+	VPBROADCASTD X3, Y3
+
+board:
+	MOVL (R9), SI
+	CMPL SI, stamp+96(FP)
+	JNE  return
+	MOVL 12(R9), SI
+	MOVL $0x00000000, 12(R9)
+	ADDQ SI, work+136(FP)
+	MOVL 4(R9), SI
+	MOVL 8(R9), DI
+	SHLQ $0x03, SI
+	ADDQ hits_base+104(FP), SI
+
+round:
+	CMPQ        CX, (SP)
+	JG          return
+	MOVQ        $-1, R8
+	MOVQ        $0x00000040, R11
+	CMPQ        DI, R11
+	CMOVQLT     DI, R11
+	BZHIQ       R11, R8, R8
+	MOVQ        $0x0000ffff, R11
+	ANDL        R11, R8
+	VMOVDQU     (SI), X4
+	VINSERTI128 $0x01, 32(SI), Y4, Y4
+	VMOVDQU     16(SI), X5
+	VINSERTI128 $0x01, 48(SI), Y5, Y5
+	VSHUFPS     $0xdd, Y5, Y4, Y6
+	VSHUFPS     $0x88, Y5, Y4, Y7
+	VPSLLD      $0x18, Y6, Y4
+	VPSRLD      $0x08, Y7, Y7
+	VPOR        Y4, Y7, Y7
+	VPSRAD      $0x0c, Y7, Y7
+	VPSUBD      Y2, Y6, Y6
+	VPCMPGTD    Y3, Y6, Y6
+	VMOVMSKPS   Y6, R12
+	ANDNL       R8, R12, R8
+	VPSUBD      Y0, Y7, Y7
+	VPCMPGTD    Y1, Y7, Y7
+	VMOVMSKPS   Y7, R12
+	ANDNL       R11, R12, R11
+	VMOVDQU     64(SI), X8
+	VINSERTI128 $0x01, 96(SI), Y8, Y8
+	VMOVDQU     80(SI), X9
+	VINSERTI128 $0x01, 112(SI), Y9, Y9
+	VSHUFPS     $0xdd, Y9, Y8, Y6
+	VSHUFPS     $0x88, Y9, Y8, Y7
+	VPSLLD      $0x18, Y6, Y8
+	VPSRLD      $0x08, Y7, Y7
+	VPOR        Y8, Y7, Y7
+	VPSRAD      $0x0c, Y7, Y7
+	VPSUBD      Y2, Y6, Y6
+	VPCMPGTD    Y3, Y6, Y6
+	VMOVMSKPS   Y6, R12
+	SHLL        $0x08, R12
+	ANDNL       R8, R12, R8
+	VPSUBD      Y0, Y7, Y7
+	VPCMPGTD    Y1, Y7, Y7
+	VMOVMSKPS   Y7, R12
+	SHLL        $0x08, R12
+	ANDNL       R11, R12, R11
+	ANDL        R8, R11
+	POPCNTL     R8, R8
+	ADDQ        R8, BX
+
+copy:
+	TZCNTW  R11, R8
+	MOVQ    (SI)(R8*8), R12
+	MOVQ    R12, (CX)
+	LEAQ    8(CX), R12
+	BLSRL   R11, R11
+	CMOVQCC R12, CX
+	TZCNTW  R11, R8
+	MOVQ    (SI)(R8*8), R12
+	MOVQ    R12, (CX)
+	LEAQ    8(CX), R12
+	BLSRL   R11, R11
+	CMOVQCC R12, CX
+	JNE     copy
+	ADDQ    $0x00000080, SI
+	SUBQ    $0x10, DI
+	JG      round
+	ADDQ    $0x20, R9
+	CMPQ    R9, R10
+	JLE     board
+	XORL    DI, DI
+	MOVQ    8(SP), R8
+	TESTQ   R8, R8
+	JG      range
+	ADDQ    BX, work+136(FP)
+	MOVQ    CX, SI
+	SUBQ    found_base+0(FP), SI
+	SHRQ    $0x03, SI
+	MOVQ    ends_base+24(FP), BX
+	MOVQ    SI, (BX)(DX*8)
+	INCQ    DX
+	ADDQ    $0x20, AX
+
+next:
+	CMPQ DX, windows_len+56(FP)
+	JL   window
+
+return:
+	MOVQ DX, done+128(FP)
+	VZEROUPPER
+	RET
+
+// func startAVX2(c *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·startAVX2(SB), NOSPLIT, $0-16
+	MOVQ c+0(FP), AX
+	MOVQ n+8(FP), CX
+
+next:
+	VMOVUPD      (AX), Y0
+	VMOVUPD      1024(AX), Y1
+	VPSRLQ       $0x28, Y0, Y0
+	VPSRLQ       $0x28, Y1, Y1
+	VPSUBQ       Y0, Y1, Y0
+	VBROADCASTSD float0000000000ffffff<>+0(SB), Y1
+	VANDPD       Y1, Y0, Y0
+	VBROADCASTSD float4338000000800000<>+0(SB), Y1
+	VXORPD       Y1, Y0, Y0
+	VBROADCASTSD float4338000000800000<>+0(SB), Y1
+	VSUBPD       Y1, Y0, Y0
+	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Y1
+	VMULPD       Y1, Y0, Y0
+	VBROADCASTSD floatc059000000000000<>+0(SB), Y1
+	VDIVPD       Y1, Y0, Y0
+	VBROADCASTSD float4087700000000000<>+0(SB), Y1
+	VMULPD       Y1, Y0, Y1
+	VMULPD       Y1, Y1, Y1
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Y2
+	VADDPD       Y2, Y1, Y1
+	VSQRTPD      Y1, Y1
+	VDIVPD       Y1, Y0, Y0
+	VBROADCASTSD float4089000000000000<>+0(SB), Y1
+	VMULPD       Y1, Y0, Y2
+	VMULPD       Y2, Y2, Y2
+	VBROADCASTSD float3f947ae147ae147b<>+0(SB), Y3
+	VMULPD       Y3, Y2, Y3
+	VBROADCASTSD float3f96e8ba2e8ba2e9<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VMULPD       Y3, Y2, Y3
+	VBROADCASTSD float3f9f1c71c71c71c7<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VMULPD       Y3, Y2, Y3
+	VBROADCASTSD float3fa6db6db6db6db7<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VMULPD       Y3, Y2, Y3
+	VBROADCASTSD float3fb3333333333333<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VMULPD       Y3, Y2, Y3
+	VBROADCASTSD float3fc5555555555555<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VMULPD       Y3, Y2, Y2
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Y3
+	VADDPD       Y3, Y2, Y2
+	VMULPD       Y2, Y1, Y1
+	VMOVUPD      Y0, 2048(AX)
+	VMOVUPD      Y1, 4096(AX)
+	VBROADCASTSD float4085e00000000000<>+0(SB), Y2
+	VMULPD       Y2, Y0, Y3
+	VMULPD       Y3, Y3, Y3
+	VBROADCASTSD float3f947ae147ae147b<>+0(SB), Y4
+	VMULPD       Y4, Y3, Y4
+	VBROADCASTSD float3f96e8ba2e8ba2e9<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y3, Y4
+	VBROADCASTSD float3f9f1c71c71c71c7<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y3, Y4
+	VBROADCASTSD float3fa6db6db6db6db7<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y3, Y4
+	VBROADCASTSD float3fb3333333333333<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y3, Y4
+	VBROADCASTSD float3fc5555555555555<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y3, Y3
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VMULPD       Y3, Y2, Y2
+	VMOVUPD      Y2, 5120(AX)
+	VMOVUPD      (AX), Y2
+	VPSRLQ       $0x28, Y2, Y2
+	VBROADCASTSD float4338000000000000<>+0(SB), Y3
+	VXORPD       Y3, Y2, Y2
+	VBROADCASTSD float4338000000000000<>+0(SB), Y3
+	VSUBPD       Y3, Y2, Y2
+	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Y3
+	VMULPD       Y3, Y2, Y2
+	VMULPD       Y1, Y0, Y0
+	VSUBPD       Y0, Y2, Y0
+	VMOVUPD      Y0, 3072(AX)
+	ADDQ         $0x20, AX
+	SUBQ         $0x04, CX
+	JG           next
+	VZEROUPPER
+	RET
+
+// func predictAVX2(c *byte, n int, last int, far int, near int, lastMM float64, farMM float64, nearMM float64, mm float64)
+// Requires: AVX, AVX2
+TEXT ·predictAVX2(SB), NOSPLIT, $0-72
+	MOVQ c+0(FP), AX
+	MOVQ n+8(FP), CX
+
+next:
+	VBROADCASTSD lastMM+40(FP), Y0
+	VMOVUPD      (AX), Y1
+	VMOVUPD      1024(AX), Y2
+	VMOVUPD      5120(AX), Y3
+	VMOVUPD      4096(AX), Y4
+	VPSRLQ       $0x28, Y1, Y5
+	VPSRLQ       $0x28, Y2, Y6
+	VPSUBQ       Y5, Y6, Y5
+	VBROADCASTSD float0000000000ffffff<>+0(SB), Y6
+	VANDPD       Y6, Y5, Y5
+	VBROADCASTSD float4338000000800000<>+0(SB), Y6
+	VXORPD       Y6, Y5, Y5
+	VBROADCASTSD float4338000000800000<>+0(SB), Y6
+	VSUBPD       Y6, Y5, Y5
+	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Y6
+	VMULPD       Y6, Y5, Y5
+	VMOVUPD      2048(AX), Y6
+	VSUBPD       Y4, Y3, Y7
+	VMULPD       Y7, Y6, Y6
+	VSUBPD       Y6, Y5, Y5
+	VMULPD       Y5, Y0, Y0
+	VPSRLQ       $0x14, Y2, Y2
+	VBROADCASTSD float00000000000fffff<>+0(SB), Y5
+	VANDPD       Y5, Y2, Y2
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VXORPD       Y5, Y2, Y2
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VSUBPD       Y5, Y2, Y2
+	VBROADCASTSD float3fa0000000000000<>+0(SB), Y5
+	VMULPD       Y5, Y2, Y2
+	VPSRLQ       $0x14, Y1, Y1
+	VBROADCASTSD float00000000000fffff<>+0(SB), Y5
+	VANDPD       Y5, Y1, Y1
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VXORPD       Y5, Y1, Y1
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VSUBPD       Y5, Y1, Y1
+	VBROADCASTSD float3fa0000000000000<>+0(SB), Y5
+	VMULPD       Y5, Y1, Y1
+	VSUBPD       Y2, Y1, Y1
+	VSUBPD       Y3, Y4, Y4
+	VDIVPD       Y4, Y1, Y1
+	VMULPD       Y3, Y1, Y3
+	VSUBPD       Y3, Y2, Y2
+	MOVQ         last+16(FP), DX
+	IMUL3Q       $0x00000400, DX, DX
+	ADDQ         AX, DX
+	VMOVUPD      Y0, 12288(DX)
+	VBROADCASTSD mm+64(FP), Y0
+	VMOVUPD      2048(AX), Y3
+	VMULPD       Y0, Y3, Y4
+	VMULPD       Y4, Y4, Y4
+	VBROADCASTSD float3f947ae147ae147b<>+0(SB), Y5
+	VMULPD       Y5, Y4, Y5
+	VBROADCASTSD float3f96e8ba2e8ba2e9<>+0(SB), Y6
+	VADDPD       Y6, Y5, Y5
+	VMULPD       Y5, Y4, Y5
+	VBROADCASTSD float3f9f1c71c71c71c7<>+0(SB), Y6
+	VADDPD       Y6, Y5, Y5
+	VMULPD       Y5, Y4, Y5
+	VBROADCASTSD float3fa6db6db6db6db7<>+0(SB), Y6
+	VADDPD       Y6, Y5, Y5
+	VMULPD       Y5, Y4, Y5
+	VBROADCASTSD float3fb3333333333333<>+0(SB), Y6
+	VADDPD       Y6, Y5, Y5
+	VMULPD       Y5, Y4, Y5
+	VBROADCASTSD float3fc5555555555555<>+0(SB), Y6
+	VADDPD       Y6, Y5, Y5
+	VMULPD       Y5, Y4, Y4
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y0, Y4
+	VBROADCASTSD float4089000000000000<>+0(SB), Y5
+	VBROADCASTSD float0000000000000000<>+0(SB), Y6
+	VBROADCASTSD farMM+48(FP), Y7
+	MOVQ         far+24(FP), DX
+	IMUL3Q       $0x00000400, DX, DX
+	ADDQ         AX, DX
+	VMOVUPD      12288(DX), Y8
+	VBROADCASTSD nearMM+56(FP), Y9
+	MOVQ         near+32(FP), DX
+	IMUL3Q       $0x00000400, DX, DX
+	ADDQ         AX, DX
+	VMOVUPD      12288(DX), Y10
+	VSUBPD       Y6, Y8, Y11
+	VSUBPD       Y5, Y7, Y12
+	VDIVPD       Y12, Y11, Y11
+	VSUBPD       Y8, Y10, Y8
+	VSUBPD       Y7, Y9, Y10
+	VDIVPD       Y10, Y8, Y8
+	VSUBPD       Y11, Y8, Y8
+	VSUBPD       Y5, Y9, Y9
+	VDIVPD       Y9, Y8, Y8
+	VADDPD       Y7, Y5, Y7
+	VMULPD       Y7, Y8, Y7
+	VSUBPD       Y7, Y11, Y7
+	VMULPD       Y5, Y8, Y9
+	VADDPD       Y9, Y7, Y9
+	VMULPD       Y9, Y5, Y5
+	VSUBPD       Y5, Y6, Y5
+	VMULPD       Y8, Y0, Y6
+	VADDPD       Y6, Y7, Y6
+	VMULPD       Y6, Y0, Y6
+	VADDPD       Y6, Y5, Y5
+	VMOVUPD      3072(AX), Y6
+	VMULPD       Y4, Y3, Y3
+	VADDPD       Y3, Y6, Y3
+	VDIVPD       Y0, Y5, Y0
+	VADDPD       Y0, Y3, Y0
+	VBROADCASTSD float41445f306dc9c883<>+0(SB), Y3
+	VMULPD       Y3, Y0, Y0
+	VBROADCASTSD float4338000000000000<>+0(SB), Y3
+	VADDPD       Y3, Y0, Y0
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 6144(AX)
+	VMULPD       Y4, Y1, Y0
+	VADDPD       Y0, Y2, Y0
+	VBROADCASTSD float4040000000000000<>+0(SB), Y1
+	VMULPD       Y1, Y0, Y0
+	VBROADCASTSD float4338000000000000<>+0(SB), Y1
+	VADDPD       Y1, Y0, Y0
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 7168(AX)
+	VMOVUPD      Y4, 5120(AX)
+	ADDQ         $0x20, AX
+	SUBQ         $0x04, CX
+	JG           next
+	VZEROUPPER
+	RET
+
+// func fitAVX2(c *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·fitAVX2(SB), NOSPLIT, $0-16
+	MOVQ c+0(FP), AX
+	MOVQ n+8(FP), CX
+
+next:
+	VBROADCASTSD float4049000000000000<>+0(SB), Y0
+	VMOVUPD      (AX), Y1
+	VMOVUPD      1024(AX), Y2
+	VMOVUPD      5120(AX), Y3
+	VMOVUPD      4096(AX), Y4
+	VPSRLQ       $0x28, Y1, Y5
+	VPSRLQ       $0x28, Y2, Y6
+	VPSUBQ       Y5, Y6, Y5
+	VBROADCASTSD float0000000000ffffff<>+0(SB), Y6
+	VANDPD       Y6, Y5, Y5
+	VBROADCASTSD float4338000000800000<>+0(SB), Y6
+	VXORPD       Y6, Y5, Y5
+	VBROADCASTSD float4338000000800000<>+0(SB), Y6
+	VSUBPD       Y6, Y5, Y5
+	VBROADCASTSD float3e9921fb54442d18<>+0(SB), Y6
+	VMULPD       Y6, Y5, Y5
+	VMOVUPD      2048(AX), Y6
+	VSUBPD       Y4, Y3, Y7
+	VMULPD       Y7, Y6, Y6
+	VSUBPD       Y6, Y5, Y5
+	VMULPD       Y5, Y0, Y0
+	VPSRLQ       $0x14, Y2, Y2
+	VBROADCASTSD float00000000000fffff<>+0(SB), Y5
+	VANDPD       Y5, Y2, Y2
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VXORPD       Y5, Y2, Y2
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VSUBPD       Y5, Y2, Y2
+	VBROADCASTSD float3fa0000000000000<>+0(SB), Y5
+	VMULPD       Y5, Y2, Y2
+	VPSRLQ       $0x14, Y1, Y1
+	VBROADCASTSD float00000000000fffff<>+0(SB), Y5
+	VANDPD       Y5, Y1, Y1
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VXORPD       Y5, Y1, Y1
+	VBROADCASTSD float4338000000080000<>+0(SB), Y5
+	VSUBPD       Y5, Y1, Y1
+	VBROADCASTSD float3fa0000000000000<>+0(SB), Y5
+	VMULPD       Y5, Y1, Y1
+	VSUBPD       Y2, Y1, Y1
+	VSUBPD       Y3, Y4, Y4
+	VDIVPD       Y4, Y1, Y1
+	VMULPD       Y3, Y1, Y3
+	VSUBPD       Y3, Y2, Y2
+	VBROADCASTSD float4089000000000000<>+0(SB), Y3
+	VBROADCASTSD float0000000000000000<>+0(SB), Y4
+	VBROADCASTSD float407f400000000000<>+0(SB), Y5
+	VMOVUPD      15360(AX), Y6
+	VBROADCASTSD float4049000000000000<>+0(SB), Y7
+	VSUBPD       Y4, Y6, Y8
+	VSUBPD       Y3, Y5, Y9
+	VDIVPD       Y9, Y8, Y8
+	VSUBPD       Y6, Y0, Y0
+	VSUBPD       Y5, Y7, Y6
+	VDIVPD       Y6, Y0, Y0
+	VSUBPD       Y8, Y0, Y0
+	VSUBPD       Y3, Y7, Y6
+	VDIVPD       Y6, Y0, Y0
+	VADDPD       Y5, Y3, Y5
+	VMULPD       Y5, Y0, Y5
+	VSUBPD       Y5, Y8, Y5
+	VMULPD       Y3, Y0, Y6
+	VADDPD       Y6, Y5, Y6
+	VMULPD       Y6, Y3, Y3
+	VSUBPD       Y3, Y4, Y3
+	VMOVUPD      3072(AX), Y4
+	VADDPD       Y5, Y4, Y4
+	VBROADCASTSD float401921fb54442d18<>+0(SB), Y5
+	VDIVPD       Y5, Y4, Y6
+	VROUNDPD     $0x08, Y6, Y6
+	VMULPD       Y6, Y5, Y5
+	VSUBPD       Y5, Y4, Y4
+	VMOVUPD      Y4, 3072(AX)
+	VMOVUPD      2048(AX), Y4
+	VADDPD       Y0, Y4, Y0
+	VMOVUPD      Y0, 2048(AX)
+	VMOVUPD      Y3, 10240(AX)
+	VMOVUPD      Y2, 8192(AX)
+	VMOVUPD      Y1, 9216(AX)
+	VBROADCASTSD float3fe6a09e667f3bcd<>+0(SB), Y0
+	VBROADCASTSD float7fffffffffffffff<>+0(SB), Y2
+	VANDPD       Y2, Y1, Y2
+	VMULPD       Y1, Y1, Y3
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Y4
+	VADDPD       Y4, Y3, Y3
+	VSQRTPD      Y3, Y3
+	VADDPD       Y3, Y2, Y2
+	VBROADCASTSD float3ff6a09e667f3bcd<>+0(SB), Y3
+	VMULPD       Y3, Y2, Y2
+	VBROADCASTSD float000fffffffffffff<>+0(SB), Y3
+	VANDPD       Y3, Y2, Y3
+	VBROADCASTSD float3fe0000000000000<>+0(SB), Y4
+	VXORPD       Y4, Y3, Y3
+	VSUBPD       Y0, Y3, Y4
+	VADDPD       Y0, Y3, Y0
+	VDIVPD       Y0, Y4, Y0
+	VADDPD       Y0, Y0, Y3
+	VMULPD       Y0, Y0, Y0
+	VBROADCASTSD float3fb3b13b13b13b14<>+0(SB), Y4
+	VMULPD       Y4, Y0, Y4
+	VBROADCASTSD float3fb745d1745d1746<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y0, Y4
+	VBROADCASTSD float3fbc71c71c71c71c<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y0, Y4
+	VBROADCASTSD float3fc2492492492492<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y0, Y4
+	VBROADCASTSD float3fc999999999999a<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y0, Y4
+	VBROADCASTSD float3fd5555555555555<>+0(SB), Y5
+	VADDPD       Y5, Y4, Y4
+	VMULPD       Y4, Y0, Y0
+	VBROADCASTSD float3ff0000000000000<>+0(SB), Y4
+	VADDPD       Y4, Y0, Y0
+	VMULPD       Y0, Y3, Y0
+	VPSRLQ       $0x34, Y2, Y2
+	VBROADCASTSD float4338000000000000<>+0(SB), Y3
+	VXORPD       Y3, Y2, Y2
+	VBROADCASTSD float4338000000000000<>+0(SB), Y3
+	VSUBPD       Y3, Y2, Y2
+	VBROADCASTSD float408ff80000000000<>+0(SB), Y3
+	VSUBPD       Y3, Y2, Y2
+	VBROADCASTSD float3fe62e42fefa39ef<>+0(SB), Y3
+	VMULPD       Y3, Y2, Y2
+	VADDPD       Y2, Y0, Y0
+	VBROADCASTSD float7fffffffffffffff<>+0(SB), Y2
+	VANDPD       Y2, Y0, Y0
+	VBROADCASTSD float8000000000000000<>+0(SB), Y2
+	VANDPD       Y2, Y1, Y1
+	VORPD        Y0, Y1, Y0
+	VMOVUPD      Y0, 11264(AX)
+	ADDQ         $0x20, AX
+	SUBQ         $0x04, CX
+	JG           next
+	VZEROUPPER
+	RET

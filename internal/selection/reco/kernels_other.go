@@ -6,9 +6,9 @@ import "valmont.example/kestrel/detector"
 
 var kernels = portable
 
-func startAVX512(*candidates, int)                                                   {}
-func predictAVX512(_ *candidates, _ int, _, _, _ detector.Layer, _, _, _, _ float64) {}
-func fitAVX512(*candidates, int)                                                     {}
+func (c *candidates) startQuickly()        {}
+func (c *candidates) predictQuickly(*step) {}
+func (c *candidates) fitQuickly()          {}
 
 func (r *reader) unpackQuickly(_, _ int) {}
 

@@ -15,6 +15,11 @@ type avx512 struct {
 
 func (*avx512) name() string { return "AVX512" }
 
+func (*avx512) width() int { return 8 }
+
+// reach is 0, since its loads are masked.
+func (*avx512) reach() int { return 0 }
+
 func broadcast512(value Op) reg.VecVirtual {
 	v := ZMM()
 	VPBROADCASTQ(load(value), v)
@@ -25,9 +30,9 @@ func (a *avx512) beginUnpacking() {
 	a.gate, a.timeMask, a.latest = broadcast512(U32(gate<<timeShift)), broadcast512(U32(0xff<<timeShift)), broadcast512(U32(2*gate<<timeShift))
 }
 
-func (a *avx512) beginBoard(least Mem) {
+func (a *avx512) beginBoard() {
 	a.before, a.disorder = ZMM(), K()
-	VPBROADCASTQ(least, a.before)
+	VPXORQ(a.gate, a.gate, a.before)
 	KXORB(a.disorder, a.disorder, a.disorder)
 }
 

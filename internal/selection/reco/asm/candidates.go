@@ -9,7 +9,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// These kernels do for eight candidates at once what reco's candidates.go does for one,
+// These kernels do for several candidates at once what reco's candidates.go does for one,
 // operation for operation, and so give the same bits.
 
 // The columns of reco.candidates.
@@ -38,32 +38,56 @@ const (
 	fourthLayer               = 3
 )
 
-// vector is eight values. Operations on it emit instructions.
+// width is how many candidates the kernel being generated takes at once: 8 with AVX-512, 4 with AVX2.
+var width int
+
+// vector is a value for each of them. Operations on it emit instructions.
 type vector struct{ reg.VecVirtual }
 
 func apply(instruction func(...Op), operands ...Op) vector {
-	result := ZMM()
+	result := YMM()
+	if width == 8 {
+		result = ZMM()
+	}
 	instruction(append(operands, result)...)
 	return vector{result}
 }
 
-func (v vector) op() Op              { return v.VecVirtual }
-func (v vector) add(w vector) vector { return apply(VADDPD, w.op(), v.op()) }
-func (v vector) sub(w vector) vector { return apply(VSUBPD, w.op(), v.op()) }
-func (v vector) mul(w vector) vector { return apply(VMULPD, w.op(), v.op()) }
-func (v vector) div(w vector) vector { return apply(VDIVPD, w.op(), v.op()) }
-func (v vector) float() vector       { return apply(VCVTQQ2PD, v.op()) }
-func (v vector) nearestInt() vector  { return apply(VCVTPD2QQ, v.op()) }
+func (v vector) op() Op                 { return v.VecVirtual }
+func (v vector) add(w vector) vector    { return apply(VADDPD, w.op(), v.op()) }
+func (v vector) sub(w vector) vector    { return apply(VSUBPD, w.op(), v.op()) }
+func (v vector) mul(w vector) vector    { return apply(VMULPD, w.op(), v.op()) }
+func (v vector) div(w vector) vector    { return apply(VDIVPD, w.op(), v.op()) }
+func (v vector) and(bits uint64) vector { return apply(VANDPD, pattern(bits).op(), v.op()) }
+func (v vector) xor(bits uint64) vector { return apply(VXORPD, pattern(bits).op(), v.op()) }
+func (v vector) shift(by uint8) vector  { return apply(VPSRLQ, U8(by), v.op()) }
 
-// signedBits is that many bits, from the given one up.
-func (v vector) signedBits(from, bits uint8) vector {
-	return apply(VPSRAQ, U8(64-bits), apply(VPSLLQ, U8(64-from-bits), v.op()).op())
+// AVX2 cannot convert between floats and 64-bit integers. But the low bits of a float near this are an integer.
+const whole = 0x1.8p52
+
+// float converts the low bits of v, of which top is the sign's, or 0.
+func (v vector) float(top uint64) vector {
+	return v.xor(math.Float64bits(whole) | top).sub(constant(whole + float64(top)))
+}
+
+// nearestInt is for values below 2^51, which a window's centre is by far.
+func (v vector) nearestInt() vector {
+	offset := constant(whole)
+	return apply(VPSUBQ, offset.op(), v.add(offset).op())
+}
+
+func (v vector) round() vector {
+	if width == 8 {
+		return apply(VRNDSCALEPD, U8(8), v.op())
+	}
+	return apply(func(o ...Op) { VROUNDPD(o[0], o[1], o[2]) }, U8(8), v.op())
 }
 
 var constants = map[uint64]Mem{}
 
-func constant(x float64) vector {
-	bits := math.Float64bits(x)
+func constant(x float64) vector { return pattern(math.Float64bits(x)) }
+
+func pattern(bits uint64) vector {
 	if _, ok := constants[bits]; !ok {
 		constants[bits] = ConstData(fmt.Sprintf("float%016x", bits), U64(bits))
 	}
@@ -89,24 +113,27 @@ func hypotWithOne(x vector) vector { return apply(VSQRTPD, x.mul(x).add(constant
 
 func wrap(angle vector) vector {
 	turn := constant(2 * math.Pi)
-	return angle.sub(turn.mul(apply(VRNDSCALEPD, U8(8), angle.div(turn).op())))
+	return angle.sub(turn.mul(angle.div(turn).round()))
 }
 
 func asinh(x vector) vector {
-	sign, half := constant(math.Copysign(0, -1)), constant(math.Sqrt2/2)
-	y := apply(VANDNPD, x.op(), sign.op()).add(hypotWithOne(x)).mul(constant(math.Sqrt2))
-	fraction := apply(VGETMANTPD, U8(2), y.op())
+	const sign, fractionBits, bias = 1 << 63, 52, 1023
+	half := constant(math.Sqrt2 / 2)
+	y := x.and(sign - 1).add(hypotWithOne(x)).mul(constant(math.Sqrt2))
+	fraction := y.and(1<<fractionBits - 1).xor(math.Float64bits(0.5))
 	t := fraction.sub(half).div(fraction.add(half))
 	log := t.add(t).mul(series(t.mul(t), 1, 1.0/3, 1.0/5, 1.0/7, 1.0/9, 1.0/11, 1.0/13))
-	log = log.add(apply(VGETEXPPD, y.op()).mul(constant(math.Ln2)))
-	return apply(VORPD, apply(VANDNPD, log.op(), sign.op()).op(), apply(VANDPD, x.op(), sign.op()).op())
+	log = log.add(y.shift(fractionBits).float(0).sub(constant(bias)).mul(constant(math.Ln2)))
+	return apply(VORPD, log.and(sign-1).op(), x.and(sign).op())
 }
 
-func phiOf(h vector) vector       { return apply(VPSRLQ, U8(phiShift), h.op()) }
-func millimetres(h vector) vector { return h.signedBits(20, 20).float().mul(constant(mmPerStep)) }
+func phiOf(h vector) vector { return h.shift(phiShift) }
+func millimetres(h vector) vector {
+	return h.shift(20).and(1<<20 - 1).float(1 << 19).mul(constant(mmPerStep))
+}
 
 func turn(a, b vector) vector {
-	return apply(VPSUBQ, phiOf(a).op(), phiOf(b).op()).signedBits(0, phiBits).float().mul(constant(radiansPerStep))
+	return apply(VPSUBQ, phiOf(a).op(), phiOf(b).op()).and(1<<phiBits - 1).float(1 << (phiBits - 1)).mul(constant(radiansPerStep))
 }
 
 type point struct{ x, y vector }
@@ -118,7 +145,7 @@ func parabolaThrough(a, b, c point) (constant, linear, square vector) {
 	return a.y.sub(a.x.mul(linear.add(square.mul(a.x)))), linear, square
 }
 
-// lanes points at eight candidates' values in the first column.
+// lanes points at some candidates' values in the first column.
 type lanes struct{ reg.GPVirtual }
 
 func (c lanes) column(i int) Mem    { return at(c.GPVirtual, i*columnBytes) }
@@ -141,30 +168,31 @@ func (c lanes) accept(r vector) (offset, z0, cot vector) {
 	return offset, z.sub(cot.mul(arc)), cot
 }
 
-// eachEight makes a kernel that takes the first n candidates, and up to seven more.
-func eachEight(name, more string, body func(c lanes)) {
-	TEXT(name+"AVX512", NOSPLIT, "func(c *byte, n int"+more+")")
+// kernel takes the first n candidates, and any others that share a vector with them.
+func kernel(name, more string, body func(c lanes)) {
+	TEXT(name, NOSPLIT, "func(c *byte, n int"+more+")")
 	c, left := load(argument("c")), load(argument("n"))
-	Label("eight")
+	Label("next")
 	body(lanes{c})
-	ADDQ(U8(64), c)
-	SUBQ(U8(8), left)
-	JG(label("eight"))
+	ADDQ(U8(8*width), c)
+	SUBQ(U8(width), left)
+	JG(label("next"))
 	VZEROUPPER()
 	RET()
 }
 
-func candidateKernels() {
-	eachEight("start", "", func(c lanes) {
+func candidateKernels(set instructionSet) {
+	width = set.width()
+	kernel("start"+set.name(), "", func(c lanes) {
 		slope := turn(c.get(outer), c.get(last)).div(constant(secondMM - outermostMM))
 		k := slope.div(hypotWithOne(slope.mul(constant((secondMM + outermostMM) / 2))))
 		toOuter := arc(k, constant(outermostMM))
 		c.set(bend, k)
 		c.set(outerArc, toOuter)
 		c.set(lastArc, arc(k, constant(secondMM)))
-		c.set(phi, phiOf(c.get(outer)).float().mul(constant(radiansPerStep)).sub(k.mul(toOuter)))
+		c.set(phi, phiOf(c.get(outer)).float(0).mul(constant(radiansPerStep)).sub(k.mul(toOuter)))
 	})
-	eachEight("predict", ", last, far, near int, lastMM, farMM, nearMM, mm float64", func(c lanes) {
+	kernel("predict"+set.name(), ", last, far, near int, lastMM, farMM, nearMM, mm float64", func(c lanes) {
 		offset, z0, cot := c.accept(parameter("lastMM"))
 		c.layer("last").set(offsets, offset)
 		r, k := parameter("mm"), c.get(bend)
@@ -176,7 +204,7 @@ func candidateKernels() {
 		c.set(centreZ, z0.add(cot.mul(toLayer)).mul(constant(1/mmPerStep)).nearestInt())
 		c.set(lastArc, toLayer)
 	})
-	eachEight("fit", "", func(c lanes) {
+	kernel("fit"+set.name(), "", func(c lanes) {
 		offset, z, slope := c.accept(constant(innermostMM))
 		p0, p1, p2 := parabolaThrough(point{constant(outermostMM), constant(0)},
 			point{constant(fourthMM), c.get(offsets + fourthLayer)}, point{constant(innermostMM), offset})

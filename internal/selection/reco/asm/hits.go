@@ -27,15 +27,19 @@ const (
 // of the left hits at from, store those that they keep at out, and advance out.
 type instructionSet interface {
 	name() string
+	width() int
+	// reach is how many bytes past a fragment it may read.
+	reach() int
 
 	beginUnpacking()
-	beginBoard(least Mem)
+	beginBoard()
 	unpack(from, left, out reg.GPVirtual)
-	// testOrder clears the zero flag if a hit of this board was below the one before it, or below least.
+	// testOrder clears the zero flag if a hit of this board was below the one before it.
 	testOrder()
 
 	beginFinding()
-	// setPhi and setZ take the least value, and how far above it the greatest is.
+	// setPhi and setZ take the least value, and how far above it the greatest is. Phi is in a hit's top bits.
+	// setZ may go to "return" if they are too large.
 	setPhi(from, width reg.GPVirtual)
 	setZ(from, width reg.GPVirtual)
 	// find adds the number of hits inside the range of phi to compared.
@@ -63,6 +67,7 @@ func unpackKernel(set instructionSet) {
 	Comment("The fragment must lie inside data, and its hits must have room.")
 	from, room := load32(at(offset, 0)), load(dataLen)
 	SUBQ(from, room)
+	SUBQ(U32(set.reach()), room)
 	CMPQ(room, U8(minFragmentBytes))
 	JL(label("skip"))
 	ADDQ(dataBase, from)
@@ -81,15 +86,18 @@ func unpackKernel(set instructionSet) {
 	MOVL(unpaid.As32(), at(board, boardUnpaid))
 	MOVL(kept.As32(), at(board, boardFrom))
 
-	Comment("The stamp is odd if the board is regular. With no hits, its last is the least.")
-	last := load(at(board, boardLeast))
+	Comment("The stamp is odd if the board is regular. With no hits, both ends are the least.")
+	first, last := load(at(board, boardLeast)), load(at(board, boardLeast))
 	TESTQ(left, left)
+	CMOVQNE(at(from, headBytes), first)
 	CMOVQNE(word(from, left), last)
 	MOVL(argument("stamp"), stamp.As32())
 	CMPQ(at(board, boardMost), last)
 	SBBL(I8(-1), stamp.As32())
+	CMPQ(first, at(board, boardLeast))
+	CMOVLCS(argument("stamp"), stamp.As32())
 	ADDQ(U8(headBytes), from)
-	set.beginBoard(at(board, boardLeast))
+	set.beginBoard()
 	Label("round")
 	set.unpack(from, left, out)
 	ADDQ(U32(8*unpackRound), from)

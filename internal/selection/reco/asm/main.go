@@ -14,8 +14,8 @@ func main() {
 	for _, set := range []instructionSet{new(avx512), new(avx2)} {
 		unpackKernel(set)
 		findKernel(set)
+		candidateKernels(set)
 	}
-	candidateKernels()
 	build.Generate()
 }
 
