@@ -49,7 +49,7 @@ func (o *options) menuText(ctx context.Context, argument string) (api.Menu, erro
 	case argument == "current":
 		version = ""
 	case !errors.Is(fileErr, fs.ErrNotExist) || !versionPrefix.MatchString(argument):
-		return api.Menu{}, fileErr
+		return api.Menu{}, fmt.Errorf("%q is not a menu's version, and no file either: %w", argument, fileErr)
 	}
 	c, err := o.connect()
 	if err != nil {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,7 +35,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 			var run api.Run
 			giveUp := time.Now().Add(wait)
 			err = pollUntil(cmd.Context(), func() (bool, error) {
-				if request.Menu, err = menuForRun(cmd.Context(), c, menuName); err == nil { // storing it needs the stores too
+				if request.Menu, err = o.menuForRun(cmd.Context(), c, menuName); err == nil { // storing it needs the stores too
 					run, err = c.Control.StartRun(cmd.Context(), request)
 				}
 				if errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp) {
@@ -80,26 +78,21 @@ func newRunNextCommand(o *options) *cobra.Command {
 	}
 }
 
-// menuForRun returns the version of the menu that name stands for, storing the
-// menu first if need be.
-func menuForRun(ctx context.Context, c *connection, name string) (string, error) {
-	text, fileErr := menu.ReadFile(name)
-	if _, err := os.Stat(name); err == nil && fileErr != nil {
-		return "", fileErr
-	} else if fileErr != nil {
-		stored, err := c.Control.Menu(ctx, name)
-		switch sc := c.Site.Scenario; {
-		case !errors.Is(err, api.ErrNotFound):
-			return stored.Version, err
-		case name != "":
-			return "", fmt.Errorf("%w, and it is no file either: %w", err, fileErr)
-		case sc.Menu.None:
-			name, text = "none", menu.None
-		default:
-			name, text = "reference", reco.ReferenceMenu(0, sc.Bad.Traps())
-		}
+// menuForRun returns the version of the menu that name stands for, storing the menu first if need be.
+// No name means the menu in force, or else the one of the site's scenario.
+func (o *options) menuForRun(ctx context.Context, c *connection, name string) (string, error) {
+	if name != "" {
+		stored, err := o.storeMenu(ctx, c, name)
+		return stored.Version, err
 	}
-	stored, err := c.Control.PutMenu(ctx, name, text)
+	stored, err := c.Control.Menu(ctx, "")
+	switch sc := c.Site.Scenario; {
+	case !errors.Is(err, api.ErrNotFound):
+	case sc.Menu.None:
+		stored, err = c.Control.PutMenu(ctx, "none", menu.None)
+	default:
+		stored, err = c.Control.PutMenu(ctx, "reference", reco.ReferenceMenu(0, sc.Bad.Traps()))
+	}
 	return stored.Version, err
 }
 

@@ -35,6 +35,8 @@ func (o *observation) nodes(role site.Role, want func(api.NodeStatus) bool) (nam
 	return names
 }
 
+func anyNode(api.NodeStatus) bool { return true }
+
 // silent is false for a node that a new leader has yet to hear.
 func silent(n api.NodeStatus) bool { return !n.Alive && n.SilentS >= aliveFor.Seconds() }
 
@@ -57,6 +59,8 @@ func silenceAlarms(o *observation) {
 	}
 	ofRole(site.Readout, o.running(), "No event is whole without it. Restart it, or go on without its boards with `kestrel node absent`.")
 	ofRole(site.Farm, o.running() && len(o.nodes(site.Farm, answers)) == 0, "Other farm nodes take over its work. Restart it, or take it off the list with `kestrel node retire`.")
+	o.raiseIf(o.running() && len(o.nodes(site.Farm, anyNode)) == 0, api.Critical, "farm_empty", "Every farm node is retired or absent, so no event is built",
+		"Take some back with `kestrel node present`.", api.Parties(api.PartyRole, site.Farm)...)
 	ofRole(site.Store, o.racks(answers) < 2, "Writes need stores in two racks, and its copies are made again elsewhere. Restart it, or replace its disk.")
 	ofRole(site.Control, false, "Restart it; an empty disk will do. Without a majority of control nodes the beam goes on, but stage two stops.")
 }
@@ -64,7 +68,7 @@ func silenceAlarms(o *observation) {
 func storageAlarms(o *observation) {
 	silentStores := api.Parties(api.PartyNode, o.nodes(site.Store, o.late)...)
 	o.raiseIf(o.Storage.Gone > 0, api.Critical, "data_destroyed",
-		fmt.Sprintf("%d segments have no readable copy left", o.Storage.Gone),
+		o.Storage.Loss(),
 		"Keep the stores' disks as they are. `kestrel history` names the segments and their blocks.")
 	o.raiseIf(o.Storage.Unreachable > 0, api.Critical, "data_unreachable",
 		fmt.Sprintf("%d segments have no intact copy on a store that answers", o.Storage.Unreachable),

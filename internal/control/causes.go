@@ -57,7 +57,10 @@ func (o *observation) faultyStores() []api.Party {
 
 // faultyFarm is the farm nodes that are down, if they are enough to matter.
 func (o *observation) faultyFarm() []api.Party {
-	late, all := o.nodes(site.Farm, o.late), o.nodes(site.Farm, func(api.NodeStatus) bool { return true })
+	late, all := o.nodes(site.Farm, o.late), o.nodes(site.Farm, anyNode)
+	if len(all) == 0 {
+		return api.Parties(api.PartyRole, site.Farm)
+	}
 	if 10*len(late) < len(all) {
 		return nil
 	}

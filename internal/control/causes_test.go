@@ -72,6 +72,17 @@ func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 	}
 }
 
+func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
+	o := spillingSite(&causes{}, 0)
+	o.Nodes[2].Standing, o.Nodes[3].Standing = api.Retired, api.Retired
+	silenceAlarms(o)
+	for _, alarm := range []string{"farm_empty", "spilling"} {
+		if got := partiesOf(o, alarm); got != "[the farm nodes]" {
+			t.Errorf("%s names %s", alarm, got)
+		}
+	}
+}
+
 func TestAFarmNodeIsNamedOnceItHasBeenSlowForAWhile(t *testing.T) {
 	var c causes
 	for second, want := range []string{"not raised", "not raised", "not raised", "[farm-1]"} {

@@ -151,7 +151,7 @@ func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
 	if err != nil {
 		return api.Menu{}, err
 	}
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
 		return book.SwitchMenu(c.who, version, now)
 	})
 }

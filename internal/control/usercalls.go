@@ -85,7 +85,7 @@ func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
 }
 
 func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
 		book.HoldStageTwo(c.who, hold.Held, now)
 		return api.None{}, nil
 	})
@@ -98,7 +98,7 @@ func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error
 }
 
 func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Mask, error) {
+	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.Mask, error) {
 		return book.MaskBoards(c.who, request, l.site.Boards(), now)
 	})
 }

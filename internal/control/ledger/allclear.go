@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
 )
@@ -112,6 +113,11 @@ func (l *Ledger) storage() api.Storage {
 	s := api.Storage{
 		Segments: len(l.segments) - len(l.offers), Gone: len(l.gone), Chores: l.repairs.count[surplus],
 		Unreachable: l.repairs.count[unreachable], ScrubAsked: l.head.Scrub, Scrubbed: l.head.Scrub,
+	}
+	for gone := range l.gone {
+		if gone.id.Kind == segment.Archive && len(gone.IDs) == 0 {
+			s.GoneBlocks++
+		}
 	}
 	if l.mirrorIsThin() && l.mirror.Stale == "" {
 		s.UnderReplicated++

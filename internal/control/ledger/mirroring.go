@@ -157,6 +157,16 @@ func (l *Ledger) restOnCheck() {
 	}
 }
 
+// Change applies an operator's change, unless the ledger may be stale: a recovery would then undo
+// it. The answer waits until the change is safe, or the mirrors have stalled.
+func (l *Ledger) Change(apply func()) {
+	l.restOn(0, false)
+	if l.restOnCheck(); l.mirror.refusal == nil {
+		apply()
+		l.restOn(l.nextCommit(), false)
+	}
+}
+
 var errUnmirrored = api.ErrNotReady.With("the newest records are not on stores in two racks yet; `kestrel status` names the stores that do not answer")
 
 // Answer runs the calls that make up an answer to a user or a readout. That may be

@@ -185,6 +185,26 @@ func TestANewRunIsKeptFromUsersAndNodesUntilItIsOnTwoRacks(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsChangeIsNotConfirmedByALedgerThatMayBeStale(t *testing.T) {
+	r, _ := archived(t)
+	hold := func() { r.Change(func() { r.HoldStageTwo("op", true, r.clock) }) }
+	for _, d := range r.disks {
+		d.silent = d.node.Rack != 0
+	}
+	r.elect()
+	r.pass(time.Minute)
+	if _, refusal := r.answer(hold); !errors.Is(refusal, api.ErrNotReady) || r.Status(r.clock).Backlog.Held {
+		t.Fatalf("with two racks unheard, the hold gave %v", refusal)
+	}
+	for _, d := range r.disks {
+		d.silent = false
+	}
+	r.pass(2 * time.Second)
+	if given, refusal := r.answer(hold); given || refusal != nil || !r.Status(r.clock).Backlog.Held {
+		t.Fatalf("before it is on two racks, the hold is confirmed (%v) or refused (%v)", given, refusal)
+	}
+}
+
 func TestFinishedRunsAreReadWithOneRackLeft(t *testing.T) {
 	r, _ := archived(t)
 	for _, d := range r.disks {

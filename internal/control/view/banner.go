@@ -29,7 +29,7 @@ func BannerOf(s api.Status) Banner {
 		return b
 	}
 	if s.Storage.Gone > 0 {
-		return Banner{"Data has been lost", Count(s.Storage.Gone) + " segments have no readable copy left", Critical}
+		return Banner{"Data has been lost", s.Storage.Loss(), Critical}
 	}
 	if critical := alarms(func(a api.Alarm) bool { return a.Severity == api.Critical }); len(critical) > 0 {
 		return Banner{"Data is at risk" + at(critical), critical[0].Message, Critical}

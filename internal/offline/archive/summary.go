@@ -34,6 +34,7 @@ type Summary struct {
 	Saved        uint64 `json:"saved"`
 	Undecided    uint64 `json:"undecided"`
 	DeadTime     uint64 `json:"dead_time_events"`
+	Destroyed    uint64 `json:"destroyed_events,omitempty"` // of the dead time, those whose results had every copy destroyed
 	Stage1Passed uint64 `json:"stage1_passed"`
 	Incomplete   uint64 `json:"incomplete"`
 	Debug        uint64 `json:"debug"`
@@ -104,6 +105,7 @@ func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summ
 		return Summary{}, err
 	}
 	s := sum(summaries)
+	s.Destroyed = b.Gone.Len()
 	if b.Freed != nil {
 		s.FreedTo = b.Freed.URL
 	}
@@ -131,7 +133,11 @@ func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen boo
 		}
 		return summaries, nil
 	}
-	for _, share := range b.EveryShare() {
+	shares := b.EveryShare()
+	if len(b.Gone) > 0 && b.Gone.Covers(b.Range()) { // what the ledger counted is no longer there
+		shares = []api.Share{{Setting: shares[0].Setting}}
+	}
+	for _, share := range shares {
 		m, err := r.Menu(ctx, share.Menu)
 		if err != nil {
 			return nil, err

@@ -13,9 +13,10 @@ import (
 // Flaw is a reason to leave a block out of an analysis.
 type Flaw string
 
-// The flaws. Open is the one that cannot be allowed, since such a block has no counts yet.
+// The flaws. Open and Destroyed cannot be allowed, since such a block has no counts yet, or no files.
 const (
 	Open       Flaw = "open"
+	Destroyed  Flaw = "destroyed"
 	DeadTime   Flaw = "dead_time"
 	Incomplete Flaw = "incomplete"
 	Masked     Flaw = "masked"
@@ -70,7 +71,7 @@ func Of(s archive.Summary) Block {
 	if b.LiveTime = 1; b.Events > 0 {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
-	for flaw, has := range map[Flaw]bool{Open: s.State == api.Open, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked} {
+	for flaw, has := range map[Flaw]bool{Open: s.State == api.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked} {
 		if has {
 			b.Flaws = append(b.Flaws, flaw)
 		}

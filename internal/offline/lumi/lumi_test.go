@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -34,5 +36,18 @@ func TestGoodListHasTheFormThatCMSUses(t *testing.T) {
 	}
 	if text, _ := json.Marshal(list); string(text) != `{"7":[[0,1],[3,3]],"8":[[4,4]]}` {
 		t.Errorf("got %s", text)
+	}
+}
+
+func TestABlockWhoseArchiveIsDestroyedHasNoLiveTime(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	gone := c.Block(1)
+	gone.State, gone.Gone, gone.Archive.Stores = api.Damaged, ids.Of(gone.Range()), nil
+	s, err := c.Reader.Summary(t.Context(), gone, false)
+	if err != nil || s.Saved+s.Rejected != 0 || s.DeadTime != 300 || s.Destroyed != 300 {
+		t.Fatalf("%+v, %v", s, err)
+	}
+	if b := Of(s); b.Live != 0 || b.Good([]Flaw{DeadTime, Incomplete, Masked}) {
+		t.Errorf("got %+v", b)
 	}
 }

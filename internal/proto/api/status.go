@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -122,6 +123,7 @@ type Storage struct {
 	UnderReplicated int `json:"under_replicated"` // not intact on two racks of live stores that take writes
 	Unreachable     int `json:"unreachable"`      // of those, with no intact copy on any live store
 	Gone            int `json:"gone"`             // with every copy destroyed
+	GoneBlocks      int `json:"gone_blocks"`      // of those, the archives of closed blocks
 	// Unchecked is the older archives that control has yet to look at after a store's
 	// silence or inventory. The counts above may lack some of them until it has.
 	Unchecked int `json:"unchecked"`
@@ -131,6 +133,11 @@ type Storage struct {
 	// live store has finished.
 	ScrubAsked uint64 `json:"scrub_asked"`
 	Scrubbed   uint64 `json:"scrubbed"`
+}
+
+// Loss says in words what is gone.
+func (s Storage) Loss() string {
+	return fmt.Sprintf("%d segments have no readable copy left, and with them all that %d closed blocks had decided and saved", s.Gone, s.GoneBlocks)
 }
 
 // Sound reports whether the given scrub, and all repair, are finished.
