@@ -13,9 +13,37 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
+// heardQueue is how many of the builders' words may wait for the node, and the most that it takes at once.
+const heardQueue = 1024
+
+// hear passes the builders' words to the node until ctx ends, as many at a time as are waiting.
+// Were each connection to take the lock itself, thousands of them would spend their time handing it over.
+func (d *duty) hear(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case word := <-d.heard:
+			d.act(func(n *succession.Node, now time.Time) {
+				word(n, now)
+				for range len(d.heard) {
+					(<-d.heard)(n, now)
+				}
+			})
+		}
+	}
+}
+
+func (d *duty) tell(ctx context.Context, word func(*succession.Node, time.Time)) {
+	select {
+	case d.heard <- word:
+	case <-ctx.Done():
+	}
+}
+
 // serveBuilder is the connection from a builder that wants slices. Unless this readout dispatches, it is sent on.
 func (d *duty) serveBuilder(ctx context.Context, conn net.Conn, in *wire.Reader, hello wire.Hello) error {
-	ctx, stop := context.WithCancel(ctx)
+	connected, stop := context.WithCancel(ctx)
 	defer stop()
 	var (
 		builder *dispatch.Builder
@@ -27,20 +55,20 @@ func (d *duty) serveBuilder(ctx context.Context, conn net.Conn, in *wire.Reader,
 			instead = n.Address(n.Dispatcher(now))
 			return
 		}
-		out = wire.NewOutbox(ctx, conn)
+		out = wire.NewOutbox(connected, conn)
 		d.outboxes[builder] = out
 	})
 	if builder == nil {
 		return wire.Send(conn, wire.JSON(wire.KindRedirect, instead), callTimeout)
 	}
-	defer d.act(func(n *succession.Node, now time.Time) {
+	defer d.tell(ctx, func(n *succession.Node, now time.Time) {
 		n.Leave(now, builder)
 		delete(d.outboxes, builder)
 	})
 	for {
 		kind, body, err := in.Next()
 		if err == nil {
-			err = d.hearBuilder(builder, out, kind, body)
+			err = d.hearBuilder(ctx, builder, out, kind, body)
 		}
 		if err != nil {
 			return err
@@ -48,7 +76,7 @@ func (d *duty) serveBuilder(ctx context.Context, conn net.Conn, in *wire.Reader,
 	}
 }
 
-func (d *duty) hearBuilder(builder *dispatch.Builder, out *wire.Outbox, kind wire.Kind, body []byte) error {
+func (d *duty) hearBuilder(ctx context.Context, builder *dispatch.Builder, out *wire.Outbox, kind wire.Kind, body []byte) error {
 	switch kind {
 	case wire.KindPing:
 		out.Post(wire.JSON(wire.KindPing, 0))
@@ -56,14 +84,14 @@ func (d *duty) hearBuilder(builder *dispatch.Builder, out *wire.Outbox, kind wir
 	case wire.KindReport:
 		report, err := wire.DecodeReport(body)
 		if err == nil {
-			d.act(func(n *succession.Node, now time.Time) { n.Report(now, builder, report) })
+			d.tell(ctx, func(n *succession.Node, now time.Time) { n.Report(now, builder, report) })
 		}
 		return err
 	case wire.KindObstacles:
 		var obstacles wire.Obstacles
 		err := json.Unmarshal(body, &obstacles)
 		if err == nil {
-			d.act(func(n *succession.Node, _ time.Time) { n.Hinder(builder, obstacles) })
+			d.tell(ctx, func(n *succession.Node, _ time.Time) { n.Hinder(builder, obstacles) })
 		}
 		return err
 	}
@@ -73,6 +101,7 @@ func (d *duty) hearBuilder(builder *dispatch.Builder, out *wire.Outbox, kind wir
 // post sends a message to its builder. The caller holds the lock.
 func (d *duty) post(m *succession.Message) {
 	switch out := d.outboxes[m.To]; {
+	case out == nil: // it has left since
 	case m.Close:
 		out.Close()
 	case m.Setup != nil:

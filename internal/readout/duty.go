@@ -23,7 +23,8 @@ type duty struct {
 	node.Env
 	state            atomic.Pointer[succession.State] // for grants, which take no lock
 	saveDue, takeDue wakeUp
-	callDue          []wakeUp // by readout
+	callDue          []wakeUp                               // by readout
+	heard            chan func(*succession.Node, time.Time) // from builders, in order
 	setup            *wire.Setup
 	setupFrame       []byte
 
@@ -59,6 +60,7 @@ func newDuty(env node.Env, buffers succession.Buffers) *duty {
 	}
 	readouts := env.Site.Of(site.Readout)
 	d := &duty{Env: env, saveDue: make(wakeUp, 1), takeDue: make(wakeUp, 1), outboxes: map[*dispatch.Builder]*wire.Outbox{}}
+	d.heard = make(chan func(*succession.Node, time.Time), heardQueue)
 	d.node = succession.New(time.Now(), succession.Config{
 		Self: env.Node.Index, Addr: env.Node.DataAddr(), Readouts: readouts, Farm: len(env.Site.Of(site.Farm)), Boot: env.Boot, Buffers: buffers,
 		Dispatch: dispatch.Config{

@@ -100,6 +100,7 @@ func listeningDispatcher(b *testing.B, buffers *modelBuffers) (*duty, site.Node)
 	run := api.OpenRun{Run: api.Run{Number: 1, Start: buffers.start, Block: time.Second}, Schedule: api.Schedule{Menus: []api.MenuChange{{}}}}
 	r.duty.obey(api.Orders{Version: 1, Run: &run.Run, Open: []api.OpenRun{run}})
 	r.duty.act((*succession.Node).Step)
+	go r.duty.hear(b.Context())
 	go r.accept(b.Context(), listener)
 	return r.duty, s.Nodes[0]
 }

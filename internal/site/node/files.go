@@ -13,7 +13,11 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-const metricsPeriod = 500 * time.Millisecond
+const (
+	metricsPeriod = 500 * time.Millisecond
+	// surroundingsEvery is in periods, since that check reads and parses certificates.
+	surroundingsEvery = 6
+)
 
 // startMetricsFile keeps a recent snapshot on disk, so that what a process
 // counted outlives it even when control is down.
@@ -22,10 +26,12 @@ func (e Env) startMetricsFile() (stop func() error) {
 	go func() {
 		tick := time.NewTicker(metricsPeriod)
 		defer tick.Stop()
-		for {
+		for ticks := 0; ; ticks++ {
 			select {
 			case <-tick.C:
-				e.checkSurroundings()
+				if ticks%surroundingsEvery == 0 {
+					e.checkSurroundings()
+				}
 				_ = e.writeMetrics() // a full disk keeps the last snapshot, and must not stop the node
 			case <-quit:
 				done <- e.writeMetrics()
