@@ -150,6 +150,10 @@ func (l *Ledger) restOn(seq uint64, vital bool) {
 	}
 }
 
+// restOnAll makes the answer wait for all changes so far. A command needs it even if it changes
+// nothing: it may be a repeat, whose first try changed a ledger that has since proved stale.
+func (l *Ledger) restOnAll() { l.restOn(l.nextCommit(), false) }
+
 // restOnCheck refuses an answer about runs for as long as the ledger may be stale.
 func (l *Ledger) restOnCheck() {
 	if unheard := l.unchecked(); len(unheard) > 0 {

@@ -92,7 +92,7 @@ func (l *Ledger) topLevel() int { return max(l.menu(l.head.Menu).Levels-1, 0) }
 // HoldStageTwo stops or resumes the leasing of judge tasks.
 func (l *Ledger) HoldStageTwo(who string, held bool, now time.Time) {
 	l.now = now
-	if held == l.head.Held {
+	if l.restOnAll(); held == l.head.Held {
 		return
 	}
 	l.head.Held = held
@@ -125,7 +125,7 @@ func (l *Ledger) append(change api.Change) {
 	change.Seq, change.Time, change.Run = uint64(len(l.history))+1, l.now.UTC(), uint32(len(l.runs))
 	l.history = append(l.history, change)
 	l.dirty[numberedKey(changePrefix, change.Seq)] = change
-	l.restOn(l.nextCommit(), false)
+	l.restOnAll()
 }
 
 // History returns a page of the changes whose Seq is above after.

@@ -385,3 +385,29 @@ func TestASiteWhoseFirstCommitsAreAllLostStartsAfresh(t *testing.T) {
 	r.pass(time.Second)
 	r.recover()
 }
+
+func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
+	for name, command := range map[string]func(r *rig){
+		"mask":   func(r *rig) { _, _ = r.MaskBoards("op", api.MaskBoards{Boards: []int{1}, Masked: true}, 8, r.clock) },
+		"hold":   func(r *rig) { r.HoldStageTwo("op", true, r.clock) },
+		"revoke": func(r *rig) { _, _ = r.Revoke("op", api.Revocation{User: "ann", Revoked: true}, r.clock) },
+		"stop":   func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) },
+		"menu":   func(r *rig) { _, _ = r.SwitchMenu("op", "v1", r.clock) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			backup := r.backup()
+			r.park(span(0, 100), 0, 1)
+			r.pass(time.Second)
+			r.Ledger, r.stored = nil, backup
+			r.elect()
+			if given, _ := r.answer(func() { command(r) }); given {
+				t.Error("it is answered before the stores have been heard")
+			}
+			r.pass(time.Second)
+			if _, refusal := r.answer(func() { command(r) }); !errors.Is(refusal, api.ErrConflict) {
+				t.Errorf("the repeat gets %v", refusal)
+			}
+		})
+	}
+}

@@ -172,9 +172,11 @@ func (c *checker) untidy(s survey) string {
 			return fmt.Sprintf("%v is on %v, and the ledger says %v", b.Archive.Segment, holders, b.Archive.Stores)
 		}
 	}
+	// While a store that had last copies is written off, the ledger keeps whatever touches their blocks.
+	kept := slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.writtenOff })
 	for _, m := range c.w.stores {
 		for id := range m.storeDisk.sealed {
-			if !archives[id] && !m.destroyed && id.Kind != segment.Manifest {
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest {
 				return m.node.Name() + " keeps garbage"
 			}
 		}

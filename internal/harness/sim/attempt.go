@@ -69,6 +69,10 @@ func (w *work) fetch() {
 		}
 		return
 	}
+	if fault := w.atGrant; fault != nil {
+		w.atGrant = nil
+		fault(w.farmNode)
+	}
 	for _, request := range w.Job.Take() {
 		// A grant can wait long for its turn in the window.
 		w.later(pick(w.world, 0, 0, 0, w.between(0, 20*time.Millisecond)), func() { w.grant(request) })

@@ -38,6 +38,7 @@ func startFarm(p *process) {
 		process: p, writer: newWriter(p), lost: make([]bool, len(p.readouts)),
 		limits: &builder.Limits{Timing: p.timing, SliceBytes: pick(p.world, 2, 5, 20) * fragmentBytes * len(p.readouts), MostBytes: p.bufferBytes / 2},
 	}
+	p.builder = f
 	f.workFor(0)
 	f.every(30*time.Millisecond, func() bool {
 		f.writer.tick()
@@ -58,8 +59,12 @@ func (f *farmNode) troubleStageOne() {
 		f.hungUntil = until
 		f.seen["hung stage one"]++
 	case f.oneIn(8):
-		f.slowUntil, f.slowCost = until, time.Duration(pick(f.world, 1.5, 3, 10)*float64(len(f.farm))/f.rate*float64(time.Second))
+		f.slowDown(until)
 	}
+}
+
+func (f *farmNode) slowDown(until time.Duration) {
+	f.slowUntil, f.slowCost = max(f.slowUntil, until), time.Duration(pick(f.world, 1.5, 3, 10)*float64(len(f.farm))/f.rate*float64(time.Second))
 }
 
 // stageOneCost is the time to judge an event. Most of it is the low-priority line's.

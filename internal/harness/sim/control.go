@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// This file mirrors control/leader.go and the client in api. Of etcd it keeps
+// This file stands in for etcd, control/leader.go and the client in api. It keeps
 // what the ledger is promised: atomic commits, fenced by the leader's term.
 
 type quorum struct {

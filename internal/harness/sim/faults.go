@@ -29,6 +29,13 @@ var readoutFaults = []fault{
 	{"board masked", maskBoard},
 }
 
+// farmFaults must last long to use up the ladder, and so are drawn apart.
+var farmFaults = []fault{
+	{"farm paused in a slice", func(w *world, lasts time.Duration) { w.pauseAtGrant(lasts, !w.oneIn(4)) }},
+	{"farm slow", slowFarm},
+	{"buffer filled up", func(w *world, lasts time.Duration) { w.takeRoom(100, lasts) }},
+}
+
 var faults = append([]fault{
 	{"crash", func(w *world, lasts time.Duration) { w.anyNode().crash(lasts, w.oneIn(2)) }},
 	{"power loss to everything", powerLoss},
@@ -87,6 +94,14 @@ func (w *world) drawFaults() {
 			at = w.between(time.Second, w.beam+4*time.Second)
 		}
 		w.plan(pick(w, kinds...), at, w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault)))
+	}
+	for _, f := range farmFaults {
+		if w.oneIn(5) {
+			w.plan(f, w.between(2*time.Second, w.beam), w.between(longestFault/2, longestFault))
+		}
+	}
+	if w.oneIn(8) && w.farmCount > 1 { // the others finish the run
+		w.plan(fault{"builder paused past the stop", func(w *world, lasts time.Duration) { w.pauseAtGrant(lasts, false) }}, w.beam+api.StartLead, longestFault)
 	}
 	w.calmAt += time.Second
 }
@@ -292,12 +307,36 @@ func holdStageTwo(w *world, lasts time.Duration) {
 }
 
 // fillBuffer takes most of every store's room, which makes the ledger raise the prescale level.
-func fillBuffer(w *world, lasts time.Duration) {
+func fillBuffer(w *world, lasts time.Duration) { w.takeRoom(pick[int64](w, 65, 80, 93, 100), lasts) }
+
+func (w *world) takeRoom(percent int64, lasts time.Duration) {
 	take := func(percent int64) {
 		for _, m := range w.stores {
 			m.storeDisk.foreign = w.bufferBytes / 100 * percent
 		}
 	}
-	take(pick[int64](w, 65, 80, 93, 100))
+	take(percent)
 	w.after(lasts, func() { take(0) })
+}
+
+// pauseAtGrant stops the next builder that has grants to send, and perhaps the whole farm with it.
+// They arrive when their events are released or given up, or their run is over.
+func (w *world) pauseAtGrant(lasts time.Duration, whole bool) {
+	w.atGrant = func(f *farmNode) {
+		for _, m := range w.farm {
+			if whole || m == f.machine {
+				m.pause(lasts)
+			}
+		}
+		w.calmAt = max(w.calmAt, w.now+lasts+time.Second)
+	}
+}
+
+// slowFarm leaves the farm short of what the beam needs.
+func slowFarm(w *world, lasts time.Duration) {
+	for _, m := range w.farm {
+		if m.running != nil {
+			m.running.builder.slowDown(w.now + lasts)
+		}
+	}
 }

@@ -15,13 +15,16 @@ const leastRestore = 200 * time.Millisecond
 
 // replaceControl restarts all of control on other records, often as a rack of stores is lost too.
 func replaceControl(w *world, down time.Duration, records map[string][]byte) {
+	if w.restartControl(down, records); w.oneIn(2) {
+		pick(w, wipeRack, destroyRack)(w, down)
+	}
+}
+
+func (w *world) restartControl(down time.Duration, records map[string][]byte) {
 	crashAll(w.controls, down+4*leastRestore)
 	w.quorum = quorum{records: records, tampered: true}
 	w.operator.repeating = true
 	w.calmAt = max(w.calmAt, w.now+down+time.Second)
-	if w.oneIn(2) {
-		pick(w, wipeRack, destroyRack)(w, down)
-	}
 }
 
 func wipeControl(w *world, lasts time.Duration) { replaceControl(w, lasts, map[string][]byte{}) }
@@ -45,7 +48,6 @@ func stopAfterPowerCut(w *world, lasts time.Duration) {
 	w.operator.stopRun(w.dark)
 }
 
-// loseSecondRack wipes a rack, scrubs, and wipes another as soon as the scrub gives the all-clear.
 func loseSecondRack(w *world, lasts time.Duration) {
 	wipeRack(w, lasts/4)
 	if w.oneIn(3) { // another store is down too, for long enough to count as silent
@@ -53,6 +55,11 @@ func loseSecondRack(w *world, lasts time.Duration) {
 		pick(w, w.stores...).crash(down, false)
 		w.calmAt = max(w.calmAt, w.now+down+time.Second)
 	}
+	wipeAtAllClear(w, lasts)
+}
+
+// wipeAtAllClear scrubs, and wipes a second rack as soon as that gives the all-clear.
+func wipeAtAllClear(w *world, lasts time.Duration) {
 	o := w.operator
 	var scrub uint64
 	var poll func()

@@ -42,6 +42,7 @@ type process struct {
 
 	// What it is, by its machine's role.
 	readout *readout
+	builder *farmNode
 	store   *store
 	leader  *leader
 }

@@ -18,10 +18,11 @@ import (
 type operator struct {
 	*process
 	commands  []command
-	wishes    []wish      // the last command on each subject
-	repeating bool        // those are to be given again
-	listed    []api.Block // of a survey that is not over
-	givenUp   bool        // a recovery waits only for stores that are destroyed
+	wishes    []wish        // the last command on each subject
+	repeating bool          // those are to be given again
+	listed    []api.Block   // of a survey that is not over
+	givenUp   bool          // a recovery waits only for stores that are destroyed
+	awayUntil time.Duration // nobody reads the blocks until then
 	started   int
 	numbers   map[int]uint32 // of the runs that it has started, since a recovery may pass some over
 	given     uint64         // commands so far
@@ -137,6 +138,8 @@ func (o *operator) next() {
 			o.next()
 		case len(o.commands) > 0:
 			o.give(o.commands[0], func() { o.commands = o.commands[1:] })
+		case o.now < o.awayUntil:
+			o.after(100*time.Millisecond, o.next)
 		default:
 			listed := o.listed
 			askDurably(o.process, func(l *ledger.Ledger, now time.Time) (survey, error) { return takeSurvey(l, now, listed) }, o.review)
@@ -244,7 +247,7 @@ func (o *operator) review(s survey, err error) {
 	switch {
 	case unfinished == "" && o.now > o.calmAt:
 		o.checker.finish(s)
-		if o.finished = o.seen["faults after the drain"] > 0; !o.finished {
+		if o.finished = o.scripted || o.seen["faults after the drain"] > 0; !o.finished {
 			o.drawAftermath()
 		}
 	case o.now > o.calmAt+healWithin:

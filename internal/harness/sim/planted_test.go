@@ -15,8 +15,10 @@ import (
 
 var plant = flag.Bool("plant", false, "build the product with each planted bug, and demand that a schedule fails")
 
-// plantedBugs are edits to the product's source. Each text must occur once in its file.
-var plantedBugs = []struct{ name, file, right, wrong string }{
+// plantedBug is an edit to the product's source. The right text must occur once in its file.
+type plantedBug struct{ name, file, right, wrong string }
+
+var plantedBugs = []plantedBug{
 	{"release before the second sync", "store/storeclient/placement/machine.go", "min(l.legs[0].acked, l.legs[1].acked)", "max(l.legs[0].acked, l.legs[1].acked)"},
 	{"both copies in one rack", "store/storeclient/placement/opening.go", "case g.store.Rack != a.store.Rack:", "default:"},
 	{"a dropped slice is released", "readout/dispatch/attempts.go", "if r.Ending == wire.Durable {", "if r.Ending != wire.TooLarge {"},
@@ -55,6 +57,10 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	// These undo the fixes of bugs that the simulation found.
 	{"an all-clear does not wait for a silent store", "control/ledger/allclear.go", " && len(l.sweepAwaits()) == 0", ""},
 	{"a new leader gives the all-clear before the inventories", "control/ledger/allclear.go", "if !l.allInventoried() {", "if false {"},
+	{"dead time beats a result that returns", "control/ledger/provisional.go", "!l.lacksStore(p.Run)", "true"},
+	{"a used site is taken for a new one", "control/ledger/mirroring.go", " && !l.mirror.used", ""},
+	{"a written-off rack counts as heard", "control/ledger/mirroring.go", "st.Standing == api.Absent && !st.Silent:", "false:"},
+	{"a site without commits cannot recover", "control/ledger/recover.go", "case l.mirror.New && len(unanswered) == 0", "case false && len(unanswered) == 0"},
 	{"all weak verdicts rank alike", "format/parcel/winners.go", "case s.Weak && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == WeakPartly", "case s.Weak:\n\t\t\treturn g == WeakDead"},
 	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
@@ -72,21 +78,40 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	failedSeed := regexp.MustCompile(`seed (\d+): at .*`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			script, _ := readScript(scriptPath(bug.name))
+			tests := "TestSchedules"
+			if script != nil {
+				tests = "TestScripts/^" + strings.TrimSuffix(filepath.Base(scriptPath(bug.name)), ".txt") + "$"
+			}
 			overlay := writeOverlay(t, bug.name, plantedWith[bug.name])
-			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", tests, ".", "-schedules", "20000").CombinedOutput()
 			caught := failedSeed.FindSubmatch(out)
 			if err == nil || caught == nil {
 				t.Fatalf("no schedule failed:\n%s", out)
 			}
 			t.Logf("%s", caught[0])
 			seed, err := strconv.ParseUint(string(caught[1]), 10, 64)
-			if err == nil {
+			if err == nil && script != nil {
+				err = script.play(seed, nil)
+			} else if err == nil {
 				_, err = Run(seed, nil)
 			}
 			if err != nil {
 				t.Errorf("the schedule fails without the bug too: %v", err)
 			}
 		})
+	}
+}
+
+// scriptPath is where the script is that must catch a bug. Without one, drawn schedules must.
+func scriptPath(bug string) string {
+	return filepath.Join("testdata", strings.ReplaceAll(bug, " ", "-")+".txt")
+}
+
+func TestPlantedBugsStillApply(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug.name) })
 	}
 }
 

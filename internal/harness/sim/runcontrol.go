@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,15 +17,16 @@ func maskBoard(w *world, lasts time.Duration) {
 	if w.oneIn(2) {
 		m.crash(w.between(lasts/2, lasts), true)
 	}
-	order := func(what string, masked bool) {
-		w.operator.command("board of "+m.node.Name()+": "+what, func(l *ledger.Ledger, now time.Time) error {
-			// The ledger refuses to mask the last board.
-			_, _ = l.MaskBoards("sim", api.MaskBoards{Boards: []int{m.node.Index}, Masked: masked}, len(w.readouts), now)
-			return nil
-		})
-	}
-	order("mask", true)
-	w.after(lasts, func() { order("unmask", false) })
+	m.orderMask(true)
+	w.after(lasts, func() { m.orderMask(false) })
+}
+
+func (m *machine) orderMask(masked bool) {
+	m.operator.command(fmt.Sprintf("board of %s: masked %v", m.node.Name(), masked), func(l *ledger.Ledger, now time.Time) error {
+		// The ledger refuses to mask the last board.
+		_, _ = l.MaskBoards("sim", api.MaskBoards{Boards: []int{m.node.Index}, Masked: masked}, len(m.readouts), now)
+		return nil
+	})
 }
 
 // nextRun has a run follow on from the one before, or start afresh if that has been stopped meanwhile.

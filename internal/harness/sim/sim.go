@@ -2,10 +2,9 @@
 // through faults that are drawn from a seed.
 //
 // Every decision is made by the product's own state machines: succession, dispatch,
-// book, placement, account and ledger, with the builder's and stage two's
-// functions on sheets. This package has only networks, disks and clocks, and a
-// model of each node's shell, which names the files that it mirrors and must
-// change with them. A checker that takes no part in the work watches the promises.
+// book, builder, placement, account, stagetwo and ledger. This package has the
+// networks, disks, clocks, boards and etcd that they run on. A checker that takes
+// no part in the work watches the promises.
 //
 // One seed always gives the same schedule, so nothing here may read a real clock
 // or depend on the order of a map.
@@ -38,7 +37,15 @@ type Outcome struct {
 
 // Run plays the schedule of a seed. Its error names the seed and the first
 // promise that was broken. If trace is not nil, the story is written to it.
-func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
+func Run(seed uint64, trace io.Writer) (Outcome, error) {
+	return play(seed, trace, func(w *world) {
+		w.build()
+		w.drawFaults()
+	})
+}
+
+// play draws a site, which begin may change before it builds it and plans the faults.
+func play(seed uint64, trace io.Writer, begin func(*world)) (outcome Outcome, err error) {
 	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -49,8 +56,8 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
 			err = fmt.Errorf("seed %d: %w", seed, w.failure)
 		}
 	}()
-	w.build()
-	w.drawFaults()
+	w.drawShape()
+	begin(w)
 	for !w.finished && w.failure == nil {
 		w.step()
 	}
@@ -59,14 +66,15 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome, err error) {
 
 // shape is the site and beam of one schedule.
 type shape struct {
-	rate                      float64
-	block, beam               time.Duration
-	runs, racks               int
-	markEvery, sealAfter      time.Duration
-	memoryEvents, spillEvents uint64
-	bufferBytes               int64
-	timing                    dispatch.Timing
-	volumeBlocks              int // so few that the ledger files during the faults; or 0, its default
+	rate                                float64
+	block, beam                         time.Duration
+	runs, racks                         int
+	readoutCount, farmCount, storeCount int
+	markEvery, sealAfter                time.Duration
+	memoryEvents, spillEvents           uint64
+	bufferBytes                         int64
+	timing                              dispatch.Timing
+	volumeBlocks                        int // so few that the ledger files during the faults; or 0, its default
 }
 
 // world is everything in one schedule.
@@ -82,17 +90,19 @@ type world struct {
 	operator                         *operator
 	checker                          *checker
 
-	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
-	lostAt   time.Duration // when they last did
-	dark     int           // the operator's run whose boards did not come back after a power cut
-	calmAt   time.Duration // when the last fault so far is over
+	lostRack int             // the one rack whose stores may lose what they have synced, until an all-clear
+	lostAt   time.Duration   // when they last did
+	dark     int             // the operator's run whose boards did not come back after a power cut
+	calmAt   time.Duration   // when the last fault so far is over
+	atGrant  func(*farmNode) // a fault that waits for the next slice to be fetched
+	scripted bool            // no fault is drawn after the drain
 	finished bool
 	failure  error
 	seen     map[string]int
 	trace    io.Writer
 }
 
-func (w *world) build() {
+func (w *world) drawShape() {
 	w.shape = shape{
 		rate: pick(w, 3.0, 20, 20, 40), block: pick(w, 400*time.Millisecond, time.Second),
 		beam: w.between(3*time.Second, 9*time.Second), runs: pick(w, 1, 1, 2), racks: pick(w, 2, 3, 3),
@@ -100,14 +110,18 @@ func (w *world) build() {
 		bufferBytes: pick[int64](w, 30_000, 1_000_000),
 	}
 	w.volumeBlocks = w.random.IntN(4)
+	w.readoutCount, w.farmCount, w.storeCount = pick(w, 1, 2, 3, 3, 3, 4), pick(w, 1, 2, 3), w.racks+w.random.IntN(3)
+}
+
+func (w *world) build() {
 	w.memoryEvents = uint64(w.rate*readoutBuffer.Seconds()) + 2
 	w.spillEvents = pick[uint64](w, 1, 1, 100) * w.memoryEvents
-	w.readouts = w.addMachines(site.Readout, pick(w, 1, 2, 3, 3, 3, 4), startReadout)
-	w.farm = w.addMachines(site.Farm, pick(w, 1, 2, 3), startFarm)
-	w.stores = w.addMachines(site.Store, w.racks+w.random.IntN(3), startStore)
+	w.readouts = w.addMachines(site.Readout, w.readoutCount, startReadout)
+	w.farm = w.addMachines(site.Farm, w.farmCount, startFarm)
+	w.stores = w.addMachines(site.Store, w.storeCount, startStore)
 	w.controls = w.addMachines(site.Control, 3, func(*process) {})
 	w.timing = dispatch.TimingFor(len(w.readouts), readoutBuffer)
-	w.logf("%+v; %d readouts, %d farm nodes, %d stores", w.shape, len(w.readouts), len(w.farm), len(w.stores))
+	w.logf("%+v", w.shape)
 	w.checker = newChecker(w)
 	w.addMachines("operator", 1, startOperator)
 	for _, m := range w.machines {

@@ -19,10 +19,10 @@ var (
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
-// leastEvery is how seldom a rare path may be taken. A batch is several times as long, so that chance counts for little.
+// leastEvery is the length of the stretches of a batch, in each of which every rare path must be taken.
 const leastEvery = 400
 
-// rarePaths must all be taken in a batch, or it has proved little.
+// rarePaths are each drawn in about one schedule of 25 or more, so no stretch lacks one by chance.
 var rarePaths = []string{
 	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
 	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
@@ -38,11 +38,12 @@ func TestSchedules(t *testing.T) {
 		count /= 10
 	}
 	var (
-		next    atomic.Uint64
-		failed  atomic.Int64
-		workers sync.WaitGroup
-		mu      sync.Mutex
-		seen    = map[string]int{}
+		next      atomic.Uint64
+		failed    atomic.Int64
+		workers   sync.WaitGroup
+		mu        sync.Mutex
+		seen      = map[string]int{}
+		stretches = map[string]map[uint64]bool{} // by path: those that have taken it
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -55,7 +56,10 @@ func TestSchedules(t *testing.T) {
 				}
 				mu.Lock()
 				for what := range outcome.Seen {
-					seen[what]++
+					if seen[what]++; stretches[what] == nil {
+						stretches[what] = map[uint64]bool{}
+					}
+					stretches[what][(n-1)/leastEvery] = true
 				}
 				mu.Unlock()
 			}
@@ -69,8 +73,10 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%7d of %d schedules: %s", seen[what], count, what)
 	}
 	for _, what := range rarePaths {
-		if uint64(seen[what]) < count/leastEvery {
-			t.Errorf("only %d of %d schedules had: %s", seen[what], count, what)
+		for stretch := range count / leastEvery {
+			if !stretches[what][stretch] {
+				t.Errorf("none of the %d schedules from %d had: %s", leastEvery, *firstSeed+stretch*leastEvery, what)
+			}
 		}
 	}
 }

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// A script in testdata tells how a bug came about. The site's first run starts at about 2 s.
+//
+//	site readouts=1 farm=2 stores=3 racks=3 beam=6s   store N is in rack N mod racks
+//	3s power store-0 readouts for 1.5s                a time, a verb, nodes or roles, and how long
+//	expect recovery                                   a path that some seed must take
+//
+// The seed draws only the delays and the rest of the site. The checker says what is right.
+type script struct {
+	counts   map[string]int
+	beam     time.Duration
+	steps    []scriptStep
+	expected []string
+}
+
+type scriptStep struct {
+	at, lasts time.Duration
+	verb      string
+	nodes     []string
+}
+
+// scriptSeeds is how many seeds each script is played with.
+const scriptSeeds = 40
+
+// nodeVerbs are done to each node that a step names.
+var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
+	"kill":  func(m *machine, lasts time.Duration) { m.crash(lasts, false) },
+	"power": func(m *machine, lasts time.Duration) { m.crash(lasts, true) },
+	"pause": (*machine).pause,
+	"wipe": func(m *machine, lasts time.Duration) {
+		if m.wipeReadout(lasts); m.node.Role == site.Store {
+			m.storeDisk, m.lostRack, m.lostAt = storeDisk{}, m.node.Rack, m.now+lasts
+		}
+	},
+	"destroy": func(m *machine, _ time.Duration) { m.crash(0, true); m.storeDisk, m.destroyed = storeDisk{}, true },
+	"present": func(m *machine, lasts time.Duration) {
+		m.operator.setStanding(m, api.Present)
+		m.operator.awayUntil = m.now + lasts
+	},
+	// Until the store is present again, and has offered what it holds, the blocks may lack its results.
+	"write-off": func(m *machine, _ time.Duration) {
+		m.operator.setStanding(m, api.Absent)
+		m.writtenOff, m.operator.awayUntil = true, time.Hour
+	},
+	"mask": func(m *machine, _ time.Duration) { m.orderMask(true) },
+}
+
+// siteVerbs name no node. backup is control's records as last saved.
+func siteVerbs() map[string]func(w *world, lasts time.Duration) {
+	var backup map[string][]byte
+	return map[string]func(w *world, lasts time.Duration){
+		"backup-control":    func(w *world, _ time.Duration) { backup = maps.Clone(w.quorum.records) },
+		"restore-control":   func(w *world, lasts time.Duration) { w.restartControl(lasts, maps.Clone(backup)) },
+		"wipe-control":      func(w *world, lasts time.Duration) { w.restartControl(lasts, map[string][]byte{}) },
+		"elect":             changeLeader,
+		"switch-menu":       switchMenu,
+		"wipe-at-all-clear": wipeAtAllClear,
+		"stop-without-boards": func(w *world, _ time.Duration) {
+			w.dark = w.operator.started
+			w.operator.stopRun(w.dark)
+		},
+	}
+}
+
+func readScript(path string) (*script, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &script{counts: map[string]int{}}
+	for number, line := range strings.Split(string(text), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if err := s.add(strings.Fields(line)); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, number+1, err)
+		}
+	}
+	return s, nil
+}
+
+func (s *script) add(words []string) (err error) {
+	switch {
+	case len(words) == 0:
+	case len(words) == 1:
+		return fmt.Errorf("%q is no step", words[0])
+	case words[0] == "expect":
+		s.expected = append(s.expected, strings.Join(words[1:], " "))
+	case words[0] == "site":
+		for i := 1; i < len(words) && err == nil; i++ {
+			if key, value, _ := strings.Cut(words[i], "="); key == "beam" {
+				s.beam, err = time.ParseDuration(value)
+			} else {
+				s.counts[key], err = strconv.Atoi(value)
+			}
+		}
+	default:
+		step := scriptStep{verb: words[1], nodes: words[2:]}
+		if step.at, err = time.ParseDuration(words[0]); err == nil && len(words) > 3 && words[len(words)-2] == "for" {
+			step.nodes = words[2 : len(words)-2]
+			step.lasts, err = time.ParseDuration(words[len(words)-1])
+		}
+		s.steps = append(s.steps, step)
+	}
+	return err
+}
+
+func (s *script) begin(w *world) {
+	w.readoutCount, w.farmCount, w.storeCount, w.racks = s.counts["readouts"], s.counts["farm"], s.counts["stores"], s.counts["racks"]
+	w.beam, w.rate, w.runs, w.bufferBytes, w.scripted = s.beam, 20, 1, 1_000_000, true
+	w.build()
+	verbs := siteVerbs()
+	for _, step := range s.steps {
+		w.plan(fault{step.verb, func(w *world, lasts time.Duration) {
+			if len(step.nodes) == 0 {
+				verbs[step.verb](w, lasts)
+			}
+			for _, m := range w.named(step.nodes) {
+				nodeVerbs[step.verb](m, lasts)
+			}
+		}}, step.at, step.lasts)
+	}
+	w.calmAt += time.Second
+}
+
+func (w *world) named(names []string) (machines []*machine) {
+	groups := map[string][]*machine{"readouts": w.readouts, "farm": w.farm, "stores": w.stores, "control": w.controls}
+	for _, m := range w.machines {
+		groups[m.node.Name()] = []*machine{m}
+	}
+	for _, name := range names {
+		if machines = append(machines, groups[name]...); groups[name] == nil {
+			w.failf("the site has no %s", name)
+		}
+	}
+	return machines
+}
+
+func (s *script) play(seed uint64, trace io.Writer) error {
+	_, err := play(seed, trace, s.begin)
+	return err
+}
+
+func TestScripts(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.txt")
+	if len(paths) == 0 {
+		t.Fatal("there are no scripts", err)
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
+			t.Parallel()
+			s, err := readScript(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.ContainsFunc(plantedBugs, func(bug plantedBug) bool { return scriptPath(bug.name) == path }) {
+				t.Error("no planted bug has this name, so nothing shows that the script can fail")
+			}
+			if *oneSeed != 0 {
+				if err := s.play(*oneSeed, os.Stdout); err != nil {
+					t.Error(err)
+				}
+				return
+			}
+			missed := slices.Clone(s.expected)
+			for seed := range uint64(scriptSeeds) {
+				outcome, err := play(seed+1, nil, s.begin)
+				if err != nil {
+					t.Fatalf("%v\nreplay: go test ./internal/harness/sim -run '%s$' -v -seed %d", err, t.Name(), seed+1)
+				}
+				missed = slices.DeleteFunc(missed, func(path string) bool { return outcome.Seen[path] > 0 })
+			}
+			if len(missed) > 0 {
+				t.Errorf("no seed had: %q", missed)
+			}
+		})
+	}
+}
