@@ -164,8 +164,12 @@ type Member struct {
 // Members lists all nodes by role, then index.
 func (l *Ledger) Members() []Member {
 	list := make([]Member, 0, len(l.members))
-	for _, m := range l.members {
+	for name, m := range l.members {
 		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.listed})
+		if at, isReadout := l.ReadoutAt(name); isReadout {
+			node := &list[len(list)-1].Node
+			node.Host, node.Port = at.Host, at.Port
+		}
 		if m.store != nil {
 			list[len(list)-1].Segments = m.store.segments()
 		}

@@ -81,6 +81,9 @@ func TestAReadoutMovesToASpareAndBack(t *testing.T) {
 	if moved := r.Orders().Moved; !slices.Equal(moved, []site.Node{spare}) {
 		t.Errorf("the orders have %v as moved", moved)
 	}
+	if !slices.ContainsFunc(r.Members(), func(m Member) bool { return m.Node == spare }) {
+		t.Errorf("the members %v lack the spare", r.Members())
+	}
 	if r.must(r.Join(listed, r.clock)); len(r.Orders().Moved) > 0 {
 		t.Errorf("the orders still have %v as moved", r.Orders().Moved)
 	}
