@@ -64,7 +64,7 @@ up later opens the block again. Once a run has ended, its blocks close so by the
 			if err := c.Control.CloseBlock(cmd.Context(), request); err != nil {
 				return err
 			}
-			return o.say(cmd, request, "block %d of run %d closes once the stores have answered and stage two has done its part", request.Block, request.Run)
+			return o.say(cmd, request, "if block %d of run %d is open, it closes once the stores have answered and stage two has done its part", request.Block, request.Run)
 		}),
 	}
 	closing.Flags().Uint32Var(&request.Run, "run", 0, "the block's run")
