@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -233,29 +231,6 @@ func (j *Job) Place(r *Request, p *wire.Piece) (at int) {
 	at = j.From
 	j.From += (p.Bytes + 63) &^ 63
 	return at
-}
-
-// Verify indexes the records of a piece that is in its place, and needs no lock. It returns their flaws, and
-// the events that must be fetched again. A bad record counts as a flaw only on the readout's word: the
-// index is in a checksummed frame, and a hash vouches for the bytes.
-func (j *Job) Verify(r *Request, p *wire.Piece, at int) (flaws []Flaw, doubtful ids.Set) {
-	vouched := r.vouch && xxh3.Hash(j.Data[at:][:p.Bytes]) == p.Hash
-	index, boards := p.Index, len(j.Offsets)/int(j.Range.Len())
-	for _, events := range r.Events {
-		for id := events.First; id < events.End; id++ {
-			i, end := int(id-j.Range.First), at+wire.RecordBytes(index[0])
-			part := event.Event{Data: j.Data, Offsets: j.Offsets[i*boards+r.firstBoard:][:r.boards]}
-			switch whole := j.Clocks[i].Index(j.Data, at, end, j.Run, id, r.firstBoard, part.Offsets); {
-			case whole || j.onlyMasked(part.Offsets, r.firstBoard):
-			case vouched || part.Size() == end-at: // all its bytes are intact, so none was damaged on the way
-				flaws = append(flaws, Flaw{ID: id, Readout: r.Readout, Entry: index[0], Record: j.Data[at:end]})
-			default:
-				doubtful.Add(ids.One(id))
-			}
-			at, index = end, index[1:]
-		}
-	}
-	return flaws, doubtful
 }
 
 // Land takes what Verify found.

@@ -2,10 +2,14 @@ package fetch
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/util/uncached"
 )
 
 // askAgainAfter is the pause before a readout that has not got so far is asked again.
@@ -52,7 +56,8 @@ func (r *receiver) receive() error {
 	}
 	j := asked.job
 	defer j.filling.Done()
-	if err := r.in.Fill(j.Data[at:][:r.piece.Bytes]); err != nil {
+	flaws, doubtful, err := r.fill(&asked, at)
+	if err != nil {
 		return err
 	}
 	came := arrival{bytes: r.piece.Bytes, granted: asked.at, began: began, ended: time.Since(r.start)}
@@ -61,11 +66,35 @@ func (r *receiver) receive() error {
 	if came.previous.lossy {
 		r.lossy.Add(1)
 	}
-	// The port is free again, so the next grant goes out before this piece is verified.
-	r.change(func() { r.answered(); r.window.learn(came) })
-	flaws, doubtful := j.Verify(&asked, &r.piece, at)
-	r.change(func() { j.Land(asked, flaws, doubtful) })
+	r.change(func() { r.answered(); r.window.learn(came); j.Land(asked, flaws, doubtful) })
 	return nil
+}
+
+// stagingBytes is how much of a piece is read at a time, into memory that stays in the core's own cache.
+const stagingBytes = 192 << 10
+
+var staging = sync.Pool{New: func() any { return new([]byte) }}
+
+// fill reads a piece's records, verifies them, and puts them in their place.
+func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set, err error) {
+	j, memory := asked.job, staging.Get().(*[]byte)
+	defer staging.Put(memory)
+	v := j.verifier(asked, &r.piece, at)
+	for index := r.piece.Index; len(index) > 0; {
+		records, bytes := 0, 0
+		for ; records < len(index) && bytes < stagingBytes; records++ {
+			bytes += wire.RecordBytes(index[records])
+		}
+		*memory = slices.Grow((*memory)[:0], bytes)[:bytes]
+		if err := r.in.Fill(*memory); err != nil {
+			return nil, nil, err
+		}
+		uncached.Copy(j.Data[v.at:], *memory)
+		v.take(*memory, index[:records])
+		index = index[records:]
+	}
+	flaws, doubtful = v.finish()
+	return flaws, doubtful, nil
 }
 
 // place checks the piece against its grant, and has the job find it room. It returns

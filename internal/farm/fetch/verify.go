@@ -1,0 +1,80 @@
+package fetch
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// Verify indexes the records of a piece that is in its place, and needs no lock. It returns their flaws, and
+// the events that must be fetched again. A bad record counts as a flaw only on the readout's word: the
+// index is in a checksummed frame, and a hash vouches for the bytes.
+func (j *Job) Verify(r *Request, p *wire.Piece, at int) (flaws []Flaw, doubtful ids.Set) {
+	v := j.verifier(r, p, at)
+	v.take(j.Data[at:], p.Index)
+	return v.finish()
+}
+
+// verifier is Verify for a piece that is still arriving.
+type verifier struct {
+	job     *Job
+	request *Request
+	piece   *wire.Piece
+	from    int // the piece's place
+
+	// The next record: its place, and its event's among the request's ranges.
+	at      int
+	inRange int
+	skipped uint64
+
+	flaws, unproven []Flaw // the second have bytes that may have been damaged on the way
+}
+
+func (j *Job) verifier(r *Request, p *wire.Piece, at int) verifier {
+	return verifier{job: j, request: r, piece: p, from: at, at: at}
+}
+
+// take verifies the next records, from a copy of what is in their place.
+func (v *verifier) take(records []byte, index []uint32) {
+	base := v.at
+	j, r := v.job, v.request
+	boards := len(j.Offsets) / int(j.Range.Len())
+	for _, entry := range index {
+		end := v.at + wire.RecordBytes(entry)
+		if v.skipped == r.Events[v.inRange].Len() {
+			v.inRange, v.skipped = v.inRange+1, 0
+		}
+		id := r.Events[v.inRange].First + v.skipped
+		i := int(id - j.Range.First)
+		row := j.Offsets[i*boards+r.firstBoard:][:r.boards]
+		whole := j.Clocks[i].Index(records, v.at-base, end-base, j.Run, id, r.firstBoard, row)
+		for board, at := range row {
+			if at != event.Absent {
+				row[board] = at + uint32(base)
+			}
+		}
+		if !whole && !j.onlyMasked(row, r.firstBoard) {
+			flaw := Flaw{ID: id, Readout: r.Readout, Entry: entry, Record: j.Data[v.at:end]}
+			if intact := (event.Event{Data: j.Data, Offsets: row}); intact.Size() == len(flaw.Record) {
+				v.flaws = append(v.flaws, flaw)
+			} else {
+				v.unproven = append(v.unproven, flaw)
+			}
+		}
+		v.at, v.skipped = end, v.skipped+1
+	}
+}
+
+// finish is called once all has been taken.
+func (v *verifier) finish() (flaws []Flaw, doubtful ids.Set) {
+	end := v.from + v.piece.Bytes
+	if v.request.vouch && xxh3.Hash(v.job.Data[v.from:end]) == v.piece.Hash {
+		return append(v.flaws, v.unproven...), nil
+	}
+	for _, f := range v.unproven {
+		doubtful.Add(ids.One(f.ID))
+	}
+	return v.flaws, doubtful
+}
