@@ -101,7 +101,14 @@ func BenchmarkAppend(b *testing.B) {
 
 func BenchmarkEmit(b *testing.B) {
 	benchmarkSource(b, func(src *beam.Source, sink *ring, first uint64) {
-		src.Emit(sink, benchSchedule, 1, first, first+benchEvents)
+		var places [benchEvents]beam.Place
+		for i := range places {
+			id := first + uint64(i)
+			size := src.Size(benchSchedule, id)
+			places[i] = beam.Place{ID: id, Room: sink.Space(size)[:size]}
+			sink.Add(id, 0, places[i].Room)
+		}
+		src.Emit(places[:], benchSchedule, 1)
 	})
 }
 

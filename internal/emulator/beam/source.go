@@ -104,30 +104,40 @@ func (s *Source) spoils(id uint64) (bad Bad, mine bool) {
 	return bad, bad.Kind != None && s.serves(bad.Board)
 }
 
-// Sink takes records in ID order. hold.Writer is one.
-type Sink interface {
-	// Space is an empty slice with room for n bytes, to make the next record in.
-	Space(n int) []byte
-	Add(id uint64, beamNs int64, record []byte)
+// Place is the memory for an event's record. It has the length that Size gives.
+type Place struct {
+	ID   uint64
+	Room []byte
 }
 
-// Emit gives sink the records of the IDs from first up to end, the same as Append
-// makes. It is the faster where nothing will read them soon.
-func (s *Source) Emit(sink Sink, schedule Schedule, run uint32, first, end uint64) {
-	next := s.pick(first)
-	for id := first; id < end; id++ {
-		this, beamNs := next, schedule.TimeOf(id)
-		next = s.pick(id + 1)
-		size := len(s.blanks.record(this))
-		record := sink.Space(size)
-		if _, mine := s.spoils(id); mine || s.faultsAt(beamNs) != nil {
-			record = s.Append(record, run, id, beamNs)
+// Emit writes the records that Append makes, and is the faster where nothing will read
+// them soon. It takes up to MaxPlaces. Those of one collision are written one after another,
+// so that the library is read from memory once for all of them.
+func (s *Source) Emit(places []Place, schedule Schedule, run uint32) {
+	var memory [MaxPlaces]uint64
+	order := memory[:len(places)]
+	for i, p := range places {
+		order[i] = uint64(s.pick(p.ID))*MaxPlaces + uint64(i)
+	}
+	if s.meanBytes >= leastSortedBytes {
+		slices.Sort(order)
+	}
+	for i, key := range order {
+		p, next := places[key%MaxPlaces], order[min(i+1, len(order)-1)]
+		beamNs := schedule.TimeOf(p.ID)
+		if _, mine := s.spoils(p.ID); mine || s.faultsAt(beamNs) != nil {
+			copy(p.Room, s.Append(nil, run, p.ID, beamNs))
 		} else {
-			record = record[:size]
-			s.blanks.stream(record, this, next, run, id, beamNs)
+			s.blanks.stream(p.Room, int(key/MaxPlaces), int(next/MaxPlaces), run, p.ID, beamNs)
 		}
-		sink.Add(id, beamNs, record)
 	}
 }
+
+const (
+	// MaxPlaces is the most records that one Emit writes.
+	MaxPlaces = 4096
+	// leastSortedBytes is the size of record from which a saved read pays for the sorting.
+	leastSortedBytes = 4 << 10
+)
 
 func fragmentBytes(fragment []byte) int { return int(le.Uint32(fragment[event.HeadBytes-4:])) }

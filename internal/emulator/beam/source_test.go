@@ -109,18 +109,6 @@ func spoiled(kind beam.BadKind, fragment, got []byte, damaged map[string]int, tr
 	return fragment
 }
 
-// tape is a sink that packs records end to end, and so at every alignment.
-type tape struct {
-	bytes []byte
-	times []int64
-}
-
-func (t *tape) Space(int) []byte { return t.bytes[len(t.bytes):] }
-
-func (t *tape) Add(_ uint64, beamNs int64, record []byte) {
-	t.bytes, t.times = append(t.bytes, record...), append(t.times, beamNs)
-}
-
 func TestEmitAndAnySplitGiveTheSameBytes(t *testing.T) {
 	sc, schedule := smallScenario(), beam.NewSchedule(12345, nil)
 	const first, end = 1 << 33, 1<<33 + 2000
@@ -139,12 +127,16 @@ func TestEmitAndAnySplitGiveTheSameBytes(t *testing.T) {
 		}
 		for _, skew := range []int{0, 3, 8} {
 			memory := bytes.Repeat([]byte{0xAA}, skew+len(want)+128)
-			got := tape{bytes: memory[:skew]}
-			src.Emit(&got, schedule, 7, first, end)
-			if !bytes.Equal(got.bytes[skew:], want) || got.times[5] != schedule.TimeOf(first+5) {
+			var places []beam.Place // end to end, and so at every alignment
+			for id, rest := uint64(first), memory[skew:]; id < end; id++ {
+				size := src.Size(schedule, id)
+				places, rest = append(places, beam.Place{ID: id, Room: rest[:size]}), rest[size:]
+			}
+			src.Emit(places, schedule, 7)
+			if !bytes.Equal(memory[skew:][:len(want)], want) {
 				t.Errorf("source %d, skew %d: Emit differs from Append", i, skew)
 			}
-			if src.Bad(end-1).Kind == beam.None && bytes.Count(append(memory[:skew:skew], memory[len(got.bytes):]...), []byte{0xAA}) != skew+128 {
+			if bytes.Count(append(memory[:skew:skew], memory[skew+len(want):]...), []byte{0xAA}) != skew+128 {
 				t.Errorf("source %d, skew %d: Emit wrote outside its records", i, skew)
 			}
 		}

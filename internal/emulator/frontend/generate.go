@@ -7,13 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/board"
 )
 
 const (
-	// tick is the time between rounds. A longer one would add to residence, and a
-	// shorter one wakes more threads, here and in the readout (journal/top-rate.md).
+	// tick is the time between rounds. A longer one would add to residence, and a shorter
+	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
 	tick = 10 * time.Millisecond
 
 	// A round is shared out so that each goroutine has about shareNs of work, by a
@@ -24,7 +25,7 @@ const (
 
 	// A packet ends at the first of these limits.
 	packetBytes  = 256 << 10
-	packetEvents = 4096
+	packetEvents = beam.MaxPlaces
 )
 
 // packet is one message in the ring.
@@ -48,6 +49,7 @@ type generator struct {
 type share struct {
 	packets []packet
 	ends    []uint32 // of all their events
+	places  []beam.Place
 }
 
 // generate writes each run's collisions as their times come, and never waits for room.
@@ -159,32 +161,23 @@ func (s *share) measure(r *run, events ids.Range) {
 }
 
 func (s *share) emit(r *run) {
-	ends := s.ends
+	ends, places := s.ends, s.places[:0]
 	for _, p := range s.packets {
+		if len(places)+int(p.Len()) > beam.MaxPlaces {
+			r.source.Emit(places, r.schedule, r.Number)
+			places = places[:0]
+		}
 		if p.room != nil {
 			head := board.PacketHead{Range: p.Range, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: r.schedule.TimeOf(p.First), LastNs: r.schedule.TimeOf(p.End - 1)}
-			r.source.Emit(&sink{head.Lay(p.room, ends[:p.Len()])}, r.schedule, r.Number, p.First, p.End)
+			data, from := head.Lay(p.room, ends[:p.Len()]), uint32(0)
+			for i, end := range ends[:p.Len()] {
+				places, from = append(places, beam.Place{ID: p.First + uint64(i), Room: data[from:end]}), end
+			}
 		}
 		ends = ends[p.Len():]
 	}
-}
-
-// sink is the rest of a packet's data.
-type sink struct{ rest []byte }
-
-// Space is in the packet unless the record, before it is spoiled, is too long for it.
-func (s *sink) Space(n int) []byte {
-	if n > len(s.rest) {
-		return make([]byte, 0, n)
-	}
-	return s.rest[:0:len(s.rest)]
-}
-
-func (s *sink) Add(_ uint64, _ int64, record []byte) {
-	if len(record) > 0 && &record[0] != &s.rest[0] {
-		copy(s.rest, record)
-	}
-	s.rest = s.rest[len(record):]
+	r.source.Emit(places, r.schedule, r.Number)
+	s.places = places
 }
 
 // free moves the tail of a ring that feeds TCP. Packets are kept to be sent again
