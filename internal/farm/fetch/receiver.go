@@ -75,7 +75,8 @@ const stagingBytes = 192 << 10
 
 var staging = sync.Pool{New: func() any { return new([]byte) }}
 
-// fill reads a piece's records, verifies them, and puts them in their place.
+// fill reads a piece's records, verifies them, and puts them in their place. The second copy
+// costs less than it saves, since the kernel's would read that place first (journal/top-rate.md).
 func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set, err error) {
 	j, memory := asked.job, staging.Get().(*[]byte)
 	defer staging.Put(memory)

@@ -38,8 +38,7 @@ func (j *Job) verifier(r *Request, p *wire.Piece, at int) verifier {
 
 // take verifies the next records, from a copy of what is in their place.
 func (v *verifier) take(records []byte, index []uint32) {
-	base := v.at
-	j, r := v.job, v.request
+	j, r, base := v.job, v.request, v.at
 	boards := len(j.Offsets) / int(j.Range.Len())
 	for _, entry := range index {
 		end := v.at + wire.RecordBytes(entry)

@@ -1,6 +1,5 @@
 //go:build !purego
 
-// Package uncached copies to memory that nothing will read soon, without first reading it into the cache.
 package uncached
 
 import (

@@ -11,6 +11,22 @@ import (
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
+func TestCopyWritesItsBytesAndNoOthersAtAnyAlignment(t *testing.T) {
+	src := make([]byte, 300)
+	for i := range src {
+		src[i] = byte(i%255 + 1)
+	}
+	for at := range 65 {
+		for n := range len(src) {
+			got, want := make([]byte, 500), make([]byte, 500)
+			Copy(got[at:], src[1:1+n])
+			if copy(want[at:], src[1:1+n]); !bytes.Equal(got, want) {
+				t.Fatalf("%d bytes at %d: %x", n, at, got)
+			}
+		}
+	}
+}
+
 // BenchmarkMemory shows what all cores together can move to and from memory.
 func BenchmarkMemory(b *testing.B) {
 	const each, step = 64 << 20, 128 << 10
@@ -18,6 +34,7 @@ func BenchmarkMemory(b *testing.B) {
 	if err != nil || m.Populate(0, len(m.Bytes)) != nil {
 		b.Fatal(err)
 	}
+	defer func() { _ = m.Close() }()
 	run := func(name string, move func(cold, otherCold, warm []byte)) {
 		b.Run(name, func(b *testing.B) {
 			var threads atomic.Int64
