@@ -14,7 +14,7 @@ Shares are of the beam, over the generator's library of collisions, with 480 boa
 | One stub | The same | By construction |
 | **Two stubs** | 0.8 to 0.9% | Measured |
 
-Two muons nearly always mean two stubs, but not by construction: two tracks could match one stub. We compared whole outcomes under both menus for every collision of 124 libraries, with 12 to 480 boards and 99 seeds, and found no difference. Collisions from a `signal` file were not compared.
+Two muons nearly always mean two stubs, but not by construction: two tracks could match one stub. The generator puts a lone muon's hadrons more than 2 rad from it, so only a false track could. None did in 1,774 libraries, and whole outcomes equal the last release's in 144 more, 24 of them with `signal` files. A muon with a second track within 15 mm of it does differ: it passed as two muons, and is now rejected. No requirement can pass that event without reading the tracker.
 
 At the highest level, 56 of 480 boards are fetched first and 1.7% of events are needed whole. The quiet event's work falls from 17,900 steps to 16,900 and the mean by 3%. The busy event's rises by 8%.
 
