@@ -24,7 +24,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
 		from, r := d.next(now, b)
 		if from == fromAgain { // it has used up some of its time already
-			b = d.builders.quickest()
+			b = d.builders.quickest(now - d.timing.Patience/2)
 		}
 		assign, ok := d.cut(now, b, from, r)
 		if !ok {

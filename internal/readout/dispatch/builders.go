@@ -195,11 +195,18 @@ func (f *farm) first() *Builder {
 	return f.ranking[0]
 }
 
-// quickest is the builder with the best pace among those that rank with the first.
-func (f *farm) quickest() *Builder {
+// quickest is the builder with the best pace among those that rank with the first. It prefers those that have spoken
+// since a given time: an idle builder says nothing, so it may have gone with the one whose slice it would get.
+func (f *farm) quickest(since time.Duration) *Builder {
 	best := f.ranking[0]
 	for _, b := range f.ranking {
-		if b.finish() == best.finish() && b.pace > 0 && (best.pace == 0 || b.pace < best.pace) {
+		switch alive := b.heard >= since; {
+		case b.finish() != best.finish() || b.pace == 0:
+		case alive != (best.heard >= since):
+			if alive {
+				best = b
+			}
+		case best.pace == 0 || b.pace < best.pace:
 			best = b
 		}
 	}

@@ -128,3 +128,18 @@ func TestANewBuilderProvesItselfOnCopiesBeforeTheBeamDependsOnIt(t *testing.T) {
 		t.Errorf("once proven it got %.1f%% of the slices", 100*b.share(newcomer))
 	}
 }
+
+// The rack's builders are the quickest, and most of them are idle when it goes.
+func TestASliceIsLostOnlyOnceToARackThatIsCutOff(t *testing.T) {
+	b := newBench(90)
+	for i, builder := range b.all {
+		b.takes[builder] = time.Duration(20+5*min(i%3, 1)) * ms
+	}
+	b.run(3 * time.Second)
+	for i, builder := range b.all {
+		b.hung[builder] = i%3 == 0
+	}
+	if lag := b.worstLag(3 * time.Second); lag > 2*b.timing.Patience {
+		t.Errorf("an event waited %v", lag)
+	}
+}
