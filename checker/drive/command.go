@@ -60,7 +60,8 @@ func (s *session) insist(ctx context.Context, args ...string) bool {
 
 // await repeats try until it succeeds. If patience runs out first, it records a stall.
 func (s *session) await(ctx context.Context, try func() error) bool {
-	for deadline := time.Now().Add(s.Patience); ; {
+	// Patience runs from the end of the beam, since faults may follow each other until then.
+	for deadline := time.Now().Add(s.Patience + max(0, time.Until(s.start.Add(s.For)))); ; {
 		err := try()
 		if err == nil {
 			return true

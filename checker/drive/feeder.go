@@ -191,13 +191,7 @@ func (f *feeder) advance(fd *feed, t time.Duration) (over bool) {
 	if t < fd.made {
 		return false
 	}
-	next := f.feeds[len(f.feeds)-1]
-	for _, other := range f.feeds {
-		if other.Beam.Run == fd.Beam.Run+1 {
-			next = other
-		}
-	}
-	followed := next != fd && t >= fd.stop && t%fd.Beam.Block == 0 && !fd.Start.Add(t).Before(next.Start)
+	followed := fd != f.feeds[len(f.feeds)-1] && t == fd.stop && t > 0
 	fd.made, fd.over = t, fd.ended || fd.endsAt(t) || followed
 	return fd.over
 }

@@ -13,7 +13,7 @@ import (
 func nanoseconds(ns uint64) time.Duration { return time.Duration(ns) }
 
 // ends gives the earliest and the latest beam time at which the run may have ended. A stopped run ends where its
-// furthest present readout does, and one that was killed may not have told its feeder.
+// furthest present readout does. One that was killed may not have told its feeder, and one that lost its disk has forgotten.
 func (j *judge) ends() (earliest, latest time.Duration) {
 	if j.End > 0 {
 		return j.End, j.End
@@ -24,7 +24,10 @@ func (j *judge) ends() (earliest, latest time.Duration) {
 			continue
 		}
 		told[s.Readout], latest = true, max(latest, nanoseconds(s.TakenNs))
-		if !slices.ContainsFunc(j.Faults, func(f record.Fault) bool { return goesOnWithout(f) && f.Nodes[0] == s.Readout }) {
+		if !slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+			forgets := (f.Do == record.Wipe || f.Do == record.Rollback) && f.Until.After(s.At)
+			return (goesOnWithout(f) || forgets) && slices.Contains(f.Nodes, s.Readout)
+		}) {
 			earliest = max(earliest, nanoseconds(s.TakenNs))
 		}
 	}
