@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -57,6 +58,29 @@ type work struct {
 	segments []*seg  // buffer segments that won IDs here, and results
 	covered  ids.Set // by those results that are not gone
 	hasTask  bool    // an archive task is waiting or leased
+}
+
+// sources lists the segments that can be read, of those that are wanted. A reopened block's old archive
+// may have verdicts of results that are still there for other blocks, and each must count only once.
+func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sources []api.Source) {
+	reopened := slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind == segment.Archive })
+	var given ids.Set
+	for _, s := range w.segments {
+		if s.Gone || !wanted(s) {
+			continue
+		}
+		source := s.source()
+		if reopened && len(s.IDs) > 0 {
+			own := s.IDs[slices.Index(s.Blocks, k)]
+			if twice := own.Intersect(given); len(twice) > 0 {
+				twice.AddSet(source.Lost[k.run()])
+				source.Lost = map[uint32]ids.Set{k.run(): twice}
+			}
+			given.AddSet(own)
+		}
+		segments, sources = append(segments, s), append(sources, source)
+	}
+	return segments, sources
 }
 
 // takes reports whether a block can still use verdicts.

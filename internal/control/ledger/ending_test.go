@@ -229,3 +229,17 @@ func TestNoAllClearComesBeforeUnclaimedDataIsOnTwoRacks(t *testing.T) {
 		})
 	}
 }
+
+func TestAReopenedBlockCountsOnceAResultThatItsOldArchiveHasToo(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(span(40, 150), 0, 1) // its result stays for block 1
+	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.drain(0, 1)
+	r.wantStates(api.Damaged, api.Open)
+	r.park(span(0, 40), 4, 5)
+	r.pass(3 * time.Second)
+	r.elect()
+	r.drain(0, 1)
+	r.wantStates(api.Complete, api.Open)
+}

@@ -120,11 +120,7 @@ func (l *Ledger) describe(r *run, number uint64, withSources bool) (api.Block, e
 	}
 	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: b.destroyed(), Freed: b.Freed}
 	if w := r.open[number]; w != nil && withSources {
-		for _, s := range w.segments {
-			if !s.Gone {
-				out.Sources = append(out.Sources, s.source())
-			}
-		}
+		_, out.Sources = w.sources(keyOf(r.Number, number), func(*seg) bool { return true })
 	}
 	if !b.closed() {
 		return out, nil

@@ -174,10 +174,6 @@ func (l *Ledger) describeTask(t *task) (*api.Task, []*seg) {
 	}
 	out := &api.Task{Kind: api.Archive, Run: r.Number, Block: number, Cut: r.block(number).BlockCut, Gone: gone}
 	var inputs []*seg
-	for _, s := range r.open[number].segments {
-		if len(s.IDs) > 0 && !s.Gone {
-			inputs, out.Inputs = append(inputs, s), append(out.Inputs, s.source())
-		}
-	}
+	inputs, out.Inputs = r.open[number].sources(t.block, func(s *seg) bool { return len(s.IDs) > 0 })
 	return out, inputs
 }

@@ -71,7 +71,7 @@ type Task struct {
 type Source struct {
 	Segment segment.ID         `json:"segment"`
 	Stores  []string           `json:"stores"`         // names, best first
-	Lost    map[uint32]ids.Set `json:"lost,omitempty"` // by run; only in buffer segments
+	Lost    map[uint32]ids.Set `json:"lost,omitempty"` // by run
 }
 
 // Counting is the verdicts that a reader is to take from the segment's sheets. A result's
