@@ -17,11 +17,8 @@ const (
 	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
 	tick = 10 * time.Millisecond
 
-	// A round is shared out so that each goroutine has about shareNs of work, by a
-	// rough model. If the model is too hopeful the rounds grow, and so do the shares.
-	shareNs = 5e6
-	eventNs = 50
-	byteNs  = 0.1
+	// A round is shared out so that each goroutine has up to shareTime of work.
+	shareTime = tick * 4 / 5
 
 	// A packet ends at the first of these limits.
 	packetBytes  = 256 << 10
@@ -43,6 +40,7 @@ type generator struct {
 	serial  uint64
 	packets []packet // of this round
 	shares  []share
+	eventNs float64 // what an event has lately taken, which grows fivefold when memory is busy
 }
 
 // share is one goroutine's part of a round.
@@ -117,8 +115,7 @@ func (g *generator) round(r *run, fromNs, lengthNs int64) time.Duration {
 // write puts the events into the ring, less the packets that it has no room for.
 // Only the choice of their places is not shared out.
 func (g *generator) write(r *run, events ids.Range) {
-	workNs := float64(events.Len()) * (eventNs + byteNs*r.source.MeanBytes())
-	n := min(1+uint64(workNs/shareNs), uint64(len(g.shares)))
+	began, n := time.Now(), min(1+uint64(float64(events.Len())*g.eventNs/float64(shareTime)), uint64(len(g.shares)))
 	each := func(do func(*share, ids.Range)) {
 		part := func(i uint64) {
 			do(&g.shares[i], ids.Range{First: events.First + events.Len()*i/n, End: events.First + events.Len()*(i+1)/n})
@@ -145,6 +142,9 @@ func (g *generator) write(r *run, events ids.Range) {
 	}
 	each(func(s *share, _ ids.Range) { s.emit(r) })
 	g.ring.Publish(position)
+	if events.Len() > 0 {
+		g.eventNs += (float64(time.Since(began))*float64(n)/float64(events.Len()) - g.eventNs) / 4
+	}
 }
 
 // measure cuts the events into packets.
