@@ -58,6 +58,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 
 - [baseline.md](baseline.md): The rates of the first commit that ran whole.
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
+- [vector-kernels.md](vector-kernels.md): Batches, vector kernels and prefetching in both stages.
 - [many-machines.md](many-machines.md): Fills on many machines.
 - [the-tail.md](the-tail.md): Why slices were late at 480 readouts, and what cured it.
 - [wiped-readouts-at-scale.md](wiped-readouts-at-scale.md): Three costs of a wiped disk that grew with the site.
