@@ -17,8 +17,10 @@ const (
 	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
 	tick = 10 * time.Millisecond
 
-	// A round is shared out so that each goroutine has up to shareTime of work.
-	shareTime = tick * 4 / 5
+	// A round is shared out so that each goroutine has up to shareTime of work: by what
+	// events have lately taken, or by a hopeful model if that is more, as at a run's start.
+	shareTime                 = tick * 4 / 5
+	leastEventNs, leastByteNs = 100, 0.1
 
 	// A packet ends at the first of these limits.
 	packetBytes  = 256 << 10
@@ -115,7 +117,8 @@ func (g *generator) round(r *run, fromNs, lengthNs int64) time.Duration {
 // write puts the events into the ring, less the packets that it has no room for.
 // Only the choice of their places is not shared out.
 func (g *generator) write(r *run, events ids.Range) {
-	began, n := time.Now(), min(1+uint64(float64(events.Len())*g.eventNs/float64(shareTime)), uint64(len(g.shares)))
+	workNs := float64(events.Len()) * max(g.eventNs, leastEventNs+leastByteNs*r.source.MeanBytes())
+	began, n := time.Now(), min(1+uint64(workNs/float64(shareTime)), uint64(len(g.shares)))
 	each := func(do func(*share, ids.Range)) {
 		part := func(i uint64) {
 			do(&g.shares[i], ids.Range{First: events.First + events.Len()*i/n, End: events.First + events.Len()*(i+1)/n})
