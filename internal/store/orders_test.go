@@ -12,7 +12,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/format/segment/segmenttest"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/storetest"
@@ -242,5 +244,52 @@ func TestOnlyACopyThatUnblocksClaimsPassesTheBuffersLimit(t *testing.T) {
 	ledger.order(2, api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: c.Nodes[:2], Unblocks: true}}})
 	if room := ledger.await(t, 2, "the copy is offered", offers).Room; room.UsedBytes <= room.BufferBytes || !room.Full {
 		t.Errorf("the room is %+v", room)
+	}
+}
+
+// The ledger may let it be switched off, so no segment may begin, even one that was opened before.
+func TestARetiredStoreBeginsNoSegment(t *testing.T) {
+	t.Parallel()
+	ledger := new(fakeLedger)
+	c := storetest.Start(t, 1, ledger.join)
+	open := func(op storewire.Op, kind segment.Kind) (*storewire.Conn, error) {
+		socket, err := c.Config().Dial(t.Context(), c.Nodes[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = socket.Close() })
+		conn := &storewire.Conn{Stream: socket}
+		if err := conn.SendRequest(storewire.Request{Op: op, Segment: segment.ID{Kind: kind, Name: 1}, Life: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+		_, err = conn.Reply()
+		return conn, err
+	}
+	early, err := open(storewire.Append, segment.Buffer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ledger.order(0, api.StoreOrders{Retired: true})
+	ledger.await(t, 0, "it refuses writes", func(r api.StoreSync) bool { return r.Refusing })
+	if _, err := early.Stream.Write(segment.AppendParcel(nil, segmenttest.Parcel(0, 0, 0))); err != nil {
+		t.Fatal(err)
+	}
+	if reply, err := early.Reply(); err == nil {
+		t.Errorf("a first parcel is acknowledged: %+v", reply)
+	}
+	for op, kind := range map[storewire.Op]segment.Kind{storewire.Append: segment.Buffer, storewire.Put: segment.Result} {
+		if _, err := open(op, kind); err == nil {
+			t.Errorf("it opens a %v segment", kind)
+		}
+	}
+}
+
+func TestAWholeSegmentIsNeverPutOnOneRack(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, storetest.Racks+1)
+	client := c.Client()
+	client.SetStores([]site.Node{c.Nodes[0], c.Nodes[storetest.Racks]})
+	if _, stores, err := client.Put(t.Context(), segment.Result, 1, parcels(1)); err == nil {
+		t.Errorf("it is on %v", stores)
 	}
 }

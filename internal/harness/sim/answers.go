@@ -57,7 +57,7 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 
 // kept checks that a saved event is in its parcel once, and whole.
 func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
-	if v.Reason != parcel.Saved {
+	if v.Reason != parcel.Saved || c.event(p.Sheet.Run, id).transferred {
 		return
 	}
 	copies := slices.DeleteFunc(slices.Clone(p.Events), func(e parcel.Stored) bool { return e.ID != id })
@@ -94,6 +94,9 @@ func (c *checker) surveyed(s survey) {
 		case known && before.State != api.Open && (len(before.Gone) == 0 || reflect.DeepEqual(b.Archive, before.Archive)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
+			} else if b.Freed != nil && before.Freed == nil {
+				c.w.seen["freed block"]++
+				c.closed(b)
 			}
 		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run, c.rangeOf(b.Block).First) || !b.Range().Empty() && b.End > c.rangeOf(b.Block).End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
@@ -105,9 +108,11 @@ func (c *checker) surveyed(s survey) {
 	}
 }
 
-// wherever is a closed block's record without its stores, which alone may change.
+// wherever is a closed block's record without its stores, which alone may change. Freeing must name the archive that it replaces.
 func wherever(b api.Block) api.Block {
-	if b.Archive != nil {
+	if b.Freed != nil {
+		b.Archive, b.Freed = &api.Source{Segment: b.Freed.Segment}, nil
+	} else if b.Archive != nil {
 		b.Archive = &api.Source{Segment: b.Archive.Segment}
 	}
 	return b

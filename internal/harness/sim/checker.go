@@ -78,10 +78,11 @@ type history struct {
 	durable  bool // some verdict has been synced on two racks
 	released bool
 	// worst is over the attempts that were built before the release. No later one may make it worse.
-	worst   loss
-	decided bool
-	outcome parcel.Outcome // that a reader was given
-	setting parcel.Setting // likewise
+	worst       loss
+	decided     bool
+	transferred bool           // it is at the destination of a `transfer --free`, so the stores need keep only its verdict
+	outcome     parcel.Outcome // that a reader was given
+	setting     parcel.Setting // likewise
 }
 
 func newChecker(w *world) *checker {
@@ -180,7 +181,7 @@ func (c *checker) deleted(id segment.ID) {
 	for _, p := range c.segments[id].content {
 		run := p.Sheet.Run
 		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
-			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held
+			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held && !e.transferred
 			keeps := func(s *segmentHistory) bool { return s.judged[run].Has(id) && (!saved || s.content.holds(run, id)) }
 			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {
 				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, run, saved)

@@ -31,6 +31,13 @@ func (c content) sheets() []parcel.Sheet {
 	return sheets
 }
 
+func (c content) withoutEvents() (bare content) {
+	for _, p := range c {
+		bare = append(bare, &parcel.Parcel{Sheet: p.Sheet})
+	}
+	return bare
+}
+
 func (c content) holds(run uint32, id uint64) bool {
 	return slices.ContainsFunc(c, func(p *parcel.Parcel) bool {
 		return p.Sheet.Run == run && slices.ContainsFunc(p.Events, func(e parcel.Stored) bool { return e.ID == id })

@@ -60,6 +60,7 @@ var faults = append([]fault{
 	{"stop after a power cut", stopAfterPowerCut},
 	{"second rack lost", loseSecondRack},
 	{"stage two held", holdStageTwo},
+	{"transfer", transferAndFree},
 	{"buffer filled", fillBuffer},
 }, readoutFaults...)
 
@@ -68,6 +69,7 @@ var archiveFaults = []fault{
 	{"control wiped", wipeControl},
 	{"control restored", restoreControl},
 	{"second rack lost", loseSecondRack},
+	{"transfer", transferAndFree},
 	{"store down", func(w *world, lasts time.Duration) { pick(w, w.stores...).crash(lasts, true) }},
 	{"rack down", rackDown},
 	{"rack wiped", wipeRack},

@@ -46,6 +46,7 @@ var plantedBugs = []plantedBug{
 	{"a decision is told before it is mirrored", "control/ledger/mirroring.go", "return needed <= m.safe().Seq,", "return true,"},
 	{"a segment is deleted before its replacement is mirrored", "control/ledger/stores.go", "doomed && after <= safe", "doomed && after+safe >= 0"},
 	{"one mirror is enough", "control/ledger/mirroring.go", "min(l.racksWithout(nil), 2)", "1"},
+	{"a freed archive is replaced on one rack", "control/ledger/freeing.go", "if !s.onTwoRacks(replica.lasting) {", "if len(s.copies) == 0 {"},
 	{"a run ends where the readouts remember", "control/ledger/ending.go", "cut.End = max(cut.First, cut.End, r.reach[cut.Block])", "cut.End = max(cut.First, cut.End)"},
 	{"an all-clear ignores what is unclaimed", "control/ledger/allclear.go", "unknown := l.unswept()", "unknown := 0"},
 	{"a mask begins before its ID", "proto/api/schedule.go", "if change.FromID > id {", "if change.FromID > id+8 {"},

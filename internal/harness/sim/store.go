@@ -140,6 +140,15 @@ func (s *store) obtain(order api.CopyOrder) {
 			s.seen["repair"]++
 		})
 	}
+	if c := s.disk.sealed[id]; order.StripAs != 0 {
+		s.after(s.syncTime(), func() {
+			if bare := c.withoutEvents(); c != nil {
+				s.publish(bare.id(segment.Archive, order.StripAs), bare)
+			}
+			s.account.CopyEnded(id, nil)
+		})
+		return
+	}
 	if c, ok := s.disk.sealed[id]; ok {
 		s.publish(id, c)
 		s.account.CopyEnded(id, nil)

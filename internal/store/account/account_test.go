@@ -153,3 +153,15 @@ func TestRepeatedCopyOrderIsDoneOnce(t *testing.T) {
 	same(t, "failed", call(a, orders).Failed, []api.CopyFailure{{Segment: one}})
 	same(t, "ordered anew", handedOut(), list(one))
 }
+
+func TestAReplySaysNothingOfACopyThatWasSealedSinceItsRequest(t *testing.T) {
+	a := New()
+	a.Sealed(one, parts)
+	a.Sealed(two, parts)
+	sent := a.Request()
+	a.Sealed(one, parts)
+	a.Sealed(two, parts)
+	a.Apply(sent, api.StoreOrders{Accepted: list(one), Delete: list(two)})
+	same(t, "to delete", a.ToDelete(), nil)
+	same(t, "offers", len(a.Request().Offers), 2)
+}
