@@ -33,7 +33,7 @@ func main() {
 	flag.Float64Var(&c.Flawed, "flawed", c.Flawed, "share of events with a damaged, missing, repeated or foreign fragment")
 	flag.Float64Var(&c.Failing, "failing", c.Failing, "share of events that make an algorithm panic or exit")
 	flag.StringVar((*string)(&c.Drill), "drill", "", fmt.Sprint("the rarest fault, one of ", drive.Drills, " (default: by the seed)"))
-	flag.StringVar((*string)(&c.Way), "way", "", "feed every readout by ring, tcp or v1 (default: by the seed)")
+	flag.StringVar((*string)(&c.Way), "way", "", "feed every readout by ring, tcp, lanes or v1 (default: by the seed)")
 	flag.BoolVar(&c.Cuts, "cuts", false, "also cut the network, which needs nft and root")
 	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
 	flag.IntVar(&c.Readouts, "readouts", c.Readouts, "readout nodes, 3 to 90, without --site")
@@ -66,8 +66,8 @@ func check(c drive.Config) (err error) {
 		return errors.New("--readouts must be from 3 to 90, and --farms from 1 to 100")
 	case c.Drill != "" && !slices.Contains(drive.Drills, c.Drill):
 		return fmt.Errorf("--drill must be one of %v", drive.Drills)
-	case !slices.Contains([]record.Way{"", record.Ring, record.Packets, record.Version1}, c.Way), c.Way == record.Ring && c.Site != "":
-		return errors.New("--way must be tcp, v1 or, without --site, ring")
+	case !slices.Contains([]record.Way{"", record.Ring, record.Packets, record.Lanes, record.Version1}, c.Way), c.Way == record.Ring && c.Site != "":
+		return errors.New("--way must be tcp, lanes, v1 or, without --site, ring")
 	}
 	temporary := c.Dir == ""
 	if temporary {

@@ -192,7 +192,15 @@ func (s *session) makeFeeders() (err error) {
 		if n.Role != "readout" {
 			continue
 		}
-		f := &feeder{session: s, node: n, draw: rand.New(rand.NewPCG(s.Seed, uint64(100+i))), unplug: make(chan struct{}, 1)}
+		onLane := func(lane, lanes int) *feeder {
+			draw := rand.New(rand.NewPCG(s.Seed, uint64(100+i+1000*lane)))
+			return &feeder{session: s, node: n, way: s.Way, lane: lane, lanes: lanes, draw: draw, unplug: make(chan struct{}, 1)}
+		}
+		if s.Way == record.Lanes {
+			s.feeders = append(s.feeders, onLane(0, 2), onLane(1, 2))
+			continue
+		}
+		f := onLane(0, 1)
 		if f.way = cmp.Or(s.Way, ways[f.draw.IntN(len(ways))]); f.way == record.Ring {
 			if f.ring, err = newRing(s.Dir, lasts*s.Rate*s.EventBytes*5/4*n.Boards/s.Boards); err != nil {
 				return err

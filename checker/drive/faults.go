@@ -70,7 +70,7 @@ func (s *session) apply(ctx context.Context, st step) error {
 		return s.wipeAtAllClear(ctx, st)
 	case record.Unplug:
 		select {
-		case s.feeders[st.nodes[0].Index].unplug <- struct{}{}:
+		case s.feedersOf(st.nodes...)[0].unplug <- struct{}{}:
 		default:
 		}
 	default:
@@ -85,18 +85,16 @@ func (s *session) restart(ctx context.Context, nodes []record.Node, after time.D
 }
 
 func (s *session) forget(n record.Node) error {
-	if n.Role == "readout" {
-		s.feeders[n.Index].forget()
+	for _, f := range s.feedersOf(n) {
+		f.forget()
 	}
 	return nil
 }
 
 // destroy kills a step's nodes, and leaves them an empty disk or an old one.
 func (s *session) destroy(st step) error {
-	for _, n := range st.nodes {
-		if n.Role == "readout" {
-			defer s.feeders[n.Index].loseSpill()
-		}
+	for _, f := range s.feedersOf(st.nodes...) {
+		defer f.loseSpill()
 	}
 	if st.old > 0 {
 		return s.cluster.rollBack(st.nodes)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,9 +23,10 @@ const (
 // A feeder plays the boards of one readout.
 type feeder struct {
 	*session
-	node   record.Node
-	way    record.Way
-	unplug chan struct{}
+	node        record.Node
+	way         record.Way
+	lane, lanes int
+	unplug      chan struct{}
 
 	guard sync.Mutex
 	draw  *rand.Rand
@@ -68,7 +70,7 @@ func (f *feeder) dial(ctx context.Context) (net.Conn, error) {
 	if f.way == record.Ring {
 		return f.attachRing(ctx)
 	}
-	return dialFeed(ctx, f.node, f.boardKey, f.way)
+	return dialFeed(ctx, f.node, f.boardKey, f.hello())
 }
 
 // serve feeds one connection and records it.
@@ -204,7 +206,10 @@ func (f *feeder) send(ctx context.Context, conn net.Conn, w welcome) bool {
 		out = out[:0]
 		if f.way != record.Ring {
 			next := w.Beam.Next(t)
-			out, id = w.appendEvents(out, id, next, f.node.Served(), f.way), max(id, next)
+			if int(t/markEvery)%f.lanes == f.lane {
+				out = w.appendEvents(out, id, next, f.node.Served(), f.way)
+			}
+			id = max(id, next)
 		} else if !f.awaitRing(ctx, w.feed, t) {
 			return true
 		}
@@ -225,6 +230,11 @@ func (f *feeder) send(ctx context.Context, conn net.Conn, w welcome) bool {
 		}
 	}
 	return false
+}
+
+// feedersOf gives the feeders of those nodes that are readouts.
+func (s *session) feedersOf(nodes ...record.Node) []*feeder {
+	return slices.DeleteFunc(slices.Clone(s.feeders), func(f *feeder) bool { return !slices.Contains(nodes, f.node) })
 }
 
 // forget makes the boards lose all that they have made, as in a power cut. The readout must be down.

@@ -80,7 +80,7 @@ func (f *feeder) attachRing(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := conn.(*net.UnixConn).WriteMsgUnix(appendHello(nil, f.way), syscall.UnixRights(int(f.ring.file.Fd())), nil); err != nil {
+	if _, _, err := conn.(*net.UnixConn).WriteMsgUnix(f.hello(), syscall.UnixRights(int(f.ring.file.Fd())), nil); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil

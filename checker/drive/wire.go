@@ -46,20 +46,20 @@ type refusal struct {
 func (r refusal) Error() string { return fmt.Sprintf("error %d: %s", r.code, r.text) }
 
 // dialFeed connects to a readout and says hello.
-func dialFeed(ctx context.Context, n record.Node, key []byte, way record.Way) (net.Conn, error) {
+func dialFeed(ctx context.Context, n record.Node, key, hello []byte) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: 2 * time.Second}
 	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(n.Host, fmt.Sprint(n.Port+2)))
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(10*time.Second)), greet(conn, key, way)); err != nil {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(10*time.Second)), greet(conn, key, hello)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
 }
 
 // greet does the handshake of docs/formats/link.md, and sends hello behind it.
-func greet(conn io.ReadWriter, key []byte, way record.Way) error {
+func greet(conn io.ReadWriter, key, message []byte) error {
 	hello := []byte("KSTL\x01\x00\x00\x00" + rand.Text()[:24])
 	if _, err := conn.Write(hello); err != nil {
 		return err
@@ -76,18 +76,17 @@ func greet(conn io.ReadWriter, key []byte, way record.Way) error {
 	if !hmac.Equal(reply[32:], proof("listener")) {
 		return errors.New("the readout holds another key")
 	}
-	_, err := conn.Write(appendHello(proof("caller"), way))
+	_, err := conn.Write(append(proof("caller"), message...))
 	return err
 }
 
-// appendHello asks for all the readout's boards, on one lane.
-func appendHello(dst []byte, way record.Way) []byte {
-	if way == record.Version1 {
-		return append(appendHead(dst, kindHello, 8), "KBRD\x01\x00\x00\x00"...)
+// hello asks for all the readout's boards.
+func (f *feeder) hello() []byte {
+	if f.way == record.Version1 {
+		return append(appendHead(nil, kindHello, 8), "KBRD\x01\x00\x00\x00"...)
 	}
-	const lanes = 1 << 48
-	dst = append(appendHead(dst, kindHello, 24), "KBRD\x02\x00\x00\x00"...)
-	return le.AppendUint64(le.AppendUint64(dst, lanes), 0)
+	message := append(appendHead(nil, kindHello, 24), "KBRD\x02\x00\x00\x00\x00\x00\x00\x00"...)
+	return le.AppendUint64(le.AppendUint16(le.AppendUint16(message, uint16(f.lane)), uint16(f.lanes)), 0)
 }
 
 func appendHead(dst []byte, kind uint32, bodyBytes int) []byte {

@@ -187,7 +187,9 @@ type Way string
 const (
 	Version1 Way = "v1"
 	Packets  Way = "tcp"
-	Ring     Way = "ring"
+	// Lanes is two connections that take turns. A readout waits only briefly for a late one, so no seed picks it.
+	Lanes Way = "lanes"
+	Ring  Way = "ring"
 )
 
 // A Session is a connection that a readout welcomed to the run.
