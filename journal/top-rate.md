@@ -1,0 +1,71 @@
+# What bounds the whole job's rate
+
+## The problem
+
+The aims are `reference.yaml` at the rate of bare sockets, for a tenth more processor time, and `building.yaml` at 135% of it.
+With rings, `building.yaml` had become dearer: 1.57 CPU-s/GB against 1.32–1.45.
+
+Figures are from 32-core virtual machines. **Shared** had load averages of 25 to 500 from other work, so only its profiles and paired
+microbenchmarks mean anything. **Idle** ones ran nothing else, on hosts whose memory was slow: bare sockets gave 96,000–149,000 events/s.
+
+## Memory is the limit
+
+On an idle machine, all cores together read 87 GB/s. They wrote 52 GB/s with ordinary stores and 92 GB/s with non-temporal ones, and copied 35 and 51 GB/s
+(`BenchmarkMemory` in `internal/util/uncached`). An ordinary store reads its line first. Once memory is saturated, every pass slows: the generator
+went from 0.11 CPU-s/GB to 0.5, and stage one's median to 35 µs. So count how often each byte crosses to or from memory:
+
+| | Bare sockets | Before | Now |
+|---|---|---|---|
+| Reading the library | | 1 | 0.45–0.7 |
+| Writing the ring | | 1 | 1 |
+| Reading it into the socket's receiver | 1 | 1 | 1 |
+| Writing the builder's memory | 2 | 2 | 1 |
+| **Building** | **3** | **5** | **3.5–3.7** |
+| Stage one | | 0.2 | 0.2 |
+| A 30th of the events, copied a dozen times on the way to two disks and back | | about 1 | about 1 |
+
+These are counts from the code; the machines have no performance counters. The rules of the workload demand three crossings of a builder that keeps its events, as many as bare sockets make in all.
+
+## Designs
+
+| Design | Result | Kept |
+|---|---|---|
+| Receive into 192 KiB that stay in cache, verify there, and write the arena with non-temporal stores; and generate one collision's records together | Idle, at the probe's rate: `building.yaml` passed 3 of 3 at 1.9–2.1 CPU-s/GB, against 0 of 3. `reference.yaml` at 70%: 3 of 3 against 0 of 3. Beams of 7 s. The two were measured only together | Yes |
+| Sorting by collision alone | Shared: the copy fell from 0.11 to 0.09 CPU-s/GB, and the sorting took it back | See above |
+| Verifying each 256 KiB in the arena as it arrives (`199bcb0`) | Paired: 0.242 and 0.252 against 0.243 and 0.250 | No |
+| Prefetching the next part of the arena while verifying, in three ways | Paired: 0.240–0.270 | No |
+| `SO_RCVLOWAT`, to wake a builder once for a piece | Paired: 0.330 against 0.328, both ends together | No |
+| `sendfile` from the ring in place of `vmsplice` | Paired: 0.336. A plain `write` cost 0.565 | No |
+| Pieces of 3 MiB where readouts are few | Paired, sender: 0.18 at 1 MiB, 0.15–0.17 at 2, 0.14 at 3, and 0.17 at 4, which overflows the socket. No clear difference in overloaded fills | Yes |
+| Generator rounds of 10 ms, not 3 | Shared: its wake-ups fell from 0.045 to 0.02 CPU-s/GB, at 100,000 and 110,000/s. Adds 3.5 ms to the mean residence | Yes |
+| Arenas on huge pages; no ordinary system call or allocation for a read or write | Not measured apart | Yes |
+| [Packing parked events](packing-parked-events.md) | 30% fewer bytes to disk | When the stores are busy |
+
+Two designs were refused. Keeping only the boards that stage one reads would save the last write, but then no event is built. Slices small
+enough for all arenas to stay in a 32 MB cache would need pieces of about 100 KB, and a piece costs about 100 µs.
+
+## Profile
+
+`reference.yaml` without faults on the shared machine, one run each, in CPU-s/GB. The first has huge pages already, and packs every event. The gain in the stages is the algorithms' own.
+
+| | Early, 100,000/s | Now, 110,000/s |
+|---|---|---|
+| Generator | 0.19 | 0.12 |
+| Readouts, of which TCP's sending side is 0.12–0.13 | 0.23 | 0.19 |
+| Builders: the socket's copy, and the copy to the arena | 0.17 | 0.15 |
+| Verifying | 0.06 | 0.04 |
+| The rest of the farm node: grants, parking, reading back, wake-ups | 0.24 | 0.15 |
+| Stage one and stage two | 0.29, 0.16 | 0.10, 0.04 |
+| Stores | 0.14 | 0.12 |
+| Control | 0.04 | 0.03 |
+| **All** | **1.51** | **0.95** |
+
+Bare sockets cost 0.81 and 0.84 there within the hour. TCP's sending side is work for each page and each packet of 64 KiB, which no socket call that was tried avoids.
+What is left to try is the parked events' path: lending them to the socket, `sendfile` for stage two's reads, and receiving those straight into the arena.
+
+## Wrong guesses
+
+- The disk was expected to be the limit, and packing was built first.
+- Sorting by collision was taken out when the shared machine showed no gain. A machine whose memory is not saturated cannot judge a design that saves memory traffic.
+- Verifying in cache was expected to gain by itself. The verifier is bound by its multiplications.
+- The checks of beam times, tallies, progress reports and the ledger's mirror were suspected. None of them stands out in a profile; the rings' cost was the wake-ups for each mark.
