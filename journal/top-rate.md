@@ -68,4 +68,4 @@ What is left to try is the parked events' path: lending them to the socket, `sen
 - The disk was expected to be the limit, and packing was built first.
 - Sorting by collision was taken out when the shared machine showed no gain. A machine whose memory is not saturated cannot judge a design that saves memory traffic.
 - Verifying in cache was expected to gain by itself. The verifier is bound by its multiplications.
-- The checks of beam times, tallies, progress reports and the ledger's mirror were suspected. None of them stands out in a profile; the rings' cost was the wake-ups for each mark.
+- The checks of beam times, tallies, progress reports and the ledger's mirror were suspected. Tallies, reports and the mirror take 0.001 CPU-s/GB each, and the beam times do not show. The rings' cost was the wake-ups for each mark.
