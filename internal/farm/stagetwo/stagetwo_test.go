@@ -287,9 +287,12 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 	n := start(t)
 	foreign, hollow := n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper}), n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper})
 	foreign.Sheet.Menu, hollow.Events = "0123456789abcdef", nil
+	result := n.built(1, 0, span(0, 9), 0, nil)
+	result.Sheet.Add(parcel.Verdict{Range: span(9, 10), Outcome: saved, Held: true})
 	for want, task := range map[string]api.Task{
-		"which this binary lacks": toJudge(n.put(foreign)),
-		"does not hold it":        toJudge(n.put(hollow)),
+		"but their segments gave 0": {Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(result)}},
+		"which this binary lacks":   toJudge(n.put(foreign)),
+		"does not hold it":          toJudge(n.put(hollow)),
 		"no final verdict on [9,10)": {
 			Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
 		},
@@ -301,6 +304,16 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 		if failure := do[api.Failure](n, task); !strings.Contains(failure.Reason, want) || len(failure.Crashes) > 0 || (failure.Menu != "") != strings.Contains(want, "lacks") {
 			t.Errorf("got %+v, want %q", failure, want)
 		}
+	}
+}
+
+func TestAnArchiveLeavesOutWhatItsInputsHaveLost(t *testing.T) {
+	n := start(t)
+	old := n.put(n.built(1, 0, span(0, 9), 0, nil))
+	old.Lost = map[uint32]ids.Set{1: {span(4, 9)}}
+	task := api.Task{Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: []api.Source{old, n.put(n.built(1, 0, span(4, 9), 0, nil))}}
+	if commit := do[api.Commit](n, task); commit.Counts.Events() != 9 {
+		t.Errorf("committed %+v", commit)
 	}
 }
 
