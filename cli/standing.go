@@ -75,8 +75,10 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 	return pollUntil(cmd.Context(), func() (bool, error) {
 		status, err := c.Control.Status(cmd.Context())
 		at := slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
-		if at < 0 {
+		if err != nil {
 			return true, err
+		} else if at < 0 || status.Nodes[at].Standing != api.Retired {
+			return true, fmt.Errorf("%s is no longer recorded as retired, and must stay on; it was taken back, or control's ledger was replaced", name)
 		}
 		left := status.Nodes[at].Segments
 		if left > 0 && (shown == 0 || left <= shown/2) {

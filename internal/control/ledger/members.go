@@ -88,6 +88,9 @@ func (l *Ledger) SetStanding(who string, request api.SetStanding, now time.Time)
 		return api.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
 	}
 	if m.Standing == request.Standing {
+		if m.Standing != api.Absent { // which a recovery may need, and so must succeed on a stale ledger
+			l.restOnAll()
+		}
 		return nil
 	}
 	if err := l.checkStanding(m, request.Standing); err != nil {
