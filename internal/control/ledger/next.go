@@ -38,6 +38,7 @@ func (l *Ledger) newRun(who string, request api.StartRun) api.Run {
 	last := l.openRuns()[0]
 	next := last.Run
 	beamTime, _ := l.ahead(last, l.startLead())
+	beamTime = max(beamTime, l.now.Sub(last.Start)+l.startLead()) // the boards keep to the clock while dispatch stands still
 	last.Stop, last.StopBlock = true, uint64(max(beamTime, 0)/last.Block)+1
 	l.saveRun(last)
 	l.record(who, "run stop", fmt.Sprintf("run %d at block %d, for the next", last.Number, last.StopBlock))

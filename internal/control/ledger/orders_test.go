@@ -88,3 +88,13 @@ func TestAReadoutMovesToASpareAndBack(t *testing.T) {
 		t.Errorf("the orders still have %v as moved", r.Orders().Moved)
 	}
 }
+
+func TestTheNextRunNeverStartsInThePast(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(20 * time.Second)
+	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock) // it awaits a readout
+	r.must(err)
+	if next, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock); err != nil || !next.Start.After(r.clock) {
+		t.Errorf("at %v the next run starts at %v (%v)", r.clock, next.Start, err)
+	}
+}
