@@ -57,14 +57,13 @@ type Attempt struct {
 	Parcel *parcel.Parcel
 	Result wire.Result
 
-	limits   *Limits
-	heading  parcel.Sheet
-	room     Room
-	built    *slice // once nothing more is to be fetched
-	twoSteps bool
-	stage    wire.Stage
-	since    time.Duration
-	took     [wire.Stages]time.Duration
+	limits  *Limits
+	heading parcel.Sheet
+	room    Room
+	built   *slice // once nothing more is to be fetched
+	stage   wire.Stage
+	since   time.Duration
+	took    [wire.Stages]time.Duration
 }
 
 // NewAttempt prepares an attempt under a setup, whose readouts have the given boards.
@@ -101,7 +100,6 @@ func (a *Attempt) Begin(now time.Duration, room Room, start parcel.Set) wire.Sta
 	a.Outcomes, a.Skip = make([]parcel.Outcome, a.Range.Len()), make([]bool, a.Range.Len())
 	if a.Setting.Early && !start.Empty() {
 		a.Partly = j.AskFor(start)
-		a.twoSteps = a.Partly
 	} else {
 		j.AskAll()
 	}
@@ -160,12 +158,13 @@ func (a *Attempt) fetched() wire.Stage {
 			a.Skip[i] = lost || a.Outcomes[i].Reason.Final()
 		}
 	}
-	if a.JudgeFor = a.ParkAfter; a.ParkAfter > 0 {
-		if a.twoSteps {
-			a.JudgeFor = (a.ParkAfter + 1) / 2
+	if a.ParkAfter > 0 {
+		left := a.ParkAfter - a.took[wire.Judging]
+		if left <= 0 { // the first step had it all, and stage two starts afresh anyway
+			return a.pack()
 		}
 		// Parking writes the whole slice twice, which is no quicker than fetching it twice.
-		a.JudgeFor = max(a.JudgeFor, min(2*a.took[wire.Fetching], a.limits.Timing.Park))
+		a.JudgeFor = max(left, min(2*a.took[wire.Fetching], a.limits.Timing.Park))
 	}
 	if !slices.Contains(a.Skip, false) {
 		return a.judged(0)
@@ -186,6 +185,10 @@ func (a *Attempt) judged(took time.Duration) wire.Stage {
 	if a.Partly {
 		return a.fetchRest()
 	}
+	return a.pack()
+}
+
+func (a *Attempt) pack() wire.Stage {
 	a.Parcel = a.built.pack(a.Outcomes, a.room.Held, &a.limits.samples)
 	for _, v := range a.Parcel.Sheet.Verdicts {
 		if v.Reason == parcel.Unjudged {

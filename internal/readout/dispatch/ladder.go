@@ -13,8 +13,10 @@ const (
 	leastJudging = 150 * time.Millisecond
 	// Parking takes 30 times the room, and only stage two frees any. So a farm that is short
 	// parks its excess up to ParkAllBelow of the buffer, and only stragglers up to parkStragglersBelow.
+	// The top level, if it is not enough, may use that room too, for what is older than lastParkAge of Timing.Buffer.
 	ParkAllBelow        = 0.5
 	parkStragglersBelow = 0.85
+	lastParkAge         = 0.75
 )
 
 // Step 3: prescales for the buffer's sake.
@@ -135,12 +137,15 @@ func (d *Dispatcher) Ladder() Rung {
 // parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
 func (d *Dispatcher) parkAfter(from queue, a wire.Assign) time.Duration {
 	left, fill := d.timing.Park-a.Age-d.sizer.fetching, d.ladder.buffer.fill
+	saves := d.sizer.judging > 2*d.sizer.fetching // parking spares only stage one
 	switch {
 	case fill >= parkStragglersBelow, a.Age >= d.timing.Live && a.Range.First < d.memory.stuckFrom:
 		return 0
+	case d.ladder.farm.share == 1 && saves && d.memory.fill > memoryHigh: // the next step is dead time
+		return max(time.Duration(lastParkAge*float64(d.timing.Buffer))-a.Age, time.Millisecond)
 	case d.ladder.farm.active:
-		return d.timing.Park
-	case fill < ParkAllBelow && from == fromFresh && d.sizer.judging > 2*d.sizer.fetching:
+		return 2 * d.timing.Park
+	case fill < ParkAllBelow && from == fromFresh && saves:
 		return max(left, time.Millisecond) // it has queued for lack of stage one
 	}
 	return max(left, leastJudging)

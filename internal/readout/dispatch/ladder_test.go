@@ -135,6 +135,19 @@ func TestAFarmShortOfStageOneParksUpToHalfTheBufferBeforeItSheds(t *testing.T) {
 	}
 }
 
+func TestPastTheTopLevelTheBuffersRoomIsUsedBeforeDeadTime(t *testing.T) {
+	m := newModel(1, len(charmPrescales), 2, 0)
+	m.judging, m.fillIn, m.fill = 0.9, 0.002, 0.55
+	m.run(3 * s)
+	m.farm = 0.11 // the protected lines need 0.12
+	for m.dead == 0 && m.now < 200*s {
+		m.run(10 * ms)
+	}
+	if m.fill < parkStragglersBelow || m.peakFill > bufferBlocked || m.overflow {
+		t.Errorf("at the first dead time: %v", m)
+	}
+}
+
 func TestAStragglerMayBeParkedInABufferThatIsOverHalfFull(t *testing.T) {
 	for fill, parks := range map[float64]bool{0.3: true, 0.7: true, 0.9: false} {
 		m := newModel(2, len(charmPrescales), 2, 0)

@@ -109,9 +109,10 @@ func (s *sizer) learn(a *attempt, r wire.Result) {
 
 // events is the size of a full slice for a builder that takes up to builderBytes. One that is built in
 // two steps brings a small part of its bytes, so it is bounded only by the builder's room for all of them.
+// Its builder is never idle, so its time in stage one is shared among Depth slices.
 func (s *sizer) events(builderBytes int, early bool) uint64 {
 	if early {
-		return SliceEvents(builderBytes*7/4, s.eventBytes, cmp.Or(s.eventJudgingNs[1], s.eventJudgingNs[0]))
+		return SliceEvents(builderBytes*7/4, s.eventBytes, cmp.Or(s.eventJudgingNs[1], s.eventJudgingNs[0])/Depth)
 	}
 	return SliceEvents(min(s.sliceBytes, builderBytes), s.eventBytes, s.eventJudgingNs[0])
 }
