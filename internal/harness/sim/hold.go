@@ -52,6 +52,7 @@ func (r *readout) openHolding(run api.Run) *holding {
 		Unspill:   func(p book.Place) { h.spilled -= uint64(p.Bytes) },
 		Residence: func(time.Duration, uint64) {},
 	})
+	h.book.Buffer = h.timing.Buffer
 	for _, r := range disk.spill {
 		h.book.Add(&book.Batch{Range: r, Place: h.place(r)})
 		h.taken.Add(r)
@@ -155,13 +156,13 @@ func (h *holding) add(r ids.Range, firstNs int64) {
 }
 
 func (h *holding) overflow(r ids.Range) {
-	if h.book.Overflowed(r) > 0 {
+	if h.book.Overflowed(r, h.nowNs()) > 0 {
 		h.seen["overflow"]++
 	}
 }
 
 func (h *holding) spill() {
-	if h.spilling {
+	if h.spilling || h.book.SpillRests(h.nowNs()) {
 		return
 	}
 	room := int64(h.spillEvents) - int64(h.spilled)

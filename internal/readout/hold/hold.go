@@ -97,6 +97,7 @@ func (h *Hold) recover() error {
 		Unspill:   h.files.forget,
 		Residence: func(age time.Duration, events uint64) { residence.Record(age.Microseconds(), int64(events)) },
 	})
+	h.book.Buffer = h.config.Buffer
 	spilled, err := recoverSpill(h.config.Disk, h.dir, h.config.Run, &h.files)
 	for _, b := range spilled {
 		h.book.Add(b)
@@ -203,7 +204,7 @@ func (h *Hold) add(records *book.Batch) {
 
 // overflowed enters events that came and found no room.
 func (h *Hold) overflowed(r ids.Range) {
-	events := h.book.Overflowed(r)
+	events := h.book.Overflowed(r, h.nowNs())
 	h.config.Metrics.Counter("overflow_events").Add(int64(events))
 	h.countDead(events)
 }

@@ -61,13 +61,13 @@ func (h *Hold) spillLoop(ctx context.Context) {
 }
 
 // Spill asks for room in the rings, and reports whether waiting may bring any. It
-// cannot if the spill is full or failing, or memory holds nothing to spill.
+// cannot if the spill is full, failing or resting, or memory holds nothing to spill.
 func (h *Hold) Spill() (hopeful bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	wake(h.wakeSpill)
 	_, spillable := h.book.Oldest()
-	return spillable && !h.files.blocked && !h.closed
+	return spillable && !h.files.blocked && !h.closed && !h.book.SpillRests(h.nowNs())
 }
 
 var errSpillFull = errors.New("the spill is full")
@@ -99,10 +99,14 @@ func (s *spiller) spillGroup() (more bool, err error) {
 // long enough, or has nothing of use, so that it can be deleted.
 func (s *spiller) takeDue() (due []book.Batch, more bool, err error) {
 	s.mu.Lock()
+	rests := s.book.SpillRests(s.nowNs())
 	spent := s.out != nil && (s.files.batches(s.file) == 0 || s.size >= min(maxSpillFileBytes, s.config.SpillBytes/16))
 	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
 	beforeNs := s.nowNs() - int64(s.config.Buffer)/100*spillAtPercent
 	due = s.book.Due(beforeNs, func(b *book.Batch) bool {
+		if rests {
+			return false
+		}
 		room -= roundUp(spillRecordBytes(b.Len(), b.Bytes()), spillAlign)
 		more = room < 0
 		return !more

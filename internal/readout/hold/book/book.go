@@ -29,6 +29,8 @@ type Book struct {
 	Overflow ids.Set
 	// GivenUp is the events that the dispatcher has made dead time.
 	GivenUp ids.Set
+	// Buffer is how long memory is meant to last.
+	Buffer time.Duration
 
 	// recalled is the marks that a restart found, which may be ahead of the head.
 	recalled Marks
@@ -40,6 +42,7 @@ type Book struct {
 	spilledTo    uint64
 	memoryEvents uint64
 	largestMark  float64 // lately, as a share of its ring
+	deadTime     deadTime
 }
 
 // New starts a book from what a journal kept, or from nothing but a block length.
@@ -90,6 +93,7 @@ func (k *Book) search(r ids.Range) (from, to int) {
 func (k *Book) Release(s ids.Set, nowNs int64) {
 	for _, r := range s {
 		if !k.Released.Covers(r) {
+			k.deadTime.released += k.gone.Missing(r).Len()
 			k.Released.Add(r)
 			k.forget(r, nowNs)
 		}
@@ -102,9 +106,12 @@ func (k *Book) GiveUp(s ids.Set, nowNs int64) uint64 {
 	fresh := s.Minus(k.gone)
 	dead := fresh.Minus(k.Overflow).Len()
 	for _, r := range fresh {
+		k.deadTime.wasted += r.Clip(ids.Range{End: k.spilledTo}).Len()
+		k.deadTime.givenUpUntil = nowNs + k.lately()
 		k.GivenUp.Add(r)
 		k.forget(r, nowNs)
 	}
+	k.giveUpOverflow(nowNs)
 	return dead
 }
 
@@ -121,9 +128,11 @@ func (k *Book) Refusal(r ids.Range) wire.Piece {
 }
 
 // Overflowed notes events that found no room, and returns how many of them were still wanted.
-func (k *Book) Overflowed(r ids.Range) uint64 {
+func (k *Book) Overflowed(r ids.Range, nowNs int64) uint64 {
 	dead := k.gone.Missing(ids.Range{First: max(r.First, k.Floor()), End: r.End})
 	k.Overflow.AddSet(dead)
+	k.deadTime.overflowUntil = nowNs + k.lately()
+	k.giveUpOverflow(nowNs)
 	return dead.Len()
 }
 
@@ -233,6 +242,8 @@ func (k *Book) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
 // were still unreleased.
 func (k *Book) Spilled(r ids.Range, place Place, nowNs int64) uint64 {
 	k.spilledTo = r.End
+	k.deadTime.spilled += r.Len()
+	k.deadTime.wasted += k.GivenUp.Within(r).Len()
 	found := k.Overlapping(r)
 	if len(found) == 0 { // released while it was being written
 		k.hooks.Unspill(place)
