@@ -13,10 +13,11 @@ const (
 	leastJudging = 150 * time.Millisecond
 	// Parking takes 30 times the room, and only stage two frees any. So a farm that is short
 	// parks its excess up to ParkAllBelow of the buffer, and only stragglers up to parkStragglersBelow.
-	// The top level, if it is not enough, may use that room too, for what is older than lastParkAge of Timing.Buffer.
 	ParkAllBelow        = 0.5
 	parkStragglersBelow = 0.85
-	lastParkAge         = 0.75
+	// If the top level is not enough, what is older than lastParkAge of Timing.Buffer is parked up to lastParkBelow.
+	// The rest is for the protected streams: a buffer that blocks stops the builders for seconds.
+	lastParkAge, lastParkBelow = 0.75, 0.78
 )
 
 // Step 3: prescales for the buffer's sake.
@@ -141,7 +142,7 @@ func (d *Dispatcher) parkAfter(from queue, a wire.Assign) time.Duration {
 	switch {
 	case fill >= parkStragglersBelow, a.Age >= d.timing.Live && a.Range.First < d.memory.stuckFrom:
 		return 0
-	case d.ladder.farm.share == 1 && saves && d.memory.fill > memoryHigh: // the next step is dead time
+	case d.ladder.farm.share == 1 && saves && d.memory.fill > memoryHigh && fill < lastParkBelow: // the next step is dead time
 		return max(time.Duration(lastParkAge*float64(d.timing.Buffer))-a.Age, time.Millisecond)
 	case d.ladder.farm.active:
 		return 2 * d.timing.Park

@@ -143,7 +143,7 @@ func TestPastTheTopLevelTheBuffersRoomIsUsedBeforeDeadTime(t *testing.T) {
 	for m.dead == 0 && m.now < 200*s {
 		m.run(10 * ms)
 	}
-	if m.fill < parkStragglersBelow || m.peakFill > bufferBlocked || m.overflow {
+	if m.fill < lastParkBelow || m.peakFill > parkStragglersBelow || m.overflow {
 		t.Errorf("at the first dead time: %v", m)
 	}
 }
