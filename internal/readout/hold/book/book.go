@@ -47,7 +47,7 @@ type Book struct {
 
 // New starts a book from what a journal kept, or from nothing but a block length.
 func New(marks Marks, released ids.Set, hooks Hooks) *Book {
-	return &Book{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks}
+	return &Book{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks, deadTime: noDeadTime}
 }
 
 // Floor is the lowest ID that a new batch may have. After a restart it can lie

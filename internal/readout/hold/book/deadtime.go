@@ -1,5 +1,7 @@
 package book
 
+import "math"
+
 // spillPeriods is how many buffer times pass between a resting spill's tries.
 const spillPeriods = 4
 
@@ -13,6 +15,9 @@ type deadTime struct {
 	spilled, wasted, released uint64
 	resting                   bool
 }
+
+// Beam time is negative before a run's start.
+var noDeadTime = deadTime{givenUpUntil: math.MinInt64, overflowUntil: math.MinInt64}
 
 // SpillRests reports whether to spill nothing for now, because most of what is written is then
 // given up. Such a spill only takes processor and disk from the slices that do get through. It tries
