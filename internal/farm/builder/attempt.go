@@ -160,7 +160,7 @@ func (a *Attempt) fetched() wire.Stage {
 	}
 	if a.ParkAfter > 0 {
 		left := a.ParkAfter - a.took[wire.Judging]
-		if left <= 0 { // the first step had it all, and stage two starts afresh anyway
+		if left < a.took[wire.Judging] { // the second step would queue as long as the first, and stage two starts afresh anyway
 			return a.pack()
 		}
 		// Parking writes the whole slice twice, which is no quicker than fetching it twice.

@@ -198,7 +198,7 @@ func TestWhatIsParkedUnjudgedInTwoStepsIsWhole(t *testing.T) {
 
 func TestTwoStepsShareTheTimeBeforeParking(t *testing.T) {
 	assign := early
-	for parkAfter, whole := range map[time.Duration]int{100 * ms: 0, 450 * ms: 1, 500 * ms: 2} {
+	for parkAfter, whole := range map[time.Duration]int{100 * ms: 0, 790 * ms: 0, 800 * ms: 2} {
 		assign.ParkAfter = parkAfter
 		if d := (&driver{each: 40 * ms}).run(assign); len(d.judgedWhole) != whole || d.Result.Judging > parkAfter {
 			t.Errorf("in %v, stage one took %v and judged %v whole", parkAfter, d.Result.Judging, d.judgedWhole)

@@ -146,7 +146,7 @@ func (d *Dispatcher) parkAfter(from queue, a wire.Assign) time.Duration {
 		return max(time.Duration(lastParkAge*float64(d.timing.Buffer))-a.Age, time.Millisecond)
 	case d.ladder.farm.active:
 		return 2 * d.timing.Park
-	case fill < ParkAllBelow && from == fromFresh && saves:
+	case d.ladder.buffer.coming() < ParkAllBelow && from == fromFresh && saves:
 		return max(left, time.Millisecond) // it has queued for lack of stage one
 	}
 	return max(left, leastJudging)
@@ -169,14 +169,18 @@ func (c *bufferControl) observe(now time.Duration, fill float64) {
 	c.fill, c.heard, c.known = c.fill+max(weight, 0)*(fill-c.fill), now, true
 }
 
+// coming is the fill by the time that what is decided now shows in it.
+func (c *bufferControl) coming() float64 {
+	return c.fill + max(c.trend.perSecond(), 0)*fillDelay.Seconds()
+}
+
 func (c *bufferControl) adjust(now time.Duration) {
 	if !c.known {
 		return
 	}
 	c.trend.observe(now, c.fill)
-	rising := c.trend.perSecond()
-	coming := (c.fill + max(rising, 0)*fillDelay.Seconds() - ShedAbove) / bufferBand
-	if c.fill > ShedAbove && rising > 0 || c.fill >= bufferBlocked {
+	coming := (c.coming() - ShedAbove) / bufferBand
+	if c.fill > ShedAbove && c.trend.perSecond() > 0 || c.fill >= bufferBlocked {
 		c.share = max(c.share, unit(coming))
 	} else {
 		c.share = min(c.share, unit(coming+bufferSlack/bufferBand))
