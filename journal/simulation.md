@@ -92,6 +92,41 @@ A failing seed, with seeds tried from 1 on eight cores:
 | Verdicts that lost are judged too | 1 | The ledger refuses the result |
 | A wiped dispatcher guesses the plan | 3,626 | Two settings in a block |
 
+## Less mirror, and scripts
+
+The models of the shells had drifted. Stage two's chose events by a rule of its own, and the readout's had its own fence on grants,
+so the product's could be deleted with no test failing. The store's call to the ledger, its rules for room and for a segment's life,
+stage two's reading and writing, and the answer to a grant are now the product's. Still modelled are the leader's loop of commit
+and wait, the choice of two stores for a result, and the readout's marks, spill and journal.
+
+Seeds change their meaning with every edit. A script names the faults, and lets 40 seeds draw the delays. Each of the 15 catches its planted bug.
+
+The rarest paths came once in 150 schedules, so demanding each in every 400 failed by chance. Faults that aim at them (a builder
+paused with grants to send, a slow farm, a full buffer) bring the rarest to 1 in 25, which 400 schedules miss once in ten million.
+
+Of seeds 1,000,001 to 1,100,000 at `60ab658`, six failed; they are the first four rows. Scripts and checks from outside found the rest.
+
+| What happened | Fix |
+|---|---|
+| An old ledger waited for two silent racks. The destroyed one was written off, which made the ledger current on the third's word, though it lacked commits | A rack that is written off before the check counts as unheard |
+| Control and one rack were wiped, a second was silent, and the third had been down since the site began. The ledger took the site for new | Once a readout reports a run, an empty ledger waits for every store |
+| The only mirror of a site's first commits was wiped after it had made the ledger stale, and no recovery was possible (three seeds with this error; one was traced) | With no mark on any store, it starts afresh |
+| A recovery passed over a run's number, as it may | The simulation's operator was wrong to count runs |
+| Dead time counted while a store was written off, and beat the result that it brought back | Such dead time claims no IDs (`provisional.go`) |
+| A reopened block had one verdict in its old archive and in a result kept for the next block, and could never close | Later sources lose the IDs of earlier ones |
+| A command that a stale ledger had taken was confirmed when it was repeated | Commands that change nothing wait for the mirrors too |
+
+Two other fixes were weighed and not built. An empty ledger could always wait for every store, but then a new site with one dead
+store would not start; so with no readout reporting, that case is still open. Dead time could claim its IDs and be displaced
+later, but that needs a second way to win, while leaving the IDs free reuses the reopening of damaged blocks.
+An `incomplete` verdict that did not wait for a store is a decision, and stands. A segment that loses wholly to it is kept, and named in the history.
+
+## Disabling each check
+
+63 safety checks in the grants, stores, stage two and the ledger were disabled in turn. Those that no test missed included the fence on
+grants, a retired store's refusals, and the rule that a result goes to two racks: the simulation had its own copies of them.
+`readout/fence_test.go`, `ledger/fences_test.go` and new cases in the stores' and stage two's tests now notice them.
+
 ## Wrong turns
 
 - The first batch hung in 230 of 2,000 schedules, and the model was at fault. It told the store's account of a segment when the file

@@ -52,6 +52,7 @@ func granter(t *testing.T) func(wire.Grant) wire.Piece {
 	in := wire.NewReader(builder)
 	return func(g wire.Grant) (piece wire.Piece) {
 		must(wire.Send(builder, g.Append(nil), time.Minute))
+		must(builder.SetReadDeadline(time.Now().Add(30 * time.Second)))
 		body, err := in.Expect(wire.KindPiece)
 		must(err)
 		must(piece.Decode(body))

@@ -183,3 +183,37 @@ func TestACopyThatIsToBeDeletedNeverCountsAgain(t *testing.T) {
 		t.Error("it counts")
 	}
 }
+
+func TestAResultIsKeptIfTheArchiveOfOneOfItsBlocksIsDestroyed(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(span(0, 150), 2, 3)
+	r.pass(time.Second)
+	result, _ := r.perform(r.Lease("farm-0", r.clock), 2, 3)
+	r.must(r.Commit(result, r.clock))
+	r.drain(0, 1)
+	r.wantStates(api.Complete, api.Open)
+	r.silence(0, 1)
+	r.stand("store-0", api.Absent)
+	r.stand("store-1", api.Absent)
+	r.park(span(150, 200), 2, 3)
+	r.drain(2, 3)
+	r.drain(2, 3)
+	r.wantStates(api.Damaged, api.Complete)
+	r.wantOn(result.Segment, 2, 3)
+}
+
+func TestARetiredStoreThatStillTakesWritesIsNotCalledEmpty(t *testing.T) {
+	r := newRig(t, 2)
+	r.stand("store-5", api.Retired)
+	for range 100 {
+		r.disks[5].next.Refusing = false
+		r.pass(TickPeriod)
+	}
+	if r.stores[5].Emptied {
+		t.Error("it may be switched off")
+	}
+	if r.pass(time.Second); !r.stores[5].Emptied {
+		t.Error("it is never called empty")
+	}
+}
