@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"syscall"
@@ -79,9 +80,14 @@ func (s *session) apply(ctx context.Context, st step) error {
 	return nil
 }
 
-func (s *session) restart(ctx context.Context, nodes []record.Node, after time.Duration) error {
-	sleep(ctx, after)
-	return s.cluster.startAll(nodes)
+// restart brings the nodes back one by one, in any order, in the last third of a time.
+func (s *session) restart(ctx context.Context, nodes []record.Node, within time.Duration) (err error) {
+	sleep(ctx, within*2/3)
+	for _, i := range rand.Perm(len(nodes)) {
+		sleep(ctx, within/3/time.Duration(len(nodes)))
+		err = errors.Join(err, s.cluster.startAll(nodes[i:i+1]))
+	}
+	return err
 }
 
 func (s *session) forget(n record.Node) error {

@@ -180,7 +180,8 @@ func (j *judge) checkFeed() {
 		}
 	}
 	for _, s := range j.Statuses {
-		if s.NextBlock > 0 && s.TakenID != j.Beam.Next(nanoseconds(s.TakenNs)) {
+		unmarked := s.Ended > 0 && s.TakenNs == 0 && s.TakenID == 0 // it was stopped before its feeder began
+		if s.NextBlock > 0 && !unmarked && s.TakenID != j.Beam.Next(nanoseconds(s.TakenNs)) {
 			j.broke(Protocol, "%s took the mark (%d, %d), which was never sent", s.Readout, s.TakenNs, s.TakenID)
 		}
 	}
