@@ -92,8 +92,8 @@ func (j *judge) checkBlocks() {
 		}
 		if m, known := j.menus[b.Menu]; known && j.Menus[m.Number].Moved == j.Beam.Run {
 			j.Tested["blocks_moved"]++
-		} else if known && b.Events == 0 {
-			continue // no slice gave it a menu
+		} else if known && (b.Events == 0 || b.DeadTime > 0) {
+			continue // it may have a menu that no slice was given
 		} else if !known || m.Number < menu || j.Menus[m.Number].Moved != 0 {
 			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, b.Menu, menu)
 		} else {
