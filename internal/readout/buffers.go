@@ -24,6 +24,9 @@ func (b buffers) Progress(run uint32, fromBlock uint64, count int) (p succession
 		p.Boundaries = p.Boundaries[:min(count, len(p.Boundaries))]
 		p.Load = dispatch.Load{SpillFill: h.SpillFill()}
 		p.Load.Oldest, p.Load.Age, p.Load.MemoryFill = h.Oldest()
+		if h.Paced() {
+			p.Load.MemoryFill = 0
+		}
 	})
 	return p
 }

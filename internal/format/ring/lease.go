@@ -21,6 +21,8 @@ type Lease struct {
 	reader   *Reader
 	at, next uint64
 	users    atomic.Int32
+	// Reserved means that this process is the ring's writer, and so can wait for room.
+	Reserved bool
 }
 
 // NewReader starts at the ring's tail, and takes the ring over. Once frozen is set
@@ -49,7 +51,9 @@ func (r *Reader) Reserve(n int) ([]byte, *Lease) {
 		return nil, nil
 	}
 	r.ring.Publish(next)
-	return room, r.lend(next)
+	l := r.lend(next)
+	l.Reserved = true
+	return room, l
 }
 
 func (r *Reader) lend(next uint64) *Lease {

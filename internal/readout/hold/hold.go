@@ -173,6 +173,7 @@ func (h *Hold) Mark(beamNs int64, nextID uint64, batches []*book.Batch, overflow
 		wake(h.wakeJournal)
 	}
 	h.book.Mark(beamNs, nextID)
+	h.book.NoteLag(h.nowNs())
 	h.announce()
 	if oldest, _ := h.book.Oldest(); oldest.Fill >= h.book.SpillAtFill() {
 		wake(h.wakeSpill)
@@ -295,6 +296,14 @@ func (h *Hold) Oldest() (id uint64, age time.Duration, fill float64) {
 		return oldest.ID, time.Duration(max(h.nowNs()-oldest.BeamNs, 0)), oldest.Fill
 	}
 	return h.book.Head.NextID, 0, 0
+}
+
+// Paced reports whether memory is being filled by a feeder's backlog, which waits for a spill that
+// works. However full it is then, nothing is about to be lost.
+func (h *Hold) Paced() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.files.blocked && h.book.CatchingUp(h.nowNs())
 }
 
 // OldestAge is the age of the oldest unreleased event in memory, or 0 if there is none.

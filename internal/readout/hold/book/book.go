@@ -43,11 +43,12 @@ type Book struct {
 	memoryEvents uint64
 	largestMark  float64 // lately, as a share of its ring
 	deadTime     deadTime
+	catchUp      catchUp
 }
 
 // New starts a book from what a journal kept, or from nothing but a block length.
 func New(marks Marks, released ids.Set, hooks Hooks) *Book {
-	return &Book{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks, deadTime: noDeadTime}
+	return &Book{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks, deadTime: noDeadTime, catchUp: noCatchUp}
 }
 
 // Floor is the lowest ID that a new batch may have. After a restart it can lie
