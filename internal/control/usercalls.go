@@ -92,7 +92,11 @@ func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
 }
 
 func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
+	apply := durably[api.None] // a store may have to be written off or taken back before the ledger can be checked
+	if request.Standing == api.Retired {
+		apply = change
+	}
+	return apply(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, book.SetStanding(c.who, request, now)
 	})
 }
@@ -104,5 +108,5 @@ func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) 
 }
 
 func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.Scrub(c.who, now), nil })
+	return change(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.Scrub(c.who, now), nil })
 }

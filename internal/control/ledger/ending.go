@@ -206,6 +206,8 @@ func (l *Ledger) winnable(p api.Part) ids.Set {
 		return nil
 	case r.closedWhole(p.Block) && !slices.ContainsFunc(l.stores, func(st *store) bool { return st.Overruled >= p.Run }):
 		return nil
+	case r.blocks[p.Block] != nil && !slices.ContainsFunc(l.stores, func(st *store) bool { return st.Returned >= p.Run }):
+		return free.Minus(r.blocks[p.Block].Dead.Set) // readers have been told, and this is only a late attempt
 	}
 	return free
 }

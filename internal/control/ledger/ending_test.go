@@ -173,6 +173,18 @@ func TestAResultThatDeadTimeDidNotWaitForBecomesTheDecision(t *testing.T) {
 	}
 }
 
+func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
+	r := newRig(t, 2)
+	r.withoutStore2(parcel.WeakDead, true)
+	r.drain(1, 3)
+	late := r.park(span(0, 60), 1, 3)
+	r.drain(1, 3)
+	r.drain(1, 3)
+	if r.wantOn(late); r.Runs()[0].Totals.DeadTime != 100 {
+		t.Errorf("the run has %+v", r.Runs()[0].Totals)
+	}
+}
+
 func TestAResultThatAnIncompleteDecisionDidNotWaitForIsKept(t *testing.T) {
 	r := newRig(t, 2)
 	released := r.withoutStore2(parcel.WeakPartly, true)

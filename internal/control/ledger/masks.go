@@ -13,7 +13,6 @@ import (
 // that holds is recorded here before any dispatcher hears of it, so none can choose an earlier one.
 func (l *Ledger) MaskBoards(who string, request api.MaskBoards, boards int, now time.Time) (api.Mask, error) {
 	l.now = now
-	l.restOnAll()
 	if i := slices.IndexFunc(request.Boards, func(board int) bool { return board < 0 || board >= boards }); i >= 0 {
 		return api.Mask{}, api.ErrInvalid.With("there is no board %d; the detector has boards 0 to %d", request.Boards[i], boards-1)
 	}

@@ -31,8 +31,10 @@ type memberRecord struct {
 	Unsettled uint32 `json:"unsettled,omitempty"`
 	// Overruled was the newest run when the store was last written off while verdicts waited for it.
 	Overruled uint32 `json:"overruled,omitempty"`
-	Silent    bool   `json:"silent,omitempty"`  // so it keeps no mirror
-	Emptied   bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
+	// Returned was the newest run when the store was last taken back after being written off.
+	Returned uint32 `json:"returned,omitempty"`
+	Silent   bool   `json:"silent,omitempty"`  // so it keeps no mirror
+	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
 }
 
 func (l *Ledger) addMember(record memberRecord) *member {
@@ -98,6 +100,9 @@ func (l *Ledger) SetStanding(who string, request api.SetStanding, now time.Time)
 	}
 	if request.Standing == api.Absent && slices.Contains(l.awaited(), request.Node) {
 		m.Overruled = uint32(len(l.runs))
+	}
+	if m.store != nil && m.Standing == api.Absent {
+		m.Returned = uint32(len(l.runs))
 	}
 	m.Standing = request.Standing
 	l.saveMember(m)

@@ -167,7 +167,7 @@ func (l *Ledger) Change(apply func()) {
 	l.restOn(0, false)
 	if l.restOnCheck(); l.mirror.refusal == nil {
 		apply()
-		l.restOn(l.nextCommit(), false)
+		l.restOnAll()
 	}
 }
 

@@ -92,7 +92,7 @@ func (l *Ledger) topLevel() int { return max(l.menu(l.head.Menu).Levels-1, 0) }
 // HoldStageTwo stops or resumes the leasing of judge tasks.
 func (l *Ledger) HoldStageTwo(who string, held bool, now time.Time) {
 	l.now = now
-	if l.restOnAll(); held == l.head.Held {
+	if held == l.head.Held {
 		return
 	}
 	l.head.Held = held

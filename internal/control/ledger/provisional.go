@@ -2,7 +2,7 @@ package ledger
 
 // A store that is written off may come back with released results. So while one is away, dead
 // time claims no IDs: it only lets their block close without them, and a result that turns up
-// later wins them and reopens it. An `incomplete` verdict is a decision, and must stand.
+// on its return wins them and reopens it. An `incomplete` verdict is a decision, and must stand.
 
 import (
 	"slices"

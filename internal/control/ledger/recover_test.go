@@ -388,9 +388,6 @@ func TestASiteWhoseFirstCommitsAreAllLostStartsAfresh(t *testing.T) {
 
 func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
 	for name, command := range map[string]func(r *rig){
-		"mask":   func(r *rig) { _, _ = r.MaskBoards("op", api.MaskBoards{Boards: []int{1}, Masked: true}, 8, r.clock) },
-		"hold":   func(r *rig) { r.HoldStageTwo("op", true, r.clock) },
-		"revoke": func(r *rig) { _, _ = r.Revoke("op", api.Revocation{User: "ann", Revoked: true}, r.clock) },
 		"retire": func(r *rig) { r.stand("store-3", api.Retired) },
 		"stop":   func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) },
 		"menu":   func(r *rig) { _, _ = r.SwitchMenu("op", "v1", r.clock) },

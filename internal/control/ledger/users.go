@@ -16,7 +16,6 @@ func (l *Ledger) Revoked(user string) bool { return slices.Contains(l.head.Revok
 // Revoke shuts a user out or lets one back in, and returns all who are shut out.
 func (l *Ledger) Revoke(who string, request api.Revocation, now time.Time) ([]string, error) {
 	l.now = now
-	l.restOnAll()
 	switch {
 	case request.Revoked == l.Revoked(request.User):
 		return l.head.Revoked, nil
