@@ -146,6 +146,7 @@ func (f *fills) hurtStores() {
 		s.down = true
 	case every/2 + 20*time.Second:
 		f.disks.restart(s, f.storeDeaths%3 == 1)
+		s.restarted = f.now
 		f.storeDeaths++
 	}
 }
@@ -198,9 +199,9 @@ func (f *fills) storeSync(request api.StoreSync) (api.StoreOrders, error) {
 
 // lane is one of a farm node's two places for a task.
 type lane struct {
-	node string
-	task *api.Task
-	done time.Duration
+	node        string
+	task        *api.Task
+	began, done time.Duration
 }
 
 // work runs the lanes. Together they are a quarter faster than the beam, and
@@ -216,21 +217,28 @@ func (f *fills) work(takeMore bool) {
 			l.task = nil
 		}
 		if l.task != nil && f.now >= l.done {
-			f.finish(l.task)
+			f.finish(l.task, l.began)
 			l.task = nil
 		}
 		if l.task == nil && takeMore && f.book.HasTasks() {
+			l.began = f.now
 			l.task, l.done = f.book.Lease(api.LeaseRequest{Node: l.node}, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
 		}
 	}
 }
 
-func (f *fills) finish(task *api.Task) {
+func (f *fills) finish(task *api.Task, began time.Duration) {
 	switch commit, err := f.disks.perform(task); {
 	case err != nil:
 		f.book.Fail(api.Failure{Lease: task.Lease, Reason: err.Error()}, f.clock())
 	case f.disks.random.IntN(1000) > 0:
-		f.must(f.book.Commit(commit, f.clock()))
+		// A store that has restarted since the lease began may have lost the output, so the task is done again.
+		doubtful := slices.ContainsFunc(f.disks.stores, func(s *store) bool {
+			return s.restarted >= began && slices.Contains(commit.Stores, s.node.Name())
+		})
+		if err := f.book.Commit(commit, f.clock()); !doubtful || !errors.Is(err, api.ErrLeaseLost) {
+			f.must(err)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -47,6 +48,7 @@ type store struct {
 	manifests []api.Manifest // read for the next call
 	ledger    string
 	boot      uint64
+	restarted time.Duration // when it last did
 	used      int64
 	down      bool
 }
