@@ -76,8 +76,9 @@ GOMAXPROCS=8 go test -run - -bench Control -benchtime 1x -cpu 20 ./internal/harn
 | Control: three etcd members, and 2,680 nodes calling over TLS at twice their pace | 2 blocks, 240 segments and about 20,000 calls a second | Keeps up: 2.01, 2.00 and 2.00 blocks/s over a minute (3 runs), never more than 49 blocks open, and no failed call. The leader used 3.9 to 4.6 cores and up to 5,800 open files |
 | Its leader is killed, with no backlog | | Half the leases are held again after 3.0, 3.0 and 3.3 s |
 
-These dispatcher figures date from before [succession](succession.md) and [the ladder](the-ladder.md). With the succession in it, the test through connections
-reached only 46,000 slices/s on a machine at a load average of 70. The earlier test left out the rest of its readout's work: serving grants, and calling the other 479 readouts.
+These dispatcher figures date from before [succession](succession.md) and [the ladder](the-ladder.md). With the succession in it, the test through connections fell 14 s behind on an idle
+8-core machine, since each connection took the dispatcher's lock for one report. With reports taken in batches it keeps up on another such machine: worst waits of 0.45 and 0.51 s on 3.8 cores, against 0.63 s on 3.2 for `6fac9ee` there.
+The earlier test left out the rest of its readout's work: serving grants, and calling the other 479 readouts.
 
 ### Control's ceiling
 

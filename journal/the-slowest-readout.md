@@ -44,6 +44,45 @@ At 12,000 events/s each of the two took 2% of a core. Only a fifth of the readou
 **Dispatching costs a third of such a machine**, by comparing it with its neighbours. Its process took 13% of a core at 480 readouts, three fifths of that in calls, and the rest is the network's cost for each packet.
 So give the first in line more cores than the others.
 
+## 480 readouts at 200,000 events/s
+
+A cluster of 657 machines could not be had. These 250 had 823 cores: 97 of four for readouts, 129 of three for the farm, and 24 of two.
+
+| Layout | Result |
+|---|---|
+| Five readouts to a machine, whatever their boards | Stopped after 95 s, with about 160,000 events of dead time, all at 24 to 30 s. A machine with a hot board had to send 400 MB/s, and its round trips rose to 270 ms. Worst residence 2,075 ms |
+| Hot boards and the dispatcher alone, five or six others to a machine; 120 farm nodes | **Passed** for 100 s at full rate, with a rack cut off for 45 s and two readouts restarted. Of 21,575,000 events none was lost, incomplete or shed, and 481 were spilled. Median 242 ms, 99% within 639 |
+| The same, with 100 of the 120 farm nodes killed | No result. Our script began it before the last fill's control had stopped |
+
+The worst residence was 687 ms until the cut, 959 at the cut and 1,167 at a restart. The rack's return did not raise it.
+The aim was 99% within 300 ms and the worst within 600. A typical slice of 56 MB, in ms:
+
+| Waiting to be given out | Fetch | Stage one | Write | Longest wait for one readout |
+|---|---|---|---|---|
+| 15 | 180; 135 while the cut kept builders busier | 2 | 38 | 21 |
+
+| Design | Result |
+|---|---|
+| Ask the witness for marks every 10 ms, not every 53 | Kept. With 480 readouts on 61 machines slices had waited up to 100 ms to be given out, and then 55, in runs that differed in other ways too |
+| Retries go to a builder that has just spoken | Kept; see below |
+| **A shorter retransmission timeout towards the stores** | Kept. Writes took either under 120 ms or over 220, and stores saw holes in their streams: an ungranted burst loses its last packets |
+| Judge while the rest of a slice arrives | Not built. Stage one now takes 2 ms of 240 |
+| Grants sent ahead, or one wake-up for many builders | Not built. The fetch runs at 310 to 410 MB/s, about all that such a machine's network carried, so the grants' round trips are not the limit |
+| Slices of half the size (`workers: 1`) | Not run. By the table it saves 70 to 90 ms, and it doubles each readout's messages |
+
+The timeout was tried in the middle of the passing run, by setting it to 20 ms for new connections on one rack's builders:
+
+| 40 builders each, the same 30 s | Writes | Over 200 ms | 99% of writes | 99% of slices, from collision to durable |
+|---|---|---|---|---|
+| 200 ms | 5,527 | 3.5% | 274 ms | 485 ms |
+| 20 ms | 5,672 | 0.0% | 106 ms | 394 ms |
+
+Before that the racks had 1.3% and 1.2%. The code uses 50 ms, to stay above a delayed acknowledgement; that value has not been run on many machines.
+
+**What stops it** is the fetch. A slice's first attempt takes 240 ms, a stopped builder is noticed after 284, and a hedge waits for twice the typical time. So any slice that needs
+a second attempt ends after 450 ms at best, and 1.8% of events were given out again. Only smaller slices or faster ports shorten both, and smaller slices work against the other aim, of halving a readout's processor time.
+That was 1.2 CPU-s/GB, of which grants took 57% (35 points in the kernel's send), Go's scheduler 20% and marks 11%. The synthetic board, now a process of its own, took 1.35 more, so together they are above the 2.3 of `6fac9ee`, on other machines.
+
 ## A rack that is cut off
 
 An idle builder says nothing, so a retry went to the quickest idle one, which could be in the same rack. On the dispatcher's test bench a slice was passed on until it was 631 ms old.

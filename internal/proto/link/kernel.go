@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +31,17 @@ func tune(_, _ string, raw syscall.RawConn) error {
 		// SO_RCVBUF would be cut to the machine's limit, and would stop the buffer from growing.
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, firstWindowBytes)
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+	})
+}
+
+// leastRetransmit is just over the 40 ms for which a peer may delay an acknowledgement.
+const leastRetransmit = 50 * time.Millisecond
+
+// RetransmitSoon is for a connection that sends in bursts which nobody has granted, so that their last
+// packets can be lost. TCP would wait 200 ms to send those again, and before Linux 6.15 it still does.
+func (s *Socket) RetransmitSoon() {
+	_ = s.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRetransmit.Microseconds()))
 	})
 }
 

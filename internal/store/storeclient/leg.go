@@ -48,7 +48,10 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request sto
 		return
 	}
 	context.AfterFunc(ctx, store.close)
-	w.client.restrain(store.socket)
+	if tcp, ok := store.socket.(*link.Socket); ok {
+		tcp.RetransmitSoon()
+		w.client.restrain(tcp)
+	}
 	if store.SendRequest(request) != nil {
 		return
 	}
@@ -66,9 +69,9 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request sto
 
 // restrain keeps a parcel from bursting into a store's port. A builder's pieces are
 // small only on a network of slow ports, and there about two may be unacknowledged.
-func (c *Client) restrain(socket net.Conn) {
+func (c *Client) restrain(tcp *link.Socket) {
 	const smallPieceBytes, leastSegments = 64 << 10, 8
-	if tcp, ok := socket.(*link.Socket); ok && c.config.PieceBytes != nil {
+	if c.config.PieceBytes != nil {
 		if bytes := max(c.config.PieceBytes(), leastSegments*tcp.Path().SegmentBytes); bytes < smallPieceBytes {
 			_ = tcp.SetWriteBuffer(bytes) // the kernel doubles it; if it refuses, TCP copes alone
 		}
