@@ -119,6 +119,7 @@ Of seeds 1,000,001 to 1,100,000 at `60ab658`, six failed; they are the first fou
 Two other fixes were weighed and not built. An empty ledger could always wait for every store, but then a new site with one dead
 store would not start; so with no readout reporting, that case is still open. Dead time could claim its IDs and be displaced
 later, but that needs a second way to win, while leaving the IDs free reuses the reopening of damaged blocks.
+At first any later attempt could win those IDs, which changed told dead time once in 30,000 schedules; now only a store's return allows it.
 An `incomplete` verdict that did not wait for a store is a decision, and stands. A segment that loses wholly to it is kept, and named in the history.
 
 ## Disabling each check
