@@ -38,4 +38,4 @@ Only buffer segments are packed, so archives and their readers are as they were.
 
 ## Not known
 
-No fill has shown that packing raises the top rate: the idle machines that could be had ran out of memory bandwidth long before their disks were busy.
+No pair of fills, with and without it, has shown that packing raises the top rate.

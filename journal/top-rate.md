@@ -63,9 +63,23 @@ enough for all arenas to stay in a 32 MB cache would need pieces of about 100 KB
 Bare sockets cost 0.81 and 0.84 there within the hour. TCP's sending side is work for each page and each packet of 64 KiB, which no socket call that was tried avoids.
 What is left to try is the parked events' path: lending them to the socket, `sendfile` for stage two's reads, and receiving those straight into the arena.
 
+## Results
+
+Whole scenarios with their faults, by `bench/rate/rate.py`, each fill after its own probe. The rate rose after a pass and fell after a failure, so each entry is one run.
+An entry is the share of the probe's rate, then CPU-s/GB and the worst residence in ms. Failures are in italics.
+
+| | Probe | `reference.yaml` | `building.yaml` |
+|---|---|---|---|
+| Shared machine made quiet, `0ccba30` | 199,000–211,000 at 0.96–1.02 | 85%: 1.13, 835. 90%: 1.09, 298. 93%, by the probe before: 1.11, 865. *100%, 105%* | 120%: 0.78, 250. 135%: 0.76, 318. 150%: 0.72, 267. *165%* |
+| Idle, slow memory, `0ccba30` | 122,000–142,000 at 1.34–1.43 | 80% (97,000/s): 1.93, 478. *80% (113,000/s), 88%* | 115% (140,000/s): 1.38, 915. *115% (163,000/s), 125%* |
+| The same, in turn, `6fac9ee` | 124,000–144,000 at 1.33–1.38 | 55%: 2.47, 463 and 2.32, 477. *63%* | 80%: 1.69, 377. 90%: 1.63, 671. *90%* |
+
+The whole job misses its aim on both. Where memory is slow, the count above explains it. On the quicker machine it used 25 of 32 cores at 190,000 events/s and gave
+out 3.5% of the events again, so stalls of the one disk may be the limit there. No profile was taken at that rate.
+
 ## Wrong guesses
 
-- The disk was expected to be the limit, and packing was built first.
+- The disk was expected to be the limit everywhere, and packing was built first.
 - Sorting by collision was taken out when the shared machine showed no gain. A machine whose memory is not saturated cannot judge a design that saves memory traffic.
 - Verifying in cache was expected to gain by itself. The verifier is bound by its multiplications.
 - The checks of beam times, tallies, progress reports and the ledger's mirror were suspected. Tallies, reports and the mirror take 0.001 CPU-s/GB each, and the beam times do not show. The rings' cost was the wake-ups for each mark.
