@@ -25,7 +25,7 @@ func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
 	// A store that has restarted since the lease began may have lost its copy, and the inputs must not go for one copy.
 	unsure := func(name string) bool {
 		m := l.members[name]
-		return m != nil && m.store != nil && (m.Emptied || m.store.began > commit.Lease)
+		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease)
 	}
 	if held.seg == nil && !l.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
 		l.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted or retired"}, now)

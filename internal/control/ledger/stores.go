@@ -19,6 +19,8 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  api.Room
+	// restarted is the serial at which this leader first heard of its present process, if that was news.
+	restarted uint64
 	session
 }
 

@@ -22,6 +22,7 @@ func (l *Ledger) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrders, 
 	}
 	if !l.hearMirror(st, sync) {
 		if st.Standing != api.Absent || l.mirror.Stale != "" {
+			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
 			l.hear(st)
 		}
 		return api.StoreOrders{Held: true, Mirror: l.serveRecovery(st, sync.Mirror.Piece)}, nil
@@ -83,6 +84,9 @@ func (l *Ledger) greet(st *store, boot uint64) error {
 		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
 	if !st.begun || st.Boot != boot {
+		if st.Boot != boot {
+			st.restarted = l.next()
+		}
 		l.noteBoot(st, boot)
 		l.dropMirror(st)
 		l.endSession(st)
