@@ -20,7 +20,7 @@ on an otherwise idle 32-core AMD EPYC with one disk. Parking is always allowed u
 
 Parking and spill lose nothing but only put the work off, at 120 KB of disk for each excess event and twice that for parking. Parking cannot help a farm that is short of bytes,
 since it fetches them all and writes them twice. Only two steps can go on for ever, so they come last and have no limit.
-The spill's dead time was unexpected. We believe that it wrote over 1 GB/s to the disk that the stores sync on, and held them up; we did not trace it.
+The spill's dead time was unexpected. It did not come back in one run after the change under "A spill that is wasted", so that is its likely cause, but we have no trace of it.
 
 ## Choosing the level
 
@@ -59,11 +59,59 @@ a readout frees whole files, and does not.
 On 30 one-core machines with the farm at 99%, 825 events were lost with the spill nearly empty. The trace showed slices left to a spill that had never written, and given up
 0.4 s later. Nothing is now left to a spill until it has kept up for 0.5 s, and the first dead time gets no extra margin. That has been run only in the model.
 
+## A spill that is wasted
+
+Readouts on one core lost 67% and 73% of a beam of twice their capacity, on a busy machine. We expected failed slices, and the trace had almost none. The profile had 38% of the readouts'
+processor in writing and deleting spill. The spill was slower than the excess, so dead time overtook it, and that freed its files: it never filled, and never stopped. The model had hidden this.
+
+To stop spilling at the first dead time would cost an outage all that a slow disk can save. So a spill rests only while most of what it writes is given up and builders release more than it keeps.
+It tries again every 8 s of beam time, so that all readouts try together.
+
+The failed audits came with incomplete events. Those had overflowed one ring just before the word came, and the audit refuses an event that lacks a whole readout unless it is told of that loss.
+We read that from the audit's rules; the failed runs' full output was not kept. Overflow within 0.5 s of named dead time is now given up everywhere.
+
+| Short party, at twice its capacity (limit 55%) | Before, at `256bf6f` | After, one run each unless two are given |
+|---|---|---|
+| Farm | 62% | 55.8%, 49.9% |
+| Readouts | 56%, and 6,327 incomplete | 53.4%, none incomplete |
+| Both, on one core | Not run | 58.5%, none incomplete |
+
+Capacity comes from a trial of 3 s, and one core's rate moved between 11,000 and 20,000 events/s within a fill. A readout also pays to take in the events that it gives up: 7% of its processor.
+
+A TCP feeder's backlog showed the opposite mistake. It fills memory at the pace of the spill and loses nothing, but the dispatcher named dead time and skipped readouts that were about to return.
+Memory now counts as no pressure while the marks gain on the clock and the feeder can be made to wait.
+
+## Short of stage one
+
+`short_farm.py cpu` leaves 60% of the farm, and lost 2 to 4%. Stage one's mean work, in medians, over 6,000 events of the default detector:
+
+| | Work |
+|---|---|
+| Whole, every line | 1.247 |
+| Top level: the first step, of which 0.228 is busy events' muon stubs | 0.872 |
+| Top level: judging afresh the 1.7% that it does not reject | 0.023 |
+
+So the protected lines need 72% of stage one, and no prescale can bring that to 60%. Most of it is reading the calorimeter and muon boards, which any exact first requirement must do.
+The script counts building and stage two in its capacity too, so the top level is only a few percent short, and the outcome depends on what memory, spill and buffer still hold. Each percent counted:
+
+| Waste | Change |
+|---|---|
+| 40 slices a second, because the sizer counts queueing; the builder had 10% of the core | Early slices are three times as large: 6% |
+| Parking overshot from half of the buffer to 62%, while events still cost the most | It stops by the fill that is coming |
+| Dead time began with a third of the buffer empty | The top level parks its excess up to 78% |
+| What the first step kept was judged twice more | A late slice parks it without the second time |
+
+Parking up to 85% was tried first. The protected streams then filled the rest, the builder waited 3 s for its stores, and a farm at 53% lost 21%.
+Stage two was not the cause: its 3% of the core frees the room that parking uses.
+
+RESULTS
+
 ## What is left
 
-Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused, so
-an outage of 2.5 s with no spill costs about 1 s in the model, where 0.5 s would do.
+Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused.
 
-`short_farm.py cpu` is at the edge. At 60% of the farm it passed once, and then lost 2%, 4% and 4% of the beam in three runs at `59b5e4f`, whose trials set the beam 4 to 7% higher.
-At the top level the median event still costs about 0.6 ms of the 1 ms, for the protected lines. Of the core, on a busy machine, stage one had 87%, the builder 10% and stage two 3%.
-Slices there have about 20 events, because their size follows stage one's time on the clock, queueing included. Sizing them by processor time was not tried.
+A fifth of the farm is out of reach. At the top level one core built about 39,000 events/s of 50,000 on a busy machine, and no one part dominates. Of the node's time, stage one and two had 41%,
+the kernel's part of receiving and writing 31%, and the builder's checking and packing 28%. The first step's 12% of the bytes still costs all of the protected lines' work.
+
+The low rungs waste work on the reference menu. Its charm line needs the tracker for every event that it examines, so at level 0 every event is screened and then judged again, for 2.20 medians in place of 1.25.
+The level rises past those rungs by itself, and so sheds more than it must. Building such events whole at once was not tried.
