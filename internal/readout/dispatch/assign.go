@@ -64,7 +64,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 		}
 	}
 	switch old := (ids.Range{End: inMemory}); {
-	case b.free() < Depth || !d.roomForBacklog(now):
+	case d.DeferBacklog || b.free() < Depth || !d.roomForBacklog(now):
 	case len(d.again) > 0:
 		return fromAgain, d.again[0]
 	case len(d.fresh) > 0 && old.Has(d.fresh[0].First):

@@ -84,6 +84,8 @@ type Dispatcher struct {
 	news      bool
 	urgent    bool // dead time has been named since the readouts were last called
 
+	// DeferBacklog leaves spilled events where they are for now.
+	DeferBacklog bool
 	// Retried counts the events that were given out again.
 	Retried uint64
 }

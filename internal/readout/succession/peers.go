@@ -11,6 +11,8 @@ const (
 	// A stuck readout is waited for until another's spill or memory is this full.
 	spillPressed  = 0.8
 	memoryPressed = 0.75
+	// What has been spilled by then goes on waiting, unless a spill gets this full.
+	spillNeeded = 0.95
 	// mostUnnoticed is how long a stuck readout may go without an alarm, however large the buffer.
 	mostUnnoticed = 2 * time.Second
 )
@@ -26,6 +28,8 @@ type peer struct {
 	news uint64
 	// givenUp means that it was stuck until waiting would have lost events, and has not caught up since.
 	givenUp bool
+	// hopedUntil is when it will have been stuck for twice as long as it was waited for.
+	hopedUntil time.Time
 }
 
 // stuckAfter is how long a readout may stand still before it is said to hold up the rest.
@@ -100,8 +104,21 @@ func (l *lead) judgePeers(now time.Time) {
 			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || !p.answered)
 		case !p.givenUp && len(l.session.builders) > 0:
 			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
+			p.hopedUntil = now.Add(max(now.Sub(t.readouts[i].moved), now.Sub(p.reached)))
 		}
 	}
+}
+
+// hopeful reports whether spilled events should still wait for a readout that the live beam no longer does.
+// They press on nothing, and to build them without it would make a moment's delay cost the whole spill.
+func (l *lead) hopeful(now time.Time, t *tracker) bool {
+	for i, p := range l.peers {
+		if p.givenUp && now.Before(p.hopedUntil) && !l.masked(t, i) && !slices.Contains(l.node.state.Orders.Absent, i) {
+			spillFill, _ := l.fills(now)
+			return spillFill < spillNeeded && !t.vote.ended
+		}
+	}
+	return false
 }
 
 // fills is the highest of the readouts that are waiting.

@@ -137,6 +137,7 @@ func (s *session) tick(now time.Time) {
 		}
 		d.Load(at, i, load)
 	}
+	d.DeferBacklog = s.lead.hopeful(now, s.run)
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll
 	n.out.Retried, d.Retried = n.out.Retried+d.Retried, 0

@@ -214,19 +214,42 @@ func TestAStuckReadoutIsAwaitedThenSkippedThenTakenBack(t *testing.T) {
 				r.run(300 * ms)
 				press(0)
 				r.run(time.Second)
-				if h := health(); !slices.Equal(h.Skipped, []int{at.stuck}) || r.ids(1, all).Len() < 6200 {
+				if h := health(); !slices.Equal(h.Skipped, []int{at.stuck}) || !r.ids(1, all).Covers(ids.Range{First: firstID + 4200, End: firstID + 6200}) {
 					t.Fatalf("%+v: once spill is pressed the dispatcher says %+v, and %v are built", at, h, r.ids(1, all))
 				}
 				f.end(r, at.stuck)
 				r.run(time.Second)
 				span := r.finish(1)
-				if lacking := r.ids(1, without(at.stuck)).Span(); lacking.First < firstID+950 || lacking.End > firstID+6500 {
+				if lacking := r.ids(1, without(at.stuck)).Span(); lacking.First < firstID+3800 || lacking.End > firstID+6500 {
 					t.Errorf("%+v: %v of %v were built without it", at, lacking, span)
 				}
 				if run := r.ledger.Runs()[0]; !slices.Equal(run.Absent, []int{at.stuck}) {
 					t.Errorf("%+v: the run records %v as absent", at, run.Absent)
 				}
 			})
+		}
+	}
+}
+
+func TestSpilledEventsDoNotWaitForEverForASkippedReadout(t *testing.T) {
+	for name, end := range map[string]func(r *rig){
+		"as long again":   func(r *rig) { r.run(3 * time.Second) },
+		"a spill is full": func(r *rig) { r.machines[0].spillFill = spillNeeded },
+		"it is masked":    func(r *rig) { r.mask(true, 4, 5) },
+		"the run stops":   (*rig).stopRun,
+	} {
+		r, spilled := newRig(t, 3), ids.Range{First: firstID + 1100, End: firstID + 3800}
+		r.startRun()
+		r.run(time.Second)
+		r.kill(2)
+		r.run(4 * time.Second)
+		r.machines[0].spillFill = spillPressed
+		if r.run(300 * ms); r.ids(1, all).Overlaps(spilled) {
+			t.Errorf("%s: %v are built at once", name, r.ids(1, all))
+		}
+		end(r)
+		if r.run(2 * time.Second); !r.ids(1, all).Covers(spilled) {
+			t.Errorf("%s: only %v are built", name, r.ids(1, all))
 		}
 	}
 }
@@ -271,14 +294,14 @@ func TestWhenMostReadoutsAreDownTheRestGoOnWithoutThem(t *testing.T) {
 		r.machines[left].spillFill = spillPressed
 		r.run(300 * ms)
 		r.machines[left].spillFill = 0
-		if h := r.machines[left].Health(r.now); len(h.Skipped) != 2 || r.ids(1, all).Len() < 5200 || r.ledger.Runs()[0].Blocks < 5 {
+		if h := r.machines[left].Health(r.now); len(h.Skipped) != 2 || !r.ids(1, all).Covers(ids.Range{First: firstID + 4200, End: firstID + 5200}) || r.ledger.Runs()[0].Blocks < 5 {
 			t.Fatalf("readout %d says %+v, and %v are built", left, h, r.ids(1, all))
 		}
 		r.start((left + 1) % 3)
 		r.start((left + 2) % 3)
 		r.run(2 * time.Second)
 		r.finish(1)
-		if lacking := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }).Span(); lacking.End > firstID+5500 {
+		if lacking := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }).Span(); lacking.First < firstID+3800 || lacking.End > firstID+5500 {
 			t.Errorf("%v were built without readouts that were back", lacking)
 		}
 	}
