@@ -15,8 +15,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/site/sitefile"
-	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/store/syncstate"
 )
 
 // startControlAlone runs a real control node, among nodes that only report to it.
@@ -40,7 +40,7 @@ func startControlAlone(t *testing.T) (dir string) {
 			t.Fatal(err)
 		}
 		if n.Role == site.Store {
-			running.Go(func() { storetest.Report(t.Context(), env.Control, n, account.New()) })
+			running.Go(func() { storetest.Report(t.Context(), env.Control, n, syncstate.New()) })
 		}
 		running.Go(func() {
 			defer func() { _ = env.Close() }()

@@ -22,8 +22,8 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
-	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/store/syncstate"
 	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -70,7 +70,7 @@ type cluster struct {
 	site                   *site.Site
 	store                  *memory
 	node, operator, reader *api.Client
-	accounts               []*account.Account // of the stores, which report by themselves
+	syncStates             []*syncstate.State // of the stores, which report by themselves
 }
 
 func must[T any](value T, err error) T {
@@ -107,8 +107,8 @@ func newCluster(t *testing.T) *cluster {
 		}
 	})
 	for i, n := range c.site.Of(site.Store) {
-		c.accounts = append(c.accounts, account.New())
-		reported := c.accounts[i]
+		c.syncStates = append(c.syncStates, syncstate.New())
+		reported := c.syncStates[i]
 		running.Go(func() { storetest.Report(t.Context(), c.node, n, reported) })
 	}
 	return c
@@ -244,13 +244,13 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 		}
 	}()
 	offer := api.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []api.Part{{Run: 1, IDs: ids.Of(ids.One(3))}}}
-	c.accounts[0].Sealed(offer.Segment, offer.Parts)
+	c.syncStates[0].Sealed(offer.Segment, offer.Parts)
 	for must(c.reader.Status(ctx)).Backlog.Offers == 0 {
 		if len(tasks) > 0 {
 			t.Fatal("one copy is enough for a task")
 		}
 	}
-	c.accounts[1].Sealed(offer.Segment, offer.Parts)
+	c.syncStates[1].Sealed(offer.Segment, offer.Parts)
 	if task := <-tasks; task == nil || task.Inputs[0].Segment != offer.Segment {
 		t.Fatalf("the task is %+v", task)
 	}

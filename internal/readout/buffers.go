@@ -5,8 +5,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/readout/succession"
 )
 
@@ -14,7 +14,7 @@ import (
 type buffers struct{ intake *intake }
 
 func (b buffers) Progress(run uint32, fromBlock uint64, count int) (p succession.Progress) {
-	b.intake.with(run, func(h *hold.Hold) {
+	b.intake.with(run, func(h *buffer.Buffer) {
 		head, _ := h.Head()
 		p = succession.Progress{NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.Filled, Ended: head.Ended, FromBlock: fromBlock}
 		if count == 0 {

@@ -10,7 +10,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/store/disk/disktest"
 )
@@ -25,7 +25,7 @@ func granter(t *testing.T) func(wire.Grant) wire.Piece {
 	r := &readout{intake: &intake{}, duty: &duty{}}
 	state, open := &succession.State{}, []taking(nil)
 	for _, run := range []api.Run{{Number: 2}, {Number: 3}} {
-		h, err := hold.Open(hold.Config{Disk: disktest.New(), Run: run.Number, Start: time.Now(), Block: time.Hour, Buffer: time.Hour})
+		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: run.Number, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 		must(err)
 		t.Cleanup(func() { _ = h.Close() })
 		must(h.Mark(0, 0, nil, nil))

@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/buffer"
 )
 
 const (
@@ -31,7 +31,7 @@ var padding [wire.MaxExerciseBytes]byte
 type sender struct {
 	*readout
 	socket  *link.Socket
-	scratch hold.Scratch
+	scratch buffer.Scratch
 	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
 	frame   []byte
@@ -68,16 +68,16 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 	if err := s.intake.releases.Take(g, s.intake.release); err != nil {
 		return err
 	}
-	var h *hold.Hold
-	s.intake.with(g.Run, func(open *hold.Hold) { h = open })
+	var h *buffer.Buffer
+	s.intake.with(g.Run, func(open *buffer.Buffer) { h = open })
 	span := g.Events.Span()
 	arrived := h != nil && s.await(h, span.End)
 	refusal := wire.Piece{Answer: s.duty.state.Load().Fence(g.Run, span, arrived)}
 	if refusal.Answer == wire.Sent {
 		switch err := s.read(ctx, h, g); {
-		case errors.Is(err, hold.ErrGivenUp) || errors.Is(err, hold.ErrReleased):
+		case errors.Is(err, buffer.ErrGivenUp) || errors.Is(err, buffer.ErrReleased):
 			refusal = h.Refusal(span)
-		case errors.Is(err, hold.ErrClosed):
+		case errors.Is(err, buffer.ErrClosed):
 			refusal.Answer = wire.NotYet
 		default:
 			return err
@@ -87,7 +87,7 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 }
 
 // read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.
-func (s *sender) read(ctx context.Context, h *hold.Hold, g *wire.Grant) error {
+func (s *sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
 	if len(g.Events) == 1 && g.Boards == 0 {
 		return h.Read(ctx, g.Events[0], &s.scratch, func(index []uint32, data [][]byte) error {
 			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
@@ -107,7 +107,7 @@ func (s *sender) read(ctx context.Context, h *hold.Hold, g *wire.Grant) error {
 }
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
-func (s *sender) await(h *hold.Hold, end uint64) bool {
+func (s *sender) await(h *buffer.Buffer, end uint64) bool {
 	var timeout <-chan time.Time
 	for {
 		head, moved := h.Head()
@@ -123,7 +123,7 @@ func (s *sender) await(h *hold.Hold, end uint64) bool {
 		select {
 		case <-moved:
 			if now, _ := h.Head(); now == head {
-				return false // the hold is closed
+				return false // the buffer is closed
 			}
 		case <-timeout:
 			s.gaveUp = time.Now()

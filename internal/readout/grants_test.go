@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/store/disk/disktest"
 )
 
@@ -28,7 +28,7 @@ func TestAPieceEndsWithinItsGrant(t *testing.T) {
 // Each refusal brings another grant, which costs a readout that is behind the processor that it lacks.
 func TestAReadoutThatIsBehindKeepsGrantsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, err := hold.Open(hold.Config{Disk: disktest.New(), Run: 1, Start: time.Now(), Block: time.Hour, Buffer: time.Hour})
+		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: 1, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 		if err != nil {
 			t.Fatal(err)
 		}

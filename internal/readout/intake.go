@@ -14,14 +14,14 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed"
-	"valmont.example/kestrel/internal/readout/hold"
 	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/disk"
 )
 
-// intake has a hold for each run that is open, and the boards that feed them.
+// intake has a buffer for each run that is open, and the boards that feed them.
 type intake struct {
 	node.Env
 	boards *feed.Server
@@ -34,7 +34,7 @@ type intake struct {
 // taking is a run that is open.
 type taking struct {
 	api.Run
-	hold *hold.Hold
+	buffer *buffer.Buffer
 }
 
 func newIntake(env node.Env) *intake {
@@ -71,17 +71,17 @@ func (in *intake) serve(ctx context.Context) error {
 // ready reports whether the synthetic detector, if the site has one, could start a run.
 func (in *intake) ready() bool { return !in.Site.Synthetic() || in.boards.Attached() }
 
-// with calls use on the run's hold, if there is one. It may be closed meanwhile.
-func (in *intake) with(run uint32, use func(*hold.Hold)) {
+// with calls use on the run's buffer, if there is one. It may be closed meanwhile.
+func (in *intake) with(run uint32, use func(*buffer.Buffer)) {
 	for _, t := range *in.taking.Load() {
 		if t.Number == run {
-			use(t.hold)
+			use(t.buffer)
 		}
 	}
 }
 
 func (in *intake) release(run uint32, durable, givenUp ids.Set) {
-	in.with(run, func(h *hold.Hold) {
+	in.with(run, func(h *buffer.Buffer) {
 		h.GiveUp(givenUp)
 		h.Release(durable)
 	})
@@ -92,22 +92,22 @@ func (in *intake) release(run uint32, durable, givenUp ids.Set) {
 func (in *intake) take(orders []api.Run) error {
 	was := *in.taking.Load()
 	var open []taking
-	var holds []*hold.Hold
+	var buffers []*buffer.Buffer
 	for _, o := range orders {
 		at := slices.IndexFunc(was, func(t taking) bool { return t.Number == o.Number && t.Start.Equal(o.Start) })
 		t := taking{Run: o}
 		if at >= 0 {
-			t.hold = was[at].hold
+			t.buffer = was[at].buffer
 		} else if err := in.open(&t); err != nil {
 			return fmt.Errorf("run %d: %w", o.Number, err)
 		}
-		open, holds = append(open, t), append(holds, t.hold)
+		open, buffers = append(open, t), append(buffers, t.buffer)
 	}
 	in.taking.Store(&open)
-	in.boards.Take(orders, holds)
+	in.boards.Take(orders, buffers)
 	for _, t := range was {
-		if !slices.Contains(holds, t.hold) {
-			_ = t.hold.Close() // a journal that could not be saved is about to be deleted
+		if !slices.Contains(buffers, t.buffer) {
+			_ = t.buffer.Close() // a journal that could not be saved is about to be deleted
 			if !slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == t.Number }) {
 				in.remove(t.Number)
 			}
@@ -118,9 +118,9 @@ func (in *intake) take(orders []api.Run) error {
 
 func (in *intake) open(t *taking) (err error) {
 	in.Log.Info("taking a run", "run", t.Number)
-	t.hold, err = hold.Open(hold.Config{
+	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.runDir(t.Number))}, Run: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
-		Buffer: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Metrics: in.Metrics,
+		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Metrics: in.Metrics,
 	})
 	return err
 }
@@ -144,7 +144,7 @@ func (in *intake) remove(run uint32) {
 func (in *intake) close() {
 	in.boards.Freeze()
 	for _, t := range *in.taking.Load() {
-		if err := t.hold.Close(); err != nil {
+		if err := t.buffer.Close(); err != nil {
 			in.Log.Warn("cannot write the run's journal", "run", t.Number, "error", err)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/disk/disktest"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storetest"
 )
 
@@ -23,7 +23,7 @@ func TestCopiesWithBadSectorsMendEachOther(t *testing.T) {
 			c := storetest.Start(t, 2, ledger.join, memoryDisks(&disks))
 			id, _ := put(t, c, segment.Archive, 60)
 			for i := range 2 {
-				disks[i].Spoil(shelf.Path(id), int64(100_000+200_000*i), cause)
+				disks[i].Spoil(segfiles.Path(id), int64(100_000+200_000*i), cause)
 				ledger.order(i, api.StoreOrders{Scrub: 5})
 				if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) {
 					t.Fatalf("after the scrub: %+v", r)

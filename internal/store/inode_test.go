@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storetest"
 )
 
@@ -31,10 +31,10 @@ func TestStoreStartsWithADamagedInodeAndRepairsIt(t *testing.T) {
 	})
 	id, _ := put(t, c, segment.Archive, 60)
 	c.Stop(0)
-	if run("umount", folder) != nil || run("debugfs", "-w", "-R", "set_inode_field "+shelf.Path(id)+" extra_isize 999", image) != nil || mount() != nil {
+	if run("umount", folder) != nil || run("debugfs", "-w", "-R", "set_inode_field "+segfiles.Path(id)+" extra_isize 999", image) != nil || mount() != nil {
 		t.Fatal("cannot damage the inode")
 	}
-	if _, err := os.Lstat(filepath.Join(folder, shelf.Path(id))); !disk.Damaged(err) {
+	if _, err := os.Lstat(filepath.Join(folder, segfiles.Path(id))); !disk.Damaged(err) {
 		t.Fatalf("the inode is not damaged: %v", err)
 	}
 	c.Restart(0)

@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -35,7 +35,7 @@ func (s *Store) reportToLedger(ctx context.Context) {
 			pace.Sleep(ctx, mirrorGap)
 			continue
 		}
-		for waited := time.Duration(0); waited == 0 || waited < api.SyncPeriod && (failing || !s.account.News()); waited += newsGap {
+		for waited := time.Duration(0); waited == 0 || waited < api.SyncPeriod && (failing || !s.syncState.News()); waited += newsGap {
 			if !pace.Sleep(ctx, newsGap) {
 				return
 			}
@@ -58,12 +58,12 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 
 // deleteDoomed removes one file at a time, since an unlink can stall the disk.
 func (s *Store) deleteDoomed(ctx context.Context) (err error) {
-	for _, id := range s.account.ToDelete() {
+	for _, id := range s.syncState.ToDelete() {
 		if ctx.Err() == nil {
-			if id.Kind == segment.Archive && s.shelf.Has(id) {
+			if id.Kind == segment.Archive && s.files.Has(id) {
 				s.Log.Info("deleting a copy of an archive, as the ledger has ordered", "segment", id)
 			}
-			err = errors.Join(err, s.shelf.Delete(id, s.account.Doomed))
+			err = errors.Join(err, s.files.Delete(id, s.syncState.Doomed))
 		}
 	}
 	return err
@@ -71,11 +71,11 @@ func (s *Store) deleteDoomed(ctx context.Context) (err error) {
 
 // describe reads the sheets of segments that must be offered with their IDs.
 func (s *Store) describe(ctx context.Context) (err error) {
-	for _, id := range s.account.ToDescribe() {
+	for _, id := range s.syncState.ToDescribe() {
 		err = errors.Join(err, s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
 			sheets, err := r.Sheets(segment.Everything)
 			if err == nil {
-				s.account.Described(id, shelf.PartsOf(sheets))
+				s.syncState.Described(id, segfiles.PartsOf(sheets))
 			}
 			return err
 		}))

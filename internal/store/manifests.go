@@ -7,13 +7,13 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 )
 
-// ledgerDisk is an account.Disk. A manifest is kept as a segment with one record, so
+// ledgerDisk is a syncstate.Disk. A manifest is kept as a segment with one record, so
 // that it is scrubbed, copied and mended like any other.
 type ledgerDisk struct {
-	*shelf.Shelf
+	*segfiles.Files
 	store *Store
 }
 

@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 // copiers is how many copies are made at once, so that one dead source holds up no others.
@@ -18,22 +18,22 @@ const copiers = 4
 // copyOrdered carries out copy orders until there are none.
 func (s *Store) copyOrdered(ctx context.Context) error {
 	for ctx.Err() == nil {
-		order, ok := s.account.NextCopy()
+		order, ok := s.syncState.NextCopy()
 		if !ok {
 			break
 		}
 		if err := s.obtain(ctx, order); err != nil {
-			s.account.CopyEnded(order.Segment, &api.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)})
+			s.syncState.CopyEnded(order.Segment, &api.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)})
 			return fmt.Errorf("copying %v: %w", order.Segment, err)
 		}
-		s.account.CopyEnded(order.Segment, nil)
+		s.syncState.CopyEnded(order.Segment, nil)
 	}
 	return nil
 }
 
 var errUnmendable = errors.New("no intact copy can be put together")
 
-// obtain leaves the store with an intact copy, which the account then offers.
+// obtain leaves the store with an intact copy, which the sync state then offers.
 func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	if order.StripAs != 0 {
 		return s.strip(ctx, order.Segment, order.StripAs)
@@ -43,9 +43,9 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 		if err := r.Verify(); err != nil {
 			return err
 		}
-		parts, err := shelf.Parts(r)
+		parts, err := segfiles.Parts(r)
 		if intact = err == nil; intact {
-			s.shelf.MarkIntact(id, parts)
+			s.files.MarkIntact(id, parts)
 		}
 		return err
 	})
@@ -57,13 +57,13 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	for i, n := range order.From {
 		names[i] = n.Name()
 	}
-	return s.Peers.Read(ctx, id, names, func(r *segment.Reader) error { return s.rebuild(ctx, r, shelf.CopyPurpose(order, s.shelf.Has(id))) })
+	return s.Peers.Read(ctx, id, names, func(r *segment.Reader) error { return s.rebuild(ctx, r, segfiles.CopyPurpose(order, s.files.Has(id))) })
 }
 
 // rebuild writes the segment afresh, each record from whichever copy has it
 // intact, this store's damaged one included.
-func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose shelf.Purpose) error {
-	switch own, err := s.shelf.Read(r.ID, disk.Cache); {
+func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles.Purpose) error {
+	switch own, err := s.files.Read(r.ID, disk.Cache); {
 	case err == nil:
 		defer func() { _ = own.Close() }() // only read
 		r.Copies = append(r.Copies, disk.Unaligned{File: &disk.Rescue{File: own}})
@@ -73,25 +73,25 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose shelf.Pu
 	for i, source := range r.Copies {
 		r.Copies[i] = paced{ctx, s.throttle.repairRead, source}
 	}
-	draft, err := s.shelf.Create(r.ID.Kind, r.ID.Name, purpose)
+	open, err := s.files.Create(r.ID.Kind, r.ID.Name, purpose)
 	if err != nil {
 		return err
 	}
-	if err := pour(r, draft); err != nil {
-		draft.Discard()
+	if err := pour(r, open); err != nil {
+		open.Discard()
 		return err
 	}
-	if _, err := draft.Seal(); err != nil {
+	if _, err := open.Seal(); err != nil {
 		return err
 	}
 	s.Metrics.Counter("repaired_segments").Add(1)
 	return nil
 }
 
-// pour feeds records to draft until sealing it would give the reader's ID. The
+// pour feeds records to the open segment until sealing it would give the reader's ID. The
 // index is thus made anew, and need not be intact anywhere.
-func pour(r *segment.Reader, draft *shelf.Draft) error {
-	if draft.ID() == r.ID {
+func pour(r *segment.Reader, open *segfiles.OpenSegment) error {
+	if open.ID() == r.ID {
 		return nil // a segment with no parcel
 	}
 	for record, err := range r.Records() {
@@ -99,9 +99,9 @@ func pour(r *segment.Reader, draft *shelf.Draft) error {
 			return fmt.Errorf("%w: %w", errUnmendable, err)
 		}
 		if err == nil {
-			_, err = draft.Write(record)
+			_, err = open.Write(record)
 		}
-		if err != nil || draft.ID() == r.ID {
+		if err != nil || open.ID() == r.ID {
 			return err
 		}
 	}

@@ -39,7 +39,7 @@ var windows = sync.Pool{New: func() any { return new([]byte) }}
 // inspect lends look a reader of this store's copy alone. If the copy proves
 // damaged, unreadable or missing, it is marked so, and that is no error.
 func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look func(*segment.Reader) error) error {
-	f, err := s.shelf.Read(id, disk.Device)
+	f, err := s.files.Read(id, disk.Device)
 	if err == nil {
 		window := windows.Get().(*[]byte)
 		defer windows.Put(window)
@@ -49,7 +49,7 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look fun
 	}
 	switch {
 	case errors.Is(err, segment.ErrDamaged) || disk.Damaged(err):
-		s.shelf.MarkDamaged(id, err)
+		s.files.MarkDamaged(id, err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
@@ -57,7 +57,7 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look fun
 }
 
 func (s *Store) verify(ctx context.Context, id segment.ID, wait pacer) error {
-	if s.account.IsDamaged(id) || s.account.Doomed(id) {
+	if s.syncState.IsDamaged(id) || s.syncState.Doomed(id) {
 		return nil
 	}
 	return s.inspect(ctx, id, wait, (*segment.Reader).Verify)
@@ -65,19 +65,19 @@ func (s *Store) verify(ctx context.Context, id segment.ID, wait pacer) error {
 
 // scrub reads everything, when the ledger has ordered that.
 func (s *Store) scrub(ctx context.Context) error {
-	number, due := s.account.Scrub()
+	number, due := s.syncState.Scrub()
 	if !due {
 		return nil
 	}
-	for _, id := range s.shelf.List() {
-		if latest, _ := s.account.Scrub(); latest != number {
+	for _, id := range s.files.List() {
+		if latest, _ := s.syncState.Scrub(); latest != number {
 			return nil
 		}
 		if err := s.verify(ctx, id, s.throttle.repairRead); err != nil {
 			return err
 		}
 	}
-	s.account.Scrubbed(number)
+	s.syncState.Scrubbed(number)
 	return nil
 }
 
@@ -85,7 +85,7 @@ func (s *Store) scrub(ctx context.Context) error {
 // keep it from ever reaching some segments.
 func (s *Store) patrol(ctx context.Context) {
 	for pace.Sleep(ctx, patrolRest) {
-		list := s.shelf.List()
+		list := s.files.List()
 		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		for _, id := range list {
 			if !s.verifyOrLog(ctx, id, s.throttle.patrolRead) {

@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 const (
@@ -83,7 +83,7 @@ func (c *session) reply(status storewire.Status, bytes int64) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return err
 	}
-	fill, room := c.shelf.Offer()
+	fill, room := c.files.Offer()
 	return c.SendReply(storewire.Reply{Status: status, Fill: float32(fill), Bytes: bytes, Room: room})
 }
 
@@ -92,7 +92,7 @@ func (c *session) refuse(cause error) error {
 	status := storewire.DiskFailed
 	switch {
 	case errors.As(cause, &status):
-	case errors.Is(cause, shelf.ErrFull):
+	case errors.Is(cause, segfiles.ErrFull):
 		status = storewire.Full
 	case errors.Is(cause, segment.ErrDamaged):
 		status = storewire.BadData
@@ -130,7 +130,7 @@ func (c *session) read(ctx context.Context, request storewire.Request) error {
 func (s *Store) readSpan(request storewire.Request, buffer *disk.Buffer) ([]byte, error) {
 	s.diskReads <- struct{}{}
 	defer func() { <-s.diskReads }()
-	f, err := s.shelf.Read(request.Segment, disk.Cache)
+	f, err := s.files.Read(request.Segment, disk.Cache)
 	if err != nil {
 		return nil, err
 	}

@@ -17,10 +17,10 @@ import (
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
-	"valmont.example/kestrel/internal/store/account"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/store/syncstate"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -72,9 +72,9 @@ type Config struct {
 // Store is one node's segments and the work on them.
 type Store struct {
 	Config
-	shelf       *shelf.Shelf
-	account     *account.Account
-	caller      account.Caller // used only by the goroutine that calls the ledger
+	files       *segfiles.Files
+	syncState   *syncstate.State
+	caller      syncstate.Caller // used only by the goroutine that calls the ledger
 	mirrorFiles *mirrorFiles
 	throttle    *throttle
 	health      health
@@ -87,32 +87,32 @@ type Store struct {
 // Open takes stock of the store's disk.
 func Open(c Config) (*Store, error) {
 	s := &Store{
-		Config: c, account: account.New(), throttle: newThrottle(), suspects: make(chan segment.ID, 256),
+		Config: c, syncState: syncstate.New(), throttle: newThrottle(), suspects: make(chan segment.ID, 256),
 		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
 	}
 	var err error
-	watcher := observer{s.account, c.Metrics.Counter("damaged_segments")}
-	if s.shelf, err = shelf.Open(shelf.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log}); err != nil {
+	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
+	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log}); err != nil {
 		return nil, err
 	}
-	s.caller = account.Caller{Node: c.Node, Boot: c.Boot, Account: s.account, Disk: ledgerDisk{s.shelf, s}}
+	s.caller = syncstate.Caller{Node: c.Node, Boot: c.Boot, State: s.syncState, Disk: ledgerDisk{s.files, s}}
 	if s.mirrorFiles, s.caller.Mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
-	if s.caller.Ledger, err = s.shelf.Ledger(); err != nil {
+	if s.caller.Ledger, err = s.files.Ledger(); err != nil {
 		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)
 	}
 	return s, nil
 }
 
-// observer passes the shelf's news to the account, and counts damage.
+// observer passes the files' changes to the sync state, and counts damage.
 type observer struct {
-	*account.Account
+	*syncstate.State
 	damaged *telemetry.Counter
 }
 
 func (o observer) Damaged(id segment.ID) bool {
-	news, unclaimed := o.Account.Damaged(id)
+	news, unclaimed := o.State.Damaged(id)
 	if news {
 		o.damaged.Add(1)
 	}
@@ -158,4 +158,4 @@ func (s *Store) repeat(ctx context.Context, chore func(context.Context) error) {
 	}
 }
 
-func (s *Store) tend(context.Context) error { return s.shelf.Tend() }
+func (s *Store) tend(context.Context) error { return s.files.Tend() }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 // strip writes a new archive with the verdicts of one that is here, and none of its events.
@@ -26,14 +26,14 @@ func (s *Store) strip(ctx context.Context, id segment.ID, name uint64) error {
 
 // writeWhole seals a segment whose records are at hand.
 func (s *Store) writeWhole(kind segment.Kind, name uint64, stream []byte) error {
-	draft, err := s.shelf.Create(kind, name, shelf.Whole)
+	open, err := s.files.Create(kind, name, segfiles.Whole)
 	if err != nil {
 		return err
 	}
-	if _, err := draft.Write(stream); err != nil {
-		draft.Discard()
+	if _, err := open.Write(stream); err != nil {
+		open.Discard()
 		return err
 	}
-	_, err = draft.Seal()
+	_, err = open.Seal()
 	return err
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/storewire"
-	"valmont.example/kestrel/internal/store/account"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
+	"valmont.example/kestrel/internal/store/syncstate"
 )
 
 const (
@@ -23,18 +23,18 @@ const (
 
 // append takes a builder's segment, and seals it however the connection ends.
 func (c *session) append(request storewire.Request) error {
-	if _, room := c.shelf.Offer(); room < int64(request.Length) || c.account.Retired() {
-		return c.refuse(shelf.ErrFull)
+	if _, room := c.files.Offer(); room < int64(request.Length) || c.syncState.Retired() {
+		return c.refuse(segfiles.ErrFull)
 	}
-	draft, err := c.shelf.Create(request.Segment.Kind, request.Segment.Name, shelf.Live)
+	open, err := c.files.Create(request.Segment.Kind, request.Segment.Name, segfiles.Live)
 	if err != nil {
 		return c.refuse(err)
 	}
 	if err = c.reply(storewire.OK, 0); err == nil {
-		a := appender{session: c, draft: draft, life: account.Life{Account: c.account, Length: request.Life}}
+		a := appender{session: c, open: open, life: syncstate.Life{State: c.syncState, Length: request.Life}}
 		err = c.refuse(a.run())
 	}
-	if _, err := draft.Seal(); err != nil && !errors.Is(err, shelf.ErrEmpty) {
+	if _, err := open.Seal(); err != nil && !errors.Is(err, segfiles.ErrEmpty) {
 		c.Log.Warn("a segment could not be sealed, and will be salvaged", "error", err)
 	}
 	return err
@@ -43,8 +43,8 @@ func (c *session) append(request storewire.Request) error {
 // appender is the group commit of one segment.
 type appender struct {
 	*session
-	draft *shelf.Draft
-	life  account.Life
+	open *segfiles.OpenSegment
+	life syncstate.Life
 
 	acked    int64
 	syncedAt time.Time // when the last sync began
@@ -56,13 +56,13 @@ func (a *appender) run() error {
 	deadline := time.Time{}
 	a.readUntil(deadline)
 	for {
-		n, lost := a.socket.Read(a.draft.Space())
+		n, lost := a.socket.Read(a.open.Space())
 		now := time.Now()
 		if lost != nil && !errors.Is(lost, os.ErrDeadlineExceeded) {
 			return storewire.Ended
 		}
 		end := a.take(now, n)
-		if due := a.syncDue(); !due.IsZero() && (end != nil || !now.Before(due) || len(a.draft.Space()) == 0) {
+		if due := a.syncDue(); !due.IsZero() && (end != nil || !now.Before(due) || len(a.open.Space()) == 0) {
 			if err := a.sync(now); err != nil {
 				return err
 			}
@@ -86,13 +86,13 @@ func (a *appender) take(now time.Time, n int) error {
 	if a.life.Refused() {
 		return storewire.Ended
 	}
-	if a.draft.Taken() == a.acked {
+	if a.open.Taken() == a.acked {
 		a.dirtyAt = now
 	}
-	if err := a.draft.Advance(n); err != nil {
+	if err := a.open.Advance(n); err != nil {
 		return err
 	}
-	if a.draft.Ended() || a.life.Over(now) {
+	if a.open.Ended() || a.life.Over(now) {
 		return storewire.Ended
 	}
 	return nil
@@ -101,54 +101,54 @@ func (a *appender) take(now time.Time, n int) error {
 // syncDue is when the next sync should begin, or zero if there is nothing to sync.
 func (a *appender) syncDue() time.Time {
 	switch {
-	case a.draft.Committed() > a.acked:
+	case a.open.Committed() > a.acked:
 		return a.syncedAt.Add(syncGap)
-	case a.draft.Taken() > a.acked:
+	case a.open.Taken() > a.acked:
 		return a.dirtyAt.Add(progressGap)
 	}
 	return time.Time{}
 }
 
 func (a *appender) sync(now time.Time) error {
-	if err := a.draft.Sync(); err != nil {
+	if err := a.open.Sync(); err != nil {
 		return err
 	}
 	a.throttle.liveSync(now, time.Since(now))
-	a.acked, a.syncedAt = a.draft.Taken(), now
+	a.acked, a.syncedAt = a.open.Taken(), now
 	return a.reply(storewire.OK, a.acked)
 }
 
 // put takes a whole segment, and keeps it only if its end mark comes.
 func (c *session) put(request storewire.Request) error {
-	if c.account.Retired() {
-		return c.refuse(shelf.ErrFull)
+	if c.syncState.Retired() {
+		return c.refuse(segfiles.ErrFull)
 	}
-	draft, err := c.shelf.Create(request.Segment.Kind, request.Segment.Name, shelf.Whole)
+	open, err := c.files.Create(request.Segment.Kind, request.Segment.Name, segfiles.Whole)
 	if err != nil {
 		return c.refuse(err)
 	}
-	if err := c.receiveWhole(draft); err != nil {
-		draft.Discard()
+	if err := c.receiveWhole(open); err != nil {
+		open.Discard()
 		return c.refuse(err)
 	}
-	id, err := draft.Seal()
+	id, err := open.Seal()
 	if err != nil {
 		return c.refuse(err)
 	}
 	return c.reply(storewire.OK, id.Bytes)
 }
 
-func (c *session) receiveWhole(draft *shelf.Draft) error {
+func (c *session) receiveWhole(open *segfiles.OpenSegment) error {
 	err := c.reply(storewire.OK, 0)
-	for err == nil && !draft.Ended() {
-		if len(draft.Space()) == 0 {
-			err = draft.Flush()
+	for err == nil && !open.Ended() {
+		if len(open.Space()) == 0 {
+			err = open.Flush()
 			continue
 		}
 		c.readUntil(time.Now().Add(putTimeout))
 		var n int
-		if n, err = c.socket.Read(draft.Space()); err == nil {
-			err = draft.Advance(n)
+		if n, err = c.socket.Read(open.Space()); err == nil {
+			err = open.Advance(n)
 		}
 	}
 	return err

@@ -17,7 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/syncstate"
 )
 
 // disks is what all the stores hold. It is safe for concurrent use.
@@ -39,10 +39,10 @@ type file struct {
 	on   []*store
 }
 
-// store is a real account of a model disk.
+// store is a real sync state of a model disk.
 type store struct {
 	node      site.Node
-	account   *account.Account
+	syncState *syncstate.State
 	mirror    *mirrortest.Memory
 	replica   *mirror.Replica
 	manifests []api.Manifest // read for the next call
@@ -56,7 +56,7 @@ type store struct {
 func newDisks(nodes []site.Node, blockIDs uint64, bufferBytes int64) *disks {
 	d := &disks{blockIDs: blockIDs, bufferBytes: bufferBytes, random: rand.New(rand.NewPCG(3, 4)), files: map[segment.ID]*file{}}
 	for _, n := range nodes {
-		s := &store{node: n, account: account.New(), mirror: &mirrortest.Memory{}}
+		s := &store{node: n, syncState: syncstate.New(), mirror: &mirrortest.Memory{}}
 		s.replica, d.stores = s.mirror.Open(), append(d.stores, s)
 	}
 	return d
@@ -108,7 +108,7 @@ func (d *disks) write(id segment.ID, f *file, stores ...*store) (names []string)
 		if !slices.Contains(f.on, s) {
 			f.on, s.used = append(f.on, s), s.used+bufferBytes(id)
 		}
-		s.account.Sealed(id, parts)
+		s.syncState.Sealed(id, parts)
 		names = append(names, s.node.Name())
 	}
 	return names
@@ -140,7 +140,7 @@ func (d *disks) restart(s *store, wiped bool) {
 	if wiped {
 		s.mirror, s.ledger = &mirrortest.Memory{}, ""
 	}
-	s.account, s.replica, s.down = account.New(), s.mirror.Open(), false
+	s.syncState, s.replica, s.down = syncstate.New(), s.mirror.Open(), false
 	s.boot++
 	for id, f := range d.files {
 		switch {
@@ -148,7 +148,7 @@ func (d *disks) restart(s *store, wiped bool) {
 		case wiped:
 			d.remove(id, s)
 		default:
-			s.account.Found(id)
+			s.syncState.Found(id)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func (d *disks) restart(s *store, wiped bool) {
 // sync makes one call to the ledger, and carries out its orders, with at most one copy.
 // It reports whether the ledger waits for the next.
 func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)) (urgent bool, _ error) {
-	request := s.account.Request()
+	request := s.syncState.Request()
 	request.Mirror, request.Manifests, request.Ledger = s.replica.Report(), s.manifests, s.ledger
 	d.mu.Lock()
 	request.Node, request.Boot, request.Room = s.node, s.boot, api.Room{BufferBytes: d.bufferBytes, UsedBytes: s.used}
@@ -165,7 +165,7 @@ func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)
 	if err != nil {
 		return false, err
 	}
-	s.account.Apply(request, orders)
+	s.syncState.Apply(request, orders)
 	s.ledger, s.manifests = cmp.Or(s.ledger, orders.Ledger), nil
 	if m := orders.WriteManifest; m != nil {
 		id := segment.ID{Kind: segment.Manifest, Name: m.Name, Bytes: int64(len(m.Text))}
@@ -174,20 +174,20 @@ func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)
 	for _, id := range orders.ReadManifests {
 		s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: d.read(id).text})
 	}
-	for _, id := range s.account.ToDelete() {
+	for _, id := range s.syncState.ToDelete() {
 		d.remove(id, s)
-		s.account.Deleted(id)
+		s.syncState.Deleted(id)
 	}
-	for _, id := range s.account.ToDescribe() {
-		s.account.Described(id, d.parts(d.read(id)))
+	for _, id := range s.syncState.ToDescribe() {
+		s.syncState.Described(id, d.parts(d.read(id)))
 	}
-	if order, ok := s.account.NextCopy(); ok {
+	if order, ok := s.syncState.NextCopy(); ok {
 		failure := &api.CopyFailure{Segment: order.Segment}
 		if f := d.read(order.Segment); f != nil {
 			d.write(order.Segment, f, s)
 			failure = nil
 		}
-		s.account.CopyEnded(order.Segment, failure)
+		s.syncState.CopyEnded(order.Segment, failure)
 	}
 	return len(orders.Mirror.Frame)+len(s.manifests) > 0 || orders.Mirror.Read != nil, s.replica.Apply(orders.Mirror)
 }

@@ -25,8 +25,8 @@ type machine struct {
 
 	readoutState succession.State
 	readoutDisks map[uint32]*readoutDisk // by run
-	// A readout's ring outlasts its process, but not its power. It has what each run's last holding had not freed.
-	rings     map[uint32]*holding
+	// A readout's ring outlasts its process, but not its power. It has what each run's last eventBuffer had not freed.
+	rings     map[uint32]*eventBuffer
 	ringSince time.Duration
 	storeDisk storeDisk
 }

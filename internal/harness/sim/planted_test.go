@@ -28,7 +28,7 @@ var plantedBugs = []plantedBug{
 	{"an event is kept after its first step", "farm/builder/attempt.go", "if a.Job.AskRest(wanted); len(wanted) == 0 {", "if a.Job.AskRest(nil); true {"},
 	{"early prescales are not recorded", "farm/builder/attempt.go", "Block: a.Block, Setting: a.Setting}", "Block: a.Block, Setting: parcel.Setting{Menu: a.Setting.Menu, Level: a.Setting.Level, Masked: a.Setting.Masked}}"},
 	{"a lost builder keeps its slices", "readout/dispatch/builders.go", "d.end(a)", "a.ended = true"},
-	{"a batch is freed by a part of its releases", "readout/hold/book/book.go", "if from < to && !covered(k.batches[to-1].Range) {", "if false {"},
+	{"a batch is freed by a part of its releases", "readout/buffer/eventindex/index.go", "if from < to && !covered(ix.batches[to-1].Range) {", "if false {"},
 	{"a stale commit", "control/ledger/leases.go", "delete(l.tasks.leases, number)", `if held.node == "" { delete(l.tasks.leases, number); continue }; held.node, held.expires = "", l.now.Add(time.Minute)`},
 	{"a block closes by count", "control/ledger/blocks.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.weak && s.onTwoRacks(replica.usable):", "case !s.offer.weak:"},

@@ -27,7 +27,7 @@ type readout struct {
 	calls    []callState // by readout
 	links    map[*dispatch.Builder]*link
 	releases succession.Releases
-	holdings []*holding // of state.Runs
+	buffers  []*eventBuffer // of state.Runs
 }
 
 type callState struct {
@@ -206,43 +206,43 @@ func (l *link) report(report wire.Report) {
 
 // takeRuns holds the runs that are open, and no others.
 func (r *readout) takeRuns() {
-	var open []*holding
+	var open []*eventBuffer
 	for _, run := range r.state.Runs {
-		h := r.holdingOf(run.Number)
+		h := r.bufferOf(run.Number)
 		if h == nil {
-			h = r.openHolding(run.Run)
+			h = r.openBuffer(run.Run)
 		}
 		h.run.StopBlock, open = run.StopBlock, append(open, h)
 	}
-	r.holdings = open
+	r.buffers = open
 }
 
-// holdingOf is the run's holding, or nil.
-func (r *readout) holdingOf(run uint32) *holding {
-	if i := slices.IndexFunc(r.holdings, func(h *holding) bool { return h.run.Number == run }); i >= 0 {
-		return r.holdings[i]
+// bufferOf is the run's eventBuffer, or nil.
+func (r *readout) bufferOf(run uint32) *eventBuffer {
+	if i := slices.IndexFunc(r.buffers, func(h *eventBuffer) bool { return h.run.Number == run }); i >= 0 {
+		return r.buffers[i]
 	}
 	return nil
 }
 
 // Progress is part of succession.Buffers.
 func (r *readout) Progress(run uint32, fromBlock uint64, count int) succession.Progress {
-	h := r.holdingOf(run)
+	h := r.bufferOf(run)
 	if h == nil {
 		return succession.Progress{}
 	}
-	head, boundaries := h.book.Head, h.boundaries(fromBlock)
+	head, boundaries := h.index.Head, h.boundaries(fromBlock)
 	return succession.Progress{
 		NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.NextID, Ended: head.Ended,
-		FromBlock: fromBlock, Boundaries: boundaries[:min(count, len(boundaries))], Released: h.book.Released.Clone(),
+		FromBlock: fromBlock, Boundaries: boundaries[:min(count, len(boundaries))], Released: h.index.Released.Clone(),
 		Load: h.load(),
 	}
 }
 
 // Free is part of succession.Buffers.
 func (r *readout) Free(run uint32, released, givenUp ids.Set) {
-	if h := r.holdingOf(run); h != nil {
-		h.book.GiveUp(givenUp, h.nowNs())
+	if h := r.bufferOf(run); h != nil {
+		h.index.GiveUp(givenUp, h.nowNs())
 		h.release(released)
 	}
 }
@@ -251,13 +251,13 @@ func (r *readout) answer(g wire.Grant) (piece wire.Piece) {
 	if err := r.releases.Take(&g, r.Free); err != nil {
 		r.failf("a release does not decode: %v", err)
 	}
-	h, span := r.holdingOf(g.Run), g.Events.Span()
-	piece.Answer = r.state.Fence(g.Run, span, h != nil && h.book.Head.NextID >= span.End)
+	h, span := r.bufferOf(g.Run), g.Events.Span()
+	piece.Answer = r.state.Fence(g.Run, span, h != nil && h.index.Head.NextID >= span.End)
 	for i := 0; i < len(g.Events) && piece.Answer == wire.Sent; i++ {
-		if h.book.Refusal(g.Events[i]).Answer != wire.Sent {
-			piece = h.book.Refusal(span)
+		if h.index.Refusal(g.Events[i]).Answer != wire.Sent {
+			piece = h.index.Refusal(span)
 		} else {
-			piece.Index = append(piece.Index, h.index(g.Events[i])...)
+			piece.Index = append(piece.Index, h.lengths(g.Events[i])...)
 		}
 	}
 	if path, rare := rareAnswers[piece.Answer]; rare {

@@ -2,7 +2,7 @@
 // through faults that are drawn from a seed.
 //
 // Every decision is made by the product's own state machines: succession, dispatch,
-// book, builder, placement, account, stagetwo and ledger. This package has the
+// eventindex, builder, placement, syncstate, stagetwo and ledger. This package has the
 // networks, disks, clocks, boards and etcd that they run on. A checker that takes
 // no part in the work watches the promises.
 //

@@ -138,7 +138,7 @@ func (t *task) put(id segment.ID, c content, candidates []*machine, sealed []str
 	}
 	to := candidates[0]
 	serve := func(p *process, reply func(struct{})) {
-		if p.store.account.Retired() {
+		if p.store.syncState.Retired() {
 			return
 		}
 		p.after(p.syncTime(), func() { p.store.publish(id, c); reply(struct{}{}) })

@@ -11,42 +11,42 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/account"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
+	"valmont.example/kestrel/internal/store/syncstate"
 )
 
-// store puts the product's account and its rules for room on a simulated disk.
+// store puts the product's sync state and its rules for room on a simulated disk.
 type store struct {
 	*process
-	disk    *storeDisk
-	account *account.Account
-	caller  account.Caller
+	disk      *storeDisk
+	syncState *syncstate.State
+	caller    syncstate.Caller
 }
 
 func startStore(p *process) {
-	s := &store{process: p, disk: &p.storeDisk, account: account.New()}
-	s.caller = account.Caller{Node: p.node, Boot: p.id, Ledger: s.disk.ledger, Account: s.account, Mirror: s.disk.mirror.Open(), Disk: s}
+	s := &store{process: p, disk: &p.storeDisk, syncState: syncstate.New()}
+	s.caller = syncstate.Caller{Node: p.node, Boot: p.id, Ledger: s.disk.ledger, State: s.syncState, Mirror: s.disk.mirror.Open(), Disk: s}
 	p.store = s
 	if s.disk.sealed == nil {
 		s.disk.sealed = map[segment.ID]content{}
 	}
 	for id := range s.disk.sealed {
-		s.account.Found(id)
+		s.syncState.Found(id)
 	}
 	for _, d := range s.disk.drafts {
-		s.account.Opened(d.file)
+		s.syncState.Opened(d.file)
 		s.after(s.between(0, 500*time.Millisecond), func() { s.seal(d) })
 		s.seen["salvage"]++
 	}
 	s.report()
 }
 
-func (s *store) buffer() shelf.Buffer {
-	return shelf.Buffer{Limit: s.bufferBytes, Disk: math.MaxInt64, Used: s.disk.bufferUsed()}
+func (s *store) buffer() segfiles.Buffer {
+	return segfiles.Buffer{Limit: s.bufferBytes, Disk: math.MaxInt64, Used: s.disk.bufferUsed()}
 }
 
-// These four are account.Disk.
+// These four are syncstate.Disk.
 
 func (s *store) Room() api.Room { return s.buffer().Room() }
 
@@ -105,24 +105,24 @@ func (s *store) write(orders api.StoreOrders) {
 	}
 }
 
-// work does what the account hands out.
+// work does what the sync state hands out.
 func (s *store) work() {
-	for _, id := range s.account.ToDelete() {
+	for _, id := range s.syncState.ToDelete() {
 		if c, ok := s.disk.sealed[id]; ok {
 			delete(s.disk.sealed, id)
 			s.logf("deletes %v", id)
 			s.checker.deleted(id)
 			s.disk.unlinked = append(s.disk.unlinked, sealedFile{id, c})
 		}
-		s.account.Deleted(id)
+		s.syncState.Deleted(id)
 	}
-	if number, due := s.account.Scrub(); due {
-		s.account.Scrubbed(number)
+	if number, due := s.syncState.Scrub(); due {
+		s.syncState.Scrubbed(number)
 	}
-	for _, id := range s.account.ToDescribe() {
-		s.account.Described(id, shelf.PartsOf(s.disk.sealed[id].sheets()))
+	for _, id := range s.syncState.ToDescribe() {
+		s.syncState.Described(id, segfiles.PartsOf(s.disk.sealed[id].sheets()))
 	}
-	for order, ok := s.account.NextCopy(); ok; order, ok = s.account.NextCopy() {
+	for order, ok := s.syncState.NextCopy(); ok; order, ok = s.syncState.NextCopy() {
 		s.obtain(order)
 	}
 }
@@ -130,13 +130,13 @@ func (s *store) work() {
 func (s *store) obtain(order api.CopyOrder) {
 	id := order.Segment
 	keep := func(c content, ok bool) {
-		if !ok || id.Kind == segment.Buffer && !s.buffer().Fits(shelf.CopyPurpose(order, s.disk.sealed[id] != nil), false, id.Bytes) {
-			s.account.CopyEnded(id, &api.CopyFailure{Segment: id})
+		if !ok || id.Kind == segment.Buffer && !s.buffer().Fits(segfiles.CopyPurpose(order, s.disk.sealed[id] != nil), false, id.Bytes) {
+			s.syncState.CopyEnded(id, &api.CopyFailure{Segment: id})
 			return
 		}
 		s.after(s.syncTime(), func() {
 			s.publish(id, c)
-			s.account.CopyEnded(id, nil)
+			s.syncState.CopyEnded(id, nil)
 			s.seen["repair"]++
 		})
 	}
@@ -145,13 +145,13 @@ func (s *store) obtain(order api.CopyOrder) {
 			if bare := c.withoutEvents(); c != nil {
 				s.publish(bare.id(segment.Archive, order.StripAs), bare)
 			}
-			s.account.CopyEnded(id, nil)
+			s.syncState.CopyEnded(id, nil)
 		})
 		return
 	}
 	if c, ok := s.disk.sealed[id]; ok {
 		s.publish(id, c)
-		s.account.CopyEnded(id, nil)
+		s.syncState.CopyEnded(id, nil)
 		return
 	}
 	var from []string
@@ -181,13 +181,13 @@ func (p *process) read(id segment.ID, stores []string, done func(c content, ok b
 func (s *store) publish(id segment.ID, c content) {
 	var parts []api.Part
 	if id.Kind == segment.Buffer {
-		parts = shelf.PartsOf(c.sheets())
+		parts = segfiles.PartsOf(c.sheets())
 	}
 	s.disk.sealed[id] = c
 	s.disk.unlinked = slices.DeleteFunc(s.disk.unlinked, func(f sealedFile) bool { return f.id.Kind == id.Kind })
 	s.logf("seals %v %v", id, parts)
 	s.checker.sealed(id, c, s.node.Rack)
-	s.account.Sealed(id, parts)
+	s.syncState.Sealed(id, parts)
 }
 
 func (s *store) seal(d *draft) {
@@ -196,7 +196,7 @@ func (s *store) seal(d *draft) {
 			s.publish(d.parcels.id(segment.Buffer, d.name), d.parcels)
 		}
 		s.disk.drafts = slices.DeleteFunc(s.disk.drafts, func(other *draft) bool { return other == d })
-		s.account.Closed(d.file)
+		s.syncState.Closed(d.file)
 	})
 }
 
@@ -206,13 +206,13 @@ type appender struct {
 	socket  *socket
 	draft   *draft
 	acked   func(synced int64, room placement.Room) // runs in the writer
-	life    account.Life
+	life    syncstate.Life
 	syncing bool
 }
 
 // append takes a builder's segment, and seals it however the connection ends.
 func (s *store) append(far *socket, open placement.Action, life time.Duration, acked func(int64, placement.Room)) *appender {
-	if s.account.Retired() {
+	if s.syncState.Retired() {
 		far.close()
 		return nil
 	}
@@ -224,7 +224,7 @@ func (s *store) append(far *socket, open placement.Action, life time.Duration, a
 	d := &draft{file: strconv.FormatUint(s.random.Uint64(), 16), name: open.Name}
 	s.disk.drafts = append(s.disk.drafts, d)
 	far.onClosed = func() { s.seal(d) }
-	a := &appender{store: s, socket: far, draft: d, acked: acked, life: account.Life{Account: s.account, Length: life}}
+	a := &appender{store: s, socket: far, draft: d, acked: acked, life: syncstate.Life{State: s.syncState, Length: life}}
 	a.reply()
 	return a
 }
@@ -236,12 +236,12 @@ func (a *appender) reply() {
 }
 
 func (a *appender) take(p *parcel.Parcel) {
-	if a.life.Refused() || !a.buffer().Fits(shelf.Live, len(p.Events) > 0, bytesOf(p)) {
+	if a.life.Refused() || !a.buffer().Fits(segfiles.Live, len(p.Events) > 0, bytesOf(p)) {
 		a.socket.close()
 		return
 	}
 	if a.draft.parcels = append(a.draft.parcels, p); len(a.draft.parcels) == 1 {
-		a.account.Opened(a.draft.file)
+		a.syncState.Opened(a.draft.file)
 		a.age()
 	}
 	a.sync()

@@ -2,7 +2,7 @@ package feed
 
 import (
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // maxIDJump bounds how far any ID may lie beyond the last mark.
@@ -15,15 +15,15 @@ const maxIDJump = 1 << 32
 type checker struct {
 	// marks follows the feeder's. Up to resumed, the head when the feeder was
 	// welcomed, the feeder is repeating itself.
-	marks   book.Marks
-	resumed book.Head
+	marks   eventindex.Marks
+	resumed eventindex.Head
 	// trusting is for a feeder that sends only some of the events, and whose marks others check.
 	trusting bool
 	filled   uint64 // the ID after the highest sent
 
 	doubted     *mark
 	filledThen  uint64
-	accept      func(from book.Head, m mark) error
+	accept      func(from eventindex.Head, m mark) error
 	onWrongMark func()
 }
 

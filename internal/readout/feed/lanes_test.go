@@ -15,8 +15,8 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // driver has a ring, which outlives its connections.
@@ -116,8 +116,8 @@ func TestASilentRingIsWaitedForThenSkippedAndTakenBack(t *testing.T) {
 	sick.send(mark2(3, 0, 0), mark2(3, 200, 2))
 	live.send(mark2(3, 0, 0), mark2(3, 200, 2), mark2(3, 400, 4))
 	live.await(board.Status{NextBlock: 1, TakenNs: 200, TakenID: 2})
-	for head := (hold.Head{}); head.NextID < 4; head, _ = f.Head() {
-		f.server.tick(f.Buffer() / 2)
+	for head := (buffer.Head{}); head.NextID < 4; head, _ = f.Head() {
+		f.server.tick(f.Depth() / 2)
 	}
 	if f.server.tick(0); f.metrics.Gauge("unfed_boards").Value() != 1 {
 		t.Errorf("%v boards are said to be unfed", f.metrics.Gauge("unfed_boards").Value())
@@ -154,7 +154,7 @@ func TestTheNextRunBeginsOnTheSameRingWhileTheLastDrains(t *testing.T) {
 	h := f.open(next)
 	defer func() { must(t, h.Close()) }()
 	f.run.StopBlock = 1
-	f.server.Take([]api.Run{f.run, next}, []*hold.Hold{f.Hold, h})
+	f.server.Take([]api.Run{f.run, next}, []*buffer.Buffer{f.Buffer, h})
 	for d.welcome.Run != 4 {
 		if r := d.receive(); r != nil {
 			t.Fatal(r)
@@ -217,7 +217,7 @@ func TestARunsPacketsWaitInTheRingForItsMarksWhenTheNextIsAnnounced(t *testing.T
 	h := f.open(next)
 	defer func() { must(t, h.Close()) }()
 	f.run.StopBlock = 1
-	f.server.Take([]api.Run{f.run, next}, []*hold.Hold{f.Hold, h})
+	f.server.Take([]api.Run{f.run, next}, []*buffer.Buffer{f.Buffer, h})
 	for d.welcome.Run != 4 {
 		if r := d.receive(); r != nil {
 			t.Fatal(r)
@@ -230,8 +230,8 @@ func TestARunsPacketsWaitInTheRingForItsMarksWhenTheNextIsAnnounced(t *testing.T
 }
 
 func TestWhatComesAfterTheEndIsIgnoredAfterARestartToo(t *testing.T) {
-	ended := book.Head{Started: true, Ended: true, BeamNs: 1000, NextID: 5}
-	c := checker{marks: book.Marks{Block: 1000, Head: ended, Boundaries: []uint64{0, 5}}, resumed: ended}
+	ended := eventindex.Head{Started: true, Ended: true, BeamNs: 1000, NextID: 5}
+	c := checker{marks: eventindex.Marks{Block: 1000, Head: ended, Boundaries: []uint64{0, 5}}, resumed: ended}
 	if fresh, err := c.events(5, 7); fresh || err != nil || c.mark(mark{beamNs: 1000, id: 5}) != nil || c.mark(mark{beamNs: 1500, id: 7}) != nil {
 		t.Errorf("events gave %v, %v, or a mark was refused", fresh, err)
 	}

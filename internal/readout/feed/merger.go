@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // mark is a feeder's word that the events before beamNs are those below id.
@@ -22,7 +22,7 @@ type mark struct {
 // It outlives the feeder's connections.
 type lane struct {
 	board.Hello
-	packets []*book.Batch // each of one part, pinned
+	packets []*eventindex.Batch // each of one part, pinned
 	marks   []mark
 	last    *mark
 	nextID  uint64 // after the newest packet
@@ -39,7 +39,7 @@ func (l *lane) overlaps(h board.Hello) bool {
 	return l.FirstBoard < h.FirstBoard+h.Boards && h.FirstBoard < l.FirstBoard+l.Boards
 }
 
-func (l *lane) add(packet *book.Batch) {
+func (l *lane) add(packet *eventindex.Batch) {
 	if packet.End <= l.nextID {
 		packet.Unpin()
 		return
@@ -61,7 +61,7 @@ func (l *lane) dropBelow(id uint64) {
 // step moves the head to a mark. IDs that are neither in a batch nor overflow are lost.
 type step struct {
 	mark
-	batches  []*book.Batch
+	batches  []*eventindex.Batch
 	overflow ids.Set
 }
 
@@ -74,7 +74,7 @@ type merger struct {
 	// restarted means that the run began before this process.
 	restarted bool
 
-	head  book.Head
+	head  eventindex.Head
 	lanes []*lane // by board
 	// short means that boards or lanes which have no feeder are not waited for.
 	short bool
@@ -149,7 +149,7 @@ func (m *merger) advance(now time.Duration, take func(step)) {
 		if m.head.Started {
 			m.gather(&s)
 		}
-		m.head = book.Head{NextID: s.id, BeamNs: s.beamNs, Started: true}
+		m.head = eventindex.Head{NextID: s.id, BeamNs: s.beamNs, Started: true}
 		take(s)
 	}
 	for _, l := range m.lanes {
@@ -215,7 +215,7 @@ func (m *merger) gather(s *step) {
 	at := append(few[:0], make([]int, len(m.lanes))...) // each lane's first packet that is not passed
 	for first := m.head.NextID; first < s.id; {
 		r := ids.Range{First: first, End: s.id}
-		var having []*book.Batch
+		var having []*eventindex.Batch
 		var boards int
 		var lost, served bool
 		for i, l := range m.lanes {

@@ -18,7 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -37,7 +37,7 @@ func must(t testing.TB, err error) {
 // hour, so that nothing grows old.
 type fed struct {
 	testing.TB
-	*hold.Hold
+	*buffer.Buffer
 	server    *Server
 	run       api.Run
 	metrics   *telemetry.Set
@@ -52,8 +52,8 @@ func startFed(t testing.TB) *fed {
 	return f
 }
 
-func (f *fed) open(run api.Run) *hold.Hold {
-	h, err := hold.Open(hold.Config{Disk: disk.Folder(f.dir), Run: run.Number, Start: run.Start, Block: run.Block, Buffer: time.Hour, SpillBytes: 1 << 30, Metrics: f.metrics})
+func (f *fed) open(run api.Run) *buffer.Buffer {
+	h, err := buffer.Open(buffer.Config{Disk: disk.Folder(f.dir), Run: run.Number, Start: run.Start, Block: run.Block, Depth: time.Hour, SpillBytes: 1 << 30, Metrics: f.metrics})
 	must(f, err)
 	return h
 }
@@ -62,7 +62,7 @@ func (f *fed) open(run api.Run) *hold.Hold {
 func (f *fed) restart() {
 	f.kill()
 	f.metrics = telemetry.NewSet()
-	f.Hold, f.server = f.open(f.run), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics})
+	f.Buffer, f.server = f.open(f.run), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics})
 	f.stopAt(0)
 	remote, err := link.Listen("127.0.0.1:0", boardKey)
 	must(f, err)
@@ -81,13 +81,13 @@ func (f *fed) restart() {
 
 func (f *fed) stopAt(block uint64) {
 	f.run.StopBlock = block
-	f.server.Take([]api.Run{f.run}, []*hold.Hold{f.Hold})
+	f.server.Take([]api.Run{f.run}, []*buffer.Buffer{f.Buffer})
 }
 
 // read gives each record of a range to each, and returns the IDs that found no room.
 func (f *fed) read(first, end uint64, each func(id uint64, record []byte)) (overflow ids.Set) {
 	f.Helper()
-	must(f, f.Read(f.Context(), ids.Range{First: first, End: end}, new(hold.Scratch), func(index []uint32, data [][]byte) error {
+	must(f, f.Read(f.Context(), ids.Range{First: first, End: end}, new(buffer.Scratch), func(index []uint32, data [][]byte) error {
 		rest := bytes.Join(data, nil)
 		for i, n := range index {
 			if id := first + uint64(i); n == wire.Overflow {

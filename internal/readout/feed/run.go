@@ -6,8 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold"
-	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // Once a stop has been requested, a run ends at its last mark after this long
@@ -17,10 +17,10 @@ const (
 	silentPatience = 30 * time.Second
 )
 
-// run is one run's way from its feeders to its hold.
+// run is one run's way from its feeders to its buffer.
 type run struct {
 	api.Run
-	hold *hold.Hold
+	buffer *buffer.Buffer
 	// onEnd tells the feeders that the run has ended.
 	onEnd func()
 
@@ -39,7 +39,7 @@ type run struct {
 
 // join makes a session the feeder of its lane, and returns the marks that it is to go on from,
 // and whether events may have been sent to nobody.
-func (r *run) join(f *session) (l *lane, marks book.Marks, gap bool) {
+func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l, displaced := r.merger.join(f.hello)
@@ -50,8 +50,8 @@ func (r *run) join(f *session) (l *lane, marks book.Marks, gap bool) {
 		delete(r.feeders, old)
 	}
 	r.feeders[l] = f
-	marks.Block, marks.Boundaries = r.Block, r.hold.Boundaries(0)
-	marks.Head, _ = r.hold.Head()
+	marks.Block, marks.Boundaries = r.Block, r.buffer.Boundaries(0)
+	marks.Head, _ = r.buffer.Head()
 	return l, marks, r.merger.restarted || marks.Head.Started
 }
 
@@ -64,7 +64,7 @@ func (r *run) leave(l *lane, f *session) {
 }
 
 // add takes over a packet's pin.
-func (r *run) add(l *lane, f *session, packet *book.Batch) {
+func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed || r.feeders[l] != f {
@@ -94,14 +94,14 @@ func (r *run) ahead(l *lane) bool {
 func (r *run) advance() {
 	r.merger.advance(r.now, func(s step) {
 		r.moved = r.now
-		// The marks have been checked, so the hold refuses one only once it has ended.
-		_ = r.hold.Mark(s.beamNs, s.id, s.batches, s.overflow)
+		// The marks have been checked, so the buffer refuses one only once it has ended.
+		_ = r.buffer.Mark(s.beamNs, s.id, s.batches, s.overflow)
 		r.stop(s.beamNs%int64(r.Block) == 0)
 	})
 	if r.merger.ended() {
-		r.hold.End()
+		r.buffer.End()
 	}
-	if head, _ := r.hold.Head(); head.Ended && !r.closed {
+	if head, _ := r.buffer.Head(); head.Ended && !r.closed {
 		r.close()
 		r.onEnd()
 	}
@@ -112,9 +112,9 @@ func (r *run) advance() {
 func (r *run) stop(onBoundary bool) {
 	switch reached := r.stopBlock != 0 && uint64(r.merger.head.BeamNs/int64(r.Block)) >= r.stopBlock; {
 	case reached && !r.External:
-		r.hold.EndAt(r.stopBlock)
+		r.buffer.EndAt(r.stopBlock)
 	case reached && onBoundary:
-		r.hold.EndAt(uint64(r.merger.head.BeamNs / int64(r.Block)))
+		r.buffer.EndAt(uint64(r.merger.head.BeamNs / int64(r.Block)))
 	}
 }
 
@@ -135,7 +135,7 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 		return 0, 0
 	}
 	r.now += elapsed
-	if _, hadEnded := r.hold.Resumed(); hadEnded || r.stopBlock != 0 {
+	if _, hadEnded := r.buffer.Resumed(); hadEnded || r.stopBlock != 0 {
 		r.stopping += elapsed
 	}
 	patience := absentPatience
@@ -143,7 +143,7 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 		patience = silentPatience
 	}
 	if min(r.stopping, r.now-r.moved) >= patience {
-		r.hold.End()
+		r.buffer.End()
 	}
 	r.stop(false)
 	r.advance()
@@ -153,7 +153,7 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 func (r *run) status() board.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	head, _ := r.hold.Head()
+	head, _ := r.buffer.Head()
 	st := board.Status{TakenNs: head.BeamNs, TakenID: head.NextID, StopBlock: r.stopBlock}
 	if r.over {
 		st.Ended = board.Over
@@ -161,7 +161,7 @@ func (r *run) status() board.Status {
 		st.Ended = board.Ended
 	}
 	if head.Started {
-		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(r.Block))+1, r.hold.FirstUnreleased()
+		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(r.Block))+1, r.buffer.FirstUnreleased()
 	}
 	return st
 }

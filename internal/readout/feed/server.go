@@ -1,4 +1,4 @@
-// Package feed takes the boards' fragments into a readout's holds: from rings in
+// Package feed takes the boards' fragments into a readout's buffers: from rings in
 // shared memory, and over TCP.
 package feed
 
@@ -13,7 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -69,14 +69,14 @@ func NewServer(c Config) *Server {
 func (s *Server) Attached() bool { return s.attached.Load() > 0 }
 
 // Take makes these the runs that feeders write to, oldest first, each with its
-// hold. When it returns, nothing writes to any other. A run ends at its StopBlock, if
+// buffer. When it returns, nothing writes to any other. A run ends at its StopBlock, if
 // set. An external run never goes back: if it is past that block, it ends at the next.
-func (s *Server) Take(orders []api.Run, holds []*hold.Hold) {
+func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
 	was, _ := s.current()
 	var runs []*run
 	for i, o := range orders {
-		r := s.newRun(o, holds[i])
-		if at := slices.IndexFunc(was, func(r *run) bool { return r.hold == holds[i] }); at >= 0 {
+		r := s.newRun(o, buffers[i])
+		if at := slices.IndexFunc(was, func(r *run) bool { return r.buffer == buffers[i] }); at >= 0 {
 			r = was[at]
 		}
 		r.mu.Lock()
@@ -98,16 +98,16 @@ func (s *Server) Take(orders []api.Run, holds []*hold.Hold) {
 	s.announce()
 }
 
-func (s *Server) newRun(o api.Run, h *hold.Hold) *run {
+func (s *Server) newRun(o api.Run, h *buffer.Buffer) *run {
 	head, _ := h.Head()
 	resumed, _ := h.Resumed()
-	r := &run{Run: o, hold: h, onEnd: s.announce, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
-	r.merger = merger{boards: s.Boards, patience: h.Buffer() / 2, restarted: resumed || s.began.After(o.Start), head: head}
+	r := &run{Run: o, buffer: h, onEnd: s.announce, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
+	r.merger = merger{boards: s.Boards, patience: h.Depth() / 2, restarted: resumed || s.began.After(o.Start), head: head}
 	return r
 }
 
-// Freeze leaves all that is in the rings there, whatever the holds give back from
-// now on. A readout calls it before it closes holds of runs that are not over.
+// Freeze leaves all that is in the rings there, whatever the buffers give back from
+// now on. A readout calls it before it closes buffers of runs that are not over.
 func (s *Server) Freeze() { s.frozen.Store(true) }
 
 // current returns the runs, and a channel that closes when feeders have news to hear.
@@ -173,7 +173,7 @@ func (s *Server) reserve(ctx context.Context, n int) ([]byte, *ring.Lease, error
 			return room, lease, nil
 		}
 		runs, _ := s.current()
-		hopeful = slices.ContainsFunc(runs, func(r *run) bool { return r.hold.Spill() })
+		hopeful = slices.ContainsFunc(runs, func(r *run) bool { return r.buffer.Spill() })
 		if hopeful && !pace.Sleep(ctx, time.Millisecond) {
 			return nil, nil, ctx.Err()
 		}

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/store/disk/disktest"
 )
 
@@ -184,14 +184,14 @@ func FuzzFeeder(f *testing.F) {
 	f.Add(slices.Concat(hello, markAt(0, 5), fragment(6, 5), whole(5), markAt(1000, 6), whole(7), markAt(1600, 8), endAt(2000, 9)), true)
 	f.Add(slices.Concat(hello2(4, 2, 0, 1), mark2(3, 0, 5), packet(3, 0, 5, 7, 4, 5), mark2(3, 1000, 6), mark2(3, 1500, 9)), false)
 	f.Fuzz(func(t *testing.T, data []byte, resumed bool) {
-		h, err := hold.Open(hold.Config{Disk: disktest.New(), Run: 3, Start: time.Now(), Block: 1000, Buffer: time.Hour})
+		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: 3, Start: time.Now(), Block: 1000, Depth: time.Hour})
 		must(t, err)
 		defer func() { must(t, h.Close()) }()
 		if resumed {
 			must(t, errors.Join(h.Mark(0, 5, nil, nil), h.Mark(1000, 6, nil, nil)))
 		}
 		s := NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 4096})
-		s.Take([]api.Run{{Number: 3, Start: time.Unix(0, 0), Block: 1000, External: true}}, []*hold.Hold{h})
+		s.Take([]api.Run{{Number: 3, Start: time.Unix(0, 0), Block: 1000, External: true}}, []*buffer.Buffer{h})
 		feeder, readout := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, feeder) }()
 		go func() { _, _ = feeder.Write(data); _ = feeder.Close() }()

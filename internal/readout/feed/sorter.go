@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // The limits of version 1.
@@ -50,7 +50,7 @@ func (s *sorter) fragment(id uint64, data []byte) error {
 }
 
 // cover packs the events between two marks. If it refuses them, it has packed none.
-func (s *sorter) cover(from book.Head, m mark, pack packer) error {
+func (s *sorter) cover(from eventindex.Head, m mark, pack packer) error {
 	slices.SortFunc(s.pending, func(a, b piece) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
 	count, _ := slices.BinarySearchFunc(s.pending, m.id, func(p piece, id uint64) int { return cmp.Compare(p.id, id) })
 	covered, early := s.pending[:count], s.pending[count:]
@@ -107,12 +107,12 @@ func (s *sorter) cut(r ids.Range, pieces []piece, beamNs, markNs int64) (board.P
 	head := board.PacketHead{Range: ids.Range{First: r.First, End: r.First}}
 	var used int
 	var size uint32
-	for s.ends = s.ends[:0]; head.End < r.End && len(s.ends) < book.MaxBatchEvents; head.End++ {
+	for s.ends = s.ends[:0]; head.End < r.End && len(s.ends) < eventindex.MaxBatchEvents; head.End++ {
 		next, more := used, size
 		for ; next < len(pieces) && pieces[next].id == head.End; next++ {
 			more += pieces[next].to - pieces[next].from
 		}
-		if more > book.BatchBytes && len(s.ends) > 0 {
+		if more > eventindex.BatchBytes && len(s.ends) > 0 {
 			break
 		}
 		// The time in the last tail has not been verified. It only sets the event's

@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/readout/hold/book"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -32,7 +32,7 @@ func (f *session) newStream(r *run) *stream {
 		st.told.TakenNs, st.told.TakenID, st.told.NextBlock = head.BeamNs, head.NextID, uint64(len(st.checker.marks.Boundaries))
 	}
 	st.checker.onWrongMark = func() { f.Metrics.Counter("wrong_marks").Add(1) }
-	st.checker.accept = func(from book.Head, m mark) error {
+	st.checker.accept = func(from eventindex.Head, m mark) error {
 		if f.in.version == 1 && from.Started {
 			if err := st.sorter.cover(from, m, f.packer(st)); err != nil {
 				return err
@@ -133,8 +133,8 @@ func (f *session) addPacket(message []byte, lease *ring.Lease) error {
 	return err
 }
 
-func batchOf(p board.Packet, lease *ring.Lease) *book.Batch {
-	return &book.Batch{Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []book.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}}}
+func batchOf(p board.Packet, lease *ring.Lease) *eventindex.Batch {
+	return &eventindex.Batch{Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []eventindex.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}}}
 }
 
 // readPacket reads the rest of a packet from the connection, straight to its place.
@@ -164,8 +164,8 @@ func (f *session) readPacket(m message) error {
 		return err
 	}
 	// Half a packet holds up the whole inbox.
-	stuck := time.AfterFunc(st.run.hold.Buffer()/2, func() {
-		f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", st.run.hold.Buffer()/2))
+	stuck := time.AfterFunc(st.run.buffer.Depth()/2, func() {
+		f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", st.run.buffer.Depth()/2))
 	})
 	_, err = io.ReadFull(f.in.in, room[copy(room, m.data):])
 	if stuck.Stop(); err != nil {

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/syncstate"
 )
 
 const (
@@ -82,7 +82,7 @@ func (r *rig) resetLedger() {
 	nodes := r.nodes()
 	r.stores = nil
 	for rack := range 2 { // they hold no results, but the ledger needs them for its own records
-		store, files, replica := site.Node{Role: site.Store, Index: rack, Host: "h", Rack: rack}, account.New(), new(mirrortest.Memory).Open()
+		store, files, replica := site.Node{Role: site.Store, Index: rack, Host: "h", Rack: rack}, syncstate.New(), new(mirrortest.Memory).Open()
 		nodes, r.stores = append(nodes, store), append(r.stores, func() {
 			request := files.Request()
 			request.Node, request.Mirror = store, replica.Report()

@@ -7,13 +7,13 @@ import (
 	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
-	"valmont.example/kestrel/internal/store/account"
+	"valmont.example/kestrel/internal/store/syncstate"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
 // Report stands in for a store towards a real ledger, until ctx ends. It keeps a mirror
-// in memory, and claims to have whatever the account is told of.
-func Report(ctx context.Context, to store.Ledger, n site.Node, files *account.Account) {
+// in memory, and claims to have whatever the sync state is told of.
+func Report(ctx context.Context, to store.Ledger, n site.Node, files *syncstate.State) {
 	replica := new(mirrortest.Memory).Open()
 	for pace.Sleep(ctx, 10*time.Millisecond) {
 		request := files.Request()

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/shelf"
+	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storeclient"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -152,5 +152,5 @@ func (c *Cluster) Sealed(i int) []segment.ID {
 
 // Path is the file of a segment on store i.
 func (c *Cluster) Path(i int, id segment.ID) string {
-	return filepath.Join(c.dir, c.Nodes[i].Name(), shelf.Path(id))
+	return filepath.Join(c.dir, c.Nodes[i].Name(), segfiles.Path(id))
 }

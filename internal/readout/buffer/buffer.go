@@ -1,0 +1,347 @@
+// Package buffer is a readout's buffer: one run's fragments, until they are released.
+// They stay in their rings at first, and go to the local disk when they grow old or
+// a ring runs low.
+//
+// A record is all that the readout has of one event: its boards' fragments, end
+// to end. Marks bring records in, and releases free them. Package eventindex decides;
+// this package adds the lock and the disk.
+package buffer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// ErrClosed is returned by a Buffer that has been closed.
+var ErrClosed = errors.New("the buffer is closed")
+
+// Head is the newest mark.
+type Head = eventindex.Head
+
+// Config describes a run as one readout sees it.
+type Config struct {
+	// Disk is where the buffer makes a folder of its own.
+	Disk  disk.FS
+	Run   uint32
+	Start time.Time // of beam time 0
+	// Block is the beam time in a block. Depth is how long memory is meant to last.
+	Block, Depth time.Duration
+	SpillBytes   int64
+	Metrics      *telemetry.Set
+}
+
+// Buffer is one run's fragments in one readout. It is safe for concurrent use.
+// No disk access happens under its lock, or in Mark.
+type Buffer struct {
+	config Config
+	dir    string
+
+	eventsIn, bytesIn *telemetry.Counter
+
+	mu      sync.Mutex
+	index   *eventindex.Index
+	files   spillFiles
+	changed chan struct{} // made when someone asks, closed at the next mark
+	closed  bool
+
+	wakeSpill, wakeJournal chan struct{}
+	stop                   context.CancelFunc
+	workers                sync.WaitGroup
+	journalErr             error // of the last save; read after workers have ended
+}
+
+// Open starts a run's buffer, or resumes it from what the disk kept: the spill,
+// and the marks and releases up to the last time they were synced.
+func Open(c Config) (*Buffer, error) {
+	if c.Disk == nil || c.Block <= 0 || c.Depth <= 0 {
+		return nil, errors.New("a buffer needs a disk, a block length and a buffer time")
+	}
+	buf := &Buffer{
+		config: c,
+		// The start time keeps apart two runs that got one number from different ledgers.
+		dir:         fmt.Sprintf("run-%d-%d", c.Run, c.Start.UnixMilli()),
+		eventsIn:    c.Metrics.Counter("events_in"),
+		bytesIn:     c.Metrics.Counter("bytes_in"),
+		wakeSpill:   make(chan struct{}, 1),
+		wakeJournal: make(chan struct{}, 1),
+	}
+	if err := buf.recover(); err != nil {
+		return nil, fmt.Errorf("recover run %d: %w", c.Run, err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	buf.stop = stop
+	buf.workers.Go(func() { buf.spillLoop(ctx) })
+	buf.workers.Go(func() { buf.journalLoop(ctx) })
+	return buf, nil
+}
+
+func (buf *Buffer) recover() error {
+	state, err := readJournal(buf.config.Disk, buf.dir, buf.config.Run)
+	if err != nil {
+		return err
+	}
+	state.marks.Block = buf.config.Block
+	residence := buf.config.Metrics.Histogram("residence_us")
+	buf.index = eventindex.New(state.marks, state.released, eventindex.Hooks{
+		Unspill:   buf.files.forget,
+		Residence: func(age time.Duration, events uint64) { residence.Record(age.Microseconds(), int64(events)) },
+	})
+	buf.index.Depth = buf.config.Depth
+	spilled, err := recoverSpill(buf.config.Disk, buf.dir, buf.config.Run, &buf.files)
+	for _, b := range spilled {
+		buf.index.Add(b)
+	}
+	buf.index.Rewind()
+	return err
+}
+
+// nowNs is the clock, as beam time.
+func (buf *Buffer) nowNs() int64 { return int64(time.Since(buf.config.Start)) }
+
+// Depth is how long the memory is meant to last.
+func (buf *Buffer) Depth() time.Duration { return buf.config.Depth }
+
+// Resumed reports whether the buffer was opened from an earlier process's journal, and whether the run had ended there.
+func (buf *Buffer) Resumed() (resumed, ended bool) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Recalled().Started, buf.index.Recalled().Ended
+}
+
+// Head returns the newest mark, and a channel that closes at the next one, or
+// when the run ends or the buffer is closed.
+func (buf *Buffer) Head() (Head, <-chan struct{}) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Head, buf.nextChange()
+}
+
+func (buf *Buffer) nextChange() <-chan struct{} {
+	if buf.changed == nil {
+		buf.changed = make(chan struct{})
+	}
+	return buf.changed
+}
+
+func (buf *Buffer) announce() {
+	if buf.changed != nil {
+		close(buf.changed)
+		buf.changed = nil
+	}
+}
+
+// Boundaries lists the first ID of block fromBlock and of each later one that
+// has begun. Once the run has ended, the last entry is its end.
+func (buf *Buffer) Boundaries(fromBlock uint64) []uint64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return slices.Clone(buf.index.Boundaries[min(fromBlock, uint64(len(buf.index.Boundaries))):])
+}
+
+// Mark declares that the events before beamNs are exactly those below nextID, and
+// takes in those since the last mark: the records of the batches, which are in
+// order and need to stay pinned only for the call, and the overflow. The rest are
+// lost. There must be a mark at each block boundary, 0 included.
+func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch, overflow ids.Set) error {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.closed {
+		return ErrClosed
+	}
+	if err := buf.index.Check(beamNs, nextID); err != nil {
+		return err
+	}
+	for _, r := range overflow {
+		buf.overflowed(r)
+	}
+	buf.index.Weigh(batches)
+	for _, b := range batches {
+		buf.add(b)
+	}
+	if beamNs == buf.index.NextBoundaryNs() {
+		wake(buf.wakeJournal)
+	}
+	buf.index.Mark(beamNs, nextID)
+	buf.index.NoteLag(buf.nowNs())
+	buf.announce()
+	if oldest, _ := buf.index.Oldest(); oldest.Fill >= buf.index.SpillAtFill() {
+		wake(buf.wakeSpill)
+	}
+	return nil
+}
+
+// add enters records in batches of the index's size, less those that the spill has.
+func (buf *Buffer) add(records *eventindex.Batch) {
+	for first := max(records.First, buf.index.Floor()); first < records.End; {
+		limit := records.BytesBefore(first) + eventindex.BatchBytes
+		events := 1 + sort.Search(int(min(records.End-first, eventindex.MaxBatchEvents))-1, func(i int) bool {
+			return records.BytesBefore(first+uint64(i)+1) >= limit
+		})
+		b := records.Cut(ids.Range{First: first, End: first + uint64(events)})
+		first = b.End
+		if bytes := b.Bytes(); bytes > maxBatchBytes { // several feeders' parts of an event that no builder would take
+			buf.overflowed(b.Range)
+			continue
+		} else if bytes > 0 {
+			buf.bytesIn.Add(int64(bytes))
+			buf.index.Head.Filled = b.First + uint64(sort.Search(events, func(i int) bool { return b.BytesBefore(b.First+uint64(i)) == bytes }))
+		}
+		buf.eventsIn.Add(int64(events))
+		b.Pin()
+		buf.index.Add(b)
+	}
+}
+
+// overflowed enters events that came and found no room.
+func (buf *Buffer) overflowed(r ids.Range) {
+	events := buf.index.Overflowed(r, buf.nowNs())
+	buf.config.Metrics.Counter("overflow_events").Add(int64(events))
+	buf.countDead(events)
+}
+
+func (buf *Buffer) countDead(events uint64) {
+	if events > 0 {
+		buf.config.Metrics.Counter("dead_time_events").Add(int64(events))
+		buf.config.Metrics.Counter(telemetry.Labelled("run_dead_time", fmt.Sprint(buf.config.Run))).Add(int64(events))
+	}
+}
+
+// End ends the run at the furthest mark that the readout has had, in this process or before.
+func (buf *Buffer) End() { buf.end(buf.index.End) }
+
+// EndAt ends the run at the start of a block that has begun. If the marks have
+// gone further, the head moves back and the events since then are dropped: they
+// are no part of the run.
+func (buf *Buffer) EndAt(block uint64) { buf.end(func() { buf.index.EndAt(block) }) }
+
+func (buf *Buffer) end(apply func()) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.closed {
+		return
+	}
+	apply()
+	if buf.index.Head.Ended {
+		buf.index.DropFrom(buf.index.Head.NextID)
+	}
+	buf.announce()
+	wake(buf.wakeJournal)
+}
+
+// Release frees the events in s for good. It may repeat earlier releases, and
+// may name events that have not arrived.
+func (buf *Buffer) Release(s ids.Set) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.closed {
+		buf.index.Release(s, buf.nowNs())
+	}
+}
+
+// GiveUp frees the events in s that are not released, as dead time. Like Release
+// it may repeat itself, and name events that have not arrived.
+func (buf *Buffer) GiveUp(s ids.Set) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.closed {
+		buf.countDead(buf.index.GiveUp(s, buf.nowNs()))
+	}
+}
+
+// Refusal is the answer to a grant of r, some of which Read has found gone.
+func (buf *Buffer) Refusal(r ids.Range) wire.Piece {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Refusal(r)
+}
+
+// Released is a copy of all that has been released. A restart can forget the
+// last second or so of releases; those events then read as Lost.
+func (buf *Buffer) Released() ids.Set {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Released.Clone()
+}
+
+// FirstUnreleased is the lowest ID of the run that has not been released.
+func (buf *Buffer) FirstUnreleased() uint64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.index.Head.Started {
+		return 0
+	}
+	if waiting := buf.index.Released.Missing(ids.Range{First: buf.index.Boundaries[0], End: buf.index.Head.NextID}); len(waiting) > 0 {
+		return waiting[0].First
+	}
+	return buf.index.Head.NextID
+}
+
+// Oldest describes the first unreleased event in memory: its ID, its age, and the
+// share of the fullest ring that it keeps from the boards. With none, the ID is the head's.
+func (buf *Buffer) Oldest() (id uint64, age time.Duration, fill float64) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if oldest, waiting := buf.index.Oldest(); waiting {
+		return oldest.ID, time.Duration(max(buf.nowNs()-oldest.BeamNs, 0)), oldest.Fill
+	}
+	return buf.index.Head.NextID, 0, 0
+}
+
+// Paced reports whether memory is being filled by a feeder's backlog, which waits for a spill that
+// works. However full it is then, nothing is about to be lost.
+func (buf *Buffer) Paced() bool {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return !buf.files.blocked && buf.index.CatchingUp(buf.nowNs())
+}
+
+// OldestAge is the age of the oldest unreleased event in memory, or 0 if there is none.
+func (buf *Buffer) OldestAge() time.Duration {
+	_, age, _ := buf.Oldest()
+	return age
+}
+
+// SpillFill is the share of SpillBytes in use, from 0 to 1. It is 1 while the
+// disk refuses what needs to be spilled.
+func (buf *Buffer) SpillFill() float64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.files.blocked {
+		return 1
+	}
+	return min(float64(buf.files.bytes)/float64(max(buf.config.SpillBytes, 1)), 1)
+}
+
+// Close syncs the marks and releases and gives back the memory, with whatever is
+// still in it. The spill stays for the next Open.
+func (buf *Buffer) Close() error {
+	buf.mu.Lock()
+	buf.closed = true
+	buf.announce()
+	buf.mu.Unlock()
+	buf.stop()
+	buf.workers.Wait()
+
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.index.DropFrom(0)
+	return buf.journalErr
+}
+
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

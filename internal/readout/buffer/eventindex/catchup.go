@@ -1,0 +1,32 @@
+package eventindex
+
+import (
+	"math"
+	"slices"
+)
+
+// catchUp follows how far the marks are behind the clock.
+type catchUp struct {
+	mostLagNs int64 // since they last gained
+	until     int64
+}
+
+var noCatchUp = catchUp{mostLagNs: math.MinInt64, until: math.MinInt64}
+
+// NoteLag is to be called after each mark. What the marks gain by dead time is no catching up.
+func (ix *Index) NoteLag(nowNs int64) {
+	c, lag := &ix.catchUp, nowNs-ix.Head.BeamNs
+	if c.mostLagNs = max(c.mostLagNs, lag); c.mostLagNs-lag <= int64(ix.Depth/8) {
+		return
+	}
+	if c.mostLagNs = lag; nowNs >= ix.deadTime.givenUpUntil {
+		c.until = nowNs + int64(ix.Depth/2)
+	}
+}
+
+// CatchingUp reports whether the marks have lately gained on the clock, and the oldest
+// events in memory come from feeders that wait for room. A board that writes a ring does not.
+func (ix *Index) CatchingUp(nowNs int64) bool {
+	batches := ix.inMemory()
+	return nowNs < ix.catchUp.until && len(batches) > 0 && !slices.ContainsFunc(batches[0].Parts, func(p Part) bool { return !p.Lease.Reserved })
+}

@@ -1,0 +1,260 @@
+// Package eventindex is a readout's bookkeeping for one run: which events it has,
+// where, since when, and which it may forget. It does no I/O, reads no clock and
+// takes no lock; times are beam times in nanoseconds.
+package eventindex
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// Hooks tell the index's owner what to do. All must be set.
+type Hooks struct {
+	// Unspill is called once for each spilled batch that is no longer needed.
+	Unspill func(Place)
+	// Residence is called for events as they are released or spilled, whichever is first.
+	Residence func(age time.Duration, events uint64)
+}
+
+// Index knows the state of every ID below the head. In order of precedence, an
+// ID is given up, released, in a batch, overflowed, or else lost.
+type Index struct {
+	Marks
+	Released ids.Set
+	// Overflow is the events that found no room, until they are released.
+	Overflow ids.Set
+	// GivenUp is the events that the dispatcher has made dead time.
+	GivenUp ids.Set
+	// Depth is how long memory is meant to last.
+	Depth time.Duration
+
+	// recalled is the marks that a restart found, which may be ahead of the head.
+	recalled Marks
+
+	hooks   Hooks
+	gone    ids.Set  // released or given up
+	batches []*Batch // sorted and disjoint; each has an unreleased event
+	// Batches spill in order, so all below this ID are spilled and none above.
+	spilledTo    uint64
+	memoryEvents uint64
+	largestMark  float64 // lately, as a share of its ring
+	deadTime     deadTime
+	catchUp      catchUp
+}
+
+// New starts an index from what a journal kept, or from nothing but a block length.
+func New(marks Marks, released ids.Set, hooks Hooks) *Index {
+	return &Index{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks, deadTime: noDeadTime, catchUp: noCatchUp}
+}
+
+// Floor is the lowest ID that a new batch may have. After a restart it can lie
+// beyond the head, where the spill has events that are marked anew.
+func (ix *Index) Floor() uint64 { return max(ix.Head.NextID, ix.spilledTo) }
+
+// MemoryEvents is the number of events in batches that are in memory.
+func (ix *Index) MemoryEvents() uint64 { return ix.memoryEvents }
+
+// Add enters a batch that comes after all others, and is to unpin it. Batches
+// found in the spill are entered first.
+func (ix *Index) Add(b *Batch) {
+	if n := len(ix.batches); n > 0 && b.First < ix.batches[n-1].End {
+		panic("index: batch out of order")
+	}
+	if b.Spilled() {
+		ix.spilledTo = b.End
+	} else {
+		ix.memoryEvents += b.Len()
+	}
+	if ix.gone.Covers(b.Range) {
+		ix.drop(b)
+		return
+	}
+	ix.batches = append(ix.batches, b)
+}
+
+// Overlapping lists the batches that share an ID with r, until the next change.
+func (ix *Index) Overlapping(r ids.Range) []*Batch {
+	from, to := ix.search(r)
+	return ix.batches[from:to]
+}
+
+func (ix *Index) search(r ids.Range) (from, to int) {
+	from = sort.Search(len(ix.batches), func(i int) bool { return ix.batches[i].End > r.First })
+	if r.Empty() {
+		return from, from
+	}
+	return from, from + sort.Search(len(ix.batches)-from, func(i int) bool { return ix.batches[from+i].First >= r.End })
+}
+
+// Release forgets the events in s, which may be released already or not here yet.
+func (ix *Index) Release(s ids.Set, nowNs int64) {
+	for _, r := range s {
+		if !ix.Released.Covers(r) {
+			ix.deadTime.released += ix.gone.Missing(r).Len()
+			ix.Released.Add(r)
+			ix.forget(r, nowNs)
+		}
+	}
+}
+
+// GiveUp forgets the events in s that have no result, without releasing them. It
+// returns how many of them were not dead time already.
+func (ix *Index) GiveUp(s ids.Set, nowNs int64) uint64 {
+	fresh := s.Minus(ix.gone)
+	dead := fresh.Minus(ix.Overflow).Len()
+	for _, r := range fresh {
+		ix.deadTime.wasted += r.Clip(ids.Range{End: ix.spilledTo}).Len()
+		ix.deadTime.givenUpUntil = nowNs + ix.lately()
+		ix.GivenUp.Add(r)
+		ix.forget(r, nowNs)
+	}
+	ix.giveUpOverflow(nowNs)
+	return dead
+}
+
+// Refusal is the answer to a grant of r if any of it is gone, and otherwise wire.Sent.
+// What was given up has no result, and must never be called released.
+func (ix *Index) Refusal(r ids.Range) wire.Piece {
+	switch {
+	case ix.GivenUp.Overlaps(r):
+		return wire.Piece{Answer: wire.GivenUp, Gone: ix.GivenUp.Within(r)}
+	case ix.Released.Overlaps(r):
+		return wire.Piece{Answer: wire.Released, Gone: ix.Released.Clone()}
+	}
+	return wire.Piece{Answer: wire.Sent}
+}
+
+// Overflowed notes events that found no room, and returns how many of them were still wanted.
+func (ix *Index) Overflowed(r ids.Range, nowNs int64) uint64 {
+	dead := ix.gone.Missing(ids.Range{First: max(r.First, ix.Floor()), End: r.End})
+	ix.Overflow.AddSet(dead)
+	ix.deadTime.overflowUntil = nowNs + ix.lately()
+	ix.giveUpOverflow(nowNs)
+	return dead.Len()
+}
+
+func (ix *Index) forget(r ids.Range, nowNs int64) {
+	for _, fresh := range ix.gone.Missing(r) {
+		ix.gone.Add(fresh)
+		ix.Overflow.Remove(fresh)
+		for _, b := range ix.Overlapping(fresh) {
+			if !b.Spilled() {
+				b.leave(b.Clip(fresh), nowNs, ix.hooks.Residence)
+			}
+		}
+		ix.dropCovered(fresh, ix.gone.Covers)
+	}
+}
+
+// DropFrom forgets the batches that lie wholly at or after id, past the run's end.
+func (ix *Index) DropFrom(id uint64) {
+	ix.dropCovered(ids.Range{First: id, End: ^uint64(0)}, func(r ids.Range) bool { return r.First >= id })
+}
+
+// dropCovered drops the batches overlapping r that are covered. Those inside r
+// are taken to be; only the two at its edges can have other events.
+func (ix *Index) dropCovered(r ids.Range, covered func(ids.Range) bool) {
+	from, to := ix.search(r)
+	if from < to && !covered(ix.batches[from].Range) {
+		from++
+	}
+	if from < to && !covered(ix.batches[to-1].Range) {
+		to--
+	}
+	for _, b := range ix.batches[from:to] {
+		ix.drop(b)
+	}
+	if from > len(ix.batches)-to {
+		ix.batches = slices.Delete(ix.batches, from, to)
+	} else if gone := to - from; gone > 0 { // move the shorter side: a long backlog drains from its front
+		copy(ix.batches[gone:], ix.batches[:from])
+		clear(ix.batches[:gone])
+		ix.batches = ix.batches[gone:]
+	}
+}
+
+func (ix *Index) drop(b *Batch) {
+	if b.Spilled() {
+		ix.hooks.Unspill(b.Place)
+		return
+	}
+	ix.memoryEvents -= b.Len()
+	b.Unpin()
+}
+
+func (ix *Index) inMemory() []*Batch {
+	return ix.Overlapping(ids.Range{First: ix.spilledTo, End: ^uint64(0)})
+}
+
+func (ix *Index) firstWanted(b *Batch) uint64 { return ix.gone.Missing(b.Range)[0].First }
+
+// Oldest is the first unreleased event in memory.
+type Oldest struct {
+	ID     uint64
+	BeamNs int64
+	Fill   float64 // of the ring that it holds up
+}
+
+// Oldest returns the first unreleased event in memory, if any.
+func (ix *Index) Oldest() (Oldest, bool) {
+	batches := ix.inMemory()
+	if len(batches) == 0 {
+		return Oldest{}, false
+	}
+	b := batches[0]
+	id := ix.firstWanted(b)
+	return Oldest{id, b.timeOf(id), b.Fill()}, true
+}
+
+// SpillAtFill leaves the beam a quarter of its ring while the spill is written, or
+// room for two marks' events if that is more, up to half.
+func (ix *Index) SpillAtFill() float64 { return max(0.5, min(0.75, 1-2*ix.largestMark)) }
+
+// Weigh takes all the batches of one mark.
+func (ix *Index) Weigh(batches []*Batch) {
+	const kept = 0.99 // at each mark
+	var share float64
+	for _, b := range batches {
+		share += b.ringShare()
+	}
+	ix.largestMark = max(kept*ix.largestMark, share)
+}
+
+// Due returns copies of the oldest batches in memory: those with an unreleased
+// event from before beforeNs, or that hold up SpillAtFill of a ring. It stops
+// at the first for which fits says no.
+func (ix *Index) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
+	var due []Batch
+	for _, b := range ix.inMemory() {
+		if b.Fill() < ix.SpillAtFill() && b.timeOf(ix.firstWanted(b)) >= beforeNs || !fits(b) {
+			break
+		}
+		due = append(due, *b)
+	}
+	return due
+}
+
+// Spilled records that the batch r, the oldest that Due returned and that has
+// not been reported yet, is durable at place. It returns how many of its events
+// were still unreleased.
+func (ix *Index) Spilled(r ids.Range, place Place, nowNs int64) uint64 {
+	ix.spilledTo = r.End
+	ix.deadTime.spilled += r.Len()
+	ix.deadTime.wasted += ix.GivenUp.Within(r).Len()
+	found := ix.Overlapping(r)
+	if len(found) == 0 { // released while it was being written
+		ix.hooks.Unspill(place)
+		return 0
+	}
+	b, waiting := found[0], ix.gone.Missing(r)
+	for _, part := range waiting {
+		b.leave(part, nowNs, ix.hooks.Residence)
+	}
+	ix.drop(b)
+	b.Parts, b.Place = nil, place
+	return waiting.Len()
+}

@@ -1,0 +1,42 @@
+package eventindex
+
+import "valmont.example/kestrel/internal/format/ids"
+
+// Rewind moves a restarted readout's head back to the last boundary before the first
+// event that died with its process, so that its feeders send it again. The spill's
+// batches must have been added.
+func (ix *Index) Rewind() {
+	ix.Head.Filled = ix.Head.NextID
+	if ix.recalled = ix.Marks; !ix.Head.Started {
+		return
+	}
+	if missing := ix.Released.Missing(ids.Range{First: max(ix.Boundaries[0], ix.spilledTo), End: ix.Head.NextID}); len(missing) > 0 {
+		ix.rewind(missing[0].First)
+	}
+}
+
+// Recalled is the head from which Rewind went back.
+func (ix *Index) Recalled() Head { return ix.recalled.Head }
+
+// Furthest is the marks to be saved: those that a restart found, while they are ahead.
+func (ix *Index) Furthest() Marks {
+	if !ix.Head.Ended && ix.Head.BeamNs < ix.recalled.Head.BeamNs {
+		return ix.recalled
+	}
+	return ix.Marks
+}
+
+// Mark moves the head to a mark that has passed Check. A run that had ended before
+// a restart ends there again.
+func (ix *Index) Mark(beamNs int64, nextID uint64) {
+	if ix.Marks.Mark(beamNs, nextID); ix.recalled.Head.Ended && beamNs >= ix.recalled.Head.BeamNs {
+		ix.Marks = ix.recalled
+		ix.DropFrom(ix.Head.NextID)
+	}
+}
+
+// End ends the run at the furthest mark that the readout has had, in this process or before.
+func (ix *Index) End() {
+	ix.Marks = ix.Furthest()
+	ix.Marks.End()
+}

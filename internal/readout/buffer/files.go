@@ -1,0 +1,67 @@
+package buffer
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+)
+
+// spillFiles counts what the spill's files hold. It is guarded by Buffer.mu.
+type spillFiles struct {
+	byNumber map[uint64]*spillFile
+	last     uint64 // the highest number used
+	writing  uint64 // the file being written, or 0
+	bytes    int64
+	blocked  bool // something is due, and the disk has no room for it or has failed
+}
+
+type spillFile struct {
+	bytes   int64
+	batches int // that are still needed
+}
+
+// begin numbers a new file, and protects it from deletion.
+func (f *spillFiles) begin() uint64 {
+	f.writing = f.last + 1
+	f.grow(f.writing, 0)
+	return f.writing
+}
+
+func (f *spillFiles) grow(file uint64, bytes int64) {
+	if f.byNumber == nil {
+		f.byNumber = map[uint64]*spillFile{}
+	}
+	if f.byNumber[file] == nil {
+		f.byNumber[file] = &spillFile{}
+	}
+	f.byNumber[file].bytes += bytes
+	f.bytes += bytes
+	f.last = max(f.last, file)
+}
+
+func (f *spillFiles) keep(file uint64)          { f.byNumber[file].batches++ }
+func (f *spillFiles) forget(p eventindex.Place) { f.byNumber[p.File].batches-- }
+func (f *spillFiles) batches(file uint64) int   { return f.byNumber[file].batches }
+
+// spent lists the files that hold nothing of use, and never will again.
+func (f *spillFiles) spent() []uint64 {
+	var numbers []uint64
+	for number, file := range f.byNumber {
+		if file.batches == 0 && number != f.writing {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+func (f *spillFiles) deleted(file uint64) {
+	f.bytes -= f.byNumber[file].bytes
+	delete(f.byNumber, file)
+}
+
+// absent reports whether an error says that there is no such file.
+func absent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}

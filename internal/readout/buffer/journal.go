@@ -1,0 +1,129 @@
+package buffer
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+const (
+	// journalPeriod is the longest that a mark or release waits to be saved. A block
+	// boundary, or the run's end, is saved at once.
+	journalPeriod = 500 * time.Millisecond
+	// journalSlackBytes is how much is appended before the journal is written afresh.
+	journalSlackBytes = 256 << 10
+)
+
+// journal writes checkpoints to one file.
+type journal struct {
+	disk            disk.FS
+	dir             string
+	run             uint32
+	out             disk.File // nil: the next save writes a new file
+	saved           checkpoint
+	size, rewritten int64 // now, and when it was last written afresh
+}
+
+// journalLoop saves the marks and releases, and deletes spent spill files. That is
+// kept out of the spiller's goroutine because deleting a large file can be slow.
+func (buf *Buffer) journalLoop(ctx context.Context) {
+	j := journal{disk: buf.config.Disk, dir: buf.dir, run: buf.config.Run}
+	defer j.close()
+	ticker := time.NewTicker(journalPeriod)
+	defer ticker.Stop()
+	for last := false; !last; {
+		select {
+		case <-ctx.Done():
+			last = true
+		case <-ticker.C:
+		case <-buf.wakeJournal:
+		}
+		buf.mu.Lock()
+		// Boundaries are only ever appended to, so they can be shared.
+		c := checkpoint{buf.index.Furthest(), buf.index.Released.Clone()}
+		spent := buf.files.spent()
+		buf.mu.Unlock()
+
+		err := j.save(c)
+		if err != nil && buf.journalErr == nil {
+			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Run, "error", err)
+		}
+		buf.journalErr = err
+		// Even if the save failed: a full disk gets room only this way, and released
+		// events that read as Lost after a restart lose to their real results.
+		buf.deleteSpill(spent)
+	}
+}
+
+func (buf *Buffer) deleteSpill(spent []uint64) {
+	for _, file := range spent {
+		if err := buf.config.Disk.Remove(spillPath(buf.dir, file)); err != nil && !absent(err) {
+			slog.Warn("cannot delete a spill file", "error", err)
+			continue
+		}
+		buf.mu.Lock()
+		buf.files.deleted(file)
+		buf.mu.Unlock()
+	}
+}
+
+func (j *journal) save(c checkpoint) (err error) {
+	if c.marks.Head == j.saved.marks.Head && slices.Equal(c.released, j.saved.released) {
+		return nil
+	}
+	if j.out == nil || j.size-j.rewritten > journalSlackBytes {
+		err = j.rewrite(c)
+	} else {
+		err = j.writeSynced(appendEntry(nil, j.run, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries))))
+	}
+	if err != nil {
+		j.close() // nothing may follow an entry that could be torn
+		return err
+	}
+	j.saved = c
+	return nil
+}
+
+// rewrite replaces the journal with one of a single entry, atomically.
+func (j *journal) rewrite(c checkpoint) (err error) {
+	j.close()
+	path := filepath.Join(j.dir, journalName)
+	if err := j.disk.MakeDir(j.dir); err != nil {
+		return err
+	}
+	_ = j.disk.Remove(path + ".new") // of an attempt that failed; if it stays, Create fails
+	if j.out, err = j.disk.Create(path + ".new"); err != nil {
+		return err
+	}
+	j.size = 0
+	if err := j.writeSynced(appendEntry(nil, j.run, c, 0)); err != nil {
+		return err
+	}
+	j.rewritten = j.size
+	if err := j.disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return j.disk.SyncDir(j.dir)
+}
+
+// writeSynced gives the entry blocks of its own, so that a torn write harms no earlier one.
+func (j *journal) writeSynced(entry []byte) error {
+	blocks := disk.Aligned(len(entry))
+	copy(blocks, entry)
+	if _, err := j.out.WriteAt(blocks, j.size); err != nil {
+		return err
+	}
+	j.size += int64(len(blocks))
+	return j.out.Sync()
+}
+
+func (j *journal) close() {
+	if j.out != nil {
+		_ = j.out.Close() // all that counts was synced
+		j.out = nil
+	}
+}

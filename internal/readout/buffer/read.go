@@ -1,0 +1,191 @@
+package buffer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+// The limits of one Read, which bound its Scratch.
+const (
+	MaxReadEvents     = 1 << 22
+	maxReadSpillBytes = 1 << 30
+)
+
+// The reasons for which some of a range is gone.
+var (
+	ErrReleased = errors.New("already released")
+	ErrGivenUp  = errors.New("given up")
+)
+
+// Scratch is the working memory of one Read at a time. The zero value is ready.
+type Scratch struct {
+	index   []uint32
+	data    [][]byte
+	batches []eventindex.Batch
+	disk    []byte
+}
+
+// FromDisk reports whether any of the last Read came from the spill, and so lies in s.
+func (s *Scratch) FromDisk() bool { return len(s.disk) > 0 }
+
+// Read waits until r has been marked or the run has ended. It then calls send
+// once, with an index entry for each event (its record's length, or Lost or
+// Overflow) and the records end to end, cut into pieces at no particular places.
+// They point into the rings, which cannot be reused until send returns, so send
+// must not block, and must not keep or change the bytes.
+func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send func(index []uint32, data [][]byte) error) error {
+	if r.Len() > MaxReadEvents {
+		return fmt.Errorf("read of %d events: the limit is %d", r.Len(), MaxReadEvents)
+	}
+	scratch.index = slices.Grow(scratch.index[:0], int(r.Len()))[:r.Len()]
+	for i := range scratch.index {
+		scratch.index[i] = wire.Lost
+	}
+	marked, err := buf.awaitAndPin(ctx, r, scratch)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		for i := range scratch.batches {
+			scratch.batches[i].Unpin()
+		}
+	}()
+	if err := buf.gather(marked, scratch); err != nil {
+		return err
+	}
+	return send(scratch.index, scratch.data)
+}
+
+// awaitAndPin copies the batches that hold r into s, and pins them. It
+// returns r without what lies past the run's end.
+func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Range, error) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	for {
+		if err := buf.refusal(r); err != nil {
+			return r, err
+		}
+		if head := buf.index.Head; head.Ended || head.Started && r.End <= head.NextID {
+			break
+		}
+		changed := buf.nextChange()
+		buf.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		buf.mu.Lock()
+		if err := ctx.Err(); err != nil {
+			return r, err
+		}
+	}
+	r.End = min(r.End, buf.index.Head.NextID)
+	for _, dead := range buf.index.Overflow.Within(r) {
+		for id := dead.First; id < dead.End; id++ {
+			s.index[id-r.First] = wire.Overflow
+		}
+	}
+	s.batches = s.batches[:0]
+	for _, b := range buf.index.Overlapping(r) {
+		b.Pin()
+		s.batches = append(s.batches, *b)
+	}
+	return r, nil
+}
+
+func (buf *Buffer) refusal(r ids.Range) error {
+	switch answer := buf.index.Refusal(r).Answer; {
+	case buf.closed:
+		return ErrClosed
+	case answer == wire.GivenUp:
+		return ErrGivenUp
+	case answer == wire.Released:
+		return ErrReleased
+	}
+	return nil
+}
+
+// gather fills in the index and the data from the batches, without the lock.
+func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
+	var diskBytes int
+	for i := range s.batches {
+		diskBytes += spillReadBytes(&s.batches[i])
+	}
+	if diskBytes > maxReadSpillBytes {
+		return fmt.Errorf("read of %d bytes from the spill: the limit is %d", diskBytes, maxReadSpillBytes)
+	}
+	if diskBytes > cap(s.disk) {
+		s.disk = disk.Aligned(diskBytes)
+	}
+	s.data, s.disk = s.data[:0], s.disk[:diskBytes]
+	room := s.disk
+	for i := range s.batches {
+		b := &s.batches[i]
+		want := b.Clip(r)
+		index := s.index[want.First-r.First : want.End-r.First]
+		parts := b.Parts
+		if b.Spilled() {
+			var err error
+			if parts, err = buf.readSpilled(b, want, room); err != nil {
+				return err
+			}
+			room = room[spillReadBytes(b):]
+		}
+		s.data = appendRecords(s.data, index, parts, int(want.First-b.First))
+	}
+	return nil
+}
+
+// readSpilled returns the records of b, or no part if the disk no longer has them intact.
+func (buf *Buffer) readSpilled(b *eventindex.Batch, want ids.Range, buffer []byte) ([]eventindex.Part, error) {
+	part, err := readSpillRecord(buf.config.Disk, buf.dir, buf.config.Run, b, buffer)
+	if errors.Is(err, errDamaged) {
+		// The file is also gone when its events have just been released.
+		buf.mu.Lock()
+		defer buf.mu.Unlock()
+		if err = buf.refusal(want); err == nil {
+			buf.config.Metrics.Counter("damaged_spill_reads").Add(1)
+		}
+		return nil, err
+	}
+	return []eventindex.Part{part}, err
+}
+
+// appendRecords appends the records of a batch's events from the first on, as many
+// as index has room for, and fills index with their lengths. With no part it leaves both alone.
+func appendRecords(data [][]byte, index []uint32, parts []eventindex.Part, first int) [][]byte {
+	if len(parts) == 1 {
+		offsets := parts[0].Offsets[first:][:len(index)+1]
+		for i := range index {
+			index[i] = offsets[i+1] - offsets[i]
+		}
+		return appendPiece(data, parts[0].Data[offsets[0]:offsets[len(index)]])
+	}
+	for i := 0; i < len(index) && len(parts) > 0; i++ {
+		index[i] = 0
+		for _, p := range parts {
+			piece := p.Data[p.Offsets[first+i]:p.Offsets[first+i+1]]
+			data, index[i] = appendPiece(data, piece), index[i]+uint32(len(piece))
+		}
+	}
+	return data
+}
+
+// appendPiece joins neighbours in memory, to keep a vectored send short.
+func appendPiece(data [][]byte, piece []byte) [][]byte {
+	if len(piece) == 0 {
+		return data
+	}
+	if n := len(data) - 1; n >= 0 && cap(data[n]) >= len(data[n])+len(piece) && &data[n][:len(data[n])+1][len(data[n])] == &piece[0] {
+		data[n] = data[n][:len(data[n])+len(piece)]
+		return data
+	}
+	return append(data, piece)
+}

@@ -1,0 +1,215 @@
+package buffer
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+// A spill file is a row of spill records, one for each batch. Each starts at a
+// multiple of 512 bytes, with zeros between them, so that a reader can find the
+// next one after damage. Little endian:
+//
+//	| "KSPL" | version u32 | run u32 | events u32 | first ID u64 |
+//	| data bytes u32 | CRC-32C of the body u32 | CRC-32C of the 32 bytes before u32 |
+//	body: | for each event, the data bytes up to its end u32 | data |
+const (
+	spillMagic       = "KSPL"
+	spillVersion     = 1
+	spillHeaderBytes = 36
+	spillAlign       = 512
+	spillName        = "%d.spill"
+	// maxBatchBytes is a batch that was almost full before it took the largest record.
+	maxBatchBytes = eventindex.BatchBytes + event.MaxEventBytes
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged = errors.New("damaged spill record")
+)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+func roundUp(n, to int) int { return (n + to - 1) / to * to }
+
+func spillPath(dir string, file uint64) string {
+	return filepath.Join(dir, fmt.Sprintf(spillName, file))
+}
+
+func spillRecordBytes(events uint64, dataBytes int) int {
+	return spillHeaderBytes + 4*int(events) + dataBytes
+}
+
+// pad appends zeros up to a multiple of to.
+func pad(dst []byte, to int) []byte {
+	return append(dst, make([]byte, roundUp(len(dst), to)-len(dst))...)
+}
+
+func appendSpillRecord(dst []byte, run uint32, b *eventindex.Batch) []byte {
+	start := len(dst)
+	dst = le.AppendUint32(le.AppendUint32(append(dst, spillMagic...), spillVersion), run)
+	dst = le.AppendUint64(le.AppendUint32(dst, uint32(b.Len())), b.First)
+	dst = le.AppendUint64(le.AppendUint32(dst, uint32(b.Bytes())), 0)
+	for id := b.First; id < b.End; id++ {
+		dst = le.AppendUint32(dst, uint32(b.BytesBefore(id+1)))
+	}
+	for _, piece := range appendRecords(nil, make([]uint32, b.Len()), b.Parts, 0) {
+		dst = append(dst, piece...)
+	}
+	record := dst[start:]
+	le.PutUint32(record[28:], checksum(record[spillHeaderBytes:]))
+	le.PutUint32(record[32:], checksum(record[:32]))
+	return dst
+}
+
+// parseSpillHeader returns the IDs of a spill record of this run, and its length.
+func parseSpillHeader(header []byte, run uint32) (ids.Range, int, error) {
+	if len(header) < spillHeaderBytes || string(header[:4]) != spillMagic || le.Uint32(header[32:]) != checksum(header[:32]) {
+		return ids.Range{}, 0, errDamaged
+	}
+	if version := le.Uint32(header[4:]); version != spillVersion {
+		return ids.Range{}, 0, fmt.Errorf("spill format %d: this program reads only %d", version, spillVersion)
+	}
+	first, dataBytes := le.Uint64(header[16:]), le.Uint32(header[24:])
+	r := ids.Range{First: first, End: first + uint64(le.Uint32(header[12:]))}
+	if le.Uint32(header[8:]) != run || r.Empty() || r.Len() > eventindex.MaxBatchEvents || dataBytes > maxBatchBytes {
+		return ids.Range{}, 0, errDamaged
+	}
+	return r, spillRecordBytes(r.Len(), int(dataBytes)), nil
+}
+
+// parseSpillRecord verifies that record is exactly the spill record of want.
+func parseSpillRecord(record []byte, run uint32, want ids.Range) (eventindex.Part, error) {
+	r, bytes, err := parseSpillHeader(record, run)
+	if err != nil || r != want || bytes != len(record) || le.Uint32(record[28:]) != checksum(record[spillHeaderBytes:]) {
+		return eventindex.Part{}, errDamaged
+	}
+	p := eventindex.Part{Offsets: make([]uint32, r.Len()+1), Data: record[spillRecordBytes(r.Len(), 0):]}
+	for i := range int(r.Len()) {
+		end := le.Uint32(record[spillHeaderBytes+4*i:])
+		if end < p.Offsets[i] || int(end) > len(p.Data) {
+			return eventindex.Part{}, errDamaged
+		}
+		p.Offsets[i+1] = end
+	}
+	return p, nil
+}
+
+// spillReadBytes is the aligned memory that reading a batch takes.
+func spillReadBytes(b *eventindex.Batch) int {
+	if !b.Spilled() {
+		return 0
+	}
+	return disk.RoundUp(int(b.Place.At%disk.BlockBytes + b.Place.Bytes))
+}
+
+// readSpillRecord returns errDamaged if the bytes are gone for good. Other
+// errors, such as a lack of descriptors, say nothing about them.
+func readSpillRecord(d disk.FS, dir string, run uint32, b *eventindex.Batch, buffer []byte) (eventindex.Part, error) {
+	f, err := d.Open(spillPath(dir, b.Place.File), disk.Cache)
+	if err == nil {
+		buffer, err = disk.ReadSpan(f, buffer, b.Place.At, int(b.Place.Bytes))
+		_ = f.Close() // only read
+	}
+	switch {
+	case gone(err):
+		return eventindex.Part{}, errDamaged
+	case err != nil:
+		return eventindex.Part{}, err
+	}
+	return parseSpillRecord(buffer, run, b.Range)
+}
+
+func gone(err error) bool {
+	return absent(err) || errors.Is(err, io.EOF) || disk.Damaged(err)
+}
+
+// scanSpill lists the batches in one file by their headers. Bodies are checked
+// when they are read, so a restart does not wait for gigabytes.
+func scanSpill(f disk.File, size int64, run uint32, file uint64) ([]*eventindex.Batch, error) {
+	var found []*eventindex.Batch
+	memory := disk.Aligned(disk.BlockBytes)
+	for at := int64(0); at+spillHeaderBytes <= size; {
+		var r ids.Range
+		var bytes int
+		header, err := disk.ReadSpan(f, memory, at, spillHeaderBytes)
+		if err == nil {
+			r, bytes, err = parseSpillHeader(header, run)
+		}
+		switch {
+		case errors.Is(err, errDamaged) || gone(err) || err == nil && at+int64(bytes) > size:
+			at += spillAlign
+		case err != nil:
+			return nil, err
+		default:
+			found = append(found, &eventindex.Batch{Range: r, Place: eventindex.Place{File: file, At: at, Bytes: int64(bytes)}})
+			at += int64(roundUp(bytes, spillAlign))
+		}
+	}
+	return found, nil
+}
+
+// recoverSpill enters the spill files of dir in files, and returns their batches
+// sorted and disjoint.
+func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*eventindex.Batch, error) {
+	entries, err := d.List(dir)
+	if err != nil && !absent(err) {
+		return nil, err
+	}
+	var found []*eventindex.Batch
+	for _, entry := range entries {
+		var file uint64
+		if _, err := fmt.Sscanf(entry.Name, spillName, &file); err != nil || file == 0 || spillPath("", file) != entry.Name {
+			continue
+		}
+		batches, err := scanSpillFile(d, spillPath(dir, file), entry.Bytes, run, file)
+		if err != nil {
+			return nil, err
+		}
+		files.grow(file, entry.Bytes)
+		found = append(found, batches...)
+	}
+	// A batch is written again after a failed write, so its last copy is the good one.
+	slices.SortFunc(found, func(a, b *eventindex.Batch) int {
+		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Place.File, a.Place.File))
+	})
+	var kept []*eventindex.Batch
+	for _, b := range found {
+		if len(kept) == 0 || b.First >= kept[len(kept)-1].End {
+			files.keep(b.Place.File)
+			kept = append(kept, b)
+		}
+	}
+	if len(kept) > 0 {
+		slog.Info("recovered the spill", "run", run, "batches", len(kept), "bytes", files.bytes)
+	}
+	return kept, nil
+}
+
+func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) ([]*eventindex.Batch, error) {
+	f, err := d.Open(path, disk.Cache)
+	if gone(err) {
+		slog.Error("a spill file is damaged, and its events are lost unless they are sent again", "error", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }() // only read
+	batches, err := scanSpill(f, size, run, file)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return batches, err
+}

@@ -1,0 +1,218 @@
+// Package segfiles keeps one store's segment files: it writes, seals, salvages and
+// deletes them, and accounts for their room. It knows nothing of the network.
+//
+// In the folder of each kind:
+//
+//	ID.seg        sealed; synced before it got this name
+//	NAME-x.open   a writer's buffer segment; salvaged after a crash
+//	NAME-x.tmp    anything else being written; removed after a crash
+//	*.damaged     an open segment with bad sectors, whose readable parcels were salvaged
+package segfiles
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path"
+	"strings"
+	"sync"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const sealedSuffix, openSuffix, scratchSuffix, damagedSuffix = ".seg", ".open", ".tmp", ".damaged"
+
+// Path is where a sealed segment lies in a store's folder.
+func Path(id segment.ID) string { return path.Join(id.Kind.String(), id.String()+sealedSuffix) }
+
+// Observer is told what the folder holds. Calls about one segment come in the
+// order in which its file changed.
+type Observer interface {
+	// Found and Sealed announce a segment from before the start, and a new one.
+	Found(id segment.ID)
+	Sealed(id segment.ID, parts []api.Part)
+	// Damaged reports whether the ledger may never have counted the segment.
+	Damaged(id segment.ID) (unclaimed bool)
+	Deleted(id segment.ID)
+	// Opened and Closed enclose the time in which a file may hold acknowledged
+	// parcels that are in no sealed segment.
+	Opened(path string)
+	Closed(path string)
+	// LostParcels comes before Closed, if some of them could not be read.
+	LostParcels()
+}
+
+// Config is what Open needs.
+type Config struct {
+	FS          disk.FS
+	BufferBytes int64
+	Observer    Observer
+	Metrics     *telemetry.Set
+	Log         *slog.Logger
+}
+
+// Files is safe for concurrent use.
+type Files struct {
+	Config
+	written *telemetry.Counter
+	room    room
+	// changing orders changes to a sealed file with the Observer's news of them.
+	changing [64]sync.Mutex
+
+	mu        sync.Mutex
+	sealed    map[segment.ID]bool
+	abandoned []abandoned
+}
+
+// Open takes stock of a folder. Files that a crash left open wait for Tend.
+func Open(c Config) (*Files, error) {
+	s := &Files{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool)}
+	s.room.init(c.BufferBytes, c.Metrics)
+	for kind := segment.Buffer; kind.Valid(); kind++ {
+		if err := s.load(kind.String()); err != nil {
+			return nil, fmt.Errorf("opening the store's %s folder: %w", kind, err)
+		}
+	}
+	s.measureDisk()
+	return s, nil
+}
+
+func (s *Files) load(dir string) error {
+	if err := s.FS.MakeDir(dir); err != nil {
+		return err
+	}
+	// The last process may have died between a rename and its sync.
+	if err := s.FS.SyncDir(dir); err != nil {
+		return err
+	}
+	entries, err := s.FS.List(dir)
+	for _, e := range entries {
+		file := path.Join(dir, e.Name)
+		id, notSealed := segment.ParseID(strings.TrimSuffix(e.Name, sealedSuffix))
+		name, isOpen := parseOpenName(file)
+		switch {
+		case notSealed == nil && file == Path(id):
+			s.enter(id)
+			s.Observer.Found(id)
+			if e.Bytes < id.Bytes {
+				s.MarkDamaged(id, cmp.Or(e.Damage, io.ErrUnexpectedEOF))
+			}
+		case isOpen && e.Damage != nil:
+			s.corruptOpen(file, e.Damage) // it stays, for a start at which it can be read
+		case isOpen:
+			s.room.add(e.Bytes)
+			s.Observer.Opened(file)
+			s.abandon(abandoned{path: file, opened: file, name: name, fileBytes: e.Bytes, charged: e.Bytes})
+		case path.Ext(file) == scratchSuffix:
+			s.remove(file)
+		default:
+			s.Log.Warn("ignoring a file that is no segment", "file", file)
+		}
+	}
+	return err
+}
+
+// enter counts a sealed segment, unless it replaces a copy of itself.
+func (s *Files) enter(id segment.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.sealed[id] {
+		s.room.count(id.Kind, id.Bytes)
+	}
+	s.sealed[id] = true
+}
+
+// Has reports whether the segment is sealed here.
+func (s *Files) Has(id segment.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sealed[id]
+}
+
+// List is all the sealed segments, in no order.
+func (s *Files) List() []segment.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	list := make([]segment.ID, 0, len(s.sealed))
+	for id := range s.sealed {
+		list = append(list, id)
+	}
+	return list
+}
+
+// Read opens a sealed segment. The error is fs.ErrNotExist if it is not here.
+func (s *Files) Read(id segment.ID, from disk.Source) (disk.File, error) {
+	if !s.Has(id) {
+		return nil, fs.ErrNotExist
+	}
+	f, err := s.FS.Open(Path(id), from)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.MarkDamaged(id, err)
+	}
+	return f, err
+}
+
+func (s *Files) lock(id segment.ID) (unlock func()) {
+	mu := &s.changing[id.Name%uint64(len(s.changing))]
+	mu.Lock()
+	return mu.Unlock
+}
+
+// MarkDamaged reports a sealed segment as damaged, unless it has been deleted.
+func (s *Files) MarkDamaged(id segment.ID, cause error) {
+	defer s.lock(id)()
+	if s.Has(id) {
+		s.Log.Error("a segment is damaged", "segment", id, "cause", cause)
+		s.damaged(id)
+	}
+}
+
+// damaged also has the intact parcels of an unclaimed buffer segment salvaged. It
+// may have no twin of the same length to be mended from, and is never offered again.
+func (s *Files) damaged(id segment.ID) {
+	if s.Observer.Damaged(id) && id.Kind == segment.Buffer {
+		s.Observer.Opened(Path(id))
+		s.abandon(abandoned{path: Path(id), opened: Path(id), name: id.Name, fileBytes: id.Bytes, sealed: true})
+	}
+}
+
+// MarkIntact announces afresh a sealed segment that has passed Verify.
+func (s *Files) MarkIntact(id segment.ID, parts []api.Part) {
+	defer s.lock(id)()
+	if s.Has(id) {
+		s.Observer.Sealed(id, parts)
+	}
+}
+
+// Delete removes a segment, if doomed still says so once nothing else can touch
+// the file. The removal is not synced: a file that returns is deleted again.
+func (s *Files) Delete(id segment.ID, doomed func(segment.ID) bool) error {
+	defer s.lock(id)()
+	if !doomed(id) {
+		return nil
+	}
+	if s.Has(id) {
+		if err := s.FS.Remove(Path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.mu.Lock()
+		delete(s.sealed, id)
+		s.mu.Unlock()
+		s.room.count(id.Kind, -id.Bytes)
+	}
+	s.Observer.Deleted(id)
+	return nil
+}
+
+// remove deletes a file that holds nothing of value. If it stays, the next start removes it.
+func (s *Files) remove(file string) {
+	if err := s.FS.Remove(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.Log.Warn("cannot remove a file", "file", file, "error", err)
+	}
+}

@@ -1,0 +1,75 @@
+package segfiles
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/store/disk"
+)
+
+const (
+	// warnAhead is one fill: a disk that will not last it is filling.
+	warnAhead = 12 * time.Hour
+	// The archive's pace is taken over growthWindow, and trusted for at most
+	// trustedWindows times the time that it has been watched.
+	growthWindow   = 10 * time.Minute
+	trustedWindows = 100
+	// lowPercent of the disk left is too little, whoever took the rest.
+	lowPercent = 2
+	// leastRoomBytes is about two of a builder's largest writes.
+	leastRoomBytes = 64 << 20
+	// refusalShown keeps a disk that fails now and then from looking well in between.
+	refusalShown = 2 * time.Second
+)
+
+// Health is the state of a store's disk.
+type Health struct {
+	Bytes, FreeBytes int64   // FreeBytes leaves out the reserve
+	GrowthPerS       float64 // bytes of results and archives
+	FullInS          float64 // at that pace, or 0 if they are not growing
+	Filling          bool    // someone must make room
+	Full             bool    // no room for events
+	Failing          bool    // it refuses writes for another reason
+}
+
+// growth follows the bytes of results and archives. Free space would be a poor
+// guide, since the buffer comes and goes in it.
+type growth []sample
+
+type sample struct {
+	at    time.Time
+	bytes int64
+}
+
+func (g *growth) observe(now time.Time, bytes int64) (perS float64, watched time.Duration) {
+	if len(*g) == 0 || now.Sub((*g)[len(*g)-1].at) >= time.Second {
+		*g = append(*g, sample{now, bytes})
+	}
+	for now.Sub((*g)[0].at) > growthWindow {
+		*g = (*g)[1:]
+	}
+	first := (*g)[0]
+	watched = now.Sub(first.at)
+	return max(0, float64(bytes-first.bytes)/max(watched.Seconds(), 1)), watched
+}
+
+// Health gives the disk's state as Tend last measured it. Call it at least once a second.
+func (s *Files) Health(now time.Time) Health {
+	r := &s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	perS, watched := r.growth.observe(now, r.archived)
+	h := Health{Bytes: r.space.Bytes, FreeBytes: max(0, r.space.FreeBytes-diskReserveBytes), GrowthPerS: perS}
+	if perS > 0 {
+		h.FullInS = float64(h.FreeBytes) / perS
+	}
+	if r.failing {
+		r.refusedAt = now
+	}
+	refusing, measured := now.Sub(r.refusedAt) < refusalShown, h.Bytes > 0
+	diskBound := r.Disk < r.Limit && r.left(offeredPercent) < min(r.Limit/8, leastRoomBytes)
+	h.Full = diskBound || refusing && disk.OutOfSpace(r.refusal)
+	h.Failing = refusing && !disk.OutOfSpace(r.refusal)
+	soon := perS > 0 && h.FullInS < min(warnAhead, trustedWindows*watched).Seconds()
+	h.Filling = !h.Full && measured && (soon || h.FreeBytes < h.Bytes/100*lowPercent)
+	return h
+}

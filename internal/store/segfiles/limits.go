@@ -1,0 +1,60 @@
+package segfiles
+
+import "valmont.example/kestrel/internal/proto/api"
+
+// How far, in percent, each kind of write may fill the buffer. Only stage two
+// frees room, and it takes only segments that are on two racks and whose
+// neighbours' verdicts can be written, so parking must stop first. Results and
+// archives are outside the buffer, and bounded by the disk alone.
+const (
+	offeredPercent = 94 // what writers are told; the gap to the next covers their writes in flight
+	parkingPercent = 96
+	copyingPercent = 98
+)
+
+// Buffer is the bytes that a store's buffer segments take, and may take.
+type Buffer struct {
+	Limit int64 // as configured
+	Disk  int64 // what the file system could hold of them
+	Used  int64
+}
+
+func (b Buffer) capacity() int64 { return min(b.Limit, b.Disk) }
+
+func (b Buffer) left(percent int64) int64 { return max(0, b.capacity()/100*percent-b.Used) }
+
+// Fits reports whether there is room for a record, which is an event or not.
+func (b Buffer) Fits(purpose Purpose, event bool, bytes int64) bool {
+	switch {
+	case purpose == Replacement:
+		return true
+	case purpose == Unblocking:
+		return bytes <= b.Disk-b.Used
+	case purpose == Whole:
+		return bytes <= b.left(copyingPercent)
+	case event:
+		return bytes <= b.left(parkingPercent)
+	}
+	return bytes <= b.Limit-b.Used // verdicts may use the disk's reserve
+}
+
+// Offer is what writers are told: the buffer's fill, and the bytes of events it would take.
+func (b Buffer) Offer() (fill float64, bytes int64) {
+	return min(1, float64(b.Used)/float64(max(b.capacity(), 1))), b.left(offeredPercent)
+}
+
+// Room is what the ledger is told.
+func (b Buffer) Room() api.Room {
+	return api.Room{BufferBytes: max(b.capacity(), 1), UsedBytes: b.Used, Full: b.left(copyingPercent-1) == 0}
+}
+
+// CopyPurpose is the purpose of a copy that the ledger has ordered, given whether the store has a damaged one.
+func CopyPurpose(order api.CopyOrder, has bool) Purpose {
+	switch {
+	case has:
+		return Replacement
+	case order.Unblocks:
+		return Unblocking
+	}
+	return Whole
+}

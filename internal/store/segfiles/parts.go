@@ -1,0 +1,47 @@
+package segfiles
+
+import (
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// partList is the IDs of a buffer segment's sheets, as the ledger wants them.
+type partList []api.Part
+
+func (l *partList) add(sheet *parcel.Sheet) {
+	for grade := range parcel.Grades {
+		if set := sheet.Graded(grade); len(set) > 0 {
+			l.addGraded(sheet, grade, set)
+		}
+	}
+}
+
+func (l *partList) addGraded(sheet *parcel.Sheet, grade parcel.Grade, set ids.Set) {
+	for i := len(*l) - 1; i >= 0; i-- {
+		if p := &(*l)[i]; p.Run == sheet.Run && p.Block == sheet.Block && p.Grade == grade {
+			p.IDs.AddSet(set)
+			return
+		}
+	}
+	*l = append(*l, api.Part{Run: sheet.Run, Block: sheet.Block, Grade: grade, IDs: set})
+}
+
+// Parts reads what the ledger needs to know of a sealed segment.
+func Parts(r *segment.Reader) ([]api.Part, error) {
+	if r.ID.Kind != segment.Buffer {
+		return nil, nil
+	}
+	sheets, err := r.Sheets(segment.Everything)
+	return PartsOf(sheets), err
+}
+
+// PartsOf is what the ledger needs to know of a buffer segment with these sheets.
+func PartsOf(sheets []parcel.Sheet) []api.Part {
+	var parts partList
+	for i := range sheets {
+		parts.add(&sheets[i])
+	}
+	return parts
+}

@@ -1,0 +1,124 @@
+package segfiles
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// diskReserveBytes of the file system are never given to parking or copying.
+const diskReserveBytes = 256 << 20
+
+// ErrFull means that the buffer has no room for this kind of write.
+var ErrFull = errors.New("the buffer is full")
+
+// ErrFailing means that the disk has refused a write, and not yet taken another.
+var ErrFailing = errors.New("the disk is refusing writes")
+
+// room counts the bytes of buffer segments, each record from when its head arrives.
+type room struct {
+	fill, peak *telemetry.Gauge
+
+	mu sync.Mutex
+	Buffer
+	archived int64 // bytes of results and archives
+	space    disk.Space
+	growth   growth
+
+	failing   bool
+	refusal   error // the last
+	refusedAt time.Time
+}
+
+func (r *room) init(limit int64, metrics *telemetry.Set) {
+	r.Limit, r.Disk = limit, limit
+	r.fill, r.peak = metrics.Gauge("buffer_fill"), metrics.Gauge("buffer_fill_peak")
+}
+
+func (r *room) add(bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.change(bytes)
+}
+
+// count takes note of a sealed segment's bytes, which are negative when it goes.
+func (r *room) count(kind segment.Kind, bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if kind == segment.Buffer {
+		r.change(bytes)
+	} else {
+		r.archived += bytes
+	}
+}
+
+func (r *room) change(bytes int64) {
+	r.Used += bytes
+	fill, _ := r.Offer()
+	r.fill.Set(fill)
+	r.peak.Raise(fill)
+}
+
+func (r *room) take(purpose Purpose, event bool, bytes int64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.Fits(purpose, event, bytes) {
+		return ErrFull
+	}
+	r.change(bytes)
+	return nil
+}
+
+// setFailing takes why the disk refused a write, or nil once it has taken one, and
+// reports whether that is news.
+func (r *room) setFailing(cause error) (changed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	changed, r.failing = r.failing != (cause != nil), cause != nil
+	if r.failing {
+		r.refusal, r.refusedAt = cause, time.Now()
+	}
+	return changed
+}
+
+func (r *room) isFailing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failing
+}
+
+// measureDisk shrinks the buffer to what the file system can hold, so that the
+// ledger sees the true fill and sheds in time.
+func (s *Files) measureDisk() {
+	space, err := s.FS.Space()
+	if err != nil {
+		return // a full disk then shows as a failed write
+	}
+	r := &s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.space, r.Disk = space, max(0, r.Used+space.FreeBytes-diskReserveBytes)
+	r.change(0)
+}
+
+// Offer is what writers are told: the buffer's fill, and the bytes of events it would take.
+func (s *Files) Offer() (fill float64, bytes int64) {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	return s.room.Offer()
+}
+
+// Room is what the ledger is told.
+func (s *Files) Room() api.Room {
+	r := &s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	room := r.Room()
+	room.Full = room.Full || r.failing
+	return room
+}

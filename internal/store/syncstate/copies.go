@@ -1,0 +1,55 @@
+package syncstate
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// copies is the ledger's copy orders.
+type copies struct {
+	queue  []api.CopyOrder // from the last reply, most urgent first
+	busy   map[segment.ID]bool
+	failed []api.CopyFailure // until a call that carries them is answered
+}
+
+// orderCopies replaces the queue, since the ledger repeats every order that stands.
+func (a *State) orderCopies(sent api.StoreSync, orders []api.CopyOrder) {
+	c := &a.copies
+	c.failed = slices.Delete(c.failed, 0, len(sent.Failed))
+	c.queue = slices.DeleteFunc(slices.Clone(orders), func(o api.CopyOrder) bool {
+		// The ledger repeats an order whose outcome it has not heard yet.
+		made := a.is(o.Segment, unsettled) && a.segments[o.Segment].sent == 0
+		return made || c.busy[o.Segment] ||
+			slices.ContainsFunc(c.failed, func(f api.CopyFailure) bool { return f.Segment == o.Segment })
+	})
+}
+
+// NextCopy hands out the most urgent copy order. It must be answered with CopyEnded.
+func (a *State) NextCopy() (api.CopyOrder, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := &a.copies
+	for len(c.queue) > 0 {
+		order := c.queue[0]
+		if c.queue = c.queue[1:]; !c.busy[order.Segment] && !a.is(order.Segment, doomed) {
+			if c.busy == nil {
+				c.busy = make(map[segment.ID]bool)
+			}
+			c.busy[order.Segment] = true
+			return order, true
+		}
+	}
+	return api.CopyOrder{}, false
+}
+
+// CopyEnded notes the end of a copy: after Sealed if it was made, or else with its failure.
+func (a *State) CopyEnded(id segment.ID, failure *api.CopyFailure) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.copies.busy, id)
+	if failure != nil {
+		a.copies.failed = append(a.copies.failed, *failure)
+	}
+}

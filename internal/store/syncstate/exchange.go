@@ -1,0 +1,209 @@
+package syncstate
+
+import (
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// maxOfferedRanges keeps a request to a few megabytes of JSON.
+const maxOfferedRanges = 100_000
+
+// inventory is the list that the ledger last asked for.
+type inventory struct {
+	number uint64
+	page   int
+	rest   []segment.ID // from that page on
+	due    bool
+}
+
+// round is the work of showing the ledger everything that was here at one
+// moment: first the files then open must be sealed, and then every segment that
+// is not accepted must be sent.
+type round struct {
+	number, finished uint64
+	open             map[string]bool
+	unsent           map[segment.ID]bool // nil until open is empty
+}
+
+// Request builds the sync state's part of the next call.
+func (a *State) Request() api.StoreSync {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.seq++
+	a.news = false
+	a.advanceRound()
+	var losses uint64
+	if a.losses > a.lossesTold {
+		losses = a.losses
+	}
+	return api.StoreSync{
+		Seq: a.seq, Offers: a.offers(), Inventory: a.page(),
+		Damaged: a.next(damaged), Deleted: a.next(deleted), Losses: losses,
+		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), api.MaxOffers)]),
+		Offered: a.round.finished, Scrubbed: a.scrubbed, Refusing: a.retired,
+	}
+}
+
+// next takes the segments in a state whose turn it is to be sent.
+func (a *State) next(s state) []segment.ID {
+	list := a.inState(s)
+	list = list[:min(len(list), api.MaxOffers)]
+	for _, id := range list {
+		a.active[id].sent = a.seq
+	}
+	return list
+}
+
+func (a *State) offers() []api.Offer {
+	var offers []api.Offer
+	ranges := 0
+	for _, id := range a.inState(unsettled) {
+		e := a.active[id]
+		if len(offers) == api.MaxOffers || ranges >= maxOfferedRanges {
+			a.news = a.news || e.sent == 0
+			break
+		}
+		for _, p := range e.parts {
+			ranges += len(p.IDs)
+		}
+		e.sent = a.seq
+		offers = append(offers, api.Offer{Segment: id, Parts: e.parts, Described: e.described})
+	}
+	return offers
+}
+
+func (a *State) page() *api.InventoryPage {
+	inv := &a.inventory
+	if !inv.due {
+		return nil
+	}
+	size := min(len(inv.rest), api.MaxInventoryPage)
+	page := &api.InventoryPage{Number: inv.number, Page: inv.page, Last: size == len(inv.rest)}
+	for _, id := range inv.rest[:size] {
+		if a.present(id) {
+			page.Segments = append(page.Segments, id)
+		}
+	}
+	return page
+}
+
+// present leaves out doomed segments too: no ledger may count on those.
+func (a *State) present(id segment.ID) bool {
+	return a.is(id, listed, undescribed, unsettled, accepted, damaged)
+}
+
+// Apply takes the reply to the last request.
+func (a *State) Apply(sent api.StoreSync, orders api.StoreOrders) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if orders.Held {
+		a.news = true
+		return
+	}
+	a.retired = orders.Retired
+	// A reply says nothing of a segment that has changed since the request was built.
+	unchanged := func(id segment.ID, states ...state) bool {
+		return a.is(id, states...) && a.segments[id].changed < sent.Seq
+	}
+	for _, id := range sent.Deleted {
+		if unchanged(id, deleted) {
+			delete(a.segments, id)
+			delete(a.active, id)
+		}
+	}
+	a.answered(sent)
+	settled := make(map[segment.ID]bool, len(orders.Accepted))
+	for _, id := range orders.Accepted {
+		if settled[id] = true; unchanged(id, listed, undescribed, unsettled) {
+			a.set(id, accepted, nil)
+		}
+	}
+	if page := sent.Inventory; page != nil {
+		a.turnPage(page, settled)
+	}
+	for _, id := range orders.Describe {
+		switch e := a.segments[id]; {
+		case e == nil:
+			a.set(id, deleted, nil)
+		case !e.described && a.is(id, listed, unsettled, accepted):
+			a.set(id, undescribed, nil)
+		}
+	}
+	for _, id := range orders.Delete {
+		// One sealed anew since the request must be offered first: the order was about the old file.
+		if e := a.segments[id]; e == nil || e.state != deleted && (e.state != unsettled || e.changed < sent.Seq) {
+			a.set(id, doomed, nil)
+		}
+	}
+	a.orderCopies(sent, orders.Copy)
+	a.begin(orders)
+}
+
+// answered notes what the ledger has now seen.
+func (a *State) answered(sent api.StoreSync) {
+	a.lossesTold = max(a.lossesTold, sent.Losses)
+	for _, offer := range sent.Offers {
+		delete(a.round.unsent, offer.Segment)
+	}
+	for _, id := range sent.Damaged {
+		delete(a.round.unsent, id)
+	}
+}
+
+func (a *State) turnPage(page *api.InventoryPage, settled map[segment.ID]bool) {
+	for _, id := range page.Segments {
+		switch {
+		case settled[id] || !a.is(id, listed, accepted):
+		case id.Kind == segment.Buffer:
+			a.set(id, undescribed, nil)
+		default:
+			a.set(id, unsettled, nil)
+		}
+	}
+	inv := &a.inventory
+	inv.rest = inv.rest[min(len(inv.rest), api.MaxInventoryPage):]
+	inv.page, inv.due = inv.page+1, !page.Last
+	a.news = a.news || inv.due
+}
+
+// begin starts the work that new numbers ask for.
+func (a *State) begin(orders api.StoreOrders) {
+	if n := orders.Inventory; n != 0 && n != a.inventory.number {
+		a.inventory = inventory{number: n, rest: slices.SortedFunc(maps.Keys(a.segments), segment.ID.Compare), due: true}
+		a.news = true
+	}
+	if n := orders.Round; n != 0 && n != a.round.number {
+		a.round = round{number: n, finished: a.round.finished, open: maps.Clone(a.open)}
+	}
+	if orders.Scrub != 0 {
+		a.scrub = orders.Scrub
+	}
+	a.advanceRound()
+}
+
+func (a *State) advanceRound() {
+	r := &a.round
+	if r.number == r.finished {
+		return
+	}
+	maps.DeleteFunc(r.open, func(file string, _ bool) bool { return !a.open[file] })
+	if len(r.open) > 0 {
+		return
+	}
+	owed := func(id segment.ID) bool { return a.is(id, listed, undescribed, unsettled, damaged) }
+	if r.unsent == nil {
+		r.unsent = make(map[segment.ID]bool)
+		for id := range a.segments {
+			if owed(id) {
+				r.unsent[id] = true
+			}
+		}
+	}
+	maps.DeleteFunc(r.unsent, func(id segment.ID, _ bool) bool { return !owed(id) })
+	if len(r.unsent) == 0 {
+		r.finished, a.news = r.number, true
+	}
+}
