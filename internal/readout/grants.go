@@ -136,7 +136,7 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lenda
 	piece := wire.Piece{LostPackets: s.socket.Path().Lost}
 	piece.Index, piece.Bytes = within(index, g.MaxBytes)
 	data = firstBytes(data, piece.Bytes)
-	if g.Vouch {
+	if g.WantHash {
 		hash := xxh3.New()
 		for _, d := range data {
 			_, _ = hash.Write(d)
@@ -145,7 +145,7 @@ func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lenda
 	}
 	// Lent pages that are released or spilled in flight may arrive overwritten. They
 	// then fail their checks and are asked for again with a hash, which is never lent.
-	return s.send(&piece, data, piece.Bytes >= max(leastLentBytes, len(data)*leastLentPartBytes) && !g.Vouch && lendable)
+	return s.send(&piece, data, piece.Bytes >= max(leastLentBytes, len(data)*leastLentPartBytes) && !g.WantHash && lendable)
 }
 
 // within is the leading records that fit in maxBytes, at least one, and their size.

@@ -61,9 +61,9 @@ func (in *intake) serve(ctx context.Context) error {
 	} else {
 		listeners = append(listeners, local)
 	}
-	var keeper sync.WaitGroup
-	defer keeper.Wait()
-	keeper.Go(func() { keepBoardProgram(ctx, in.Env, program) })
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { keepBoardProgram(ctx, in.Env, program) })
 	in.boards.Serve(ctx, listeners...)
 	return nil
 }

@@ -47,7 +47,7 @@ func play(l net.Listener, answers []answer) {
 		if a.held != nil {
 			piece = wire.Piece{Bytes: len(a.held), Index: []uint32{uint32(len(a.held))}}
 		}
-		if grant.Vouch {
+		if grant.WantHash {
 			piece.Hash = xxh3.Hash(a.held)
 		}
 		_, err = conn.Write(append(piece.Append(nil), a.delivered...))

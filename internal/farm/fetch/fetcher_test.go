@@ -18,7 +18,7 @@ import (
 var noneBusy ids.Range
 
 func TestDamageInTransitIsFetchedAgain(t *testing.T) {
-	// The second and third tries are vouched for, and are damaged after their hash is taken.
+	// The second and third tries come with a hash, and are damaged after their hash is taken.
 	var tries atomic.Int32
 	r := startRig(t, 3, noneBusy, func(e *exchange) {
 		if e.readout == 1 && e.grant.Events.Has(40) && tries.Add(1) <= 3 {
@@ -31,24 +31,24 @@ func TestDamageInTransitIsFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestOnlyAVouchedFlawCounts(t *testing.T) {
-	var vouched atomic.Bool
+func TestOnlyAHashedFlawCounts(t *testing.T) {
+	var hashed atomic.Bool
 	r := startRig(t, 3, noneBusy, func(e *exchange) {
 		if e.readout != 1 {
 			return
 		}
-		if e.damage(40) && e.grant.Vouch {
-			vouched.Store(true)
+		if e.damage(40) && e.grant.WantHash {
+			hashed.Store(true)
 		}
-		e.vouch()
-		if !e.grant.Vouch {
+		e.hash()
+		if !e.grant.WantHash {
 			e.damage(42) // in transit, and in the same piece
 		}
 	})
 	j := r.job(0, 100)
 	r.build(j, func(board int, id uint64) bool { return board == boardsEach && id == 40 })
-	if len(j.Flaws) != 1 || j.Flaws[0].ID != 40 || j.Flaws[0].Readout != 1 || len(j.Flaws[0].Record) != boardsEach*fragmentBytes || !vouched.Load() {
-		t.Errorf("flaws %+v, vouched %v", j.Flaws, vouched.Load())
+	if len(j.Flaws) != 1 || j.Flaws[0].ID != 40 || j.Flaws[0].Readout != 1 || len(j.Flaws[0].Record) != boardsEach*fragmentBytes || !hashed.Load() {
+		t.Errorf("flaws %+v, hashed %v", j.Flaws, hashed.Load())
 	}
 }
 

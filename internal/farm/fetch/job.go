@@ -90,7 +90,7 @@ type Request struct {
 
 	job                *Job
 	firstBoard, boards int
-	vouch              bool
+	wantHash           bool
 	// These are set when it is granted.
 	bytes int // as expected, and counted against the window
 	at    time.Duration
@@ -170,7 +170,7 @@ func (j *Job) Take() []Request {
 
 // Grant is the message that makes a request.
 func (r *Request) Grant() wire.Grant {
-	g := wire.Grant{Term: r.job.Term, Run: r.job.Run, Events: r.Events, Vouch: r.vouch, Release: r.job.Release}
+	g := wire.Grant{Term: r.job.Term, Run: r.job.Run, Events: r.Events, WantHash: r.wantHash, Release: r.job.Release}
 	if r.boards < r.job.Readouts[r.Readout].Boards {
 		g.FirstBoard, g.Boards = r.firstBoard, r.boards
 	}
@@ -240,7 +240,7 @@ func (j *Job) Land(r Request, flaws []Flaw, doubtful ids.Set) {
 	}
 	j.Flaws = append(j.Flaws, flaws...)
 	j.step.left -= r.Events.Len() - doubtful.Len()
-	r.Events, r.vouch = doubtful, true
+	r.Events, r.wantHash = doubtful, true
 	j.askAgain(r)
 	j.finishIfWhole()
 }

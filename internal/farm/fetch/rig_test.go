@@ -50,9 +50,9 @@ func (e *exchange) events() (all []uint64) {
 	return all
 }
 
-// vouch makes data as it now is what the readout holds.
-func (e *exchange) vouch() {
-	if e.grant.Vouch {
+// hash makes data as it now is what the readout holds.
+func (e *exchange) hash() {
+	if e.grant.WantHash {
 		e.piece.Hash = xxh3.Hash(e.data)
 	}
 }
@@ -164,7 +164,7 @@ func (r *rig) answer(e *exchange) {
 		e.data, e.piece.Index = append(e.data, record...), append(e.piece.Index, uint32(len(record)))
 	}
 	e.piece.Bytes = len(e.data)
-	e.vouch()
+	e.hash()
 }
 
 // await polls, with a limit that only a hang reaches.

@@ -10,7 +10,7 @@ import (
 
 // Verify indexes the records of a piece that is in its place, and needs no lock. It returns their flaws, and
 // the events that must be fetched again. A bad record counts as a flaw only on the readout's word: the
-// index is in a checksummed frame, and a hash vouches for the bytes.
+// index is in a checksummed frame, and a hash covers the bytes.
 func (j *Job) Verify(r *Request, p *wire.Piece, at int) (flaws []Flaw, doubtful ids.Set) {
 	v := j.verifier(r, p, at)
 	v.take(j.Data[at:], p.Index)
@@ -69,7 +69,7 @@ func (v *verifier) take(records []byte, index []uint32) {
 // finish is called once all has been taken.
 func (v *verifier) finish() (flaws []Flaw, doubtful ids.Set) {
 	end := v.from + v.piece.Bytes
-	if v.request.vouch && xxh3.Hash(v.job.Data[v.from:end]) == v.piece.Hash {
+	if v.request.wantHash && xxh3.Hash(v.job.Data[v.from:end]) == v.piece.Hash {
 		return append(v.flaws, v.unproven...), nil
 	}
 	for _, f := range v.unproven {

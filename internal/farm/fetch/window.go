@@ -31,7 +31,7 @@ const (
 	// overflowLosses among the last 32 pieces mean that the queue
 	// overflowed, which hits neighbours together. Fewer are taken for chance.
 	overflowLosses = 4
-	// The ceiling is raised after each calm spell. Spells lengthen while that keeps ending in overflow.
+	// The ceiling is raised after each calm period. The periods lengthen while that keeps ending in overflow.
 	leastCalm, mostCalm = time.Second, time.Minute
 )
 

@@ -320,7 +320,7 @@ func TestPartOfAnEventIsRejectedOrNeededWhole(t *testing.T) {
 	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{Reason: parcel.Stage1, Partly: true}, {}, {}})
 }
 
-// The beam waits for stage one, so a hang costs it a fraction of the limit that convicts.
+// The beam waits for stage one, so a hang costs it a fraction of the limit that quarantines.
 func TestStageOneSetsSlowEventsAside(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, PoolConfig{Workers: 1})

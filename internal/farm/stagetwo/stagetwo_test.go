@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 type toy = menutest.Event
 
 var (
-	keeper = toy{Pt: []float64{30}}
+	wanted = toy{Pt: []float64{30}}
 	dud    = toy{Pt: []float64{15}}
 
 	saved    = parcel.Outcome{Reason: parcel.Saved, Passed: menutest.Hard, Fired: menutest.Hard, Streams: menutest.Physics}
@@ -199,12 +199,12 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	quarantine := n.built(1, 1, span(40, 42), parcel.Incomplete, map[uint64]toy{40: {}, 41: {}})
 	quarantine.Sheet.Weak = true
 	source := n.put(
-		n.built(1, 0, span(10, 20), parcel.Unjudged, map[uint64]toy{11: keeper, 12: dud, 13: {}, 14: poison}),
-		n.built(1, 0, span(0, 10), parcel.Parked, map[uint64]toy{1: keeper, 2: dud, 5: {Fault: menutest.Exit}}),
+		n.built(1, 0, span(10, 20), parcel.Unjudged, map[uint64]toy{11: wanted, 12: dud, 13: {}, 14: poison}),
+		n.built(1, 0, span(0, 10), parcel.Parked, map[uint64]toy{1: wanted, 2: dud, 5: {Fault: menutest.Exit}}),
 		quarantine,
-		n.built(1, 1, span(41, 43), parcel.Parked, map[uint64]toy{41: keeper}),
+		n.built(1, 1, span(41, 43), parcel.Parked, map[uint64]toy{41: wanted}),
 		n.built(1, 1, span(41, 43), parcel.Parked, map[uint64]toy{41: dud}),
-		n.built(2, 0, span(0, 10), parcel.Suspect, map[uint64]toy{1: dud, 5: keeper}),
+		n.built(2, 0, span(0, 10), parcel.Suspect, map[uint64]toy{1: dud, 5: wanted}),
 	)
 	source.Lost = map[uint32]ids.Set{1: {span(4, 7)}}
 	n.cluster.Stop(slices.IndexFunc(n.cluster.Nodes, func(s site.Node) bool { return s.Name() == source.Stores[0] }))
@@ -218,20 +218,20 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	}
 	o := n.read(commit)
 	o.expect(1, 0, rejected, false, nil)
-	o.expect(1, 1, saved, false, keeper.Bytes(1, 1))
+	o.expect(1, 1, saved, false, wanted.Bytes(1, 1))
 	o.expect(1, 2, failed, false, nil)
-	o.expect(1, 11, saved, true, keeper.Bytes(1, 11))
+	o.expect(1, 11, saved, true, wanted.Bytes(1, 11))
 	o.expect(1, 12, failed, true, nil)
 	o.expect(1, 13, rejected, true, nil)
 	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
 	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
-	o.expect(1, 41, saved, false, keeper.Bytes(1, 41))
+	o.expect(1, 41, saved, false, wanted.Bytes(1, 41))
 	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Run: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
 		t.Errorf("the result holds events %v, and its suspects are %v", o.order, commit.Suspects)
 	}
 	o = n.read(do[api.Commit](n, suspectsOf(commit)))
 	o.expect(2, 1, failed, true, nil)
-	o.expect(2, 5, saved, true, keeper.Bytes(2, 5))
+	o.expect(2, 5, saved, true, wanted.Bytes(2, 5))
 }
 
 // Rule 6, and field reports 4 and 5.
@@ -240,9 +240,9 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
 			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, api.EventRef{Run: 1, ID: 3}
-			first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: keeper, 3: killer, 4: dud}))))
+			first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: wanted, 3: killer, 4: dud}))))
 			o := n.read(first) // its neighbours do not wait
-			o.expect(1, 2, saved, false, keeper.Bytes(1, 2))
+			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
 			o.expect(1, 3, parcel.Outcome{Reason: parcel.Suspect}, false, killer.Bytes(1, 3))
 			o.expect(1, 4, failed, false, nil)
 			for _, task := range []api.Task{suspectsOf(first), suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-0"}})} {
@@ -254,7 +254,7 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 			o = n.read(do[api.Commit](n, api.Task{
 				Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
 			}))
-			o.expect(1, 2, saved, false, keeper.Bytes(1, 2))
+			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
 			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
 			if fault == menutest.Sleep && n.progress.Load() < 10 {
 				t.Errorf("waiting out a hang showed progress %d, so the lease would be lost", n.progress.Load())
@@ -285,7 +285,7 @@ func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
 
 func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 	n := start(t)
-	foreign, hollow := n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper}), n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: keeper})
+	foreign, hollow := n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: wanted}), n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: wanted})
 	foreign.Sheet.Menu, hollow.Events = "0123456789abcdef", nil
 	result := n.built(1, 0, span(0, 9), 0, nil)
 	result.Sheet.Add(parcel.Verdict{Range: span(9, 10), Outcome: saved, Held: true})
@@ -330,7 +330,7 @@ func TestArchiveMergesInIDOrder(t *testing.T) {
 				halves[i%2] = append(halves[i%2], n.built(1, i/7, span(100*i, 100*i+100), parcel.Parked, all))
 			}
 			task := api.Task{Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
-			for _, parcels := range [][]*parcel.Parcel{halves[1], halves[0][1:], {n.built(2, 0, span(0, 700), parcel.Parked, map[uint64]toy{200: keeper})}} {
+			for _, parcels := range [][]*parcel.Parcel{halves[1], halves[0][1:], {n.built(2, 0, span(0, 700), parcel.Parked, map[uint64]toy{200: wanted})}} {
 				result := do[api.Commit](n, toJudge(n.put(parcels...)))
 				task.Inputs = append(task.Inputs, api.Source{Segment: result.Segment, Stores: result.Stores})
 			}
@@ -352,7 +352,7 @@ func TestArchiveMergesInIDOrder(t *testing.T) {
 
 func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
 	n := start(t)
-	events := map[uint64]toy{1: keeper, 4: keeper, 8: keeper}
+	events := map[uint64]toy{1: wanted, 4: wanted, 8: wanted}
 	middle := n.built(1, 0, span(3, 5), parcel.Parked, events)
 	middle.Sheet.Level = 1
 	result := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
@@ -365,6 +365,6 @@ func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
 	}
 	o := n.read(commit)
 	for id := range events {
-		o.expect(1, id, saved, false, keeper.Bytes(1, id))
+		o.expect(1, id, saved, false, wanted.Bytes(1, id))
 	}
 }

@@ -33,12 +33,12 @@ type taking struct {
 	number    uint32
 	disks     *disks
 	sealAfter time.Duration
-	drafts    []draft
+	unsealed  []openSegment
 	sealed    uint64
 }
 
-// draft is a builder's open segment.
-type draft struct {
+// openSegment is a builder's open segment.
+type openSegment struct {
 	file   *file
 	stores []*store
 	bytes  int64
@@ -46,9 +46,9 @@ type draft struct {
 }
 
 func newTaking(number uint32, farm dispatchtest.Config, length, sealAfter time.Duration, d *disks) *taking {
-	t := &taking{number: number, disks: d, sealAfter: sealAfter, drafts: make([]draft, farm.Builders)}
-	for i := range t.drafts {
-		t.drafts[i].due = sealAfter * time.Duration(i) / time.Duration(farm.Builders)
+	t := &taking{number: number, disks: d, sealAfter: sealAfter, unsealed: make([]openSegment, farm.Builders)}
+	for i := range t.unsealed {
+		t.unsealed[i].due = sealAfter * time.Duration(i) / time.Duration(farm.Builders)
 	}
 	farm.Durable = t.park
 	t.Run = dispatchtest.NewRun(farm, dispatchtest.Beam{Rate: d.blockIDs, Length: length})
@@ -56,7 +56,7 @@ func newTaking(number uint32, farm dispatchtest.Config, length, sealAfter time.D
 }
 
 func (t *taking) park(builder int, a wire.Assign) {
-	open := &t.drafts[builder]
+	open := &t.unsealed[builder]
 	if open.file == nil {
 		open.file, open.stores = &file{run: t.number}, t.disks.pair()
 	}
@@ -70,8 +70,8 @@ func (t *taking) advanceTo(now time.Duration) {
 	for t.Now < now {
 		t.Advance()
 	}
-	for i := range t.drafts {
-		open := &t.drafts[i]
+	for i := range t.unsealed {
+		open := &t.unsealed[i]
 		if open.due > now {
 			continue
 		}
@@ -80,7 +80,7 @@ func (t *taking) advanceTo(now time.Duration) {
 			name := (uint64(t.number)<<40 + t.sealed) * 0x9e3779b97f4a7c15 // scattered, as real names are
 			t.disks.write(segment.ID{Kind: segment.Buffer, Name: name, Bytes: open.bytes}, open.file, open.stores...)
 		}
-		*open = draft{due: open.due + t.sealAfter}
+		*open = openSegment{due: open.due + t.sealAfter}
 	}
 }
 

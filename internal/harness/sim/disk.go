@@ -44,8 +44,8 @@ func (c content) holds(run uint32, id uint64) bool {
 	})
 }
 
-// draft is a buffer segment that is not sealed.
-type draft struct {
+// openSegment is a buffer segment that is not sealed.
+type openSegment struct {
 	file    string
 	name    uint64
 	parcels content
@@ -62,14 +62,14 @@ type storeDisk struct {
 	ledger   string
 	mirror   mirrortest.Memory
 	sealed   map[segment.ID]content
-	drafts   []*draft
+	unsealed []*openSegment
 	unlinked []sealedFile // since the last sync of a folder
 	foreign  int64        // bytes of the buffer that something else has taken
 }
 
 func (d *storeDisk) loseUnsynced(w *world) {
 	d.mirror.LosePower()
-	for _, f := range d.drafts {
+	for _, f := range d.unsealed {
 		f.parcels = slices.Clip(f.parcels[:f.synced+w.random.IntN(len(f.parcels)-f.synced+1)])
 	}
 	for _, f := range d.unlinked {
@@ -82,8 +82,8 @@ func (d *storeDisk) loseUnsynced(w *world) {
 
 func (d *storeDisk) snapshot() storeDisk {
 	copied := storeDisk{ledger: d.ledger, mirror: d.mirror.Clone(), sealed: maps.Clone(d.sealed)}
-	for _, f := range d.drafts {
-		copied.drafts = append(copied.drafts, &draft{f.file, f.name, slices.Clone(f.parcels), f.synced})
+	for _, f := range d.unsealed {
+		copied.unsealed = append(copied.unsealed, &openSegment{f.file, f.name, slices.Clone(f.parcels), f.synced})
 	}
 	return copied
 }
@@ -95,7 +95,7 @@ func (d *storeDisk) bufferUsed() int64 {
 			used += id.Bytes
 		}
 	}
-	for _, f := range d.drafts {
+	for _, f := range d.unsealed {
 		used += bytesOf(f.parcels...)
 	}
 	return used

@@ -34,7 +34,7 @@ func startStore(p *process) {
 	for id := range s.disk.sealed {
 		s.syncState.Found(id)
 	}
-	for _, d := range s.disk.drafts {
+	for _, d := range s.disk.unsealed {
 		s.syncState.Opened(d.file)
 		s.after(s.between(0, 500*time.Millisecond), func() { s.seal(d) })
 		s.seen["salvage"]++
@@ -190,12 +190,12 @@ func (s *store) publish(id segment.ID, c content) {
 	s.syncState.Sealed(id, parts)
 }
 
-func (s *store) seal(d *draft) {
+func (s *store) seal(d *openSegment) {
 	s.after(s.syncTime(), func() {
 		if len(d.parcels) > 0 {
 			s.publish(d.parcels.id(segment.Buffer, d.name), d.parcels)
 		}
-		s.disk.drafts = slices.DeleteFunc(s.disk.drafts, func(other *draft) bool { return other == d })
+		s.disk.unsealed = slices.DeleteFunc(s.disk.unsealed, func(other *openSegment) bool { return other == d })
 		s.syncState.Closed(d.file)
 	})
 }
@@ -204,7 +204,7 @@ func (s *store) seal(d *draft) {
 type appender struct {
 	*store
 	socket  *socket
-	draft   *draft
+	open    *openSegment
 	acked   func(synced int64, room placement.Room) // runs in the writer
 	life    syncstate.Life
 	syncing bool
@@ -221,16 +221,16 @@ func (s *store) append(far *socket, open placement.Action, life time.Duration, a
 		far.close()
 		return nil
 	}
-	d := &draft{file: strconv.FormatUint(s.random.Uint64(), 16), name: open.Name}
-	s.disk.drafts = append(s.disk.drafts, d)
+	d := &openSegment{file: strconv.FormatUint(s.random.Uint64(), 16), name: open.Name}
+	s.disk.unsealed = append(s.disk.unsealed, d)
 	far.onClosed = func() { s.seal(d) }
-	a := &appender{store: s, socket: far, draft: d, acked: acked, life: syncstate.Life{State: s.syncState, Length: life}}
+	a := &appender{store: s, socket: far, open: d, acked: acked, life: syncstate.Life{State: s.syncState, Length: life}}
 	a.reply()
 	return a
 }
 
 func (a *appender) reply() {
-	synced := bytesOf(a.draft.parcels[:a.draft.synced]...)
+	synced := bytesOf(a.open.parcels[:a.open.synced]...)
 	fill, bytes := a.buffer().Offer()
 	a.socket.send(func() { a.acked(synced, placement.Room{Fill: fill, Bytes: bytes}) })
 }
@@ -240,8 +240,8 @@ func (a *appender) take(p *parcel.Parcel) {
 		a.socket.close()
 		return
 	}
-	if a.draft.parcels = append(a.draft.parcels, p); len(a.draft.parcels) == 1 {
-		a.syncState.Opened(a.draft.file)
+	if a.open.parcels = append(a.open.parcels, p); len(a.open.parcels) == 1 {
+		a.syncState.Opened(a.open.file)
 		a.age()
 	}
 	a.sync()
@@ -256,7 +256,7 @@ func (a *appender) age() {
 }
 
 func (a *appender) sync() {
-	d, upTo := a.draft, len(a.draft.parcels)
+	d, upTo := a.open, len(a.open.parcels)
 	if a.syncing || upTo == d.synced {
 		return
 	}

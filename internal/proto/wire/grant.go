@@ -57,9 +57,9 @@ type Grant struct {
 	Events ids.Set
 	// Boards, if set, asks only for so many from FirstBoard on. The readout may send more.
 	FirstBoard, Boards int
-	// Vouch asks for a hash of the bytes as the readout holds them, which tells
+	// WantHash asks for a hash of the bytes as the readout holds them, which tells
 	// damage at the source from damage in transit.
-	Vouch bool
+	WantHash bool
 	// MaxBytes, if set, ends the piece before the record that would pass it. The first is always sent.
 	MaxBytes int
 	Release  Release
@@ -68,7 +68,7 @@ type Grant struct {
 // Append frames the grant onto dst.
 func (g *Grant) Append(dst []byte) []byte {
 	return appendFrame(dst, KindGrant, func(b []byte) []byte {
-		b = appendNumbers(b, g.Term, uint64(g.Run), uint64(g.FirstBoard), uint64(g.Boards), bit(g.Vouch), uint64(g.MaxBytes))
+		b = appendNumbers(b, g.Term, uint64(g.Run), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes))
 		return g.Release.append(g.Events.Append(b))
 	})
 }
@@ -77,7 +77,7 @@ func (g *Grant) Append(dst []byte) []byte {
 func DecodeGrant(body []byte) (Grant, error) {
 	f := fieldsOf(body)
 	g := Grant{
-		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), Vouch: f.flag(),
+		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), WantHash: f.flag(),
 		MaxBytes: int(f.UpTo(1 << 40)), Events: f.set(), Release: f.release(),
 	}
 	f.Bad = f.Bad || g.Events.Span().Len() > MaxSliceEvents
@@ -92,7 +92,7 @@ const (
 	Sent     Answer = iota // the records follow
 	Released               // some of the range is durable already, and gone from the readout
 	GivenUp                // some of it is dead time, which the dispatcher has named
-	NotYet                 // the readout has not got that far, or is blank: ask again
+	NotYet                 // the readout has not got that far: ask again
 	Deposed                // a newer dispatcher has taken over, or a newer run
 )
 

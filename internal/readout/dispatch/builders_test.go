@@ -108,7 +108,7 @@ func TestACancelledAttemptDoesNotMakeABuilderQuicker(t *testing.T) {
 		b.run(ms)
 	}
 	o, before := b.given[len(b.given)-1], slow.pace
-	b.Release(b.now, ids.Set{o.Range}) // its twin has finished
+	b.Release(b.now, ids.Set{o.Range}) // its hedge has finished
 	b.Tick(b.now, nil)
 	b.Report(b.now+2*ms, slow, wire.Report{Credit: Depth, Results: []wire.Result{{Attempt: o.Attempt, Ending: wire.Dropped}}})
 	if slow.pace < before {

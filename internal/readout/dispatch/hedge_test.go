@@ -65,7 +65,7 @@ func lastSlicesStall(stalled int) *bench {
 	return b
 }
 
-func TestTheBeamsLastSlicesGetTwinsWithNoLaterOneToOvertakeThem(t *testing.T) {
+func TestTheBeamsLastSlicesGetHedgesWithNoLaterOneToOvertakeThem(t *testing.T) {
 	for stalled := 1; stalled <= 3; stalled++ {
 		b := lastSlicesStall(stalled)
 		b.run(2 * b.timing.Patience)
@@ -75,7 +75,7 @@ func TestTheBeamsLastSlicesGetTwinsWithNoLaterOneToOvertakeThem(t *testing.T) {
 	}
 }
 
-func TestOneTwinTellsThatAllWaitAfterTheBeam(t *testing.T) {
+func TestOneHedgeTellsThatAllWaitAfterTheBeam(t *testing.T) {
 	b := lastSlicesStall(6)
 	b.given = nil
 	if b.run(probeEvery - 200*ms); len(b.given) != 1 {

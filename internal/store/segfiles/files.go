@@ -174,7 +174,7 @@ func (s *Files) MarkDamaged(id segment.ID, cause error) {
 }
 
 // damaged also has the intact parcels of an unclaimed buffer segment salvaged. It
-// may have no twin of the same length to be mended from, and is never offered again.
+// may have no other copy of the same length to be mended from, and is never offered again.
 func (s *Files) damaged(id segment.ID) {
 	if s.Observer.Damaged(id) && id.Kind == segment.Buffer {
 		s.Observer.Opened(Path(id))

@@ -248,7 +248,7 @@ func TestRefusedRecordIsNotAcknowledged(t *testing.T) {
 	}
 }
 
-func TestSalvagedPrefixGetsTheIDOfItsTwin(t *testing.T) {
+func TestSalvagedPrefixGetsTheIDOfTheOtherCopy(t *testing.T) {
 	memory := disktest.New()
 	d := mustCreate(t, open(t, memory, 1<<30), segment.Buffer, 1, Live)
 	_, err := d.Write(slices.Concat(records(0, 2), records(1, 2)[:4000]))

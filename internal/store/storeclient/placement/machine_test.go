@@ -85,7 +85,7 @@ func TestLateAcknowledgementsCount(t *testing.T) {
 	slow.paused = true
 	number := f.add(size, true)
 	for _, s := range w.stores {
-		s.lag = time.Hour // after the sync that the twin is about to begin
+		s.lag = time.Hour // after the sync that the other store is about to begin
 	}
 	f.legs[0].store.lag, f.legs[1].store.lag = ms, ms
 	w.run(5*ms, 0)
