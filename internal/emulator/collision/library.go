@@ -36,20 +36,21 @@ func NewLibrary(sc scenario.Scenario, firstBoard, boards int) (*Library, error) 
 	if firstBoard < 0 || boards < 1 || firstBoard+boards > sc.Detector.Boards {
 		return nil, fmt.Errorf("boards %d to %d are not among the detector's %d", firstBoard, firstBoard+boards-1, sc.Detector.Boards)
 	}
-	signals, err := readSignals(sc.Signal)
+	signals, err := readSignals(sc)
 	if err != nil {
 		return nil, err
 	}
-	shares := shares(sc.Menu, len(signals) > 0)
+	shares := shares(sc.Menu, len(signals.visible) > 0)
 	l := &Library{mix: newMix(sc, shares), firstBoard: firstBoard}
 	for process, r := range recipe {
 		l.ordinary[process] = l.addGenerated(sc.Seed, Process(process), r.collisions, false)
 		l.busy[process] = l.addGenerated(sc.Seed, Process(process), r.collisions/busyOneIn, true)
 	}
 	generated := len(l.collisions)
-	l.collisions = slices.Grow(l.collisions, 2*len(signals)) // bases must not move
-	l.ordinary[FromFile] = l.addSignals(sc.Seed, signals, 1, l.ordinary[Quiet])
-	l.busy[FromFile] = l.addSignals(sc.Seed, signals, busyOneIn, l.busy[Quiet])
+	l.collisions = slices.Grow(l.collisions, 2*len(signals.visible)) // bases must not move
+	l.ordinary[FromFile] = l.addSignals(sc.Seed, signals.visible, l.ordinary[Quiet])
+	l.ordinary[FromFile].bounds = signals.bounds()
+	l.busy[FromFile] = l.addSignals(sc.Seed, signals.sample(busyOneIn), l.busy[Quiet])
 
 	conditions, err := l.tune(sc, shares)
 	if err != nil {
@@ -61,7 +62,7 @@ func NewLibrary(sc scenario.Scenario, firstBoard, boards int) (*Library, error) 
 }
 
 func (l *Library) addGenerated(seed uint64, process Process, count int, busy bool) span {
-	s := span{len(l.collisions), count}
+	s := span{first: len(l.collisions), count: count}
 	for range count {
 		t := generate(newRandom(seed, forHardProcess, len(l.collisions), 0), process)
 		t.Busy = busy
@@ -70,11 +71,11 @@ func (l *Library) addGenerated(seed uint64, process Process, count int, busy boo
 	return s
 }
 
-// addSignals puts every nth signal at the vertex of a quiet collision that has
+// addSignals puts each signal at the vertex of a quiet collision that has
 // no muon of its own. The signal's particles come first in its truth.
-func (l *Library) addSignals(seed uint64, signals [][]Particle, nth int, quiet span) span {
+func (l *Library) addSignals(seed uint64, signals [][]Particle, quiet span) span {
 	first := len(l.collisions)
-	for i := 0; i < len(signals); i += nth {
+	for i := range signals {
 		r := newRandom(seed, forHardProcess, len(l.collisions), 0)
 		base := &l.collisions[quiet.first+r.below(quiet.count)]
 		for base.Particles[0].Species == Muon {
@@ -87,7 +88,7 @@ func (l *Library) addSignals(seed uint64, signals [][]Particle, nth int, quiet s
 		t := Truth{Process: FromFile, Busy: base.Busy, Particles: particles}
 		l.collisions = append(l.collisions, collision{Truth: t, base: base})
 	}
-	return span{first, len(l.collisions) - first}
+	return span{first: first, count: len(signals)}
 }
 
 func (l *Library) simulate(conditions *conditions, boards, from, to int) {

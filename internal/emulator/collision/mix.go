@@ -2,6 +2,7 @@ package collision
 
 import (
 	"math"
+	"slices"
 
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/exact"
@@ -52,7 +53,31 @@ func shares(m scenario.Mix, fromFiles bool) (s [processes]float64) {
 }
 
 // span is a run of collisions in the library.
-type span struct{ first, count int }
+type span struct {
+	first, count int
+	// bounds is nil if all are equally likely. Otherwise a hash selects the first whose bound lies above it.
+	bounds []uint64
+}
+
+func (s *span) pick(hash uint64) int {
+	if s.bounds == nil {
+		return s.first + scaleTo(hash, s.count)
+	}
+	i, _ := slices.BinarySearch(s.bounds, hash>>11+1)
+	return s.first + i
+}
+
+// weight is how much likelier than the mean the span's ith collision is.
+func (s *span) weight(i int) float64 {
+	if s.bounds == nil {
+		return 1
+	}
+	hashes := s.bounds[i]
+	if i > 0 {
+		hashes -= s.bounds[i-1]
+	}
+	return float64(hashes) * 0x1p-53 * float64(s.count)
+}
 
 // mix maps event IDs to collisions.
 type mix struct {
@@ -94,9 +119,9 @@ func (m *mix) Pick(id uint64) int {
 	for hash>>11 >= m.bounds[process] {
 		process++
 	}
-	s := m.ordinary[process]
+	s := &m.ordinary[process]
 	if scramble(m.trainKey+id/m.burst*golden)>>11 < m.busyBelow {
-		s = m.busy[process]
+		s = &m.busy[process]
 	}
-	return s.first + scaleTo(scramble(hash), s.count)
+	return s.pick(scramble(hash))
 }

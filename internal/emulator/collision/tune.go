@@ -60,7 +60,7 @@ func (l *Library) tune(sc scenario.Scenario, shares [processes]float64) (*condit
 // addMeanHits adds what some collisions' own particles leave in each layer of
 // the mean event, when together they have the given share.
 func (l *Library) addMeanHits(hits *[detector.Layers]float64, s span, share float64) {
-	for _, c := range l.collisions[s.first : s.first+s.count] {
+	for at, c := range l.collisions[s.first : s.first+s.count] {
 		for layer := range detector.Layer(detector.Layers) {
 			count := 0
 			for i := range c.Particles {
@@ -68,7 +68,7 @@ func (l *Library) addMeanHits(hits *[detector.Layers]float64, s span, share floa
 					count++
 				}
 			}
-			hits[layer] += share * float64(count) / float64(s.count)
+			hits[layer] += share * s.weight(at) * float64(count) / float64(s.count)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type table struct {
 	mark string
 }
 
-func readCSV(text []byte, each func(collision) error) error {
+func readCSV(text []byte, each func(Collision) error) error {
 	at := csvHeader.FindSubmatchIndex(text)
 	if at == nil {
 		return errors.New("this is not HepMC or LHE text, nor a CSV file whose header has px1, py1, pz1 and Q1 between commas, semicolons or tabs")
@@ -56,7 +56,7 @@ func readCSV(text []byte, each func(collision) error) error {
 	}
 }
 
-func (t *table) add(row []string, each func(collision) error) error {
+func (t *table) add(row []string, each func(Collision) error) error {
 	for i := range row {
 		row[i] = strings.ToLower(strings.TrimSpace(row[i]))
 	}
@@ -79,7 +79,14 @@ func (t *table) add(row []string, each func(collision) error) error {
 			return err
 		}
 	}
-	return each(collision{particles, 1})
+	if !t.has("", "weight") {
+		return each(Collision{particles, 1})
+	}
+	weight, err := t.number("weight")
+	if err != nil {
+		return err
+	}
+	return each(Collision{particles, weight})
 }
 
 var momentumColumn = regexp.MustCompile(`^(?:px|py|pz|pt|eta|phi|q|pid)(\d*)$`)

@@ -37,8 +37,8 @@ func eachRecord(text []byte, f func(fields []string) error) error {
 }
 
 // readHepMC3 reads the Asciiv3 format, which go-hep cannot.
-func readHepMC3(text []byte, each func(collision) error) error {
-	var c collision
+func readHepMC3(text []byte, each func(Collision) error) error {
+	var c Collision
 	open, perGeV := false, 1.0
 	return eachRecord(text, func(fields []string) (err error) {
 		switch {
@@ -46,10 +46,10 @@ func readHepMC3(text []byte, each func(collision) error) error {
 			if open {
 				err = each(c)
 			}
-			c, open = collision{weight: 1}, fields[0] == "E"
+			c, open = Collision{Weight: 1}, fields[0] == "E"
 		case fields[0] == "W" && open && len(fields) > 1: // before the first event it gives names
-			if weight, err := strconv.ParseFloat(fields[1], 64); err == nil {
-				c.weight = weight
+			if c.Weight, err = strconv.ParseFloat(fields[1], 64); err != nil {
+				return fmt.Errorf("the weight %q is not a number", fields[1])
 			}
 		case fields[0] == "U":
 			if len(fields) < 2 || fields[1] != "GEV" && fields[1] != "MEV" {
@@ -65,14 +65,14 @@ func readHepMC3(text []byte, each func(collision) error) error {
 				return fmt.Errorf("a particle is `P id parent pdg px py pz energy mass status`: %w", err)
 			}
 			if status == finalState {
-				c.particles = append(c.particles, Particle{p.PDG, p.Px / perGeV, p.Py / perGeV, p.Pz / perGeV})
+				c.Particles = append(c.Particles, Particle{p.PDG, p.Px / perGeV, p.Py / perGeV, p.Pz / perGeV})
 			}
 		}
 		return err
 	})
 }
 
-func readHepMC2(text []byte, each func(collision) error) error {
+func readHepMC2(text []byte, each func(Collision) error) error {
 	// go-hep trusts counts, splits on single spaces, and takes a file that
 	// stops short for a whole one. So it is given only checked, tidy records.
 	var tidy bytes.Buffer
@@ -128,17 +128,17 @@ func checkCounts(fields []string) error {
 	return nil
 }
 
-func finalParticles(e *hepmc.Event) collision {
-	c, perGeV := collision{weight: 1}, 1.0
+func finalParticles(e *hepmc.Event) Collision {
+	c, perGeV := Collision{Weight: 1}, 1.0
 	if len(e.Weights.Slice) > 0 {
-		c.weight = e.Weights.Slice[0]
+		c.Weight = e.Weights.Slice[0]
 	}
 	if e.MomentumUnit == hepmc.MEV {
 		perGeV = 1000
 	}
 	for _, barcode := range slices.Sorted(maps.Keys(e.Particles)) {
 		if p := e.Particles[barcode]; p.Status == finalState {
-			c.particles = append(c.particles, Particle{int(p.PdgID), p.Momentum.Px() / perGeV, p.Momentum.Py() / perGeV, p.Momentum.Pz() / perGeV})
+			c.Particles = append(c.Particles, Particle{int(p.PdgID), p.Momentum.Px() / perGeV, p.Momentum.Py() / perGeV, p.Momentum.Pz() / perGeV})
 		}
 	}
 	return c

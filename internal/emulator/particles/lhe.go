@@ -14,7 +14,7 @@ var lheEvent = regexp.MustCompile(`<!--(?s:.*?)-->|<event(?:\s[^>]*)?>`)
 
 // readLHE reads the events' numbers and nothing else. A file is seldom valid XML:
 // generators copy their input cards into its header and comments as they are.
-func readLHE(text []byte, each func(collision) error) error {
+func readLHE(text []byte, each func(Collision) error) error {
 	at := max(bytes.Index(text, []byte("</header>")), 0)
 	for number := 1; ; {
 		tag := lheEvent.FindIndex(text[at:])
@@ -45,7 +45,7 @@ func readLHE(text []byte, each func(collision) error) error {
 
 // parseLHEEvent reads `NUP IDPRUP XWGTUP ...` and then NUP particles, each
 // `IDUP ISTUP mothers colours px py pz E m lifetime spin`. line counts from 0.
-func parseLHEEvent(body string) (c collision, line int, err error) {
+func parseLHEEvent(body string) (c Collision, line int, err error) {
 	const headFields, particleFields = 6, 13
 	left := -1 // particles
 	for line, text := range strings.Split(body, "\n") {
@@ -60,14 +60,14 @@ func parseLHEEvent(body string) (c collision, line int, err error) {
 			if err != nil {
 				return c, line, err
 			}
-			left, c.weight = int(head[0]), head[2]
+			left, c.Weight = int(head[0]), head[2]
 		case left > 0:
 			p, err := lheNumbers(fields, particleFields)
 			if err != nil {
 				return c, line, err
 			}
 			if left--; p[1] == finalState {
-				c.particles = append(c.particles, Particle{int(p[0]), p[6], p[7], p[8]})
+				c.Particles = append(c.Particles, Particle{int(p[0]), p[6], p[7], p[8]})
 			}
 		case strings.Contains(text, "<event"):
 			return c, line, errors.New("the next <event> comes before </event>")

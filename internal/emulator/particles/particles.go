@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"os"
 
@@ -23,27 +22,11 @@ type Particle struct {
 	Px, Py, Pz float64
 }
 
-// collision is one entry of a file. Its weight is 1 if the file gives none.
-type collision struct {
-	particles []Particle
-	weight    float64
-}
-
-// Weights sums up a file's event weights, which the emulator does not apply: a
-// beam has no way to show a collision a negative number of times.
-type Weights struct {
-	Collisions, Negative int
-	Least, Most          float64
-}
-
-func (w *Weights) add(weight float64) {
-	if w.Collisions++; w.Collisions == 1 {
-		w.Least, w.Most = weight, weight
-	}
-	if weight < 0 {
-		w.Negative++
-	}
-	w.Least, w.Most = min(w.Least, weight), max(w.Most, weight)
+// Collision is one entry of a file.
+type Collision struct {
+	Particles []Particle
+	// Weight is the generator's nominal one, or 1 if the file gives none.
+	Weight float64
 }
 
 const (
@@ -55,35 +38,30 @@ const (
 	finalState  = 1 // the status code, in HepMC and LHE alike
 )
 
-// ReadFile calls each with the particles of every collision in a file. The
-// format is told from the content, which may be compressed with gzip. It warns of unequal weights.
-func ReadFile(path string, each func([]Particle) error) error {
+// ReadFile calls each with every collision in a file. The format is told from the
+// content, which may be compressed with gzip.
+func ReadFile(path string, each func(Collision) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }() // only read
-	w, err := Read(file, each)
-	if err != nil {
+	if err := Read(file, each); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
-	}
-	if w.Least != w.Most {
-		slog.Warn("the file's events are weighted, and each is used equally often, so rates and spectra will not be the generator's",
-			"file", path, "collisions", w.Collisions, "negative", w.Negative, "least", w.Least, "most", w.Most)
 	}
 	return nil
 }
 
 // Read is ReadFile for a stream. It is an error if there is no collision.
-func Read(r io.Reader, each func([]Particle) error) (w Weights, err error) {
+func Read(r io.Reader, each func(Collision) error) error {
 	text, err := readText(r)
 	if err != nil {
-		return w, err
+		return err
 	}
 	read := readCSV
 	switch head := text[:min(len(text), 4096)]; {
 	case len(head) == 0:
-		return w, errors.New("the file is empty")
+		return errors.New("the file is empty")
 	case bytes.Contains(head, []byte("HepMC::Asciiv3")):
 		read = readHepMC3
 	case bytes.Contains(head, []byte("HepMC::")):
@@ -91,19 +69,20 @@ func Read(r io.Reader, each func([]Particle) error) (w Weights, err error) {
 	case bytes.Contains(head, []byte("<LesHouchesEvents")):
 		read = readLHE
 	}
-	err = read(text, func(c collision) error {
-		w.add(c.weight)
-		for _, p := range c.particles {
+	count := 0
+	err = read(text, func(c Collision) error {
+		count++
+		for _, p := range c.Particles {
 			if !(max(math.Abs(p.Px), math.Abs(p.Py), math.Abs(p.Pz)) < maxMomentum) {
-				return fmt.Errorf("collision %d has the impossible momentum (%g, %g, %g) GeV", w.Collisions, p.Px, p.Py, p.Pz)
+				return fmt.Errorf("collision %d has the impossible momentum (%g, %g, %g) GeV", count, p.Px, p.Py, p.Pz)
 			}
 		}
-		return each(c.particles)
+		return each(c)
 	})
-	if err == nil && w.Collisions == 0 {
-		return w, errors.New("the file holds no collisions")
+	if err == nil && count == 0 {
+		return errors.New("the file holds no collisions")
 	}
-	return w, err
+	return err
 }
 
 // readText returns UTF-8 with a line feed at the end of each line.

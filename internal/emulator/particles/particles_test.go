@@ -30,8 +30,8 @@ func must[T any](value T, err error) T {
 func fixture(format string) string { return string(must(os.ReadFile("testdata/pair." + format))) }
 
 func readAll(text string) (all []Particle, err error) {
-	_, err = Read(strings.NewReader(text), func(collision []Particle) error {
-		all = append(all, collision...)
+	err = Read(strings.NewReader(text), func(c Collision) error {
+		all = append(all, c.Particles...)
 		return nil
 	})
 	return all, err
@@ -154,14 +154,20 @@ func TestFormsThatGeneratorsWrite(t *testing.T) {
 	}
 }
 
-func TestWeightsAreReported(t *testing.T) {
-	for _, c := range []struct{ format, old, new string }{
-		{"lhe", "3 1 1.0", "3 1 -2.5"}, {"hepmc2", "0 1 1.0\n", "0 1 -2.5\n"}, {"hepmc3", "U MEV", "W -2.5 3\nU MEV"},
+func TestWeightsAreRead(t *testing.T) {
+	for format, text := range map[string]string{
+		"lhe":    strings.Replace(fixture("lhe"), "3 1 1.0", "3 1 -2.5", 1),
+		"hepmc2": strings.Replace(fixture("hepmc2"), "0 1 1.0\n", "0 1 -2.5\n", 1),
+		"hepmc3": strings.Replace(fixture("hepmc3"), "U MEV", "W -2.5 3\nU MEV", 1),
+		"csv":    "px1,py1,pz1,Q1,Weight\n1,2,3,1,-2.5\n",
 	} {
-		got, err := Read(strings.NewReader(strings.Replace(fixture(c.format), c.old, c.new, 1)), func([]Particle) error { return nil })
-		if err != nil || got != (Weights{Collisions: 1, Negative: 1, Least: -2.5, Most: -2.5}) {
-			t.Errorf("%s: %+v, %v", c.format, got, err)
+		var got float64
+		if err := Read(strings.NewReader(text), func(c Collision) error { got = c.Weight; return nil }); err != nil || got != -2.5 {
+			t.Errorf("%s: %v, %v", format, got, err)
 		}
+	}
+	if _, err := readAll(strings.Replace(fixture("hepmc3"), "U MEV", "W 2,5\nU MEV", 1)); err == nil {
+		t.Error("a weight that is no number was taken")
 	}
 }
 
@@ -175,8 +181,8 @@ func TestPublishedFiles(t *testing.T) {
 		"pylhe-testfile-powheg-box-v2-Z.lhe": {100, 300},
 	} {
 		var got [2]int
-		err := ReadFile(filepath.Join("../../../../shared/data", name), func(collision []Particle) error {
-			got[0], got[1] = got[0]+1, got[1]+len(collision)
+		err := ReadFile(filepath.Join("../../../../shared/data", name), func(c Collision) error {
+			got[0], got[1] = got[0]+1, got[1]+len(c.Particles)
 			return nil
 		})
 		if errors.Is(err, fs.ErrNotExist) {

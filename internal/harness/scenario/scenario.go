@@ -27,7 +27,8 @@ type Scenario struct {
 	Beam          []profile.Phase `yaml:"beam"`
 	Steps         []Step          `yaml:"steps,omitempty"`
 	Expect        Expect          `yaml:"expect,flow"`
-	Signal        []string        `yaml:"signal,omitempty"` // files of real collisions
+	Signal        []string        `yaml:"signal,omitempty"`         // files of real collisions
+	IgnoreWeights bool            `yaml:"ignore_weights,omitempty"` // of those collisions
 }
 
 // Detector gives the number of boards and the mean size of an event.

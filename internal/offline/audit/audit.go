@@ -118,7 +118,9 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		}
 		a.schedule = beam.NewSchedule(sc.Rate, sc.Beam)
 		if a.Source == nil {
-			if a.Source, err = beam.NewSource(*sc, 0, sc.Detector.Boards); err != nil {
+			made := *sc
+			made.IgnoreWeights = sc.IgnoreWeights || a.unrecorded()
+			if a.Source, err = beam.NewSource(made, 0, sc.Detector.Boards); err != nil {
 				return Result{}, err
 			}
 		}
@@ -176,7 +178,8 @@ func (a *auditor) firstID(block uint64) uint64 {
 	return a.schedule.IDAt(int64(block) * int64(a.run.Block))
 }
 
-// unrecorded reports whether the run was taken by a program that recorded no detector, and compared no beam times.
+// unrecorded reports whether the run was taken by a program that recorded no detector, compared no beam times
+// and ignored the weights in signal files.
 func (a *auditor) unrecorded() bool { return a.run.Detector.Boards == 0 }
 
 // live reports whether the run may still be taking data, so that blocks are open by right.
