@@ -123,7 +123,7 @@ func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, er
 		}
 	}
 	if report.Ended && !r.Ended && (report.Total <= r.count() || last != nil) {
-		l.endRun(r, last)
+		l.endRun(r, last, report.Front.NextID)
 	}
 	if r.Last != nil {
 		return r.count() + 1, nil
@@ -208,7 +208,7 @@ func (r *run) skipClosed() {
 
 // recount adds up a run's closed blocks afresh.
 func (l *Ledger) recount(r *run) {
-	r.firstOpen, r.complete, r.damaged, r.closedSum = 0, 0, 0, closedSum{}
+	r.firstOpen, r.complete, r.damaged, r.closedSum, r.recountDue = 0, 0, 0, closedSum{}, false
 	for _, v := range r.volumes {
 		r.complete, r.damaged = r.complete+v.Blocks.Len()-v.Damaged.Len(), r.damaged+v.Damaged.Len()
 		r.Totals.Merge(v.Totals)
@@ -222,11 +222,16 @@ func (l *Ledger) recount(r *run) {
 	r.skipClosed()
 }
 
+// addClosed counts a block as its readers see it: if its archive is destroyed, all of it is lost.
 func (l *Ledger) addClosed(sum *closedSum, b *block) {
+	sum.noteClosed(b.Closed)
+	if b.Archive != nil && b.Freed == nil && l.segments[*b.Archive].Gone {
+		sum.Totals.DeadTime += b.Range().Len()
+		return
+	}
 	for _, share := range (api.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
 		sum.Totals.Add(share.Counts, l.menu(share.Menu).Streams)
 	}
-	sum.noteClosed(b.Closed)
 }
 
 // dropWork forgets a block that takes no more, and the results that only it needed.

@@ -25,6 +25,9 @@ type ending struct {
 	Settling bool          `json:"settling,omitempty"`
 	Last     *api.BlockCut `json:"last,omitempty"`    // the readouts' last block, while settling
 	GivenUp  packedSet     `json:"given_up,omitzero"` // blocks that are not to wait for more claims
+	// Released is the ID at which the readouts ended the run, having released all before it.
+	// The run can reach further, if an earlier dispatcher went on past that.
+	Released *uint64 `json:"released,omitempty"`
 }
 
 // final reports whether the ledger has the range of the run's last block.
@@ -34,8 +37,8 @@ func (r *run) final() bool { return r.Ended && !r.Settling }
 func (r *run) expects(number uint64) bool { return !r.heard || !r.final() && !r.GivenUp.Has(number) }
 
 // endRun takes the readouts' word that a run is over, so that the next may start.
-func (l *Ledger) endRun(r *run, last *api.BlockCut) {
-	r.Ended, r.Last = true, last
+func (l *Ledger) endRun(r *run, last *api.BlockCut, released uint64) {
+	r.Ended, r.Last, r.Released = true, last, &released
 	l.unsettleRun(r)
 	l.reviseOrders()
 }
@@ -216,7 +219,7 @@ func (l *Ledger) winnable(p api.Part) ids.Set {
 func (l *Ledger) revive() {
 	for _, old := range slices.SortedFunc(maps.Keys(l.gone), byOrder) {
 		isInput := old.id.Kind == segment.Buffer || len(old.IDs) > 0
-		if !slices.ContainsFunc(old.copies, replica.usable) || isInput && !l.unfiled(old.Blocks...) {
+		if !slices.ContainsFunc(old.copies, replica.usable) || old.id.Kind != segment.Manifest && !l.unfiled(old.Blocks...) {
 			continue
 		}
 		// Tasks may still point at the old one, and are void as long as that stays gone.
@@ -232,6 +235,7 @@ func (l *Ledger) revive() {
 			if b := r.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.Gone.Set) > 0 {
 				l.reopen(r, b)
 			}
+			r.recountDue = true
 			l.noteDecision(k)
 		}
 		l.admit(s)

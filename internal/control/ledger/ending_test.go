@@ -39,8 +39,8 @@ func TestARunReachesAsFarAsAnyResultWhateverTheReadoutsRemember(t *testing.T) {
 			}
 			r.drain(0, 1)
 			r.wantStates(api.Complete, api.Complete, api.Damaged)
-			r.wantGone(2, ids.Range{First: 210, End: 230})
-			if run := r.Runs()[0]; !run.Drained || run.IDs != (ids.Range{End: 250}) || run.Totals.Rejected != 230 {
+			r.wantGone(2)
+			if run := r.Runs()[0]; !run.Drained || run.IDs != (ids.Range{End: 250}) || run.Totals.Rejected != 230 || run.Totals.DeadTime != 20 {
 				t.Fatalf("the run is %+v", run)
 			}
 			r.wantOnlyArchives()
@@ -254,4 +254,57 @@ func TestAReopenedBlockCountsOnceAResultThatItsOldArchiveHasToo(t *testing.T) {
 	r.elect()
 	r.drain(0, 1)
 	r.wantStates(api.Complete, api.Open)
+}
+
+// One readout's marks made block 1 known. The others ended before it, so it was never all given out.
+func TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(slices.Concat(span(0, 90), span(120, 150)), 0, 1)
+	r.end(1)
+	r.elect()
+	r.drain(0, 1)
+	r.wantStates(api.Damaged, api.Damaged)
+	r.wantGone(0, ids.Range{First: 90, End: 100}) // these were released, so they had a result
+	r.wantGone(1)
+	if totals := r.Runs()[0].Totals; totals.Rejected != 120 || totals.DeadTime != 80 {
+		t.Errorf("the run has %+v", totals)
+	}
+
+	r.park(span(100, 200), 2, 3) // a readout that was cut off may have released these
+	r.drain(0, 1)
+	r.drain(0, 1)
+	r.wantStates(api.Damaged, api.Complete)
+}
+
+func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, true)
+	r.park(span(0, 100), 2, 3)
+	r.drain(0, 1)
+	r.park(span(100, 200), 2, 3)
+	r.drain(2, 3)
+	want := func(rejected, damaged uint64) {
+		t.Helper()
+		for range 2 {
+			if run := r.Runs()[0]; run.Totals.Rejected != rejected || run.Totals.DeadTime != 200-rejected || run.Damaged != damaged || run.Complete != 2-damaged {
+				t.Fatalf("the run is %+v", run)
+			}
+			r.elect()
+			r.pass(5 * time.Second)
+		}
+	}
+	want(200, 0)
+	r.disks[0].silent, r.disks[1].silent = true, true
+	r.pass(SilentAfter + time.Second)
+	r.stand("store-0", api.Absent)
+	r.stand("store-1", api.Absent)
+	r.pass(time.Second)
+	want(100, 1)
+	r.wantAllFiledBut(1)
+
+	r.stand("store-1", api.Present)
+	r.disks[1].restart()
+	r.pass(2 * time.Second)
+	want(200, 0)
 }

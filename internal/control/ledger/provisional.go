@@ -52,5 +52,12 @@ func (l *Ledger) closeDead(r *run, b *block) {
 	}
 }
 
-// destroyed is the IDs of a closed block of which no verdict is left, not even dead time.
-func (b *block) destroyed() ids.Set { return b.Gone.Minus(b.Dead.Set) }
+// destroyed is the IDs of a closed block that had a verdict, of which no copy is left.
+// Those past the readouts' end that no segment has claimed never had one, and are dead time.
+func (r *run) destroyed(b *block) ids.Set {
+	gone := b.Gone.Minus(b.Dead.Set)
+	if len(gone) > 0 && r.Released != nil && *r.Released < b.End {
+		return gone.Minus(r.claimed.Missing(ids.Range{First: *r.Released, End: b.End}))
+	}
+	return gone
+}

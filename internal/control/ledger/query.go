@@ -118,7 +118,7 @@ func (l *Ledger) describe(r *run, number uint64, withSources bool) (api.Block, e
 	if err != nil {
 		return api.Block{}, err
 	}
-	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: b.destroyed(), Freed: b.Freed}
+	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: r.destroyed(b), Freed: b.Freed}
 	if w := r.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(r.Number, number), func(*seg) bool { return true })
 	}

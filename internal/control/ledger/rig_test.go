@@ -324,7 +324,7 @@ func (r *rig) write(id segment.ID, parts []api.Part, stores ...int) (names []str
 // end has the readouts end run 1 now.
 func (r *rig) end(blocks uint64) {
 	r.Helper()
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: blocks}, r.clock)
+	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: blocks, Front: api.Front{NextID: blocks * blockIDs}}, r.clock)
 	r.must(err)
 	r.endsAt = 0
 }

@@ -36,6 +36,7 @@ type run struct {
 	firstOpen         uint64
 	complete, damaged uint64
 	closedSum
+	recountDue bool // an archive was destroyed or has returned since
 }
 
 type runRecord struct {
@@ -215,6 +216,9 @@ func (l *Ledger) Runs() []api.RunInfo {
 }
 
 func (l *Ledger) info(r *run) api.RunInfo {
+	if r.recountDue {
+		l.recount(r)
+	}
 	info := api.RunInfo{
 		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Masks: r.Schedule.Masks,
 		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,

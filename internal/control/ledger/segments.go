@@ -226,6 +226,8 @@ func (l *Ledger) writeOff(s *seg) {
 	l.review(s)
 	if s.id.Kind == segment.Buffer {
 		l.unjudged--
+	} else if s.id.Kind == segment.Archive {
+		l.run(s.Blocks[0].run()).recountDue = true
 	}
 	l.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, s.Blocks[0].run(), s.Blocks[0].block()))
 	l.eachWork(s, func(r *run, w *work, i int) {

@@ -21,15 +21,15 @@ func (c *checker) counted(sources []api.Source) {
 	}
 }
 
-// shown takes segments whose verdicts a reader has been given. Dead time on the IDs that are gone may yet be made good.
-func (c *checker) shown(sources []api.Source, gone ids.Set) {
+// shown takes segments whose verdicts a reader has been given. Past the readouts' end, dead time may yet be made good.
+func (c *checker) shown(sources []api.Source, pastEnd bool) {
 	c.counted(sources)
 	for _, source := range sources {
 		if s := c.segments[source.Segment]; c.w.failure == nil && !s.shown {
 			s.shown = true
 			for i, sheet := range source.Counting(s.content.sheets()) {
 				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-					if !gone.Has(id) {
+					if !pastEnd || v.Reason != parcel.DeadTime {
 						c.verdict(&sheet, id, v, e)
 						c.kept(s.content[i], id, v)
 					}
@@ -91,7 +91,7 @@ func (c *checker) surveyed(s survey) {
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open && (len(before.Gone) == 0 || reflect.DeepEqual(b.Archive, before.Archive)):
+		case known && before.State != api.Open && (!c.mayEndShort(b.Run, c.rangeOf(b.Block).First) || before.State == api.Complete || reflect.DeepEqual(b.Archive, before.Archive)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -101,7 +101,7 @@ func (c *checker) surveyed(s survey) {
 		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run, c.rangeOf(b.Block).First) || !b.Range().Empty() && b.End > c.rangeOf(b.Block).End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
 		case !b.Range().Empty():
-			if c.shown(b.Sources, nil); b.State != api.Open {
+			if c.shown(b.Sources, false); b.State != api.Open {
 				c.closed(b)
 			}
 		}
@@ -120,11 +120,11 @@ func wherever(b api.Block) api.Block {
 
 // closed checks a block that has just stopped being open.
 func (c *checker) closed(b api.Block) {
-	if b.Archive == nil || len(b.Gone) > 0 && !c.mayEndShort(b.Run, c.rangeOf(b.Block).First) {
+	if b.Archive == nil || len(b.Gone) > 0 {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
-	if c.shown([]api.Source{*b.Archive}, b.Gone); c.w.failure != nil {
+	if c.shown([]api.Source{*b.Archive}, c.mayEndShort(b.Run, c.rangeOf(b.Block).First)); c.w.failure != nil {
 		return
 	}
 	var (

@@ -66,6 +66,7 @@ var plantedBugs = []plantedBug{
 	{"the last rack is not waited for", "control/ledger/weak.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/claims.go", "return s.Order < offered[run]", "return s.Order < offered[run] || l.now.Sub(s.offer.since) >= 10*time.Second && s.Order < l.offeredUpTo(1<<31)"},
 	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
+	{"what was never judged is called destroyed", "control/ledger/provisional.go", "*r.Released < b.End {", "false {"},
 	{"a block keeps the setting that was guessed", "control/ledger/commit.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 
