@@ -15,10 +15,10 @@ import (
 
 // offer is a buffer segment's bid for its IDs.
 type offer struct {
-	parts    []api.Part
-	since    time.Time
-	weak     bool   // some part is
-	firstRun uint32 // the oldest that it has a part of; set if it is weak
+	parts       []api.Part
+	since       time.Time
+	provisional bool   // some part is
+	firstRun    uint32 // the oldest that it has a part of; set if it is provisional
 }
 
 // byBlock is IDs by the block that they are in.
@@ -55,8 +55,8 @@ func (l *Ledger) openOffer(o api.Offer) *seg {
 		return nil
 	}
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: l.next()}, offer: &offer{parts: o.Parts, since: l.now}}
-	if slices.ContainsFunc(o.Parts, api.Part.Weak) {
-		s.offer.weak, l.lastWeak, l.asked = true, s.Order, s.Order
+	if slices.ContainsFunc(o.Parts, api.Part.Provisional) {
+		s.offer.provisional, l.lastProvisional, l.asked = true, s.Order, s.Order
 		s.offer.firstRun = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Run, b.Run) }).Run
 	}
 	l.segments[s.id] = s
@@ -71,7 +71,7 @@ func (l *Ledger) settle(s *seg) {
 	case !l.canWin(s.offer.parts):
 		l.dismiss(s)
 	case !l.canClaim(s):
-	case !s.offer.weak && s.onTwoRacks(replica.usable):
+	case !s.offer.provisional && s.onTwoRacks(replica.usable):
 		l.claim([]*seg{s})
 	}
 }
@@ -141,14 +141,14 @@ func (l *Ledger) accept(s *seg, won byBlock) {
 	l.saveSegment(s)
 }
 
-// settleWeak decides the offers that have weak verdicts.
+// settleProvisional decides the offers that have provisional verdicts.
 //
-// A weak verdict says that a readout no longer has an event. The reason may be
+// A provisional verdict says that a readout no longer has an event. The reason may be
 // that the event was judged, stored on two racks and released. That result must
-// win, so a weak verdict waits until any such result has been offered, and then
+// win, so a provisional verdict waits until any such result has been offered, and then
 // for every offer with a better verdict on the same IDs.
-func (l *Ledger) settleWeak() {
-	if l.lastWeak == 0 {
+func (l *Ledger) settleProvisional() {
+	if l.lastProvisional == 0 {
 		return
 	}
 	var ready []*seg
@@ -172,18 +172,18 @@ func (l *Ledger) settleWeak() {
 		}
 		return s.Order < offered[run]
 	}
-	anyWeak := false
+	anyProvisional := false
 	for s := range l.offers {
-		anyWeak = anyWeak || s.offer.weak
+		anyProvisional = anyProvisional || s.offer.provisional
 		switch {
-		case s.onTwoRacks(replica.usable) && (!s.offer.weak || heard(s)) && l.canClaim(s):
+		case s.onTwoRacks(replica.usable) && (!s.offer.provisional || heard(s)) && l.canClaim(s):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)
 		}
 	}
-	if !anyWeak {
-		l.lastWeak = 0
+	if !anyProvisional {
+		l.lastProvisional = 0
 	}
 	slices.SortFunc(ready, byOrder)
 	for before := -1; len(ready) != before; {

@@ -70,13 +70,13 @@ func TestAnOldParcelLosesAfterItsBlockIsArchived(t *testing.T) {
 	r.wantOnlyArchives()
 }
 
-func TestAWeakVerdictLosesToAResultReleasedBeforeAPowerCut(t *testing.T) {
+func TestAProvisionalVerdictLosesToAResultReleasedBeforeAPowerCut(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
 	released := r.park(span(0, 100), 4, 5)
 	r.disks[4].silent, r.disks[5].silent = true, true
 	r.elect()
-	deadTime := r.park(weak(span(0, 100)), 0, 1)
+	deadTime := r.park(provisional(span(0, 100)), 0, 1)
 	r.pass(20 * time.Second)
 	r.wantWinners(0)
 
@@ -90,8 +90,8 @@ func TestDeadTimeWaitsForALoneCopyThatKeptPartOfTheEvents(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
 	partly := span(0, 100)
-	partly[0].Grade = parcel.WeakPartly
-	r.park(weak(span(0, 100)), 0, 1)
+	partly[0].Grade = parcel.ProvisionalIncomplete
+	r.park(provisional(span(0, 100)), 0, 1)
 	quarantined := r.park(partly, 2)
 	r.pass(3 * time.Second)
 	r.wantWinners(0, quarantined)
@@ -100,23 +100,23 @@ func TestDeadTimeWaitsForALoneCopyThatKeptPartOfTheEvents(t *testing.T) {
 func TestMixedSegmentsDoNotWaitForEachOther(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
-	r.park(append(span(0, 50), weak(span(50, 100))...), 0, 1)
-	r.park(append(span(50, 100), weak(span(0, 50))...), 1, 2)
+	r.park(append(span(0, 50), provisional(span(50, 100))...), 0, 1)
+	r.park(append(span(50, 100), provisional(span(0, 50))...), 1, 2)
 	r.pass(time.Second)
 	sources := r.blocks(1)[0].Sources
 	if len(sources) != 2 || !sources[0].Lost[1].Has(50) || !sources[1].Lost[1].Has(0) {
-		t.Fatalf("each should have lost its weak half: %+v", sources)
+		t.Fatalf("each should have lost its provisional half: %+v", sources)
 	}
 }
 
-func TestWeakVerdictsWinWhileMoreKeepComing(t *testing.T) {
+func TestProvisionalVerdictsWinWhileMoreKeepComing(t *testing.T) {
 	r := newRig(t, 2)
 	for id := range uint64(50) {
-		r.park(weak(span(id, id+1)), 0, 1)
+		r.park(provisional(span(id, id+1)), 0, 1)
 		r.pass(TickPeriod)
 	}
 	if waiting := r.Status(r.clock).Backlog.Offers; waiting > 5 {
-		t.Fatalf("%d of 50 weak offers still wait", waiting)
+		t.Fatalf("%d of 50 provisional offers still wait", waiting)
 	}
 }
 
@@ -145,11 +145,11 @@ func TestAFullBufferDoesNotKeepALoneCopyFromItsClaim(t *testing.T) {
 		d.next.Room.Full = true
 	}
 	lone := r.park(span(0, 50), 1)
-	waiting := r.park(weak(span(0, 100)), 0, 2)
+	waiting := r.park(provisional(span(0, 100)), 0, 2)
 	r.pass(3 * time.Second)
 	r.wantWinners(0, waiting, lone)
 	if lost := r.blocks(1)[0].Sources[0].Lost[1]; !slices.Equal(lost, ids.Of(ids.Range{End: 50})) {
-		t.Fatalf("the weak segment lost %v, want [0,50)", lost)
+		t.Fatalf("the provisional segment lost %v, want [0,50)", lost)
 	}
 	r.drain(0, 1)
 	r.wantStates(api.Complete)

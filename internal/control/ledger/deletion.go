@@ -147,7 +147,7 @@ func (l *Ledger) dismiss(s *seg) {
 		r := l.run(p.Run)
 		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
 		tooLate := r.isFreed(p.Block) && len(p.IDs.Minus(r.claimed)) > 0
-		return p.Grade != parcel.WeakDead && (l.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
+		return p.Grade != parcel.ProvisionalDead && (l.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
 	}
 	if slices.ContainsFunc(s.offer.parts, needed) {
 		l.keep(s.id)
@@ -172,7 +172,7 @@ func (l *Ledger) takeOrphan(st *store, o api.Offer) (kept bool) {
 		return false
 	}
 	for _, p := range o.Parts {
-		if p.Grade != parcel.WeakDead {
+		if p.Grade != parcel.ProvisionalDead {
 			verdict = max(verdict, l.archived(keyOf(p.Run, p.Block), p.IDs))
 		}
 	}

@@ -205,7 +205,7 @@ func (l *Ledger) winnable(p api.Part) ids.Set {
 	free := p.IDs.Minus(r.claimed)
 	switch {
 	case len(free) == 0 || r.takes(p.Block):
-	case p.Grade == parcel.WeakDead || r.isFreed(p.Block):
+	case p.Grade == parcel.ProvisionalDead || r.isFreed(p.Block):
 		return nil
 	case r.closedWhole(p.Block) && !slices.ContainsFunc(l.stores, func(st *store) bool { return st.Overruled >= p.Run }):
 		return nil

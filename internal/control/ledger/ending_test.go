@@ -128,7 +128,7 @@ func (r *rig) wantAllFiledBut(segments int) {
 	}
 }
 
-// withoutStore2 has a weak verdict count on block 0, whose released result is left only on a store that is written off.
+// withoutStore2 has a provisional verdict count on block 0, whose released result is left only on a store that is written off.
 func (r *rig) withoutStore2(grade parcel.Grade, awaited bool) (released segment.ID) {
 	r.cut(1, true)
 	released = r.park(span(0, 60), 0, 2)
@@ -151,7 +151,7 @@ func TestAResultThatDeadTimeDidNotWaitForBecomesTheDecision(t *testing.T) {
 		for _, closed := range []bool{false, true} {
 			t.Run(fmt.Sprint("awaited ", awaited, ", closed ", closed), func(t *testing.T) {
 				r := newRig(t, 2)
-				r.withoutStore2(parcel.WeakDead, awaited)
+				r.withoutStore2(parcel.ProvisionalDead, awaited)
 				if r.elect(); closed {
 					r.drain(1, 3)
 					r.wantStates(api.Damaged)
@@ -175,7 +175,7 @@ func TestAResultThatDeadTimeDidNotWaitForBecomesTheDecision(t *testing.T) {
 
 func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
 	r := newRig(t, 2)
-	r.withoutStore2(parcel.WeakDead, true)
+	r.withoutStore2(parcel.ProvisionalDead, true)
 	r.drain(1, 3)
 	late := r.park(span(0, 60), 1, 3)
 	r.drain(1, 3)
@@ -187,7 +187,7 @@ func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
 
 func TestAResultThatAnIncompleteDecisionDidNotWaitForIsKept(t *testing.T) {
 	r := newRig(t, 2)
-	released := r.withoutStore2(parcel.WeakPartly, true)
+	released := r.withoutStore2(parcel.ProvisionalIncomplete, true)
 	r.drain(1, 3)
 	before := r.blocks(1)[0].Archive.Segment
 	r.stand("store-2", api.Present)

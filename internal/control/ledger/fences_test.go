@@ -87,7 +87,7 @@ func TestAReportThatWasLongOnItsWayIsNotBelieved(t *testing.T) {
 func TestAnOutputIsLeftAloneWhileItsLeaseLasts(t *testing.T) {
 	r, task := archiving(t)
 	output := segment.ID{Kind: segment.Archive, Name: task.Lease, Bytes: 1}
-	r.write(output, weak(span(0, 100)), 2, 3) // dead time alone, which needs no proof
+	r.write(output, provisional(span(0, 100)), 2, 3) // dead time alone, which needs no proof
 	r.pass(api.LeaseLife / 2)
 	r.wantOn(output, 2, 3)
 }

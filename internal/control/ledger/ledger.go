@@ -53,12 +53,12 @@ type Ledger struct {
 	history []api.Change
 	runs    []*run // run n is runs[n-1]
 
-	segments map[segment.ID]*seg // accepted and offered
-	offers   map[*seg]struct{}   // those not accepted yet
-	gone     map[*seg]struct{}
-	lastWeak uint64 // serial of the newest offer with a weak part
-	asked    uint64 // serial after which every store is to offer all that it holds
-	unjudged int
+	segments        map[segment.ID]*seg // accepted and offered
+	offers          map[*seg]struct{}   // those not accepted yet
+	gone            map[*seg]struct{}
+	lastProvisional uint64 // serial of the newest offer with a provisional part
+	asked           uint64 // serial after which every store is to offer all that it holds
+	unjudged        int
 
 	mirror    mirroring
 	recovery  *recovery // nil unless one has been asked for
@@ -129,7 +129,7 @@ func (l *Ledger) Tick(now time.Time) {
 		return
 	}
 	l.mirror.tick(now)
-	l.settleWeak()
+	l.settleProvisional()
 	l.revive()
 	l.settleRuns()
 	l.expireLeases()

@@ -12,8 +12,8 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// provisional is what a run's record says of weak verdicts that counted while a store was written off.
-type provisional struct {
+// unconfirmed is what a run's record says of provisional verdicts that counted while a store was written off.
+type unconfirmed struct {
 	Dead    packedSet `json:"provisional_dead,omitzero"` // IDs of open blocks; a closed block has its own
 	Doubted packedSet `json:"doubted,omitzero"`          // blocks in which `incomplete` won
 }
@@ -29,7 +29,7 @@ func (l *Ledger) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 		return false
 	}
 	r, k := l.run(p.Run), keyOf(p.Run, p.Block)
-	if l.saveRun(r); p.Grade == parcel.WeakPartly {
+	if l.saveRun(r); p.Grade == parcel.ProvisionalIncomplete {
 		r.Doubted.Add(ids.One(p.Block))
 		return false
 	}

@@ -46,7 +46,7 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 			parked = min(parked+1+random.Uint64N(20), randomBlocks*blockIDs)
 			a, b := pair()
 			r.park(span(first, parked), a, b)
-			r.park(weak(span(first, parked)), b)
+			r.park(provisional(span(first, parked)), b)
 			r.cut(parked/blockIDs, false)
 		case roll < 35:
 			if task := r.Lease("farm-0", r.clock); task != nil {

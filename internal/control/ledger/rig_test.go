@@ -291,7 +291,7 @@ func span(first, end uint64) []api.Part {
 	return parts
 }
 
-func weak(parts []api.Part) []api.Part { return graded(parcel.WeakDead, parts) }
+func provisional(parts []api.Part) []api.Part { return graded(parcel.ProvisionalDead, parts) }
 
 func graded(grade parcel.Grade, parts []api.Part) []api.Part {
 	for i := range parts {

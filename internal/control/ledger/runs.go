@@ -48,7 +48,7 @@ type runRecord struct {
 	// Moves has the menu that decides the events parked under another.
 	Moves map[string]string `json:"moves,omitempty"`
 	ending
-	provisional
+	unconfirmed
 }
 
 func (l *Ledger) addRun(record runRecord) *run {

@@ -304,7 +304,7 @@ func (l *Ledger) giveOrders(st *store, reply *api.StoreOrders) {
 		reply.Inventory = st.inventory
 	}
 	// A round is finished before the next is asked for, so that a steady flow of
-	// weak offers cannot keep it from ever finishing.
+	// provisional offers cannot keep it from ever finishing.
 	if st.fresh && st.offered == st.round && st.round < l.asked {
 		st.round, st.asked = l.next(), l.now
 	}

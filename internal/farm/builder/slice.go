@@ -28,11 +28,11 @@ type slice struct {
 func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice {
 	s := &slice{Job: job, readouts: readouts, sheet: heading, flaws: map[uint64][]fetch.Flaw{}, missing: map[uint64][]uint16{}, faults: boardFaults{}}
 	// An earlier attempt may have had what a restarted or absent readout now
-	// lacks, and been released. The ledger lets such a sheet win over a weak one.
-	s.sheet.Weak = len(job.Absent) > 0
+	// lacks, and been released. The ledger lets such a sheet win over a provisional one.
+	s.sheet.Provisional = len(job.Absent) > 0
 	for _, f := range job.Flaws {
 		s.flaws[f.ID] = append(s.flaws[f.ID], f)
-		s.sheet.Weak = s.sheet.Weak || f.Entry == wire.Lost || f.Entry == wire.Overflow
+		s.sheet.Provisional = s.sheet.Provisional || f.Entry == wire.Lost || f.Entry == wire.Overflow
 	}
 	for i := range job.Range.Len() {
 		id := job.Range.First + i

@@ -31,11 +31,11 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		budget   int64
 		stageOne parcel.Reason
 
-		reason  parcel.Reason
-		missing bool
-		weak    bool
-		held    []byte
-		fault   string
+		reason      parcel.Reason
+		missing     bool
+		provisional bool
+		held        []byte
+		fault       string
 	}
 	for name, c := range map[string]row{
 		"rejected":            {last: last, stageOne: parcel.Stage1, reason: parcel.Stage1, budget: 1},
@@ -53,12 +53,12 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 
 		"masked":              {last: last, masked: board2, stageOne: parcel.Parked, reason: parcel.Parked, held: first},
 		"masked, out of step": {last: slipped, masked: board2, stageOne: parcel.Stage1, reason: parcel.Stage1},
-		"masked and absent":   {absent: true, masked: board2, stageOne: parcel.Parked, reason: parcel.Parked, weak: true, held: first},
+		"masked and absent":   {absent: true, masked: board2, stageOne: parcel.Parked, reason: parcel.Parked, provisional: true, held: first},
 
-		"forgotten":        {entry: wire.Lost, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, weak: true, held: first},
-		"no room":          {entry: wire.Overflow, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, weak: true},
-		"absent, wanted":   {absent: true, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, weak: true, held: first},
-		"absent, unwanted": {absent: true, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, weak: true},
+		"forgotten":        {entry: wire.Lost, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, provisional: true, held: first},
+		"no room":          {entry: wire.Overflow, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, provisional: true},
+		"absent, wanted":   {absent: true, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, provisional: true, held: first},
+		"absent, unwanted": {absent: true, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, provisional: true},
 	} {
 		job := &fetch.Job{Run: 1, Range: ids.One(5), Data: slices.Concat(first, c.last), Offsets: make([]uint32, 3), Clocks: make([]event.Clock, 1)}
 		job.Clocks[0].Index(job.Data, 0, len(first), 1, 5, 0, job.Offsets[:2])
@@ -78,14 +78,14 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 				t.Errorf("%s: the parcel tells of %d boards", name, p.Sheet.Boards(e))
 			}
 		}
-		if v.Reason != c.reason || p.Sheet.Weak != c.weak || v.Held != (c.held != nil) || !bytes.Equal(held, c.held) {
-			t.Errorf("%s: verdict %+v, weak %v, %d bytes held", name, v, p.Sheet.Weak, len(held))
+		if v.Reason != c.reason || p.Sheet.Provisional != c.provisional || v.Held != (c.held != nil) || !bytes.Equal(held, c.held) {
+			t.Errorf("%s: verdict %+v, provisional %v, %d bytes held", name, v, p.Sheet.Provisional, len(held))
 		}
 		if c.missing != slices.Equal(v.Boards, []uint16{2}) || c.missing != (len(v.Boards) > 0) {
 			t.Errorf("%s: names boards %v", name, v.Boards)
 		}
-		if provisional := p.Sheet.Graded(parcel.WeakPartly).Has(5); provisional != (c.weak && c.missing) {
-			t.Errorf("%s: a whole result would beat it: %v", name, provisional)
+		if graded := p.Sheet.Graded(parcel.ProvisionalIncomplete).Has(5); graded != (c.provisional && c.missing) {
+			t.Errorf("%s: a whole result would beat it: %v", name, graded)
 		}
 		if c.fault == "" && len(s.faults) > 0 || c.fault != "" && !maps.Equal(s.faults, boardFaults{{c.fault, 2}: 1}) {
 			t.Errorf("%s: blames %v", name, s.faults)
@@ -96,8 +96,8 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 func TestAnEventThatEveryReadoutForgotIsDeadTime(t *testing.T) {
 	job := &fetch.Job{Run: 1, Range: ids.One(5), Offsets: []uint32{event.Absent}, Flaws: []fetch.Flaw{{ID: 5, Entry: wire.Lost}}}
 	p := newSlice(job, []site.Node{{Boards: 1}}, parcel.Sheet{Run: 1}).pack(make([]parcel.Outcome, 1), new([]byte), new(sampleBudget))
-	if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime || v.Held || !p.Sheet.Weak {
-		t.Errorf("verdict %+v, weak %v", v, p.Sheet.Weak)
+	if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime || v.Held || !p.Sheet.Provisional {
+		t.Errorf("verdict %+v, provisional %v", v, p.Sheet.Provisional)
 	}
 }
 

@@ -69,7 +69,7 @@ func moved(sheets []parcel.Sheet, moves []api.Move) (out []parcel.Sheet) {
 
 // shadowed counts, for each event that a segment holds more than once, the
 // records that come before the one whose verdict counts. They may differ, as
-// when a weak sheet quarantines part of an event that a later one has whole.
+// when a provisional sheet quarantines part of an event that a later one has whole.
 func shadowed(sheets []parcel.Sheet, lost map[uint32]ids.Set) map[api.EventRef]int {
 	counts, decided := map[api.EventRef]int{}, map[uint32]ids.Set{}
 	for i, won := range parcel.Winners(sheets, lost) {

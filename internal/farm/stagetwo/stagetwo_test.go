@@ -197,7 +197,7 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	n := start(t)
 	poison := toy{Pt: []float64{30}, Fault: menutest.Panic}
 	quarantine := n.built(1, 1, span(40, 42), parcel.Incomplete, map[uint64]toy{40: {}, 41: {}})
-	quarantine.Sheet.Weak = true
+	quarantine.Sheet.Provisional = true
 	source := n.put(
 		n.built(1, 0, span(10, 20), parcel.Unjudged, map[uint64]toy{11: wanted, 12: dud, 13: {}, 14: poison}),
 		n.built(1, 0, span(0, 10), parcel.Parked, map[uint64]toy{1: wanted, 2: dud, 5: {Fault: menutest.Exit}}),

@@ -29,8 +29,8 @@ func DecodeRange(src []byte, want ids.Range) (Sheet, error) {
 	if d.v1 = src[len(magic)] == 1; d.v1 {
 		d.tagBits = v1TagBits
 	}
-	flags := d.next(isWeak | isEarly | hasPrograms)
-	s := Sheet{Weak: flags&isWeak != 0, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
+	flags := d.next(isProvisional | isEarly | hasPrograms)
+	s := Sheet{Provisional: flags&isProvisional != 0, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
 	s.Setting = Setting{Early: flags&isEarly != 0, Level: int(d.next(math.MaxInt32)), Menu: string(d.bytes(d.next(math.MaxUint8)))}
 	if !d.v1 {
 		s.Masked = SetOf(d.members()...)

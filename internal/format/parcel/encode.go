@@ -7,7 +7,7 @@ import (
 
 // An encoded sheet; every number without a size is a uvarint.
 //
-//	"KSHT" | version u8 | hasPrograms<<2 | early<<1 | weak | run | block | level | len, menu | masked |
+//	"KSHT" | version u8 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
 //	[count, and len, name of each program] | count | verdicts | CRC-32C u32
 //
 //	verdict: kind<<2 | hasGap<<1 | hasLength
@@ -21,7 +21,7 @@ const (
 	magic   = "KSHT"
 	version = 2
 
-	isWeak, isEarly          = 1, 2
+	isProvisional, isEarly   = 1, 2
 	hasPrograms              = 4
 	hasLength, hasGap        = 1, 2
 	tagBits                  = 2
@@ -73,7 +73,7 @@ func flag(set bool, bit uint64) uint64 {
 // Append encodes the sheet onto dst.
 func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), version, byte(flag(s.Weak, isWeak)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)))
+	dst = append(append(dst, magic...), version, byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)))
 	dst = appendUvarints(dst, uint64(s.Run), s.Block, uint64(s.Level), uint64(len(s.Menu)))
 	dst = appendSet(append(dst, s.Menu...), s.Masked)
 	if len(s.Programs) > 0 {

@@ -24,9 +24,9 @@ type Sheet struct {
 	Run   uint32
 	Block uint64
 	Setting
-	// Weak marks a sheet that says Incomplete or DeadTime because a readout
+	// Provisional marks a sheet that says Incomplete or DeadTime because a readout
 	// restarted or is absent. A real result for those IDs may exist elsewhere.
-	Weak bool
+	Provisional bool
 	// Programs names, in order, the programs that judged its events. The releases left it empty.
 	Programs []string
 	Verdicts []Verdict // sorted, disjoint and not empty
@@ -153,7 +153,7 @@ func Merge(sheets []Sheet) (Sheet, error) {
 		if s.Run != out.Run || s.Block != out.Block || s.Setting != out.Setting {
 			return Sheet{}, fmt.Errorf("cannot merge a sheet of %s with one of %s", s.label(), out.label())
 		}
-		out.Weak = out.Weak || s.Weak
+		out.Provisional = out.Provisional || s.Provisional
 		for _, program := range s.Programs {
 			out.JudgedBy(program)
 		}

@@ -11,7 +11,7 @@ import (
 
 // example has every reason, every flag and a gap.
 func example() Sheet {
-	s := Sheet{Run: 7, Block: 3, Setting: Setting{Menu: "0123abcd", Level: 2}, Weak: true}
+	s := Sheet{Run: 7, Block: 3, Setting: Setting{Menu: "0123abcd", Level: 2}, Provisional: true}
 	at := uint64(1) << 40
 	add := func(n uint64, v Verdict) {
 		v.Range = ids.Range{First: at, End: at + n}
@@ -134,12 +134,12 @@ func TestCounts(t *testing.T) {
 }
 
 func TestWinnersPreferTheFirstRealVerdict(t *testing.T) {
-	sheet := func(run uint32, weak bool, first, end uint64) Sheet {
+	sheet := func(run uint32, provisional bool, first, end uint64) Sheet {
 		v := Verdict{Range: ids.Range{First: first, End: end}}
-		if weak {
+		if provisional {
 			v.Reason = Incomplete
 		}
-		return Sheet{Run: run, Weak: weak, Verdicts: []Verdict{v}}
+		return Sheet{Run: run, Provisional: provisional, Verdicts: []Verdict{v}}
 	}
 	got := Winners(
 		[]Sheet{sheet(1, true, 0, 30), sheet(1, false, 5, 15), sheet(1, false, 10, 20), sheet(2, false, 0, 30)},
@@ -151,12 +151,12 @@ func TestWinnersPreferTheFirstRealVerdict(t *testing.T) {
 	}
 }
 
-func TestAmongWeakSheetsTheVerdictThatLostLeastWins(t *testing.T) {
+func TestAmongProvisionalSheetsTheVerdictThatLostLeastWins(t *testing.T) {
 	verdict := func(id uint64, reason Reason) Verdict {
 		return Verdict{Range: ids.One(id), Outcome: Outcome{Reason: reason}}
 	}
-	first := Sheet{Weak: true, Verdicts: []Verdict{verdict(0, DeadTime), verdict(1, Incomplete), verdict(2, DeadTime)}}
-	second := Sheet{Weak: true, Verdicts: []Verdict{verdict(0, Incomplete), verdict(1, Parked), verdict(2, DeadTime)}}
+	first := Sheet{Provisional: true, Verdicts: []Verdict{verdict(0, DeadTime), verdict(1, Incomplete), verdict(2, DeadTime)}}
+	second := Sheet{Provisional: true, Verdicts: []Verdict{verdict(0, Incomplete), verdict(1, Parked), verdict(2, DeadTime)}}
 	got := Winners([]Sheet{first, second}, nil)
 	if !reflect.DeepEqual(got[0].Verdicts, first.Verdicts[2:]) || !reflect.DeepEqual(got[1].Verdicts, second.Verdicts[:2]) {
 		t.Errorf("got %+v", got)
@@ -165,8 +165,8 @@ func TestAmongWeakSheetsTheVerdictThatLostLeastWins(t *testing.T) {
 
 // The first attempt did without a readout, and was released. The second found that it had had no room.
 func TestDeadTimeForWantOfRoomLosesToIncomplete(t *testing.T) {
-	sheet := func(reason Reason, weak bool) Sheet {
-		return Sheet{Weak: weak, Verdicts: []Verdict{{Range: ids.One(0), Outcome: Outcome{Reason: reason}}}}
+	sheet := func(reason Reason, provisional bool) Sheet {
+		return Sheet{Provisional: provisional, Verdicts: []Verdict{{Range: ids.One(0), Outcome: Outcome{Reason: reason}}}}
 	}
 	if won := Winners([]Sheet{sheet(DeadTime, false), sheet(Incomplete, true)}, nil); len(won[0].Verdicts) != 0 || len(won[1].Verdicts) != 1 {
 		t.Errorf("the winners are %+v", won)

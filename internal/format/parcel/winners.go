@@ -7,25 +7,25 @@ import "valmont.example/kestrel/internal/format/ids"
 // which may have been released, so the lowest grade must win.
 type Grade uint8
 
-// The grades. A weak sheet can have all three.
+// The grades. A provisional sheet can have all three.
 const (
-	Firm       Grade = iota // it rests on no readout's restart or absence
-	WeakPartly              // it lacks boards, on a weak sheet
-	WeakDead                // DeadTime, on any sheet: an attempt may have done without the readout that had no room
-	Grades                  // how many there are
+	Firm                  Grade = iota // it rests on no readout's restart or absence
+	ProvisionalIncomplete              // it lacks boards, on a provisional sheet
+	ProvisionalDead                    // DeadTime, on any sheet: an attempt may have done without the readout that had no room
+	Grades                             // how many there are
 )
 
 // Graded is the set of IDs whose verdict has the grade.
 func (s *Sheet) Graded(g Grade) ids.Set {
-	if !s.Weak && g == WeakPartly {
+	if !s.Provisional && g == ProvisionalIncomplete {
 		return nil
 	}
 	return s.Select(func(v *Verdict) bool {
 		switch {
-		case s.Weak && (v.Reason == Incomplete || len(v.Boards) > 0):
-			return g == WeakPartly
+		case s.Provisional && (v.Reason == Incomplete || len(v.Boards) > 0):
+			return g == ProvisionalIncomplete
 		case v.Reason == DeadTime:
-			return g == WeakDead
+			return g == ProvisionalDead
 		}
 		return g == Firm
 	})

@@ -150,8 +150,8 @@ func (w *work) judgeFrom(i int) {
 
 func (w *work) write() {
 	p := w.Parcel
-	w.logf("built %v of run %d block %d (%s), weak %v, flaws %d, absent %v, unjudged %d, given up %v",
-		w.Range, p.Sheet.Run, w.Block, w.Setting.Describe(), p.Sheet.Weak, len(w.Job.Flaws), w.Job.Absent, w.Result.Unjudged, w.Dead)
+	w.logf("built %v of run %d block %d (%s), provisional %v, flaws %d, absent %v, unjudged %d, given up %v",
+		w.Range, p.Sheet.Run, w.Block, w.Setting.Describe(), p.Sheet.Provisional, len(w.Job.Flaws), w.Job.Absent, w.Result.Unjudged, w.Dead)
 	for what, taken := range map[string]bool{"given up": w.Dead, "parked unjudged": w.Result.Unjudged > 0, "built in two steps": p.Sheet.Counts().PartlyBuilt > 0} {
 		if taken {
 			w.seen[what]++

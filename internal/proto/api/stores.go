@@ -105,8 +105,8 @@ type Part struct {
 	IDs   ids.Set      `json:"ids"`
 }
 
-// Weak reports whether a better verdict on the part's IDs may have been released.
-func (p Part) Weak() bool { return p.Grade != parcel.Firm }
+// Provisional reports whether a better verdict on the part's IDs may have been released.
+func (p Part) Provisional() bool { return p.Grade != parcel.Firm }
 
 // InventoryPage is a piece of the list of all sealed segments, damaged and
 // unsettled ones too, that the store had when Number first arrived, less those

@@ -21,20 +21,20 @@ func (r *rig) stand(node string, standing api.Standing) {
 	r.must(r.SetStanding("op", api.SetStanding{Node: node, Standing: standing}, r.clock))
 }
 
-func TestAWeakVerdictWinsWithOneRackDownIfTheOthersRanOn(t *testing.T) {
+func TestAProvisionalVerdictWinsWithOneRackDownIfTheOthersRanOn(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
 	r.disks[2].restart() // its own rack's restarts do not matter
 	r.pass(time.Second)
 	r.disks[2].silent, r.disks[5].silent = true, true
 	r.elect()
-	only := r.park(weak(span(0, 100)), 0, 1)
+	only := r.park(provisional(span(0, 100)), 0, 1)
 	r.pass(time.Second)
 	r.wantWinners(0, only)
 	r.wantAwaited()
 }
 
-func TestAWeakVerdictWaitsForTheLastRackIfAnotherMayHaveLostACopy(t *testing.T) {
+func TestAProvisionalVerdictWaitsForTheLastRackIfAnotherMayHaveLostACopy(t *testing.T) {
 	for name, lose := range map[string]func(r *rig){
 		"wiped":   func(r *rig) { r.disks[0].wipe() },
 		"damaged": func(r *rig) { f := r.disks[0].files[r.disks[0].sorted()[0]]; f.rotten, f.damaged = true, true },
@@ -59,7 +59,7 @@ func TestAWeakVerdictWaitsForTheLastRackIfAnotherMayHaveLostACopy(t *testing.T) 
 			lose(r)
 			r.pass(time.Second)
 			r.elect()
-			r.park(weak(span(0, 100)), 3, 1)
+			r.park(provisional(span(0, 100)), 3, 1)
 			r.pass(time.Hour)
 			r.wantWinners(0)
 			r.wantAwaited("store-2")
@@ -78,7 +78,7 @@ func TestAnOperatorEndsTheWaitForARackThatIsGone(t *testing.T) {
 		d.restart()
 	}
 	r.disks[2].silent, r.disks[5].silent = true, true
-	only := r.park(graded(parcel.WeakPartly, span(0, 100)), 0, 1)
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 0, 1)
 	r.pass(time.Minute)
 	r.wantAwaited("store-2", "store-5")
 	r.stand("store-2", api.Absent)
@@ -96,13 +96,13 @@ func TestARetiredStoreIsAwaitedOnlyInTheRunsThatKnewIt(t *testing.T) {
 	r.stand("store-2", api.Retired)
 	r.disks[2].silent = true
 	r.disks[0].wipe()
-	r.park(weak(span(0, 100)), 0, 1)
+	r.park(provisional(span(0, 100)), 0, 1)
 	r.pass(time.Minute)
 	r.wantAwaited("store-2")
 
 	r.start("two")
 	r.disks[0].wipe()
-	later := weak(span(0, 100))
+	later := provisional(span(0, 100))
 	later[0].Run = 2
 	r.park(later, 0, 1)
 	r.pass(time.Second)
@@ -115,7 +115,7 @@ func TestAStoreThatCannotFinishItsRoundIsAwaitedToo(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
 	r.disks[0].restart()
-	only := r.park(graded(parcel.WeakPartly, span(0, 100)), 0, 1)
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 0, 1)
 	stuck := r.disks[2]
 	stuck.silent = true // to the rig, which would finish its rounds
 	for range stalledAfter/time.Second + 2 {

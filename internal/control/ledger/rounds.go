@@ -10,7 +10,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// A weak verdict may win only once any released result on its IDs has been
+// A provisional verdict may win only once any released result on its IDs has been
 // offered. That result was on two racks. So it has been if every rack has spoken,
 // or if all but one have and none of those can have lost anything. No length of
 // silence shows that: a rack that is gone looks like one that is paused, and a
@@ -87,7 +87,7 @@ func (l *Ledger) offeredUpTo(run uint32) uint64 {
 	return offered[racks[1]]
 }
 
-// awaited names the silent or stalled stores without which a weak verdict cannot win,
+// awaited names the silent or stalled stores without which a provisional verdict cannot win,
 // a run or a block cannot end, no all-clear can come, or a new leader cannot begin.
 func (l *Ledger) awaited() (names []string) {
 	if !l.mirror.current() {
@@ -98,7 +98,7 @@ func (l *Ledger) awaited() (names []string) {
 		oldest = l.runs[at].Number
 	}
 	for s := range l.offers {
-		if s.offer.weak {
+		if s.offer.provisional {
 			oldest = min(oldest, s.offer.firstRun)
 		}
 	}
