@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -77,6 +78,17 @@ func allocateHuge(n int) []byte {
 
 func (b *blanks) record(collision int) []byte {
 	return b.bytes[b.starts[collision]:b.starts[collision+1]]
+}
+
+// load brings the start of a record into the cache. Nothing depends on what it
+// reads, so the processor goes on to the next record while memory answers.
+func (b *blanks) load(collision int) {
+	const lineBytes, lines = 64, 5
+	var sum byte
+	for i, start := 0, b.bytes[b.starts[collision]:]; i < lines; i++ {
+		sum += start[i*lineBytes]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // fillIn copies a blank record to dst, which is as long, with the given identity.

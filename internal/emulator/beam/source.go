@@ -123,6 +123,11 @@ func (s *Source) Emit(places []Place, schedule Schedule, run uint32) {
 		slices.Sort(order)
 	}
 	for i, key := range order {
+		if s.meanBytes < leastSortedBytes && i%loadedTogether == 0 {
+			for _, coming := range order[i:min(i+loadedTogether, len(order))] {
+				s.blanks.load(int(coming / MaxPlaces))
+			}
+		}
 		p, next := places[key%MaxPlaces], order[min(i+1, len(order)-1)]
 		beamNs := schedule.TimeOf(p.ID)
 		if _, mine := s.spoils(p.ID); mine || s.faultsAt(beamNs) != nil {
@@ -138,6 +143,8 @@ const (
 	MaxPlaces = 4096
 	// leastSortedBytes is the size of record from which a saved read pays for the sorting.
 	leastSortedBytes = 4 << 10
+	// loadedTogether is how many smaller records are waited for at once.
+	loadedTogether = 16
 )
 
 func fragmentBytes(fragment []byte) int { return int(le.Uint32(fragment[event.HeadBytes-4:])) }

@@ -105,13 +105,14 @@ func (c *connection) serve(ctx context.Context) error {
 const maxReplyBytes = 16 << 20
 
 func (c *connection) listen() error {
+	in := rawio.Reader(c.conn)
 	for header := make([]byte, board.HeaderBytes); ; {
-		if _, err := io.ReadFull(c.conn, header); err != nil {
+		if _, err := io.ReadFull(in, header); err != nil {
 			return err
 		}
 		kind, size := board.Header(header)
 		var body bytes.Buffer
-		if _, err := io.CopyN(&body, c.conn, int64(min(size, maxReplyBytes))); err != nil {
+		if _, err := io.CopyN(&body, in, int64(min(size, maxReplyBytes))); err != nil {
 			return err
 		}
 		if err := c.take(kind, &body); err != nil {

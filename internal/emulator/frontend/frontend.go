@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
 // Config describes the boards of one readout.
@@ -67,13 +68,18 @@ var errReadoutGone = errors.New("the readout is gone")
 
 // Run serves the readout's runs until ctx ends or GiveUp says so.
 func Run(ctx context.Context, c Config) (err error) {
+	clock, err := rawio.NewClock()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, clock.Close()) }()
 	f := &frontend{Config: c, changed: make(chan struct{})}
 	if f.ring, f.file, err = ring.Create(c.RingBytes); err != nil {
 		return err
 	}
 	f.began = time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { f.generate(ctx); return nil })
+	group.Go(func() error { return f.generate(ctx, clock.Sleep) })
 	for lane := range max(c.Lanes, 1) {
 		group.Go(func() error { return f.connect(ctx, lane) })
 	}

@@ -53,9 +53,9 @@ type share struct {
 }
 
 // generate writes each run's collisions as their times come, and never waits for room.
-func (f *frontend) generate(ctx context.Context) {
+func (f *frontend) generate(ctx context.Context, sleep func(time.Duration) error) (err error) {
 	g := generator{frontend: f, shares: make([]share, runtime.GOMAXPROCS(0))}
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && err == nil {
 		f.mu.Lock()
 		at, changed := slices.IndexFunc(f.runs, func(r *run) bool { return !r.written() }), f.changed
 		var r *run
@@ -72,7 +72,8 @@ func (f *frontend) generate(ctx context.Context) {
 		case time.Now().Before(r.Start):
 			due = time.After(time.Until(r.Start))
 		default:
-			due, changed = time.After(g.round(r, max(fromNs, 0), lengthNs)), nil
+			err = sleep(g.round(r, max(fromNs, 0), lengthNs))
+			continue
 		}
 		select {
 		case <-ctx.Done():
@@ -80,6 +81,7 @@ func (f *frontend) generate(ctx context.Context) {
 		case <-due:
 		}
 	}
+	return err
 }
 
 // round moves the mark towards the present, but not past a block boundary, and

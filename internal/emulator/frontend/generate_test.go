@@ -46,7 +46,7 @@ func newRig(t *testing.T, ringBytes int64) rig {
 	must(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var generating sync.WaitGroup
-	generating.Go(func() { f.generate(ctx) })
+	generating.Go(func() { _ = f.generate(ctx, func(d time.Duration) error { time.Sleep(d); return nil }) })
 	t.Cleanup(func() {
 		cancel()
 		generating.Wait()

@@ -1,0 +1,45 @@
+package rawio
+
+import (
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Clock makes short waits with a timer of the kernel's. Each of Go's own timers wakes
+// the monitor thread as well, which tells on a process that works briefly and often.
+type Clock struct {
+	fd   uintptr
+	file *os.File
+	due  Stream
+}
+
+// NewClock returns a clock for one goroutine.
+func NewClock() (*Clock, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	file := os.NewFile(uintptr(fd), "timer")
+	return &Clock{fd: uintptr(fd), file: file, due: Of(file)}, nil
+}
+
+// leastSleep is long enough for the caller to be parked. With the monitor asleep,
+// nothing else would let the process's other goroutines run, or poll their sockets.
+const leastSleep = 50 * time.Microsecond
+
+// Sleep waits for d, and always for a moment. Nothing interrupts it.
+func (c *Clock) Sleep(d time.Duration) error {
+	once := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, leastSleep)))}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, c.fd, 0, uintptr(unsafe.Pointer(&once)), 0, 0, 0); errno != 0 {
+		return os.NewSyscallError("timerfd_settime", errno)
+	}
+	var expiries [8]byte
+	_, err := c.due.Read(expiries[:])
+	return err
+}
+
+// Close frees the timer.
+func (c *Clock) Close() error { return c.file.Close() }
