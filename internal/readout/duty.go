@@ -128,7 +128,7 @@ func (d *duty) step(ctx context.Context) {
 				}
 			}
 		}
-		for was := dispatching; dispatching == was && pace.Sleep(ctx, period); {
+		for was := dispatching; dispatching == was && pace.Sleep(ctx, pace.UntilBeat(period)); {
 			d.act(func(n *succession.Node, now time.Time) {
 				n.Step(now)
 				dispatching = n.Dispatching()

@@ -20,7 +20,7 @@ const (
 	// again, since a retry of an older slice may be behind them.
 	queuedWithin = 5 * time.Millisecond
 	// leastLentBytes is the size from which lending pages is worth its extra system calls.
-	leastLentBytes = 128 << 10
+	leastLentBytes = 32 << 10
 	// leastLentPartBytes keeps records that are gathered from several rings from being lent in crumbs.
 	leastLentPartBytes = 4 << 10
 )

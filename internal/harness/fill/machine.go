@@ -22,7 +22,11 @@ func cores() int { return runtime.GOMAXPROCS(0) }
 // shareOfCores is the GOMAXPROCS of one of several processes of a role. Were each
 // to take the whole machine, their idle threads would spin against each other.
 // The one extra lets a process take up the slack of a dead one.
-func shareOfCores(cores, processes int) int {
+// Readouts that outnumber the cores get one each: a second thread is woken for every grant.
+func shareOfCores(role site.Role, cores, processes int) int {
+	if role == site.Readout && processes >= cores {
+		return 1
+	}
 	return min(cores, max(2, cores/processes+1))
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -39,19 +40,21 @@ type spiller struct {
 func (buf *Buffer) spillLoop(ctx context.Context) {
 	s := spiller{Buffer: buf}
 	defer s.closeFile()
-	ticker := time.NewTicker(max(buf.config.Depth/spillChecks, time.Millisecond))
-	defer ticker.Stop()
+	period := max(buf.config.Depth/spillChecks, time.Millisecond)
+	check := time.NewTimer(pace.UntilBeat(period))
+	defer check.Stop()
 	for urgent := buf.wakeSpill; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-check.C:
+			check.Reset(pace.UntilBeat(period))
 			s.updateGauges()
 		case <-urgent:
 		}
 		more, err := s.spillGroup()
 		if s.noteBlocked(err); err != nil {
-			urgent = nil // try again at the ticker's pace, not at every mark
+			urgent = nil // try again at the next check, not at every mark
 			continue
 		}
 		if urgent = buf.wakeSpill; more {

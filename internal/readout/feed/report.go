@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const statusPeriod = 100 * time.Millisecond
@@ -16,8 +17,6 @@ const statusPeriod = 100 * time.Millisecond
 // report sends welcomes, statuses when they change, and last ones. A feeder that
 // does not read holds up nothing but this.
 func (f *session) report(out []byte) {
-	ticker := time.NewTicker(statusPeriod)
-	defer ticker.Stop()
 	for last := false; ; {
 		_, changed := f.current()
 		more, err := f.news()
@@ -36,7 +35,7 @@ func (f *session) report(out []byte) {
 		case <-f.ctx.Done():
 			last = true
 		case <-changed:
-		case <-ticker.C:
+		case <-time.After(pace.UntilBeat(statusPeriod)):
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 			})
 		})
 	}
-	for pace.Sleep(ctx, tickPeriod) {
+	for pace.Sleep(ctx, pace.UntilBeat(tickPeriod)) {
 		s.tick(tickPeriod)
 	}
 	s.Freeze()

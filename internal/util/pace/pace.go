@@ -15,6 +15,15 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// epoch is where this process counts its beats from.
+var epoch = time.Now()
+
+// UntilBeat is the time to the next multiple of period. Chores that all wait for
+// their beats share one wake-up of the process, which costs more than most of them do.
+func UntilBeat(period time.Duration) time.Duration {
+	return period - (time.Since(epoch)%period+period)%period
+}
+
 // Repeat calls fn until ctx ends, with a pause between calls. Each call gets a
 // context that ends when it returns.
 func Repeat(ctx context.Context, pause time.Duration, fn func(context.Context)) {
