@@ -44,7 +44,7 @@ masked boards) is followed by a row for each, with its IDs.`,
 // listBlocks counts open blocks too if q asks for their sources.
 func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, programs bool) error {
 	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
-	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce,
+	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(),
 		func(ctx context.Context, b api.Block) (archive.Summary, error) {
 			s, err := r.Summary(ctx, b, q.Sources)
 			if err == nil && programs {

@@ -56,7 +56,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 	var undecided uint64
 	var dead ids.Set
 	read := func(ctx context.Context, b api.Block) (*archive.Contents, error) { return r.Read(ctx, b, b.Range()) }
-	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce, read, func(c *archive.Contents) error {
+	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(c *archive.Contents) error {
 		for d := range c.Decisions(c.Block.Range()) {
 			switch {
 			case all || d.Final():

@@ -40,7 +40,7 @@ that gave it. A copy that cannot be read is reported on standard error.`,
 func listEvents(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, stream string) error {
 	list := o.newListing(cmd, "ID\tBLOCK\tSTREAMS\tMENU\tFRAGMENTS\tBYTES\tSHA256\tSTORES")
 	read := func(ctx context.Context, b api.Block) (archive.Listing, error) { return r.Events(ctx, b, stream) }
-	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce, read, func(block archive.Listing) error {
+	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(block archive.Listing) error {
 		for _, fault := range block.Faults {
 			notice(cmd, "warning: %v", fault)
 		}

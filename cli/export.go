@@ -56,7 +56,7 @@ A file appears only when it is whole. Run the command again to resume.`,
 	flags.StringVarP(&c.Dir, "out", "o", "export", "`folder` for the files")
 	flags.Uint64Var(&parked, "parked", 0, "write a sample of up to this many `events` that wait for stage two, in place of saved ones")
 	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
-	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce, "blocks to export at a time")
+	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to export at a time")
 	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")
 	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files")
 	flags.TextVar((*yamlfile.Bytes)(&c.FileBytes), "file-size", yamlfile.Bytes(0), "join blocks into files of about this `size` before compression, such as 2GB")

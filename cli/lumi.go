@@ -66,7 +66,7 @@ type exposures func(emit func(lumi.Block) error) error
 func eachExposure(ctx context.Context, r *archive.Reader, runs []api.RunInfo, q archive.Query, emit func(lumi.Block) error) error {
 	for _, run := range runs {
 		q.Run, q.Sources = run.Number, false
-		err := archive.Map(ctx, r, q, archive.BlocksAtOnce, func(ctx context.Context, b api.Block) (lumi.Block, error) {
+		err := archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b api.Block) (lumi.Block, error) {
 			s, err := r.Summary(ctx, b, false)
 			return lumi.Of(s), err
 		}, emit)

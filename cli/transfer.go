@@ -43,7 +43,7 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 	flags.StringVar(&c.To, "to", "", "file:// or s3:// `URL`; the run gets a folder there")
 	flags.BoolVar(&c.Free, "free", false, "delete the stores' copies of the events once they are verified there")
 	flags.BoolVar(&c.Follow, "follow", false, "copy blocks as they complete, until the run is done")
-	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce, "blocks to copy at a time")
+	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to copy at a time")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("run"), cmd.MarkFlagRequired("to")))
 	return cmd
 }

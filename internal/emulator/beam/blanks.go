@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/event"
@@ -55,15 +56,29 @@ func newBlanks(collisions, firstBoard, boards int, payload func(collision, board
 	}
 	total := b.starts[collisions] + margin
 	b.bytes, b.tails = allocateHuge(total), make([]byte, total/64+1)
-	filled := b.bytes[:margin]
+	var filling errgroup.Group
+	filling.SetLimit(runtime.GOMAXPROCS(0))
+	// Long stretches, so that workers seldom wait for one another's huge page to be cleared.
+	for first := 0; first < collisions; first += 64 {
+		filling.Go(func() error {
+			filled := b.bytes[:b.starts[first]]
+			for c := first; c < min(first+64, collisions); c++ {
+				for board := firstBoard; board < firstBoard+boards; board++ {
+					filled = event.AppendFragment(filled, uint16(board), 0, 0, 0, payload(c, board))
+				}
+			}
+			return nil
+		})
+	}
+	end := margin
 	for c := range collisions {
 		for board := firstBoard; board < firstBoard+boards; board++ {
-			filled = event.AppendFragment(filled, uint16(board), 0, 0, 0, payload(c, board))
-			word := (len(filled) - event.TailBytes) / 8
+			end += event.MinFragmentBytes + (len(payload(c, board))+7)&^7
+			word := (end - event.TailBytes) / 8
 			b.tails[word/8] |= 1 << (word % 8)
 		}
 	}
-	return b, nil
+	return b, filling.Wait()
 }
 
 // allocateHuge asks for huge pages, since records are picked at random from far

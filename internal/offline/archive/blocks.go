@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -69,9 +70,9 @@ func (r *Reader) EachBlock(ctx context.Context, q Query, fn func(api.Block) erro
 	return nil
 }
 
-// BlocksAtOnce is a width for Map that hides the round trips, while the decoded
-// sheets of that many production blocks still fit in about a gigabyte.
-const BlocksAtOnce = 8
+// BlocksAtOnce is a width for Map that uses every core and hides the round trips.
+// The decoded sheet of a production block takes about 130 MB.
+func BlocksAtOnce() int { return max(8, runtime.GOMAXPROCS(0)) }
 
 // Map runs read on up to width of the chosen blocks at once, and passes the
 // results to emit in block order. It starts a read again if the block's

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -84,6 +86,8 @@ type Event struct {
 	Bytes      int        `json:"bytes"`
 	SHA256     string     `json:"sha256"`
 	Stores     []string   `json:"stores"` // that each gave these very bytes
+
+	hash xxh3.Uint128 // a tenth of the cost of SHA256, for comparing copies
 }
 
 // Listing is the events of one block.
@@ -185,16 +189,16 @@ func (l *lister) readCopy(ctx context.Context, id segment.ID, store string, want
 }
 
 func (l *lister) add(store string, stored parcel.Stored) error {
-	sum := sha256.Sum256(stored.Data)
 	e, seen := l.found[stored.ID]
-	if digest := hex.EncodeToString(sum[:]); !seen {
+	if hash := xxh3.Hash128(stored.Data); !seen {
+		sum := sha256.Sum256(stored.Data)
 		v, share := l.contents.find(stored.ID)
 		b, m := &l.contents.Block, share.Menu
 		parsed, _ := event.Parse(stored.Data, b.Run, stored.ID, l.boards)
 		e = Event{
 			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
 			Failed: m.LineNames(v.Failed), Menu: share.Sheet.Menu, Boards: share.Sheet.Mask(parsed.Offsets), Masked: share.Sheet.Masked,
-			Bytes: len(stored.Data), SHA256: digest,
+			Bytes: len(stored.Data), SHA256: hex.EncodeToString(sum[:]), hash: hash,
 		}
 		e.Fragments = l.boards - len(parsed.Missing())
 		if v.Reason == parcel.Incomplete {
@@ -202,7 +206,7 @@ func (l *lister) add(store string, stored parcel.Stored) error {
 		} else if len(e.Boards) > 0 {
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Boards)
 		}
-	} else if digest != e.SHA256 {
+	} else if hash != e.hash {
 		l.conflict = fmt.Errorf("the copies of event %d on %s and %s differ", e.ID, e.Stores[0], store)
 		return l.conflict
 	}

@@ -3,8 +3,9 @@ package audit
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
@@ -14,7 +15,7 @@ import (
 )
 
 // digests holds the hash of each event on the first store that gave it.
-type digests map[uint64][sha256.Size]byte
+type digests map[uint64]xxh3.Uint128
 
 // checkCopies reads all that each store holds of the block, and returns the
 // stores on which nothing is wrong.
@@ -77,14 +78,14 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digests) {
 	v, setting := b.verdict(stored.ID)
 	e, _ := event.Parse(stored.Data, b.block.Run, stored.ID, b.detector.Boards)
-	sum := sha256.Sum256(stored.Data)
+	sum := xxh3.Hash128(stored.Data)
 	other, compared := first[e.ID]
 	switch missing := setting.Mask(e.Offsets); {
 	case !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
 	case !b.unrecorded() && e.Outvote() != nil:
 		b.violate("event %d on %s has fragments whose beam times disagree", e.ID, store)
-	case b.Source != nil && !b.asGenerated(&e, &v, setting):
+	case b.Source != nil && (!compared || sum != other) && !b.asGenerated(&e, &v, setting):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
 	case compared && sum != other:
 		b.violate("event %d on %s differs from its other copy", e.ID, store)

@@ -3,12 +3,10 @@ package export
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"reflect"
 	"slices"
 
-	"github.com/parquet-go/parquet-go"
 	"go-hep.org/x/hep/groot/rbase"
 	"go-hep.org/x/hep/groot/riofs"
 	"go-hep.org/x/hep/groot/rtree"
@@ -20,11 +18,11 @@ import (
 // note is text that describes a whole file.
 type note struct{ name, text string }
 
-// tableWriter writes the present values of some columns, again and again.
+// tableWriter writes some columns to a file.
 type tableWriter struct {
-	values []any // pointers, by column
-	write  func() error
-	close  func([]note) error
+	// write returns the size of the rows' values, before compression.
+	write func([]*row) (bytes int64, err error)
+	close func([]note) error
 }
 
 // table is a ROOT or Parquet file of consecutive blocks, which has no name until it is finished.
@@ -58,15 +56,9 @@ func (t *table) add(b *blockRows) error {
 			t.menus = append(t.menus, m)
 		}
 	}
-	for _, r := range b.rows {
-		for i, c := range t.columns {
-			t.bytes += int64(c.load(t.values[i], r))
-		}
-		if err := t.write(); err != nil {
-			return err
-		}
-	}
-	return nil
+	bytes, err := t.write(b.rows)
+	t.bytes += bytes
+	return err
 }
 
 // finish gives the file its name, once it is whole and synced.
@@ -106,17 +98,23 @@ func rootWriter(path string, columns []column) (w tableWriter, err error) {
 		return w, err
 	}
 	var branches []rtree.WriteVar
-	for i, c := range columns {
-		w.values = append(w.values, reflect.New(c.kind).Interface())
-		branches = append(branches, rtree.WriteVar{Name: c.name, Count: c.count, Value: w.values[i]})
+	for _, c := range columns {
+		branches = append(branches, rtree.WriteVar{Name: c.name, Count: c.count, Value: reflect.New(c.kind).Interface()})
 	}
 	tree, err := rtree.NewWriter(file, "events", branches, rtree.WithTitle("Kestrel events"))
 	if err != nil {
 		return w, errors.Join(err, file.Close())
 	}
-	w.write = func() error {
-		_, err := tree.Write()
-		return err
+	w.write = func(rows []*row) (bytes int64, err error) {
+		for _, r := range rows {
+			for i, c := range columns {
+				bytes += int64(c.load(branches[i].Value, r))
+			}
+			if _, err := tree.Write(); err != nil {
+				return bytes, err
+			}
+		}
+		return bytes, nil
 	}
 	w.close = func(notes []note) error {
 		err := tree.Close()
@@ -126,36 +124,4 @@ func rootWriter(path string, columns []column) (w tableWriter, err error) {
 		return errors.Join(err, file.Close())
 	}
 	return w, nil
-}
-
-// rowGroupRows bounds the memory that a large Parquet file takes, to write and to read.
-const rowGroupRows = 4096
-
-// parquetWriter makes a struct type of the columns, which keeps their order in the file.
-func parquetWriter(file *os.File, columns []column) (w tableWriter) {
-	var fields []reflect.StructField
-	for i, c := range columns {
-		tag := c.name
-		if c.count != "" {
-			tag += ",list"
-		}
-		fields = append(fields, reflect.StructField{Name: fmt.Sprint("F", i), Type: c.kind, Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", tag))})
-	}
-	record := reflect.New(reflect.StructOf(fields))
-	for i := range columns {
-		w.values = append(w.values, record.Elem().Field(i).Addr().Interface())
-	}
-	out := parquet.NewGenericWriter[any](file, parquet.NewSchema("events", parquet.SchemaOf(record.Interface())),
-		parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroupRows))
-	w.write = func() error {
-		_, err := out.Write([]any{record.Interface()})
-		return err
-	}
-	w.close = func(notes []note) error {
-		for _, n := range notes {
-			out.SetKeyValueMetadata(n.name, n.text)
-		}
-		return out.Close()
-	}
-	return w
 }

@@ -22,11 +22,12 @@ func writeAndReadNoise(t *testing.T, count int) {
 	path := filepath.Join(t.TempDir(), "noise.root")
 	var value float64
 	var written, read []float64
-	w, err := rootWriter(path, []column{scalar[float64]("noise", nil)})
-	for len(written) < count && err == nil {
-		value = rng.NormFloat64()
-		*w.values[0].(*float64) = value
-		written, err = append(written, value), w.write()
+	w, err := rootWriter(path, []column{scalar("noise", func(*row) float64 {
+		written = append(written, rng.NormFloat64())
+		return written[len(written)-1]
+	})})
+	if err == nil {
+		_, err = w.write(make([]*row, count))
 	}
 	if err != nil || w.close(nil) != nil {
 		t.Fatal(err)

@@ -27,7 +27,7 @@ func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Rang
 		return total, err
 	}
 	defer j.Close()
-	err = archive.Map(ctx, r, archive.Query{Run: run, Blocks: blocks, Sources: true}, min(j.Workers, archive.BlocksAtOnce),
+	err = archive.Map(ctx, r, archive.Query{Run: run, Blocks: blocks, Sources: true}, min(j.Workers, archive.BlocksAtOnce()),
 		func(ctx context.Context, b api.Block) (Tally, error) {
 			c, err := r.Read(ctx, b, b.Range())
 			if err != nil {
@@ -53,7 +53,7 @@ func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Rang
 func Files(ctx context.Context, paths []string, o Options) (Tally, error) {
 	f := files{options: o}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(archive.BlocksAtOnce)
+	group.SetLimit(archive.BlocksAtOnce())
 	for _, path := range paths {
 		group.Go(func() error {
 			if err := f.replay(ctx, path); err != nil {

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,11 @@ import (
 	"runtime"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -87,25 +91,49 @@ var errEnough = errors.New("the sample is large enough")
 // recording is a trial on saved events. The classes are the lines that saved them.
 type recording struct {
 	*Trial
-	menus  menu.Cache
-	left   int // events that it may yet take
-	biased bool
+	menus   menu.Cache
+	reading *errgroup.Group
+	left    uint64 // events that it may yet take
+	biased  bool
 }
 
-// add takes the saved or parked events of one block. Those in debug are left out, since
-// a trial has no guard against an event that ends its process.
-func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, events parcel.Events) error {
+func newRecording(ctx context.Context, m *menu.Menu, limit int) (*recording, context.Context) {
+	r := &recording{Trial: New(m), left: uint64(limit)}
+	r.reading, ctx = errgroup.WithContext(ctx)
+	r.reading.SetLimit(archive.BlocksAtOnce())
+	return r, ctx
+}
+
+// choose takes the first saved or parked events among those offered, as far as the limit. Those in
+// debug are left out, since a trial has no guard against an event that ends its process.
+func (r *recording) choose(was *menu.Menu, sheet *parcel.Sheet, offered ids.Set) (chosen ids.Set) {
 	var blind parcel.Set
 	for i, l := range was.Lines {
 		if l.Blind {
 			blind = blind.Union(parcel.SetOf(i))
 		}
 	}
-	return events(func(stored parcel.Stored) error {
-		v, _ := sheet.Find(stored.ID)
+	for _, v := range sheet.Verdicts {
 		if v.Reason != parcel.Saved && v.Reason != parcel.Parked {
-			return nil
+			continue
 		}
+		for _, part := range offered.Within(v.Range) {
+			if part.End = part.First + min(part.Len(), r.left); !part.Empty() {
+				chosen.Add(part)
+				r.left, r.biased = r.left-part.Len(), r.biased || v.Fired.Intersect(blind).Empty()
+			}
+		}
+	}
+	return chosen
+}
+
+// add judges the chosen events of one sheet. Several may run at once.
+func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
+	return events(func(stored parcel.Stored) error {
+		if !chosen.Has(stored.ID) {
+			return ctx.Err()
+		}
+		v, _ := sheet.Find(stored.ID)
 		w := <-r.idle
 		w.data = append(w.data[:0], stored.Data...)
 		e, _ := event.Parse(w.data, sheet.Run, stored.ID, boards)
@@ -113,19 +141,24 @@ func (r *recording) add(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet
 			r.idle <- w
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
 		}
-		r.biased = r.biased || v.Fired.Intersect(blind).Empty()
 		if v.Reason == parcel.Parked {
 			v.Fired = v.Passed
 		}
 		r.start(w, func() Event { return Event{Event: &e, Weight: 1, Classes: was.LineNames(v.Fired)} })
-		if r.left--; r.left == 0 {
-			return errEnough
-		}
 		return ctx.Err()
 	})
 }
 
+// enough is errEnough once the limit is reached.
+func (r *recording) enough() error {
+	if r.left == 0 {
+		return errEnough
+	}
+	return nil
+}
+
 func (r *recording) finish(err error, rate float64) (Report, error) {
+	err = cmp.Or(r.reading.Wait(), err)
 	report := r.Finish()
 	if err != nil && !errors.Is(err, errEnough) {
 		return Report{}, err
@@ -152,26 +185,30 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 	if err != nil {
 		return Report{}, err
 	}
-	r := recording{Trial: New(m), left: limit}
-	err = archive.Map(ctx, reader, archive.Query{Run: run.Number, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce,
+	r, ctx := newRecording(ctx, m, limit)
+	err = archive.Map(ctx, reader, archive.Query{Run: run.Number, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce(),
 		func(ctx context.Context, b api.Block) (*archive.Contents, error) {
 			return reader.Read(ctx, b, b.Range())
 		},
 		func(c *archive.Contents) error {
 			for _, share := range c.Shares {
-				if err := r.add(ctx, share.Menu, &share.Sheet, detector.Boards, reader.Scan(ctx, c, share.InStream(stream))); err != nil {
-					return err
-				}
+				chosen := r.choose(share.Menu, &share.Sheet, share.InStream(stream))
+				r.reading.Go(func() error {
+					return r.add(ctx, share.Menu, &share.Sheet, detector.Boards, chosen, reader.Scan(ctx, c, chosen))
+				})
 			}
-			return nil
+			return r.enough()
 		})
 	return r.finish(err, run.Rate)
 }
 
 // Files tries a menu on up to limit events of exported raw files.
 func Files(ctx context.Context, m *menu.Menu, paths []string, limit int) (Report, error) {
-	r := recording{Trial: New(m), left: limit}
+	r, ctx := newRecording(ctx, m, limit)
 	for _, path := range paths {
+		if err := cmp.Or(ctx.Err(), r.enough()); err != nil {
+			return r.finish(err, 0)
+		}
 		if err := r.addFile(ctx, path); err != nil {
 			return r.finish(fmt.Errorf("%s: %w", path, err), 0)
 		}
@@ -184,14 +221,20 @@ func (r *recording) addFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }() // only read
+	var was *menu.Menu
 	reader, err := raw.NewReader(bufio.NewReader(file))
-	if err != nil {
-		return err
+	if err == nil {
+		was, err = r.menus.Outline(reader.Sheet.Menu, reader.Menu)
 	}
-	was, err := r.menus.Outline(reader.Sheet.Menu, reader.Menu)
 	if err != nil {
-		return err
+		return errors.Join(err, file.Close())
 	}
-	return r.add(ctx, was, &reader.Sheet, reader.Header.Boards, reader.Events)
+	chosen := r.choose(was, &reader.Sheet, reader.Sheet.Held())
+	r.reading.Go(func() error {
+		if err := errors.Join(r.add(ctx, was, &reader.Sheet, reader.Header.Boards, chosen, reader.Events), file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+	return nil
 }

@@ -78,7 +78,7 @@ type Class struct {
 	weight float64
 }
 
-// Trial judges a sample in this process, on all cores. One goroutine adds the events.
+// Trial judges a sample in this process, on all cores.
 type Trial struct {
 	menu    *menu.Menu
 	idle    chan *worker
