@@ -27,7 +27,7 @@ func TestPlansStayWithinThePromises(t *testing.T) {
 		// Only a step that waits for an all-clear or for a recovery may destroy more.
 		destroyed := map[string]map[int]bool{"store": {}, "control": {}, "farm": {}, "readout": {}}
 		for _, s := range steps {
-			if s.do == record.LoseLedger {
+			if s.do == record.LoseLedger && drill != StaleClear {
 				destroyed["store"][s.then[0].Rack] = true
 			}
 			for _, n := range s.nodes {
@@ -36,7 +36,7 @@ func TestPlansStayWithinThePromises(t *testing.T) {
 				}
 			}
 		}
-		if stores := len(destroyed["store"]); stores > 1 || stores > 0 && drill == AllClear || len(destroyed["control"]) > 1 {
+		if stores := len(destroyed["store"]); stores > 1 || stores > 0 && (drill == AllClear || drill == StaleClear) || len(destroyed["control"]) > 1 {
 			t.Fatalf("seed %d destroys %v", seed, destroyed)
 		}
 	}

@@ -129,6 +129,7 @@ func (s *session) without(ctx context.Context, st step, command, do, undo string
 // loseLedger destroys control's disks and a rack's. The rack stays away until the ledger is rebuilt.
 func (s *session) loseLedger(ctx context.Context, st step) error {
 	err := errors.Join(s.destroy(st), s.cluster.wipe(st.then), s.restart(ctx, st.nodes, st.length))
+	sleep(ctx, st.wait)
 	s.insist(ctx, "recover")
 	return errors.Join(err, s.cluster.startAll(st.then))
 }

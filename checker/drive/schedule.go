@@ -15,6 +15,7 @@ type step struct {
 	then       []record.Node // hit as well, in a step of two parts
 	at, length time.Duration
 	old        time.Duration // the age of the disk that comes back, if any does
+	wait       time.Duration // how long the operator leaves a lost ledger as it is
 	// lasting faults are undone only when the run has drained.
 	lasting bool
 }
@@ -32,10 +33,12 @@ const (
 	ShortFarm   Drill = "short-farm"
 	AllClear    Drill = "all-clear"
 	PowerCut    Drill = "power-cut"
+	StaleClear  Drill = "stale-all-clear"
+	OldOrders   Drill = "old-orders"
 )
 
 // Drills is in the order in which seeds pick them.
-var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut}
+var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders}
 
 // A planner draws faults that stay within the promises: data is destroyed in one rack of stores between two
 // all-clears, and at most one readout is absent. No node is planned two faults at once.
@@ -77,7 +80,7 @@ func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Du
 			func() { p.add(how(), p.some("control", 1+p.draw.IntN(3))) },
 			func() { p.add(how(), p.some("farm", 1)) })
 	}
-	if drill != AllClear {
+	if drill != AllClear && drill != StaleClear {
 		faults = append(faults,
 			func() { p.add(record.Wipe, p.rack(lostRack)) },
 			func() { p.add(record.Corrupt, p.rack(lostRack)) },
@@ -123,15 +126,44 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 			step{do: record.Kill, nodes: farm[(len(farm)+1)/3:], at: p.span / 10, length: p.span * 7 / 10},
 			step{do: p.halt(), nodes: p.role("readout")[:1], at: p.between(p.span*4/10, p.span*7/10), length: p.between(0, time.Second)})
 	case AllClear:
-		s := p.add(record.ScrubAndWipe, p.rack(lostRack))
-		if s.then = p.rack((lostRack + 1) % racks); coin {
-			s.do, s.nodes = record.RetireAndWipe, s.nodes[:1]
+		p.addAllClear(lostRack, coin)
+	case StaleClear:
+		at := p.addAllClear(lostRack, coin).at
+		s := step{do: record.LoseLedger, nodes: p.role("control"), at: max(0, at+p.between(-2*time.Second, time.Second)), length: p.between(0, time.Second)}
+		if s.wait = p.between(2*time.Second, 6*time.Second); p.draw.IntN(3) > 0 {
+			s.old = p.age(&s)
 		}
+		p.steps = append(p.steps, s)
+	case OldOrders:
+		p.addOldOrders(coin)
 	case PowerCut:
 		if s := p.add(record.PowerCut, p.nodes); coin {
 			s.at = p.span - s.length/2 // the operator's stop is waiting when the power returns
 		}
 	}
+}
+
+func (p *planner) addAllClear(lostRack int, retire bool) *step {
+	s := p.add(record.ScrubAndWipe, p.rack(lostRack))
+	if s.then = p.rack((lostRack + 1) % racks); retire {
+		s.do, s.nodes = record.RetireAndWipe, s.nodes[:1]
+	}
+	return s
+}
+
+// addOldOrders has the last readout go and return. Then, with control down, the first in line get back the disks
+// that they had in its absence.
+func (p *planner) addOldOrders(coin bool) {
+	readouts, tenth := p.role("readout"), p.span/10
+	gone := step{do: record.Absent, nodes: readouts[len(readouts)-1:], at: tenth, length: 2 * tenth}
+	if coin {
+		gone.do = record.MaskDead
+	}
+	at := p.between(6*tenth, 7*tenth)
+	p.steps = append(p.steps, gone,
+		step{do: record.Kill, nodes: p.role("control"), at: at - tenth/10, length: 3 * tenth},
+		step{do: record.Kill, nodes: p.some("farm", 1+p.draw.IntN(len(p.role("farm")))), at: at, length: p.between(0, tenth)},
+		step{do: record.Rollback, nodes: readouts[:1+p.draw.IntN(2)], at: at, length: p.between(0, tenth), old: at - 28*tenth/10})
 }
 
 // add plans a fault at a time when its nodes have no other. If it finds none, the step that it gives is in no plan.

@@ -90,12 +90,13 @@ func (j *judge) checkBlocks() {
 		} else if want := j.tally(b); !reflect.DeepEqual(withoutZeros(b), want) {
 			j.broke(Blocks, "block %d is listed as %+v, and its decisions make it %+v", b.Block, b, want)
 		}
-		if m, known := j.menus[b.Menu]; known && j.Menus[m.Number].Moved == j.Beam.Run {
+		version, judged := j.firstMenu(b)
+		if m, known := j.menus[version]; known && j.Menus[m.Number].Moved == j.Beam.Run {
 			j.Tested["blocks_moved"]++
-		} else if known && (b.Events == 0 || b.DeadTime > 0) {
-			continue // it may have a menu that no slice was given
+		} else if known && !judged {
+			continue
 		} else if !known || m.Number < menu || j.Menus[m.Number].Moved != 0 {
-			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, b.Menu, menu)
+			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, version, menu)
 		} else {
 			menu = m.Number
 		}
@@ -104,6 +105,16 @@ func (j *judge) checkBlocks() {
 		}
 	}
 	j.Tested["menu_switches"] = menu
+}
+
+// firstMenu is the menu of a block's first decision. A block with none has a menu that no slice was given.
+func (j *judge) firstMenu(b record.Block) (version string, judged bool) {
+	for _, d := range j.decisionsOn(b.First, b.End()) {
+		if d.Decision != "dead_time" {
+			return d.Menu, true
+		}
+	}
+	return b.Menu, false
 }
 
 func (j *judge) tally(b record.Block) record.Block {
