@@ -44,6 +44,9 @@ type Spec struct {
 	// reads in every event, in a detector with that many. When the farm is short
 	// they are fetched first, and an event is built whole only if more is asked of it.
 	StartBoards func(boards int) []int
+	// NeedsWhole says that the algorithm reads other boards than those in most events. When
+	// the farm is short, an event in which it begins a line is then built whole at once.
+	NeedsWhole bool
 	// Plot, if it has a name, is a histogram that the farm keeps of saved events.
 	Plot Plot
 	// Examples, unless nil, returns events for the algorithm's fingerprint, by which a change

@@ -61,6 +61,7 @@ type Attempt struct {
 	heading parcel.Sheet
 	room    Room
 	built   *slice // once nothing more is to be fetched
+	busy    []int  // the events that are parked without being looked at
 	stage   wire.Stage
 	since   time.Duration
 	took    [wire.Stages]time.Duration
@@ -157,6 +158,12 @@ func (a *Attempt) fetched() wire.Stage {
 		for i, lost := range a.built.unjudgeable() {
 			a.Skip[i] = lost || a.Outcomes[i].Reason.Final()
 		}
+	}
+	if a.ParkBusy && a.Partly {
+		a.busy = busyEvents(j)
+	}
+	for _, i := range a.busy {
+		a.Skip[i] = true
 	}
 	if a.ParkAfter > 0 {
 		left := a.ParkAfter - a.took[wire.Judging]

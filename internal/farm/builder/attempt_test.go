@@ -196,6 +196,27 @@ func TestWhatIsParkedUnjudgedInTwoStepsIsWhole(t *testing.T) {
 	}
 }
 
+func TestABusyEventIsParkedWholeAndUnjudgedOnlyOnTheDispatchersWord(t *testing.T) {
+	shower := func(id uint64, board int, fragment []byte) []byte {
+		if id == 6 && board == 7 {
+			return event.AppendFragment(nil, 7, 1, id, 7, make([]byte, fragmentBytes))
+		}
+		return fragment
+	}
+	assign := early
+	if d := (&driver{spoil: shower}).run(assign); d.Result.Unjudged != 0 {
+		t.Errorf("%d events were parked unjudged unasked", d.Result.Unjudged)
+	}
+	assign.ParkBusy = true
+	d := (&driver{spoil: shower}).run(assign)
+	if v, _ := d.Parcel.Sheet.Find(6); v.Reason != parcel.Unjudged || d.Result.Unjudged != 1 || !slices.Equal(d.judgedWhole, []uint64{3, 4}) {
+		t.Fatalf("it has %+v, with %d unjudged and %v judged whole", v, d.Result.Unjudged, d.judgedWhole)
+	}
+	if _, whole := event.Parse(d.Parcel.Events[1].Data, 1, 6, 8); !whole {
+		t.Error("it is parked in part")
+	}
+}
+
 func TestTwoStepsShareTheTimeBeforeParking(t *testing.T) {
 	assign := early
 	for parkAfter, whole := range map[time.Duration]int{100 * ms: 0, 790 * ms: 0, 800 * ms: 2} {

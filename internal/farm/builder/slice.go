@@ -77,9 +77,28 @@ func (s *slice) lost(e event.Event) bool {
 		!slices.ContainsFunc(e.Offsets, func(at uint32) bool { return at != event.Absent })
 }
 
-func (s *slice) event(id uint64) event.Event {
-	boards := len(s.Offsets) / int(s.Range.Len())
-	return event.Event{Run: s.Run, ID: id, Data: s.Data, Offsets: s.Offsets[int(id-s.Range.First)*boards:][:boards]}
+func (s *slice) event(id uint64) event.Event { return eventOf(s.Job, id) }
+
+func eventOf(j *fetch.Job, id uint64) event.Event {
+	boards := len(j.Offsets) / int(j.Range.Len())
+	return event.Event{Run: j.Run, ID: id, Data: j.Data, Offsets: j.Offsets[int(id-j.Range.First)*boards:][:boards]}
+}
+
+// busyEvents lists the places of the events that have brought half as much again as the median. A search's
+// work grows faster than its hits, so parking these spares stage one the most for the room that they take.
+func busyEvents(j *fetch.Job) (busy []int) {
+	sizes := make([]int, j.Range.Len())
+	for i := range sizes {
+		e := eventOf(j, j.Range.First+uint64(i))
+		sizes[i] = e.Size()
+	}
+	median := slices.Sorted(slices.Values(sizes))[len(sizes)/2]
+	for i, size := range sizes {
+		if size > median*3/2 {
+			busy = append(busy, i)
+		}
+	}
+	return busy
 }
 
 // deadParcel records a whole slice as dead time.

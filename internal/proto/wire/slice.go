@@ -22,13 +22,15 @@ type Assign struct {
 	Age time.Duration
 	// ParkAfter is how long stage one may take before the rest is parked unjudged. Zero means that nothing may be.
 	ParkAfter time.Duration
-	Release   Release
+	// ParkBusy means that the events which would take stage one longest are parked unjudged at once.
+	ParkBusy bool
+	Release  Release
 }
 
 // Append frames the assignment onto dst.
 func (a *Assign) Append(dst []byte) []byte {
 	return appendFrame(dst, KindAssign, func(b []byte) []byte {
-		b = appendNumbers(b, a.Attempt, a.Range.First, a.Range.Len(), a.Block, bit(a.Dead), uint64(a.Age), uint64(a.ParkAfter))
+		b = appendNumbers(b, a.Attempt, a.Range.First, a.Range.Len(), a.Block, bit(a.Dead), uint64(a.Age), uint64(a.ParkAfter), bit(a.ParkBusy))
 		b = appendNumbers(appendText(b, a.Setting.Menu), uint64(a.Setting.Level), bit(a.Setting.Early))
 		b = appendNumbers(appendText(b, string(a.Setting.Masked)), uint64(len(a.Skip)))
 		for _, readout := range a.Skip {
@@ -42,7 +44,7 @@ func (a *Assign) Append(dst []byte) []byte {
 func DecodeAssign(body []byte) (Assign, error) {
 	f := fieldsOf(bytes.Clone(body))
 	a := Assign{
-		Attempt: f.Number(), Range: f.slice(), Block: f.Number(), Dead: f.flag(), Age: f.duration(), ParkAfter: f.duration(),
+		Attempt: f.Number(), Range: f.slice(), Block: f.Number(), Dead: f.flag(), Age: f.duration(), ParkAfter: f.duration(), ParkBusy: f.flag(),
 		Setting: parcel.Setting{Menu: f.text(), Level: f.count(), Early: f.flag(), Masked: parcel.SetOfBytes([]byte(f.text()))},
 	}
 	for range f.Length() {

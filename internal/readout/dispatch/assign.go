@@ -111,6 +111,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		d.ladder.levels = stamp.Levels
 		a.Setting.Level, a.Setting.Early = d.ladder.setting()
 		a.ParkAfter = d.parkAfter(from, a)
+		a.ParkBusy = a.Setting.Early && a.Setting.Level == stamp.Levels-1 && d.lastParking()
 		size = d.sizer.events(b.sliceBytes, a.Setting.Early)
 	}
 	if from == fromAgain && float64(size)*d.sizer.eventBytes >= splitBytes {

@@ -15,7 +15,7 @@ const (
 	// parks its excess up to ParkAllBelow of the buffer, and only stragglers up to parkStragglersBelow.
 	ParkAllBelow        = 0.5
 	parkStragglersBelow = 0.85
-	// If the top level is not enough, what is older than lastParkAge of Timing.Buffer is parked up to lastParkBelow.
+	// The top level parks busy events, and then what is older than lastParkAge of Timing.Buffer, up to lastParkBelow.
 	// The rest is for the protected streams: a buffer that blocks stops the builders for seconds.
 	lastParkAge, lastParkBelow = 0.75, 0.78
 )
@@ -138,18 +138,25 @@ func (d *Dispatcher) Ladder() Rung {
 // parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
 func (d *Dispatcher) parkAfter(from queue, a wire.Assign) time.Duration {
 	left, fill := d.timing.Park-a.Age-d.sizer.fetching, d.ladder.buffer.fill
-	saves := d.sizer.judging > 2*d.sizer.fetching // parking spares only stage one
 	switch {
 	case fill >= parkStragglersBelow, a.Age >= d.timing.Live && a.Range.First < d.memory.stuckFrom:
 		return 0
-	case d.ladder.farm.share == 1 && saves && d.memory.fill > memoryHigh && fill < lastParkBelow: // the next step is dead time
+	case d.ladder.farm.share == 1 && d.memory.fill > memoryHigh && d.lastParking(): // the next step is dead time
 		return max(time.Duration(lastParkAge*float64(d.timing.Buffer))-a.Age, time.Millisecond)
 	case d.ladder.farm.active:
 		return 2 * d.timing.Park
-	case d.ladder.buffer.coming() < ParkAllBelow && from == fromFresh && saves:
+	case d.ladder.buffer.coming() < ParkAllBelow && from == fromFresh && d.parkingSaves():
 		return max(left, time.Millisecond) // it has queued for lack of stage one
 	}
 	return max(left, leastJudging)
+}
+
+// parkingSaves reports whether stage one, which is all that parking spares, is most of a slice's cost.
+func (d *Dispatcher) parkingSaves() bool { return d.sizer.judging > 2*d.sizer.fetching }
+
+// lastParking reports whether parking can put off the dead time that lies past the top level.
+func (d *Dispatcher) lastParking() bool {
+	return d.parkingSaves() && d.ladder.buffer.fill < lastParkBelow
 }
 
 // bufferControl is step 3.

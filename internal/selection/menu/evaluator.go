@@ -16,6 +16,7 @@ type Evaluator struct {
 	lines     []line
 	groups    []group
 	off       []int     // lines that are switched off
+	whole     []int     // lines that need most events whole
 	prescales []lottery // by stream
 	routes    []*route
 	start     []boardRange
@@ -82,6 +83,9 @@ func NewEvaluator(m *Menu, boards int) *Evaluator {
 		if l.Off {
 			ev.off = append(ev.off, i)
 			continue
+		}
+		if m.needsWhole(l) {
+			ev.whole = append(ev.whole, i)
 		}
 		ev.addToGroup(i, stages[0], alike)
 		key := parcel.SetOf(l.Streams...)
@@ -163,6 +167,12 @@ func (ev *Evaluator) StageOne(e *event.Event, setting parcel.Setting) *Result {
 // rejects the event just as StageOne would if it were whole, or else leaves it
 // Unjudged: it must then be built whole and judged afresh.
 func (ev *Evaluator) Screen(e *event.Event, setting parcel.Setting) *Result {
+	ev.Load(e)
+	for _, i := range ev.whole { // work that is begun would only be done again
+		if ev.samples(i) && ev.keeps(ev.lines[i].route, setting.Level) {
+			return ev.result.reset(parcel.Unjudged)
+		}
+	}
 	r := ev.StageOne(e, setting)
 	if ev.needsWhole || !r.Reason.Final() {
 		return r.reset(parcel.Unjudged)

@@ -26,8 +26,9 @@ func (m *Menu) StartBoards(setting parcel.Setting, boards int) parcel.Set {
 	}
 	var start parcel.Set
 	for i, spec := range m.Algorithms {
-		if spec.StartBoards == nil && len(spec.Needs) == 0 && shares[i] > 0.5 {
-			return "" // it must read something, and has not said what
+		undeclared := spec.StartBoards == nil && len(spec.Needs) == 0 // it must read something, and has not said what
+		if (undeclared || spec.NeedsWhole && setting.Early) && shares[i] > 0.5 {
+			return ""
 		}
 		if spec.StartBoards == nil {
 			continue
@@ -38,6 +39,11 @@ func (m *Menu) StartBoards(setting parcel.Setting, boards int) parcel.Set {
 		}
 	}
 	return start.Minus(setting.Masked)
+}
+
+// needsWhole reports whether a line begins with an algorithm that needs most events whole.
+func (m *Menu) needsWhole(l Line) bool {
+	return len(l.Stage1) > 0 && slices.ContainsFunc(m.withNeeds(l.Stage1[0].Algorithms()...), func(i int) bool { return m.Algorithms[i].NeedsWhole })
 }
 
 // withNeeds lists some algorithms and all that they need, as places in Algorithms.

@@ -242,3 +242,20 @@ func TestCheapRequirementsChangeNoOutcomeAndSpareTheTracker(t *testing.T) {
 		}
 	})
 }
+
+func TestNoWorkIsBegunOnPartOfAnEventThatCharmWillExamine(t *testing.T) {
+	s := smallSample(t)
+	m, boards := referenceMenu(t, 0, false), s.Detector.Boards
+	if start := m.StartBoards(parcel.Setting{Early: true}, boards); !start.Empty() {
+		t.Errorf("at level 0 it starts from %d boards, though every event is needed whole", start.Len())
+	}
+	ev, half := menu.NewEvaluator(m, boards), parcel.Setting{Level: 1, Early: true}
+	var e event.Event
+	for id := range uint64(200) {
+		s.event(&e, s.Pick(id)).ID = id
+		whole := ev.StageOne(&e, half).Outcome()
+		if examined := whole.Unexamined.Empty(); whole.Reason.Final() && (ev.Screen(&e, half).Reason == parcel.Unjudged && ev.Work() == 0) != examined {
+			t.Errorf("event %d is %+v, and screening it took %d steps", id, whole, ev.Work())
+		}
+	}
+}

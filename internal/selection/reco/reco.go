@@ -50,7 +50,7 @@ var stageOne = []trigger.Spec{
 	},
 	{
 		Name: "cluster_tracks", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration,
-		Needs: []string{"clusters"}, New: newClusterTracks,
+		Needs: []string{"clusters"}, NeedsWhole: true, New: newClusterTracks,
 		Doc: "Tracks above 2 GeV around calorimeter clusters (pt, pz in GeV; d0, z0 in mm).",
 	},
 }
