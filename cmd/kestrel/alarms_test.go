@@ -71,6 +71,8 @@ func shownFaults() map[string]shownFault {
 		"wrong marks":       {spoil: glitchMarks, banner: takingData, tone: view.Good},
 		"lagging counter": {spoil: missTriggers, banner: `^Data is being lost at board 1\d, .*: live time 0%$`, tone: view.Critical, alarm: "marks_outvoted",
 			parties: "the feeder of readout-1", also: "readout-1, board 10, board 11, board 12, board 13, board 14", lost: true},
+		"counter ahead": {spoil: runAhead, banner: `^Data is being lost at .*: live time 0%$`, tone: view.Critical, alarm: "marks_outvoted",
+			parties: "the feeder of readout-1", also: "readout-1, board 10, board 11, board 12, board 13, board 14", lost: true},
 		"most readouts": {site: noRoom, steps: "do: kill, role: readout, rack: 0; do: kill, role: readout, rack: 1",
 			banner: `^Data is being lost at readout-0, readout-1: live time 0%$`, tone: view.Critical, alarm: "readout_absent", parties: "readout-0, readout-1", lost: true},
 		"rollback control": {steps: "do: rollback, role: control, for: 1s", undo: command("recover"),

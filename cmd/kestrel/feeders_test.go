@@ -39,20 +39,11 @@ func (s *shifter) startFedRun(layout *sitefile.File, spoil func(*fedEvent)) {
 	s.Cleanup(feeders.Wait)
 	for _, n := range layout.Of(site.Readout) {
 		var conn net.Conn
-		s.eventually("a welcome", func() bool {
-			if conn, err = link.Dial(s.Context(), site.Node{}, n.ExtraAddr(), creds.BoardKey); err != nil {
-				return false
-			}
-			opened, kind := conn, make([]byte, 1)
-			context.AfterFunc(s.Context(), func() { _ = opened.Close() })
-			if _, err = conn.Write(board.Encode(board.KindHello, []byte(board.Magic), uint32(1))); err == nil {
-				_, err = io.ReadFull(conn, kind)
-			}
-			return err == nil && kind[0] == board.KindWelcome
-		})
-		feeders.Go(func() { _, _ = io.Copy(io.Discard, conn) })
+		connect := func() bool { conn = welcomed(s.Context(), n, creds, &feeders); return conn != nil }
+		s.eventually("a welcome", connect)
 		feeders.Go(func() {
-			for id, err := uint64(0), error(nil); err == nil; id++ { // until the site stops
+			var boundaries []byte // the true marks, for a readout that lacks them
+			for id := uint64(0); s.Context().Err() == nil; id++ {
 				at := time.Duration(id) * spacing
 				whole, _ := event.Parse(source.Append(nil, 1, id, int64(at)), 1, id, layout.Boards())
 				e := fedEvent{readout: n.Index, firstBoard: n.FirstBoard, id: id, mark: id, sinceFault: id - uint64(faultAt/spacing)}
@@ -62,11 +53,40 @@ func (s *shifter) startFedRun(layout *sitefile.File, spoil func(*fedEvent)) {
 				if at >= faultAt && at < faultAt+faultLasts {
 					spoil(&e)
 				}
+				if at%layout.Scenario.Block == 0 {
+					boundaries = append(boundaries, board.Encode(board.KindMark, uint64(at), id)...)
+				}
 				time.Sleep(time.Until(start.Add(at)))
-				_, err = conn.Write(e.messages(at))
+				messages := e.messages(at)
+				if conn == nil && id%50 == 0 && connect() {
+					messages = slices.Concat(boundaries, messages)
+				}
+				if conn != nil {
+					if _, err := conn.Write(messages); err != nil {
+						conn = nil
+					}
+				}
 			}
 		})
 	}
+}
+
+// welcomed connects a feeder of version 1, or gives nil. The connection closes when the readout ends it.
+func welcomed(ctx context.Context, n site.Node, creds *credentials.Set, readers *sync.WaitGroup) net.Conn {
+	conn, err := link.Dial(ctx, site.Node{}, n.ExtraAddr(), creds.BoardKey)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	kind := make([]byte, 1)
+	if _, err = conn.Write(board.Encode(board.KindHello, []byte(board.Magic), uint32(1))); err == nil {
+		_, err = io.ReadFull(conn, kind)
+	}
+	if err != nil || kind[0] != board.KindWelcome {
+		return nil
+	}
+	readers.Go(func() { _, _ = io.Copy(io.Discard, conn); _ = conn.Close() })
+	return conn
 }
 
 func (e *fedEvent) messages(at time.Duration) []byte {
@@ -96,6 +116,14 @@ func missTriggers(e *fedEvent) {
 			e.payloads = nil
 		}
 		e.id -= min(e.sinceFault, missed)
+		e.mark = e.id
+	}
+}
+
+// runAhead flips a high bit in the event counter of readout-1's boards.
+func runAhead(e *fedEvent) {
+	if e.readout == 1 {
+		e.id += 1 << 20
 		e.mark = e.id
 	}
 }

@@ -69,7 +69,7 @@ func heldUpAlarms(o *observation) {
 	}
 	names, _ = o.dispatcherSays("readout_out_of_step")
 	o.raiseIf(len(names) > 0, api.Critical, "marks_outvoted", "Blocks begin at other IDs than on the other readouts: "+someOf(names),
-		"Its marks do not count. Resynchronise its boards' event counter. If that was ahead, follow with `kestrel run next`, since IDs never go back within a run.", api.Parties(api.PartyFeeder, names...)...)
+		"Its marks do not count. Resynchronise its boards' event counter, and let its feeder connect again; it is then taken back by itself.", api.Parties(api.PartyFeeder, names...)...)
 }
 
 func successionAlarms(o *observation) {

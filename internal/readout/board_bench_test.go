@@ -175,7 +175,7 @@ func serveOneBoard(b *testing.B, lanes int) {
 	boardCPU, readoutCPU := cpu(boards.Process.Pid), cpu(os.Getpid())
 	run := api.Run{Number: 1, Start: time.Now().Add(time.Second), Block: time.Second, Rate: boardRate, Beam: []profile.Phase{{For: boardFor, Rate: 1}}}
 	r.duty.state.Store(&succession.State{Runs: []succession.Run{{Run: run}}})
-	must(r.intake.take([]api.Run{run}))
+	must(r.intake.take([]api.Run{run}, nil))
 	builders := start("builders")
 	must(builders.Wait())
 

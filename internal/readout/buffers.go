@@ -43,7 +43,7 @@ func (r *readout) follow(ctx context.Context) error {
 		for _, open := range state.Runs {
 			runs = append(runs, open.Run)
 		}
-		if err := r.intake.take(runs); err != nil {
+		if err := r.intake.take(runs, r.duty.reopen.Swap(nil)); err != nil {
 			return err
 		}
 		r.intake.sweep(state.Orders.Epoch().Ended)

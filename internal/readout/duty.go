@@ -21,7 +21,8 @@ const saveAgainAfter = 500 * time.Millisecond
 // duty runs a succession.Node on the clock, the disk and the network.
 type duty struct {
 	node.Env
-	state            atomic.Pointer[succession.State] // for grants, which take no lock
+	state            atomic.Pointer[succession.State]     // for grants, which take no lock
+	reopen           atomic.Pointer[succession.WrongHead] // until it has been done
 	saveDue, takeDue wakeUp
 	callDue          []wakeUp                               // by readout
 	heard            chan func(*succession.Node, time.Time) // from builders, in order
@@ -95,6 +96,10 @@ func (d *duty) act(change func(n *succession.Node, now time.Time)) {
 		for _, due := range d.callDue {
 			due.ask()
 		}
+	}
+	if out.Reopen != nil {
+		d.reopen.Store(out.Reopen)
+		d.takeDue.ask()
 	}
 	if out.Retried > 0 {
 		d.Metrics.Counter("retried_events").Add(int64(out.Retried))

@@ -88,9 +88,9 @@ func (in *intake) release(run uint32, durable, givenUp ids.Set) {
 }
 
 // take makes just these runs open, oldest first. The files of any that
-// leaves the list are deleted. Calls must not overlap.
-func (in *intake) take(orders []api.Run) error {
-	was := *in.taking.Load()
+// leaves the list are deleted, and one whose head is wrong begins afresh. Calls must not overlap.
+func (in *intake) take(orders []api.Run, wrong *succession.WrongHead) error {
+	was := slices.DeleteFunc(slices.Clone(*in.taking.Load()), func(t taking) bool { return in.discard(t, wrong) })
 	var open []taking
 	var buffers []*buffer.Buffer
 	for _, o := range orders {
@@ -114,6 +114,18 @@ func (in *intake) take(orders []api.Run) error {
 		}
 	}
 	return nil
+}
+
+// discard closes a run's buffer and deletes its files, if it has that head. IDs never go back in a
+// buffer, so only a new one can take a feeder whose counter has been put right.
+func (in *intake) discard(t taking, wrong *succession.WrongHead) bool {
+	if head, _ := t.buffer.Head(); wrong == nil || t.Number != wrong.Run || head.NextID != wrong.NextID || head.Ended {
+		return false
+	}
+	in.Log.Warn("the marks ran ahead of the other readouts', and have stopped: taking the run afresh", "run", t.Number, "id", wrong.NextID)
+	_ = t.buffer.Close() // its journal is about to be deleted
+	in.remove(t.Number)
+	return true
 }
 
 func (in *intake) open(t *taking) (err error) {

@@ -126,6 +126,13 @@ func (r *run) close() {
 	}
 }
 
+// refuseFeeders has them connect again, to a run that has a new buffer.
+func (r *run) refuseFeeders() {
+	for _, f := range r.feeders {
+		f.cancel(board.Refuse(board.CodeOrder, "the marks ran ahead of the other readouts', so this one takes the run afresh"))
+	}
+}
+
 // tick goes on without late feeders, and lets a stop complete when the feeders will
 // never reach it. It returns how long the head has stood still, and the boards that are not waited for.
 func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {

@@ -88,7 +88,11 @@ func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
 		if !slices.Contains(runs, r) {
 			r.mu.Lock()
 			r.close()
-			r.over = !s.frozen.Load()
+			if slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == r.Number && o.Start.Equal(r.Start) }) {
+				r.refuseFeeders()
+			} else {
+				r.over = !s.frozen.Load()
+			}
 			r.mu.Unlock()
 		}
 	}

@@ -58,6 +58,8 @@ type RunCall struct {
 	StopBlock uint64  `json:"stop_block,omitempty"`
 	Released  ids.Set `json:"released,omitempty"`
 	GivenUp   ids.Set `json:"given_up,omitempty"`
+	// WrongHead, unless 0, is the ID at which the readout's marks have stopped after running ahead.
+	WrongHead uint64 `json:"wrong_head,omitempty"`
 	// The answer is to have at most Count boundaries, from that of FromBlock.
 	FromBlock uint64 `json:"from_block"`
 	Count     int    `json:"count"`
@@ -107,6 +109,7 @@ func (n *Node) Answer(now time.Time, call Call) Status {
 			about = call.Runs[i]
 			n.Buffers.Free(r.Number, about.Released, about.GivenUp)
 			n.stopAt(r.Number, about.StopBlock)
+			n.reopenAt(r.Number, about.WrongHead)
 		}
 		s := n.statusOf(r.Number, about.FromBlock, about.Count)
 		if call.Brief {
@@ -115,6 +118,13 @@ func (n *Node) Answer(now time.Time, call Call) Status {
 		status.Runs = append(status.Runs, s)
 	}
 	return status
+}
+
+// reopenAt takes a dispatcher's word on this readout's head.
+func (n *Node) reopenAt(run uint32, wrongHead uint64) {
+	if wrongHead != 0 {
+		n.out.Reopen = &WrongHead{Run: run, NextID: wrongHead}
+	}
 }
 
 func (n *Node) statusOf(run uint32, fromBlock uint64, count int) RunStatus {
@@ -136,7 +146,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	}
 	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter()}
 	p := &l.peers[readout]
-	if p.answered && call.Epoch.After(p.epoch) {
+	if !p.answered.IsZero() && call.Epoch.After(p.epoch) {
 		call.Orders = new(n.state.Orders)
 	}
 	count, next := fewBoundaries, n.slowPeriod()
@@ -153,6 +163,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 		about := RunCall{RunID: t.id, StopBlock: cmp.Or(t.run().StopBlock, t.proposed), FromBlock: t.vote.wanted(), Count: count}
 		if !call.Brief {
 			about.Released, about.GivenUp = t.released, l.session.givenUp(t)
+			about.WrongHead = l.wrongHead(now, t, readout)
 		}
 		call.Runs = append(call.Runs, about)
 	}

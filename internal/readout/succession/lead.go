@@ -22,6 +22,7 @@ type lead struct {
 	outnumberedAt time.Time
 	news          uint64    // counts the times that all readouts were to be called at once
 	reminded      time.Time // when control was last told of a forgotten end
+	reported      time.Time // when control last took a report
 }
 
 // tracker follows one run on all readouts.
@@ -116,10 +117,10 @@ func (l *lead) restartSession() {
 
 func (l *lead) hear(now time.Time, readout int, status Status) {
 	p := &l.peers[readout]
-	if !p.answered && l.node.state.Orders.Epoch().After(status.Epoch) {
+	if p.answered.IsZero() && l.node.state.Orders.Epoch().After(status.Epoch) {
 		l.node.out.CallAll = true
 	}
-	p.answered, p.heard, p.epoch = true, now, status.Epoch
+	p.answered, p.heard, p.epoch = now, now, status.Epoch
 	for _, t := range l.runs {
 		s := RunStatus{RunID: t.id}
 		if i := slices.IndexFunc(status.Runs, func(s RunStatus) bool { return s.RunID == t.id }); i >= 0 {
@@ -158,9 +159,10 @@ func (l *lead) step(now time.Time) {
 // advance takes this readout's own progress, counts the votes, and passes the outcome on.
 func (l *lead) advance(now time.Time) {
 	n := l.node
-	l.peers[n.Self].answered, l.peers[n.Self].heard = true, now
+	l.peers[n.Self].answered, l.peers[n.Self].heard = now, now
 	for _, t := range l.runs {
 		l.observe(now, t, n.Self, n.statusOf(t.id.Number, t.vote.wanted(), manyBoundaries))
+		n.reopenAt(t.id.Number, l.wrongHead(now, t, n.Self))
 		l.chooseStop(now, t)
 		if !l.count(now, t) {
 			t.vote, t.report = vote{block: t.vote.block}, reporter{}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -19,8 +20,8 @@ const (
 
 // peer is what a dispatcher knows of a readout, whatever the run.
 type peer struct {
-	answered bool
-	heard    time.Time
+	answered time.Time // zero until it has
+	heard    time.Time // that, or when its silence began to count
 	reached  time.Time // when some builder last could, or none had said
 	epoch    api.Epoch
 	// told is its last call that was not brief, and news the lead's count then.
@@ -48,15 +49,40 @@ func (l *lead) behind(t *tracker, readout int) bool {
 	return time.Duration(t.vote.beamNs-t.readouts[readout].BeamNs) > l.stuckAfter()
 }
 
-// stuck reports whether a readout holds up a run. Marks go on while there is no beam.
+// stuck reports whether a readout holds up a run: it is silent, its marks stand still, or its
+// event counter lags. Marks go on while there is no beam.
 func (l *lead) stuck(now time.Time, t *tracker, readout int) bool {
 	f := &t.readouts[readout]
-	return l.silent(now, readout) || !f.Ended && now.Sub(f.moved) > l.stuckAfter()
+	lags := f.outvoted && float64(t.vote.nextID)-float64(f.NextID) > max(t.rate.perS, 1)*l.stuckAfter().Seconds()
+	return l.silent(now, readout) || !f.Ended && (lags || now.Sub(f.moved) > l.stuckAfter())
+}
+
+// wrongHead is the ID at which a readout's marks stand still, if that lies beyond the end of their block, or else 0.
+// Its counter has then run ahead, and its feeder is refused for going back. All that it holds of use is released.
+func (l *lead) wrongHead(now time.Time, t *tracker, readout int) uint64 {
+	f, v := &t.readouts[readout], &t.vote
+	next := f.BeamNs/int64(v.block) + 1
+	if f.Ended || now.Sub(f.moved) <= l.stuckAfter() || next < 1 || next >= int64(len(v.boundaries)) || f.NextID <= v.boundaries[next] ||
+		!t.released.Covers(ids.Range{First: v.boundaries[0], End: v.boundaries[next]}) {
+		return 0
+	}
+	return f.NextID
 }
 
 // skipped reports whether a readout is not waited for.
 func (l *lead) skipped(readout int) bool {
-	return l.peers[readout].givenUp || slices.Contains(l.node.state.Orders.Absent, readout)
+	return l.peers[readout].givenUp || l.absent(readout)
+}
+
+// absent reports whether a readout is recorded as absent. It may have been taken back since these orders, so they
+// count only while control or the readout itself is there to say so, or no builder can reach it anyway.
+func (l *lead) absent(readout int) bool {
+	n, s := l.node, l.session
+	if !slices.Contains(n.state.Orders.Absent, readout) {
+		return false
+	}
+	lately := n.stepped.Add(-2 * max(frontEvery, n.slowPeriod()))
+	return l.reported.After(lately) || l.peers[readout].answered.After(lately) || s.said > 0 && s.reaching[readout] == 0
 }
 
 // watchAnew forgets the others' silence, which this readout may itself have caused.
@@ -101,7 +127,7 @@ func (l *lead) judgePeers(now time.Time) {
 		case t == nil:
 			p.givenUp = p.givenUp && l.silent(now, i)
 		case !l.stuck(now, t, i):
-			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || !p.answered)
+			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || p.answered.IsZero())
 		case !p.givenUp && len(l.session.builders) > 0:
 			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
 			p.hopedUntil = now.Add(max(now.Sub(t.readouts[i].moved), now.Sub(p.reached)))
@@ -113,7 +139,7 @@ func (l *lead) judgePeers(now time.Time) {
 // They press on nothing, and to build them without it would make a moment's delay cost the whole spill.
 func (l *lead) hopeful(now time.Time, t *tracker) bool {
 	for i, p := range l.peers {
-		if p.givenUp && now.Before(p.hopedUntil) && !l.masked(t, i) && !slices.Contains(l.node.state.Orders.Absent, i) {
+		if p.givenUp && now.Before(p.hopedUntil) && !l.masked(t, i) && !l.absent(i) {
 			spillFill, _ := l.fills(now)
 			return spillFill < spillNeeded && !t.vote.ended
 		}
@@ -125,7 +151,7 @@ func (l *lead) hopeful(now time.Time, t *tracker) bool {
 func (l *lead) fills(now time.Time) (spill, memory float64) {
 	for _, t := range l.runs {
 		for i := range t.readouts {
-			if load := t.readouts[i].Load; !l.stuck(now, t, i) {
+			if load := t.readouts[i].Load; !l.stuck(now, t, i) && !t.readouts[i].outvoted {
 				spill, memory = max(spill, load.SpillFill), max(memory, load.MemoryFill)
 			}
 		}
@@ -141,7 +167,7 @@ func (l *lead) outnumbered(now time.Time, t *tracker) bool { return l.balance(no
 func (l *lead) balance(now time.Time, t *tracker) (balance int) {
 	for i := range l.peers {
 		switch {
-		case slices.Contains(l.node.state.Orders.Absent, i) || l.masked(t, i):
+		case l.absent(i) || l.masked(t, i):
 		case !l.silent(now.Add(l.stuckAfter()/2), i): // those that fall silent together are not called together
 			balance++
 		case !l.down(i):
@@ -151,10 +177,11 @@ func (l *lead) balance(now time.Time, t *tracker) (balance int) {
 	return balance
 }
 
-// down reports whether most of the farm works for this readout and cannot reach that one.
-// It is then in no larger part of the site, which might be going on without this one.
+// down reports whether a silent readout is in no larger part of the site, which might be going on without this one.
+// Either most of the farm works for this one and cannot reach it, or no builder here can and control has answered since.
 func (l *lead) down(readout int) bool {
-	return 2*(l.session.said-l.session.reaching[readout]) > l.node.Farm
+	s, silentSince := l.session, l.peers[readout].heard.Add(l.node.slowPeriod()+callEvery)
+	return 2*(s.said-s.reaching[readout]) > l.node.Farm || s.said > 0 && s.reaching[readout] == 0 && l.reported.After(silentSince)
 }
 
 // masked reports whether all of a readout's boards are masked, or soon will be.

@@ -44,6 +44,7 @@ func (n *Node) BlockReport(now time.Time) (report api.BlockReport, due bool) {
 // Reported takes the ledger's answer to a report: the first block that it lacks.
 func (n *Node) Reported(run uint32, lacking uint64) {
 	if r := n.state.run(run); r != nil && n.lead != nil {
+		n.lead.reported = n.stepped
 		if t := n.lead.tracker(r.id()); t != nil {
 			t.report.next = lacking
 		}

@@ -53,7 +53,9 @@ type machine struct {
 	due     []time.Time // by readout: the next call
 	// stalled stops its marks, and skew is added to their IDs.
 	stalled   bool
+	deaf      bool // to control
 	skew      uint64
+	ordered   bool // marks that go back are refused
 	spillFill float64
 }
 
@@ -158,6 +160,10 @@ func (r *rig) stopRun() {
 	r.must(err)
 }
 
+func (r *rig) setStanding(node string, standing api.Standing) {
+	r.must(r.ledger.SetStanding("op", api.SetStanding{Node: node, Standing: standing}, r.now))
+}
+
 func (r *rig) switchMenu(version string) {
 	_, err := r.ledger.SwitchMenu("op", version, r.now)
 	r.must(err)
@@ -177,6 +183,9 @@ func (m *machine) Progress(run uint32, fromBlock uint64, count int) Progress {
 	rest := p.Boundaries[min(fromBlock, uint64(len(p.Boundaries))):]
 	p.FromBlock, p.Boundaries, p.Released = fromBlock, slices.Clone(rest[:min(count, len(rest))]), p.Released.Clone()
 	p.Load.SpillFill = m.spillFill
+	if m.ordered && m.skew > 0 && len(m.runs[run].Boundaries) > 3 { // nobody releases what it has under IDs to come
+		p.Load = dispatch.Load{Oldest: p.Released.Span().End, Age: time.Second, MemoryFill: 1}
+	}
 	return p
 }
 
@@ -199,6 +208,9 @@ func (m *machine) mark(run Run, now time.Time) {
 		at, p.Ended, p.Boundaries = stop, true, p.Boundaries[:min(len(p.Boundaries), int(run.StopBlock))]
 	}
 	idAt := func(at time.Duration) uint64 { return firstID + uint64(at/ms) + m.skew }
+	if m.ordered && idAt(at) < p.NextID {
+		return
+	}
 	for block := len(p.Boundaries); time.Duration(block)*run.Block <= at; block++ {
 		p.Boundaries = append(p.Boundaries, idAt(time.Duration(block)*run.Block))
 	}
@@ -220,7 +232,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) step(i int, m *machine) {
-	if orders := r.ledger.Orders(); !r.down && orders.Version != m.seen {
+	if orders := r.ledger.Orders(); !r.down && !m.deaf && orders.Version != m.seen {
 		m.seen = orders.Version
 		m.Obey(r.now, overWire(r, *orders))
 	}
@@ -241,7 +253,7 @@ func (r *rig) step(i int, m *machine) {
 			r.deliver(i)
 		}
 	}
-	if report, due := m.BlockReport(r.now); due && !r.down {
+	if report, due := m.BlockReport(r.now); due && !r.down && !m.deaf {
 		if lacking, err := r.ledger.ReportBlocks(report, r.now); err == nil {
 			m.Reported(report.Run, lacking)
 		}
@@ -257,6 +269,9 @@ func overWire[T any](r *rig, sent T) (received T) {
 
 func (r *rig) deliver(from int) {
 	b, out := &r.builder, r.machines[from].Output()
+	if w := out.Reopen; w != nil && r.machines[from].runs[w.Run].NextID == w.NextID {
+		r.machines[from].runs[w.Run] = &Progress{}
+	}
 	if out.CallAll {
 		clear(r.machines[from].due)
 	}

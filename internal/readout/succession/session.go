@@ -18,6 +18,14 @@ type Output struct {
 	CallAll bool
 	// Retried counts the events that were given out again.
 	Retried uint64
+	// Reopen, unless nil, asks for a run to be taken afresh, as on a spare, if its head is still there.
+	Reopen *WrongHead
+}
+
+// WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
+type WrongHead struct {
+	Run    uint32
+	NextID uint64
 }
 
 // Message is a Setup, or else the end of the connection, or else an Order.
@@ -132,7 +140,7 @@ func (s *session) tick(now time.Time) {
 	outnumbered := s.lead.outnumbered(now, s.run)
 	for i := range s.run.readouts {
 		load := s.run.readouts[i].Load
-		if outnumbered || s.lead.skipped(i) || s.lead.silent(now, i) {
+		if outnumbered || s.lead.skipped(i) || s.lead.silent(now, i) || s.run.readouts[i].outvoted { // what it holds is of other collisions
 			load = dispatch.Load{}
 		}
 		d.Load(at, i, load)

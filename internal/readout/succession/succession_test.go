@@ -282,9 +282,11 @@ func TestADispatcherThatIsCutOffFromMostReadoutsSkipsNone(t *testing.T) {
 	r.wantAllWhole(1)
 }
 
+// The rig's one builder is all of the farm, half of it or a small part.
 func TestWhenMostReadoutsAreDownTheRestGoOnWithoutThem(t *testing.T) {
-	for left := range 3 {
-		r := newRig(t, 3)
+	for i := range 9 {
+		r, left := newRig(t, 3), i%3
+		r.machines[left].Farm = []int{1, 2, 12}[i/3]
 		r.startRun()
 		r.run(time.Second)
 		r.kill((left + 1) % 3)
@@ -312,9 +314,95 @@ func TestAReadoutThatIsCutOffWithLittleOfTheFarmSkipsNone(t *testing.T) {
 	r.machines[0].Farm = 2
 	r.startRun()
 	r.part(0, 1, 2)
+	r.machines[0].deaf = true
 	r.builder.unlinked, r.machines[0].spillFill = []int{1, 2}, 1
 	r.run(5 * time.Second)
 	r.wantAllWhole(1)
+}
+
+func TestADispatcherWithOldOrdersDoesNotSkipAReadoutThatIsBack(t *testing.T) {
+	for name, miss := range map[string]func(r *rig){
+		"it is cut off": func(*rig) {},
+		"it restarts":   func(r *rig) { r.kill(0); r.start(0) },
+	} {
+		for _, readouts := range []int{2, 3} {
+			r := newRig(t, readouts)
+			r.startRun()
+			r.kill(1)
+			r.setStanding("readout-1", api.Absent)
+			r.run(2 * time.Second)
+			r.part(0, 1, 2)
+			r.machines[0].deaf = true
+			r.run(time.Second)
+			r.start(1)
+			r.setStanding("readout-1", api.Present)
+			miss(r)
+			r.run(3 * time.Second)
+			clear(r.cut)
+			r.machines[0].deaf = false
+			r.finish(1)
+			if lacking := r.ids(1, without(1)).Span(); lacking.Len() < 1500 || lacking.End > firstID+3050 {
+				t.Errorf("%s, of %d: %v were built without a readout that was away until %d", name, readouts, lacking, firstID+3000)
+			}
+		}
+	}
+}
+
+func TestAReadoutThatIsRecordedAbsentIsSkippedThoughItRuns(t *testing.T) {
+	for name, fault := range map[string]func(r *rig){
+		"control is down":       func(r *rig) { r.down = true },
+		"only builders hear it": func(r *rig) { r.part(2, 0, 1) },
+	} {
+		r := newRig(t, 3)
+		r.startRun()
+		r.setStanding("readout-2", api.Absent)
+		r.run(time.Second)
+		fault(r)
+		r.run(3 * time.Second)
+		if lacking := r.ids(1, without(2)); !lacking.Covers(ids.Range{First: firstID + 100, End: firstID + 3900}) {
+			t.Errorf("%s: only %v were built without it", name, lacking)
+		}
+	}
+}
+
+func TestAReadoutWhoseCounterRanAheadIsTakenBackOnceItIsPutRight(t *testing.T) {
+	for _, at := range []struct{ readouts, wrong int }{{3, 0}, {3, 2}, {2, 0}, {2, 1}} {
+		r := newRig(t, at.readouts)
+		m := r.machines[at.wrong]
+		r.startRun()
+		r.run(1500 * ms)
+		m.skew, m.ordered = 1<<30, true
+		r.run(2 * time.Second)
+		m.skew = 0
+		r.run(1500 * ms)
+		if h, head := r.machines[0].Health(r.now), m.runs[1].NextID; head != firstID+5000 || len(h.OutOfStep)+len(h.Awaited)+len(h.Skipped) > 0 {
+			t.Errorf("%+v: it is at ID %d, and the dispatcher says %+v", at, head, h)
+		}
+		if r.finish(1); len(r.ids(1, func(b built) bool { return b.Dead })) > 0 {
+			t.Errorf("%+v: its full memory made dead time", at)
+		}
+	}
+}
+
+func TestAReadoutWhoseCounterLagsIsWaitedForOnlyWhileThatLosesNothing(t *testing.T) {
+	r := newRig(t, 3)
+	r.machines[2].skew -= firstID
+	r.startRun()
+	r.run(3 * time.Second)
+	if h := r.machines[0].Health(r.now); !slices.Equal(h.Awaited, []int{2}) {
+		t.Errorf("the dispatcher says %+v", h)
+	}
+	r.machines[0].spillFill = spillPressed
+	r.run(time.Second)
+	if !r.ids(1, without(2)).Covers(ids.Range{First: firstID + 3000, End: firstID + 3900}) {
+		t.Errorf("once spill is pressed, %v are built", r.ids(1, all))
+	}
+	r.machines[2].skew = 0
+	r.run(2 * time.Second)
+	r.finish(1)
+	if lacking := r.ids(1, without(2)).Span(); lacking.End > firstID+4200 {
+		t.Errorf("%v were built without it", lacking)
+	}
 }
 
 func TestWrongMarksAreOutvotedAndInventNoID(t *testing.T) {
