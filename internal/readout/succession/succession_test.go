@@ -618,3 +618,27 @@ func TestTheNextRunStartsWhereTheLastOneEnds(t *testing.T) {
 	r.wantAllWhole(1)
 	r.wantAllWhole(2)
 }
+
+// The ledger has blocks on the word of the last live readout, so no later count may take them back.
+func TestARunKeepsTheBlocksThatOneReadoutMarkedAfterTheOthersEnded(t *testing.T) {
+	for _, successor := range []bool{false, true} {
+		for last := range 3 {
+			r := newRig(t, 3)
+			r.startRun()
+			r.run(2 * time.Second)
+			for i, m := range r.machines {
+				m.runs[1].Ended = i != last
+			}
+			r.run(2500 * ms)
+			p := r.machines[last].runs[1]
+			if p.Ended, p.Filled = true, firstID+2000; successor {
+				r.kill(0)
+				r.start(0)
+			}
+			r.run(2 * time.Second)
+			if run := r.ledger.Runs()[0]; len(r.ledger.Orders().Open) > 0 || run.IDs.End < firstID+4000 || !r.ids(1, all).Covers(run.IDs) {
+				t.Errorf("readout %d went on alone: the run is %+v, and %v were built", last, run, r.ids(1, all))
+			}
+		}
+	}
+}

@@ -151,20 +151,20 @@ func endOf(ballots []*ballot) (nextID uint64, beamNs int64) {
 func (v *vote) end(ballots []*ballot) (consistent bool) {
 	nextID, beamNs := endOf(ballots)
 	last := uint64(beamNs / int64(v.block))
-	switch {
-	case v.ended:
-		return nextID == v.nextID
-	case nextID < v.nextID || uint64(len(v.boundaries)) > last+1:
-		return false
-	}
-	for uint64(len(v.boundaries)) <= last {
+	for !v.ended && uint64(len(v.boundaries)) <= last {
 		if len(ballots) == 0 {
 			v.begin(0, false)
 		} else if !v.decide(ballots) {
 			return true
 		}
-		v.nextID = min(v.nextID, nextID)
-		v.boundaries[len(v.boundaries)-1] = v.nextID
+	}
+	// A boundary stands even if one readout alone has marked it, since the ledger may have the block before.
+	nextID = max(nextID, v.boundaries[min(last, v.wanted())])
+	switch {
+	case v.ended:
+		return nextID == v.nextID
+	case nextID < v.nextID || uint64(len(v.boundaries)) > last+1:
+		return false
 	}
 	if beamNs%int64(v.block) != 0 || nextID > v.boundaries[last] {
 		v.boundaries = append(v.boundaries, nextID)
