@@ -11,12 +11,13 @@ dead time read 0 under a new leader in any run but the first. Alarms had one fix
 | Source | For | Against |
 |---|---|---|
 | The ledger | Exact, and outlives a leader | Knows a loss only when its block closes, which may be hours later |
-| The dispatcher | Sees each slice once | Its counts die with it, two can run at once, and results would have to carry boards and lines. Not built |
+| The dispatcher | Sees each slice once | Its counts die with it, and two can run at once |
 | Each node's own counters, by run | Prompt, and a new leader hears them again | A hedged slice counts twice, and a restart forgets |
 
 The third stands in until the blocks of the last loss have closed, and then the first takes over. The logbook keeps the highest count,
 so that it does not dip at an election. At first the nodes' count stood until the run had drained; on a loaded machine a board that
-spoiled 6,000 events then showed as 6,443 for the rest of the run.
+spoiled 6,000 events then showed as 6,443 for the rest of the run. So a run's totals are now counters of the dispatcher's node,
+which takes the lost IDs from each result and counts those that are not yet released. Rates by board and line stay on the farm.
 
 A counter for each of 4,096 lines would be about 120 kB in every heartbeat of 2,000 nodes. Lines go as sparse increments instead, and their
 rates are shares of the events in the same reports, so a lost heartbeat biases nothing.

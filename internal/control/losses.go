@@ -23,10 +23,10 @@ func (o *observation) countLosses(log *logbook.Logbook) {
 	events := o.Run.IDs.Len()
 	if !o.Run.Drained {
 		// Readouts give up the same events, so the highest count stands for all.
-		// The farm records those later, along with any that no readout knows of.
+		// The farm records those later, along with any that no readout knows of, and each dispatcher counts its own results.
 		givenUp, _ := o.inRun(site.Readout, "run_dead_time")
-		_, recorded := o.inRun(site.Farm, "run_dead_time")
-		_, incomplete := o.inRun(site.Farm, "run_incomplete")
+		_, recorded := o.inRun(site.Readout, "run_recorded_dead_time")
+		_, incomplete := o.inRun(site.Readout, "run_incomplete")
 		_, built := o.inRun(site.Farm, "run_built")
 		if recorded > givenUp {
 			o.Rates.DeadTime = max(o.Rates.DeadTime, o.sum(site.Farm, "events_dead"))

@@ -68,11 +68,11 @@ func TestARunsLossesHoldThroughElectionsAndRestartsUntilTheLedgerKnowsBetter(t *
 		}
 	}
 	readout := counters{"dead_time_events": 5300, "run_dead_time/1": 5000, "run_dead_time/2": 300}
-	want("before any block closes", r.second(1, readout, counters{"run_dead_time/2": 290}, counters{"run_dead_time/2": 100, "run_incomplete/2": 40}), 300, 40)
+	want("before any block closes", r.second(1, readout, counters{"run_dead_time/2": 290, "run_recorded_dead_time/2": 100, "run_incomplete/2": 40}), 300, 40)
 	r.elect()
 	want("under a leader that has heard nobody", r.second(1), 300, 40)
-	want("once it has", r.second(1, readout, nil, counters{"run_incomplete/2": 50}), 300, 50)
-	want("after restarts", r.second(2, counters{"run_dead_time/2": 20}, nil, counters{"run_incomplete/2": 5}), 320, 55)
+	want("once it has", r.second(1, readout, counters{"run_dead_time/2": 290, "run_incomplete/2": 50}), 300, 50)
+	want("after restarts", r.second(2, counters{"run_dead_time/2": 20}, counters{"run_incomplete/2": 5}), 320, 55)
 
 	r.now = r.now.Add(5 * time.Second)
 	r.run.Complete, r.run.Totals = 2, api.Totals{DeadTime: 100, Incomplete: 10}

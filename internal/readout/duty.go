@@ -2,6 +2,7 @@ package readout
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // saveAgainAfter is the pause after a failed write of the state file.
@@ -103,6 +105,10 @@ func (d *duty) act(change func(n *succession.Node, now time.Time)) {
 	}
 	if out.Retried > 0 {
 		d.Metrics.Counter("retried_events").Add(int64(out.Retried))
+	}
+	if out.Incomplete+out.DeadTime > 0 {
+		d.Metrics.Counter(telemetry.Labelled("run_incomplete", fmt.Sprint(out.Run))).Add(int64(out.Incomplete))
+		d.Metrics.Counter(telemetry.Labelled("run_recorded_dead_time", fmt.Sprint(out.Run))).Add(int64(out.DeadTime))
 	}
 }
 

@@ -156,6 +156,9 @@ func TestAFlawInEitherStepIsJudgedAsInOne(t *testing.T) {
 			return fragment
 		}
 		one, two := (&driver{spoil: spoil}).run(wire.Assign{}), (&driver{spoil: spoil}).run(early)
+		if !slices.Equal(two.Result.Incomplete, ids.Of(ids.One(c.id))) {
+			t.Errorf("%s: %v are reported incomplete", name, two.Result.Incomplete)
+		}
 		want, _ := one.Parcel.Sheet.Find(c.id)
 		got, _ := two.Parcel.Sheet.Find(c.id)
 		if got.Outcome != want.Outcome || got.Held != want.Held || !slices.Equal(got.Boards, []uint16{uint16(c.board)}) || len(two.Job.Flaws) != len(one.Job.Flaws) {
@@ -234,7 +237,7 @@ func TestOnlyTheDispatcherNamesDeadTime(t *testing.T) {
 		t.Errorf("a readout's \"given up\" ended as %+v", r)
 	}
 	d = new(driver).run(wire.Assign{Dead: true})
-	if d.fetches+d.passes > 0 || d.Parcel.Sheet.Counts().DeadTime != sliceEvents {
+	if d.fetches+d.passes > 0 || d.Parcel.Sheet.Counts().DeadTime != sliceEvents || d.Result.DeadTime.Len() != sliceEvents {
 		t.Errorf("a slice that was given up took %d fetches, and has %+v", d.fetches, d.Parcel.Sheet.Counts())
 	}
 }

@@ -39,8 +39,6 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 	t.add("events_failed", failed)
 	t.add("events_incomplete", incomplete)
 	t.add("events_dead", counts.DeadTime)
-	t.addInRun("run_incomplete", sheet.Run, incomplete)
-	t.addInRun("run_dead_time", sheet.Run, counts.DeadTime)
 	t.addInRun("run_built", sheet.Run, counts.Events()-counts.DeadTime)
 	t.addByStream("stream_unexamined", counts.Unexamined)
 	if sheet.Early { // or else it is a line that is switched off

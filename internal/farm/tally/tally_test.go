@@ -41,7 +41,7 @@ func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 	report := metrics.Report()
 	if want := map[string]int64{
 		"events_incomplete": 2, "board_incomplete/7": 2, "board_incomplete/9": 2, "events_dead": 40, "events_failed": 1, "line_failed/d0": 1,
-		"run_incomplete/3": 2, "run_dead_time/3": 40, "run_built/3": 131, "events_saved": 6, "events_debug": 1,
+		"run_built/3": 131, "events_saved": 6, "events_debug": 1,
 		"stream_unexamined/charm": 100, "stream_prescaled/charm": 20, "stream_saved/muons": 5,
 	}; !reflect.DeepEqual(report.Counters, want) {
 		t.Errorf("the counters are\n%v, want\n%v", report.Counters, want)

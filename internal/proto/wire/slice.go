@@ -98,6 +98,8 @@ type Result struct {
 	Unjudged int
 	// Released and GivenUp are what a readout said was so already.
 	Released, GivenUp ids.Set
+	// Incomplete and DeadTime are the events that its parcel records so.
+	Incomplete, DeadTime ids.Set
 }
 
 // Report is a builder's word to the dispatcher.
@@ -124,7 +126,7 @@ func (r *Report) Append(dst []byte) []byte {
 		}
 		for _, e := range r.Results {
 			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.Fetching), uint64(e.Judging), uint64(e.Waited), uint64(e.Unjudged))
-			b = e.GivenUp.Append(e.Released.Append(b))
+			b = e.DeadTime.Append(e.Incomplete.Append(e.GivenUp.Append(e.Released.Append(b))))
 		}
 		return b
 	})
@@ -141,6 +143,7 @@ func DecodeReport(body []byte) (Report, error) {
 		r.Results = append(r.Results, Result{
 			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)),
 			Fetching: f.duration(), Judging: f.duration(), Waited: f.duration(), Unjudged: f.count(), Released: f.set(), GivenUp: f.set(),
+			Incomplete: f.set(), DeadTime: f.set(),
 		})
 	}
 	return r, f.err()

@@ -17,7 +17,7 @@ var (
 	piece   = Piece{Answer: Released, Bytes: 64, Hash: 1<<64 - 1, Gone: ids.Of(slice), Index: []uint32{64, 0, 1<<32 - 1}}
 	setting = parcel.Setting{Menu: "version", Level: 3, Early: true, Masked: parcel.SetOf(2, 400)}
 	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Setting: setting, Skip: []int{0, 9}, Dead: true, Age: time.Second, ParkAfter: 5, Release: release}
-	result  = Result{Attempt: 7, Ending: TooLarge, Bytes: 5, Fetching: 2, Judging: 6, Waited: 1, Unjudged: 4, Released: ids.Of(slice), GivenUp: ids.Of(ids.One(3))}
+	result  = Result{Attempt: 7, Ending: TooLarge, Bytes: 5, Fetching: 2, Judging: 6, Waited: 1, Unjudged: 4, Released: ids.Of(slice), GivenUp: ids.Of(ids.One(3)), Incomplete: ids.Of(ids.One(5)), DeadTime: ids.Of(ids.One(6))}
 	report  = Report{Credit: 3, BufferFill: 0.25, Progress: []Progress{{Attempt: 4, Stage: Judging, Bytes: 8, Judged: 9}}, Results: []Result{result}}
 )
 

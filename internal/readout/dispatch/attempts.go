@@ -102,6 +102,8 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	d.Release(now, r.Released)
 	d.giveUp(now, r.GivenUp)
 	if r.Ending == wire.Durable {
+		d.Incomplete += r.Incomplete.Minus(d.released).Len()
+		d.DeadTime += r.DeadTime.Minus(d.released).Len()
 		d.Release(now, ids.Set{a.slice})
 	}
 	if a.from != fromDead {

@@ -86,8 +86,16 @@ type Dispatcher struct {
 
 	// DeferBacklog leaves spilled events where they are for now.
 	DeferBacklog bool
-	// Retried counts the events that were given out again.
+	// Counts rises until the caller resets it.
+	Counts
+}
+
+// Counts is what has happened to events.
+type Counts struct {
+	// Retried were given out again.
 	Retried uint64
+	// Incomplete and DeadTime are so in their first result, which a hedge's does not add to.
+	Incomplete, DeadTime uint64
 }
 
 // New makes a dispatcher.

@@ -143,3 +143,24 @@ func TestASliceIsLostOnlyOnceToARackThatIsCutOff(t *testing.T) {
 		t.Errorf("an event waited %v", lag)
 	}
 }
+
+func TestALossCountsOnceHoweverManyAttemptsRecordIt(t *testing.T) {
+	d := New(Config{Timing: TimingFor(1, modelBuffer), Readouts: 1, EventBytes: 1000})
+	d.Mark(0, 100, []uint64{0}, true)
+	var orders []Order
+	for i := range 2 { // the first falls silent, and its slice is given out again
+		now := time.Duration(i) * s
+		d.ticked = now
+		d.Tick(now, nil)
+		d.Report(now, d.Join("farm", 1<<20), wire.Report{Credit: 1})
+		orders = d.Assign(now, orders)
+	}
+	for _, o := range orders {
+		d.Report(s, o.To, wire.Report{Results: []wire.Result{{
+			Attempt: o.Attempt, Ending: wire.Durable, Incomplete: ids.Set{{First: 10, End: 30}}, DeadTime: ids.Set{{First: 50, End: 55}},
+		}}})
+	}
+	if want := (Counts{Retried: 100, Incomplete: 20, DeadTime: 5}); len(orders) != 2 || d.Counts != want {
+		t.Errorf("%d attempts counted %+v, want %+v", len(orders), d.Counts, want)
+	}
+}

@@ -16,8 +16,9 @@ type Output struct {
 	Messages []Message
 	// CallAll means that there is news for the other readouts, or a question.
 	CallAll bool
-	// Retried counts the events that were given out again.
-	Retried uint64
+	// Counts is of events of Run.
+	dispatch.Counts
+	Run uint32
 	// Reopen, unless nil, asks for a run to be taken afresh, as on a spare, if its head is still there.
 	Reopen *WrongHead
 }
@@ -38,6 +39,10 @@ type Message struct {
 // Output returns what has become due since it was last called. It is valid until the next call of any method.
 func (n *Node) Output() Output {
 	out := n.out
+	if n.lead != nil && n.lead.session.run != nil {
+		s := n.lead.session
+		out.Run, out.Counts, s.dispatcher.Counts = s.run.id.Number, s.dispatcher.Counts, dispatch.Counts{}
+	}
 	if out.CallAll && n.lead != nil {
 		n.lead.news++
 	}
@@ -148,7 +153,6 @@ func (s *session) tick(now time.Time) {
 	d.DeferBacklog = s.lead.hopeful(now, s.run)
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll
-	n.out.Retried, d.Retried = n.out.Retried+d.Retried, 0
 	s.assign(now)
 }
 
