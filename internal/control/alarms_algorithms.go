@@ -47,7 +47,7 @@ func failingAlarm(o *observation) {
 	}
 }
 
-// leastExhausted is the events a second at which running out of steps is more than an oddity.
+// leastExhausted is the rate of events that run out of steps, per second, from which an alarm is raised.
 const leastExhausted = 1
 
 func exhaustedAlarm(o *observation) {

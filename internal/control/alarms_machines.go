@@ -20,7 +20,7 @@ const outsideFor = 3 * time.Second
 func init() { rules = append(rules, diskAlarms, quorumAlarms, nameAlarms, certificateAlarms) }
 
 // flagged is the nodes of these roles that have set a gauge, and their heartbeats.
-// Those written off or retired are nobody's concern.
+// It leaves out those that are written off or retired.
 func (o *observation) flagged(gauge string, roles ...site.Role) (names []string, pulses []pulse) {
 	for _, role := range roles {
 		for n, p := range o.live(role) {

@@ -12,14 +12,14 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// This file finds the party behind a symptom. It follows the data's path and
-// stops at the first fault, since all that lies behind it only suffers.
+// This file finds the cause of a symptom. It follows the data's path and
+// stops at the first fault, since everything downstream only shows its effects.
 
-// aftermath is how long the backlog of a fault that has ended is still laid on it.
+// aftermath is how long a backlog is still blamed on a fault that has ended.
 const aftermath = 30 * time.Second
 
 // late reports whether a node has missed heartbeats. Symptoms come sooner than
-// the alarm for a silent node, and must not be laid on another meanwhile.
+// the alarm for a silent node, and must not be blamed on another meanwhile.
 func (o *observation) late(n api.NodeStatus) bool { return n.SilentS > o.lateAfter.Seconds() }
 
 func nodeParties(names []string) []api.Party { return api.Parties(api.PartyNode, names...) }
@@ -37,7 +37,7 @@ func (o *observation) named(kind api.PartyKind) (parties []api.Party) {
 	return parties
 }
 
-// faultySources is the readouts and feeders that give nothing.
+// faultySources is the readouts and feeders that deliver no data.
 func (o *observation) faultySources() []api.Party {
 	var awaited []api.Party
 	if at := slices.IndexFunc(o.raised, func(a api.Alarm) bool { return a.Name == "readout_awaited" }); at >= 0 {
@@ -103,7 +103,7 @@ type overload struct {
 
 var slowRoles = map[dispatch.Cause]site.Role{dispatch.FarmShort: site.Farm, dispatch.ReadoutSlow: site.Readout, dispatch.StoresSlow: site.Store}
 
-// blame names the role once the dispatcher has kept to it for as long as a failed node takes to be missed.
+// blame names the role once the dispatcher has reported it for as long as it takes to notice a failed node.
 func (v *overload) blame(o *observation) []api.Party {
 	if role, ok := slowRoles[dispatch.Cause(o.Metrics.Gauges["overload_cause"])]; ok {
 		if role != v.role || o.Time.Sub(v.seen) > aftermath {
@@ -159,7 +159,7 @@ func first(lists ...[]api.Party) []api.Party {
 	return nil
 }
 
-// blameFeeders clears the name of a readout that gives nothing because it is given nothing.
+// blameFeeders blames the feeder in place of a readout that is up but gets no input.
 func (o *observation) blameFeeders() {
 	feeders := o.named(api.PartyFeeder)
 	for n, p := range o.live(site.Readout) {

@@ -131,7 +131,7 @@ func (l *leader) askFarm(ctx context.Context, version string) error {
 // means that this leader has never heard from some other.
 func (l *leader) farmAtWork() (beats []*api.Heartbeat, unheard bool) {
 	var members []ledger.Member
-	l.apply(func(book *ledger.Ledger, _ time.Time) { members = book.Members() })
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { members = lg.Members() })
 	now := time.Now()
 	for i, p := range l.roster.pulses(members, now) {
 		if members[i].Node.Role != site.Farm || members[i].Standing != api.Present {

@@ -48,7 +48,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
-	book, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text()}, stored, time.Now())
+	lg, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text()}, stored, time.Now())
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	l := &leader{
 		site: s.site, name: s.node.Name(), log: s.log, ended: ctx.Done(),
 		commitWanted: make(chan struct{}, 1), tasksWaiting: make(chan struct{}, 1),
-		ledger: book, committed: make(chan struct{}), logged: book.HistoryLen(),
+		ledger: lg, committed: make(chan struct{}), logged: lg.HistoryLen(),
 	}
 	l.watch.logbook, l.roster = log, newRoster(len(s.site.Nodes), l.watch.hear, time.Now())
 	if err := l.commitOnce(ctx, store); err != nil {
@@ -115,7 +115,7 @@ func (l *leader) tick() {
 		case <-l.ended:
 			return
 		case <-ticker.C:
-			l.apply(func(book *ledger.Ledger, now time.Time) { book.Tick(now) })
+			l.apply(func(lg *ledger.Ledger, now time.Time) { lg.Tick(now) })
 		}
 	}
 }
@@ -189,7 +189,7 @@ func (l *leader) await(ctx context.Context, committed <-chan struct{}) error {
 	}
 }
 
-// mirrorPoll is how often an answer looks whether the stores have what it rests on.
+// mirrorPoll is how often a waiting answer checks whether its commits are on the stores.
 const mirrorPoll = 5 * time.Millisecond
 
 // durably runs fn on the ledger, and returns its result once that can never be taken
@@ -197,9 +197,9 @@ const mirrorPoll = 5 * time.Millisecond
 func durably[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
 	for {
 		var needed uint64
-		reply, err := onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (reply Reply, err error) {
+		reply, err := onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (reply Reply, err error) {
 			var refusal error
-			needed, refusal = book.Answer(now, func() { reply, err = fn(book, now) })
+			needed, refusal = lg.Answer(now, func() { reply, err = fn(lg, now) })
 			return reply, cmp.Or(refusal, err)
 		})
 		for give, wait := false, true; wait; pace.Sleep(c.ctx, mirrorPoll) {
@@ -225,7 +225,7 @@ func durably[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) 
 // onceCommitted runs fn on the ledger, and returns its result once no later leader can
 // contradict it. Refusals and reads wait too: they may rest on an uncommitted change.
 func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (reply Reply, err error) {
-	committed := l.apply(func(book *ledger.Ledger, now time.Time) { reply, err = fn(book, now) })
+	committed := l.apply(func(lg *ledger.Ledger, now time.Time) { reply, err = fn(lg, now) })
 	if lost := l.await(c.ctx, committed); lost != nil {
 		return reply, lost
 	}
@@ -234,13 +234,13 @@ func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.
 
 // change is durably for an operator's change that can wait until the ledger is known to be current.
 func change[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (reply Reply, err error) {
-		book.Change(func() { reply, err = fn(book, now) })
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (reply Reply, err error) {
+		lg.Change(func() { reply, err = fn(lg, now) })
 		return reply, err
 	})
 }
 
 // read is durably for a function that only looks.
 func read[Reply any](l *leader, c caller, fn func(*ledger.Ledger) Reply) (Reply, error) {
-	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (Reply, error) { return fn(book), nil })
+	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (Reply, error) { return fn(lg), nil })
 }

@@ -36,8 +36,8 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 	if parsed, err = withFingerprints(c.ctx, parsed); err != nil {
 		return api.Menu{}, err
 	}
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
-		return book.PutMenu(c.who, toStore(parsed), now), nil
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+		return lg.PutMenu(c.who, toStore(parsed), now), nil
 	})
 }
 
@@ -114,7 +114,7 @@ func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
 func (l *leader) parseStored(version string) (*menu.Menu, error) {
 	var stored api.Menu
 	var err error
-	if l.apply(func(book *ledger.Ledger, _ time.Time) { stored, err = book.Menu(version) }); err != nil {
+	if l.apply(func(lg *ledger.Ledger, _ time.Time) { stored, err = lg.Menu(version) }); err != nil {
 		return nil, err
 	}
 	m, err := l.algorithms.parsed.ParseStored(stored.Version, stored.Text)
@@ -151,7 +151,7 @@ func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
 	if err != nil {
 		return api.Menu{}, err
 	}
-	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
-		return book.SwitchMenu(c.who, version, now)
+	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+		return lg.SwitchMenu(c.who, version, now)
 	})
 }

@@ -22,8 +22,8 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 		return api.Moved{}, err
 	}
 	moved := api.Moved{To: to.Version, Left: map[string]string{}}
-	versions, err := durably(l, c, func(book *ledger.Ledger, _ time.Time) (versions []string, err error) {
-		moved.Run, versions, err = book.BacklogMenus(request.Run)
+	versions, err := durably(l, c, func(lg *ledger.Ledger, _ time.Time) (versions []string, err error) {
+		moved.Run, versions, err = lg.BacklogMenus(request.Run)
 		return versions, err
 	})
 	if err != nil {
@@ -40,8 +40,8 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 		return api.Moved{}, api.ErrConflict.With("the backlog of run %d cannot move to menu %s: %s",
 			moved.Run, to.Version, strings.Join(slices.Sorted(maps.Values(moved.Left)), "; "))
 	}
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Moved, error) {
-		book.MoveBacklog(c.who, moved.Run, moved.From, moved.To, now)
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Moved, error) {
+		lg.MoveBacklog(c.who, moved.Run, moved.From, moved.To, now)
 		return moved, nil
 	})
 }

@@ -8,12 +8,12 @@ import (
 )
 
 func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
-	committed := l.apply(func(book *ledger.Ledger, now time.Time) {
-		if err = l.checkMove(book, beat.Node, now); err == nil {
-			err = book.Join(beat.Node, now)
+	committed := l.apply(func(lg *ledger.Ledger, now time.Time) {
+		if err = l.checkMove(lg, beat.Node, now); err == nil {
+			err = lg.Join(beat.Node, now)
 		}
-		if book.MayOrder() {
-			orders = book.Orders()
+		if lg.MayOrder() {
+			orders = lg.Orders()
 		}
 	})
 	if err != nil {
@@ -27,7 +27,7 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 }
 
 func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.ReportBlocks(report, now) })
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.ReportBlocks(report, now) })
 }
 
 // maxPending keeps a commit well within quorum.MaxCommitBytes when a whole rack
@@ -37,11 +37,11 @@ const maxPending = 50_000
 func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error) {
 	for {
 		taken := false
-		orders, err := onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
-			if taken = book.Pending() < maxPending; !taken {
+		orders, err := onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
+			if taken = lg.Pending() < maxPending; !taken {
 				return api.StoreOrders{}, nil
 			}
-			return book.StoreSync(sync, now)
+			return lg.StoreSync(sync, now)
 		})
 		if taken || err != nil {
 			return orders, err
@@ -60,9 +60,9 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 	for {
 		var task *api.Task
 		var passedOver bool
-		committed := l.apply(func(book *ledger.Ledger, now time.Time) {
-			task = book.Lease(request, now)
-			passedOver = book.HasTasks()
+		committed := l.apply(func(lg *ledger.Ledger, now time.Time) {
+			task = lg.Lease(request, now)
+			passedOver = lg.HasTasks()
 		})
 		if task != nil {
 			return task, l.await(c.ctx, committed)
@@ -89,20 +89,20 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 // renew waits for no commit. A renewal promises nothing, since the task's own
 // commit is what is fenced.
 func (l *leader) renew(_ caller, renewal api.Renewal) (_ api.None, err error) {
-	l.apply(func(book *ledger.Ledger, now time.Time) { err = book.Renew(renewal, now) })
+	l.apply(func(lg *ledger.Ledger, now time.Time) { err = lg.Renew(renewal, now) })
 	return api.None{}, err
 }
 
 func (l *leader) commit(c caller, commit api.Commit) (api.None, error) {
-	return onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
-		return api.None{}, book.Commit(commit, now)
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+		return api.None{}, lg.Commit(commit, now)
 	})
 }
 
 func (l *leader) fail(c caller, failure api.Failure) (api.None, error) {
 	l.log.Info("task failed", "lease", failure.Lease, "reason", failure.Reason, "crashes", len(failure.Crashes))
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
-		book.Fail(failure, now)
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+		lg.Fail(failure, now)
 		return api.None{}, nil
 	})
 }

@@ -21,13 +21,13 @@ func staleLedger(o *observation) {
 }
 
 func (l *leader) recover(c caller, request api.Recover) (api.Recovery, error) {
-	return onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (api.Recovery, error) {
-		return book.Recover(c.who, request, now)
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.Recovery, error) {
+		return lg.Recover(c.who, request, now)
 	})
 }
 
 func (l *leader) closeBlock(c caller, request api.CloseBlock) (api.None, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
-		return api.None{}, book.CloseBlock(c.who, request, now)
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+		return api.None{}, lg.CloseBlock(c.who, request, now)
 	})
 }

@@ -25,10 +25,10 @@ func (l *leader) status(c caller, _ api.None) (api.Status, error) {
 
 // watching is onceCommitted for a function that also needs the watch.
 func watching[Reply any](l *leader, c caller, fn func(*ledger.Ledger, *watch, time.Time) (Reply, error)) (Reply, error) {
-	return onceCommitted(l, c, func(book *ledger.Ledger, now time.Time) (Reply, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (Reply, error) {
 		l.watch.mu.Lock()
 		defer l.watch.mu.Unlock()
-		return fn(book, &l.watch, now)
+		return fn(lg, &l.watch, now)
 	})
 }
 
@@ -37,23 +37,23 @@ func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
 	if span < 0 || span > api.MaxPast {
 		return api.Past{}, api.ErrInvalid.With("trends go back %v, and %v was asked for", api.MaxPast, span)
 	}
-	return watching(l, c, func(book *ledger.Ledger, w *watch, now time.Time) (api.Past, error) {
+	return watching(l, c, func(lg *ledger.Ledger, w *watch, now time.Time) (api.Past, error) {
 		from := now.Add(-span)
 		past := api.Past{Time: now, Span: span, Alarms: w.logbook.AlarmsSince(from)}
 		past.Points, past.Step = w.logbook.Trends(span, now)
-		past.Runs = slices.DeleteFunc(book.Runs(), func(r api.RunInfo) bool {
+		past.Runs = slices.DeleteFunc(lg.Runs(), func(r api.RunInfo) bool {
 			return r.Ended && r.Start.Add(time.Duration(r.Blocks)*r.Block).Before(from)
 		})
-		past.Changes = changesSince(book, from)
+		past.Changes = changesSince(lg, from)
 		return past, nil
 	})
 }
 
 // changesSince is the newest of them, less the ledger's own housekeeping.
-func changesSince(book *ledger.Ledger, from time.Time) (changes []api.Change) {
+func changesSince(lg *ledger.Ledger, from time.Time) (changes []api.Change) {
 	const most = 1000
-	for left := book.HistoryLen(); left > 0 && len(changes) < most; left-- {
-		change := book.History(left - 1)[0]
+	for left := lg.HistoryLen(); left > 0 && len(changes) < most; left-- {
+		change := lg.History(left - 1)[0]
 		if change.Time.Before(from) {
 			break
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// aliveFor is how long a heartbeat vouches for its node.
+	// aliveFor is how long a node counts as alive after a heartbeat.
 	aliveFor = ledger.SilentAfter
 	// rateWindow is roughly the time over which rates are taken.
 	rateWindow = 2 * time.Second

@@ -9,8 +9,8 @@ import (
 )
 
 // checkMove refuses a readout at a new address while the one at the old address is still heard.
-func (l *leader) checkMove(book *ledger.Ledger, to site.Node, now time.Time) error {
-	at, isReadout := book.ReadoutAt(to.Name())
+func (l *leader) checkMove(lg *ledger.Ledger, to site.Node, now time.Time) error {
+	at, isReadout := lg.ReadoutAt(to.Name())
 	if !isReadout || at.DataAddr() == to.DataAddr() {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 			meter.Hear(beat.Node.Name(), beat.Boot, beat.Metrics.Counters)
 		}
 		var inForce api.Menu
-		if l.apply(func(book *ledger.Ledger, _ time.Time) { inForce, _ = book.Menu("") }); inForce.Version != "" {
+		if l.apply(func(lg *ledger.Ledger, _ time.Time) { inForce, _ = lg.Menu("") }); inForce.Version != "" {
 			l.algorithms.farm.ask(inForce.Version) // so that a node which joins with another program is named
 		}
 		var list []failing
@@ -119,7 +119,7 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 	if failing != "" {
 		changes = append(changes, "algorithm "+failing+" keeps failing")
 	}
-	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.Menu, error) {
-		return book.SwitchLines(c.who, from.Version, toStore(to), failing, strings.Join(changes, "; "), now)
+	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+		return lg.SwitchLines(c.who, from.Version, toStore(to), failing, strings.Join(changes, "; "), now)
 	})
 }

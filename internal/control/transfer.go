@@ -8,5 +8,5 @@ import (
 )
 
 func (l *leader) free(c caller, request api.Free) (int, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (int, error) { return book.Free(c.who, request, now) })
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (int, error) { return lg.Free(c.who, request, now) })
 }

@@ -29,19 +29,19 @@ func (l *leader) menus(c caller, _ api.None) ([]api.Menu, error) {
 }
 
 func (l *leader) stores(c caller, _ api.None) (api.StoreList, error) {
-	return read(l, c, func(book *ledger.Ledger) api.StoreList { return book.Orders().AllStores })
+	return read(l, c, func(lg *ledger.Ledger) api.StoreList { return lg.Orders().AllStores })
 }
 
 func (l *leader) history(c caller, query api.HistoryQuery) ([]api.Change, error) {
-	return read(l, c, func(book *ledger.Ledger) []api.Change { return book.History(query.After) })
+	return read(l, c, func(lg *ledger.Ledger) []api.Change { return lg.History(query.After) })
 }
 
 func (l *leader) blocks(c caller, query api.BlockQuery) (api.BlockPage, error) {
-	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.BlockPage, error) { return book.Blocks(query) })
+	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (api.BlockPage, error) { return lg.Blocks(query) })
 }
 
 func (l *leader) menu(c caller, ref api.MenuRef) (api.Menu, error) {
-	return durably(l, c, func(book *ledger.Ledger, _ time.Time) (api.Menu, error) { return book.Menu(ref.Version) })
+	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (api.Menu, error) { return lg.Menu(ref.Version) })
 }
 
 func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
@@ -64,13 +64,13 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	}
 	version, unrunnable := l.runnable(c, request.Menu)
 	request.Menu = cmp.Or(version, request.Menu)
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
 		notReady := unrunnable
 		if !request.Next { // which needs no more nodes than the run before it
-			needed := slices.DeleteFunc(book.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, book.Orders().Masked) })
+			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, lg.Orders().Masked) })
 			notReady = cmp.Or(notReady, l.roster.checkReady(needed, request.Partial, now))
 		}
-		run, err := book.StartRun(c.who, request, notReady, now)
+		run, err := lg.StartRun(c.who, request, notReady, now)
 		if err == nil {
 			l.roster.beginRun(run.Number)
 		}
@@ -79,14 +79,14 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 }
 
 func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
-	return durably(l, c, func(book *ledger.Ledger, now time.Time) (api.Run, error) {
-		return book.StopRun(c.who, request.Run, now)
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
+		return lg.StopRun(c.who, request.Run, now)
 	})
 }
 
 func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
-	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
-		book.HoldStageTwo(c.who, hold.Held, now)
+	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+		lg.HoldStageTwo(c.who, hold.Held, now)
 		return api.None{}, nil
 	})
 }
@@ -96,17 +96,17 @@ func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error
 	if request.Standing == api.Retired {
 		apply = change
 	}
-	return apply(l, c, func(book *ledger.Ledger, now time.Time) (api.None, error) {
-		return api.None{}, book.SetStanding(c.who, request, now)
+	return apply(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+		return api.None{}, lg.SetStanding(c.who, request, now)
 	})
 }
 
 func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
-	return change(l, c, func(book *ledger.Ledger, now time.Time) (api.Mask, error) {
-		return book.MaskBoards(c.who, request, l.site.Boards(), now)
+	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
+		return lg.MaskBoards(c.who, request, l.site.Boards(), now)
 	})
 }
 
 func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
-	return change(l, c, func(book *ledger.Ledger, now time.Time) (uint64, error) { return book.Scrub(c.who, now), nil })
+	return change(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
 }

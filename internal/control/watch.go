@@ -74,10 +74,10 @@ func (l *leader) lookAfresh() (status api.Status, committed <-chan struct{}) {
 	w := &l.watch
 	var members []ledger.Member
 	var inForce api.Menu
-	l.apply(func(book *ledger.Ledger, now time.Time) {
-		status, members = book.Status(now), book.Members()
-		status.Masked = book.Masked()
-		inForce, _ = book.Menu("") // zero if there is none
+	l.apply(func(lg *ledger.Ledger, now time.Time) {
+		status, members = lg.Status(now), lg.Members()
+		status.Masked = lg.Masked()
+		inForce, _ = lg.Menu("") // zero if there is none
 	})
 	o := &observation{Status: &status, causes: &w.causes, pulses: l.roster.pulses(members, status.Time)}
 	o.inForce, o.failing = inForce, l.algorithms.nowFailing()
@@ -86,8 +86,8 @@ func (l *leader) lookAfresh() (status api.Status, committed <-chan struct{}) {
 	o.stageTwoIdle = w.stageTwo.idle(o)
 	w.followMenu(inForce)
 
-	committed = l.apply(func(book *ledger.Ledger, _ time.Time) {
-		o.ledger = book
+	committed = l.apply(func(lg *ledger.Ledger, _ time.Time) {
+		o.ledger = lg
 		if w.enter(o) {
 			signal(l.commitWanted)
 		}

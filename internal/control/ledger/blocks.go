@@ -2,212 +2,163 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// blockKey is a run and a block in it.
-type blockKey [2]uint64
-
-func keyOf(run uint32, block uint64) blockKey { return blockKey{uint64(run), block} }
-func (k blockKey) run() uint32                { return uint32(k[0]) }
-func (k blockKey) block() uint64              { return k[1] }
-func (k blockKey) compare(o blockKey) int {
-	return cmp.Or(cmp.Compare(k[0], o[0]), cmp.Compare(k[1], o[1]))
+// blocks opens, closes and reopens blocks, and keeps each run's totals.
+type blocks struct {
+	*txn
+	commits   *commits
+	runs      *runs
+	history   *history
+	menus     *menus
+	tasks     *tasks
+	segments  *segments
+	volumes   *volumes
+	deletions *deletions
 }
 
-// block is the lasting record of a block whose range is known.
-type block struct {
-	api.BlockCut
-	Closed  time.Time     `json:"closed,omitzero"`
-	Counts  parcel.Counts `json:"counts,omitzero"`
-	Shares  []api.Share   `json:"shares,omitempty"`
-	Archive *segment.ID   `json:"archive,omitempty"`
-	Gone    packedSet     `json:"gone,omitzero"`
-	Dead    packedSet     `json:"provisional_dead,omitzero"` // those of Gone that are dead time
-	Freed   *api.Freed    `json:"freed,omitempty"`
-}
-
-func (b *block) closed() bool { return !b.Closed.IsZero() }
-
-// whole reports whether every ID of a closed block got a decision.
-func (b *block) whole() bool { return b.Counts.DeadTime == 0 && len(b.Gone.Set) == 0 }
-
-// decided is the IDs whose verdicts are in a closed block's archive.
-func (b *block) decided() ids.Set { return b.Gone.Missing(b.Range()) }
-
-// closedSum adds up closed blocks.
-type closedSum struct {
-	Totals     api.Totals `json:"totals"`
-	LastClosed time.Time  `json:"last_closed"`
-}
-
-func (sum *closedSum) noteClosed(at time.Time) {
-	if at.After(sum.LastClosed) {
-		sum.LastClosed = at
-	}
-}
-
-// work is what an open block has gathered. It follows from the segments' records.
-type work struct {
-	segments []*seg  // buffer segments that won IDs here, and results
-	covered  ids.Set // by those results that are not gone
-	hasTask  bool    // an archive task is waiting or leased
-}
-
-// sources lists the segments that can be read, of those that are wanted. A reopened block's old archive
-// may have verdicts of results that are still there for other blocks, and each must count only once.
-func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sources []api.Source) {
-	reopened := slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind == segment.Archive })
-	var given ids.Set
-	for _, s := range w.segments {
-		if s.Gone || !wanted(s) {
-			continue
-		}
-		source := s.source()
-		if reopened && len(s.IDs) > 0 {
-			own := s.IDs[slices.Index(s.Blocks, k)]
-			if twice := own.Intersect(given); len(twice) > 0 {
-				twice.AddSet(source.Lost[k.run()])
-				source.Lost = map[uint32]ids.Set{k.run(): twice}
-			}
-			given.AddSet(own)
-		}
-		segments, sources = append(segments, s), append(sources, source)
-	}
-	return segments, sources
-}
-
-// takes reports whether a block can still use verdicts.
-func (r *run) takes(number uint64) bool {
-	if number < r.count() {
-		return r.blocks[number] != nil && !r.blocks[number].closed()
-	}
-	return !r.final()
-}
-
-func (r *run) work(number uint64) *work {
-	if r.open[number] == nil {
-		r.open[number] = &work{}
-	}
-	return r.open[number]
-}
-
-// ReportBlocks takes the ranges of blocks from the readout, and returns the first
-// block that it lacks.
-func (l *Ledger) ReportBlocks(report api.BlockReport, now time.Time) (uint64, error) {
-	l.now = now
-	r, err := l.findRun(report.Run)
-	if err != nil {
-		l.mirror.used = true
-		return 0, err
-	}
-	limit := r.count() + api.MaxBlockCuts
-	var last *api.BlockCut
-	for _, cut := range l.noteFront(r, report) {
-		if r.Ended || cut.Block != r.count() || r.count() == limit {
-			continue
-		}
-		if cut.End < cut.First || cut.Block > 0 && cut.First != r.span().End {
-			return 0, api.ErrInvalid.With("block %d of run %d has IDs %v, which do not follow %v", cut.Block, r.Number, cut.Range(), r.span())
-		}
-		if report.Ended && cut.Block+1 == report.Total {
-			last = &cut // the stores may have results past its end
-		} else {
-			l.addBlock(r, cut)
-		}
-	}
-	if report.Ended && !r.Ended && (report.Total <= r.count() || last != nil) {
-		l.endRun(r, last, report.Front.NextID)
-	}
-	if r.Last != nil {
-		return r.count() + 1, nil
-	}
-	return r.count(), nil
-}
-
-func (l *Ledger) addBlock(r *run, cut api.BlockCut) {
+func (bl *blocks) add(r *run, cut api.BlockCut) {
 	b := &block{BlockCut: cut}
 	r.blocks[cut.Block] = b
 	r.include(ids.One(cut.Block), cut.Range())
-	l.noteDecision(keyOf(r.Number, cut.Block))
-	l.saveBlock(r, b)
+	bl.commits.noteDecision(keyOf(r.Number, cut.Block))
+	bl.runs.saveBlock(r, b)
 	if _, claimed := r.reach[cut.Block]; claimed {
 		delete(r.reach, cut.Block)
-		l.dirty[runRecordKey(reachPrefix, r.Number, cut.Block)] = nil
+		bl.dirty[runRecordKey(reachPrefix, r.Number, cut.Block)] = nil
 	}
 	if cut.Range().Empty() {
-		l.closeBlock(r, b)
+		bl.close(r, b)
 	} else {
-		l.considerArchive(r, cut.Block)
+		bl.tasks.considerArchive(r, cut.Block)
 	}
 }
 
-// archivable reports whether a block's results are all that it will ever get, and
-// which IDs they lack. It compares sets: a count would let a double hide a loss.
-func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
-	if number >= r.count() || !r.takes(number) {
-		return nil, false
-	}
-	w, span := cmp.Or(r.open[number], &work{}), r.block(number).Range()
-	if w.covered.Covers(span) {
-		return nil, true
-	}
-	if r.expects(number) && len(r.unanswered(span)) > 0 {
-		return nil, false
-	}
-	destroyed := !r.expects(number) || !r.claimed.Covers(span)
-	for _, s := range w.segments {
-		if s.awaitsJudging() {
-			return nil, false
-		}
-		destroyed = destroyed || s.Gone
-	}
-	return w.covered.Missing(span), destroyed
-}
-
-// closeBlock makes a block final, with whatever its record now says.
-func (l *Ledger) closeBlock(r *run, b *block) {
-	b.Closed = l.now.UTC()
-	l.closeDead(r, b)
-	l.saveBlock(r, b)
+// close makes a block final, with whatever its record now says.
+func (bl *blocks) close(r *run, b *block) {
+	b.Closed = bl.now.UTC()
+	bl.closeDead(r, b)
+	bl.runs.saveBlock(r, b)
 	if r.GivenUp.Has(b.Block) {
 		r.GivenUp.Remove(ids.One(b.Block))
-		l.saveRun(r)
+		bl.runs.save(r)
 	}
-	l.tally(r, b)
+	bl.tally(r, b)
 	r.skipClosed()
-	l.dropWork(r, b.Block)
+	bl.dropWork(r, b.Block)
+}
+
+// dropWork forgets a block that takes no more, and the results that only it needed.
+func (bl *blocks) dropWork(r *run, number uint64) {
+	w := r.open[number]
+	if w == nil {
+		return
+	}
+	delete(r.open, number)
+	for _, s := range w.segments {
+		bl.deletions.dropIfSpent(s)
+	}
+}
+
+func (bl *blocks) giveUp(r *run, number uint64) {
+	r.GivenUp.Add(ids.One(number))
+	r.heard, r.asked = false, 0
+	bl.runs.save(r)
+}
+
+// makeWay prepares a block for IDs that a segment has won in it: it reopens the block if
+// that is closed, and extends the run if they lie past its end.
+func (bl *blocks) makeWay(k blockKey, won ids.Set) {
+	r, number, end := bl.runs.get(k.run()), k.block(), won.Span().End
+	if number >= r.count() {
+		if end > r.reach[number] {
+			r.reach[number] = end
+			bl.dirty[runRecordKey(reachPrefix, r.Number, number)] = end
+		}
+		if r.final() {
+			r.reopenEnd()
+			bl.runs.save(r)
+		}
+		return
+	}
+	b := r.blocks[number]
+	if b.closed() {
+		bl.reopen(r, b)
+	}
+	if number+1 == r.count() && end > b.End && r.Ended && r.Last == nil {
+		b.End, r.ids.End = end, end
+		bl.runs.saveBlock(r, b)
+	}
+}
+
+// reopen undoes the closing of a block. Its archive becomes one of its results.
+func (bl *blocks) reopen(r *run, b *block) {
+	archive, decided := b.Archive, b.decided()
+	r.Dead.AddSet(b.Dead.Set)
+	*b = block{BlockCut: b.BlockCut}
+	bl.runs.saveBlock(r, b)
+	bl.recount(r)
+	bl.giveUp(r, b.Block)
+	bl.commits.noteDecision(keyOf(r.Number, b.Block))
+	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: a store has brought back results that it lacked", r.Number, b.Block))
+	if archive != nil {
+		s := bl.segments.byID[*archive]
+		s.IDs, s.Lost = []ids.Set{decided}, map[uint32]packedSet{r.Number: {decided.Missing(b.Range())}}
+		bl.segments.save(s)
+		bl.runs.joinWork(s)
+	}
+}
+
+// revive takes back the segments that were written off, and whose stores have returned.
+func (bl *blocks) revive() {
+	for _, old := range slices.SortedFunc(maps.Keys(bl.segments.gone), byOrder) {
+		isInput := old.id.Kind == segment.Buffer || len(old.IDs) > 0
+		if !slices.ContainsFunc(old.copies, replica.usable) || old.id.Kind != segment.Manifest && !bl.volumes.unfiled(old.Blocks...) {
+			continue
+		}
+		// Tasks may still point at the old one, and are void as long as that stays gone.
+		s, copies := &seg{id: old.id, segRecord: old.segRecord}, old.copies
+		s.Gone = false
+		bl.segments.forget(old)
+		for _, c := range copies {
+			fresh, _ := s.attach(c.store)
+			*fresh = c
+		}
+		for _, k := range s.Blocks {
+			r := bl.runs.get(k.run())
+			if b := r.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.Gone.Set) > 0 {
+				bl.reopen(r, b)
+			}
+			r.recountDue = true
+			bl.commits.noteDecision(k)
+		}
+		bl.segments.admit(s)
+		bl.segments.save(s)
+		bl.history.record("ledger", "data returned", fmt.Sprintf("%v can be read again, on %s", s.id, cmp.Or(s.source().Stores...)))
+		bl.runs.eachWork(s, func(r *run, _ *work, i int) { bl.tasks.considerArchive(r, s.Blocks[i].block()) })
+		bl.deletions.dropIfSpent(s)
+	}
 }
 
 // tally counts a closed block into its run.
-func (l *Ledger) tally(r *run, b *block) {
+func (bl *blocks) tally(r *run, b *block) {
 	if b.whole() {
 		r.complete++
 	} else {
 		r.damaged++
 	}
-	l.addClosed(&r.closedSum, b)
-}
-
-// skipClosed moves firstOpen to where it belongs.
-func (r *run) skipClosed() {
-	for r.firstOpen < r.count() && !r.takes(r.firstOpen) {
-		if v := r.volumeOf(r.firstOpen); v != nil {
-			r.firstOpen = v.Blocks.End
-		} else {
-			r.firstOpen++
-		}
-	}
+	bl.addClosed(&r.closedSum, b)
 }
 
 // recount adds up a run's closed blocks afresh.
-func (l *Ledger) recount(r *run) {
+func (bl *blocks) recount(r *run) {
 	r.firstOpen, r.complete, r.damaged, r.closedSum, r.recountDue = 0, 0, 0, closedSum{}, false
 	for _, v := range r.volumes {
 		r.complete, r.damaged = r.complete+v.Blocks.Len()-v.Damaged.Len(), r.damaged+v.Damaged.Len()
@@ -216,32 +167,20 @@ func (l *Ledger) recount(r *run) {
 	}
 	for _, b := range r.blocks {
 		if b.closed() {
-			l.tally(r, b)
+			bl.tally(r, b)
 		}
 	}
 	r.skipClosed()
 }
 
 // addClosed counts a block as its readers see it: if its archive is destroyed, all of it is lost.
-func (l *Ledger) addClosed(sum *closedSum, b *block) {
+func (bl *blocks) addClosed(sum *closedSum, b *block) {
 	sum.noteClosed(b.Closed)
-	if b.Archive != nil && b.Freed == nil && l.segments[*b.Archive].Gone {
+	if b.Archive != nil && b.Freed == nil && bl.segments.byID[*b.Archive].Gone {
 		sum.Totals.DeadTime += b.Range().Len()
 		return
 	}
 	for _, share := range (api.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
-		sum.Totals.Add(share.Counts, l.menu(share.Menu).Streams)
-	}
-}
-
-// dropWork forgets a block that takes no more, and the results that only it needed.
-func (l *Ledger) dropWork(r *run, number uint64) {
-	w := r.open[number]
-	if w == nil {
-		return
-	}
-	delete(r.open, number)
-	for _, s := range w.segments {
-		l.dropIfSpent(s)
+		sum.Totals.Add(share.Counts, bl.menus.get(share.Menu).Streams)
 	}
 }

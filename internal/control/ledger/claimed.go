@@ -20,31 +20,6 @@ type claimLog struct {
 // maxClaimRecords keeps the commit that replaces them small.
 const maxClaimRecords = 4096
 
-// addClaimed records that IDs have been won.
-func (l *Ledger) addClaimed(r *run, won ids.Set) {
-	r.claimed = union(r.claimed, won)
-	r.log.fresh = union(r.log.fresh, won)
-	l.claiming[r] = struct{}{}
-}
-
-// saveClaims adds a record of each run's fresh claims. Once a run's records hold
-// twice what the whole set would, that replaces them.
-func (l *Ledger) saveClaims() {
-	for r := range l.claiming {
-		record, log := r.log.fresh, &r.log
-		if log.ranges+len(record) >= 2*len(r.claimed) || len(log.keys) == maxClaimRecords {
-			for _, key := range log.keys {
-				l.dirty[key] = nil
-			}
-			record, *log = r.claimed, claimLog{}
-		}
-		key := runRecordKey(claimedPrefix, r.Number, uint64(len(log.keys)))
-		l.dirty[key] = packedSet{record}
-		log.fresh, log.keys, log.ranges = nil, append(log.keys, key), log.ranges+len(record)
-	}
-	clear(l.claiming)
-}
-
 // union adds more to s, in s's memory. Unlike ids.Set.AddSet, it moves s's ranges
 // twice in all, and not once for each range added.
 func union(s, more ids.Set) ids.Set {
@@ -64,4 +39,29 @@ func union(s, more ids.Set) ids.Set {
 		}
 	}
 	return append(out, rest...)
+}
+
+// add records that IDs have been won.
+func (cl *claims) add(r *run, won ids.Set) {
+	r.claimed = union(r.claimed, won)
+	r.log.fresh = union(r.log.fresh, won)
+	cl.unsaved[r] = struct{}{}
+}
+
+// save adds a record of each run's fresh claims. Once a run's records hold
+// twice what the whole set would, that replaces them.
+func (cl *claims) save() {
+	for r := range cl.unsaved {
+		record, log := r.log.fresh, &r.log
+		if log.ranges+len(record) >= 2*len(r.claimed) || len(log.keys) == maxClaimRecords {
+			for _, key := range log.keys {
+				cl.dirty[key] = nil
+			}
+			record, *log = r.claimed, claimLog{}
+		}
+		key := runRecordKey(claimedPrefix, r.Number, uint64(len(log.keys)))
+		cl.dirty[key] = packedSet{record}
+		log.fresh, log.keys, log.ranges = nil, append(log.keys, key), log.ranges+len(record)
+	}
+	clear(cl.unsaved)
 }

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// offer is a buffer segment's bid for its IDs.
+// offer is a buffer segment's request for its IDs.
 type offer struct {
 	parts       []api.Part
 	since       time.Time
@@ -44,81 +44,135 @@ func (b byBlock) sum() uint64 {
 	return crc64.Checksum(text, sumTable)
 }
 
-func (l *Ledger) canWin(parts []api.Part) bool {
-	return slices.ContainsFunc(parts, func(p api.Part) bool { return len(l.winnable(p)) > 0 })
+// claims decides which offer wins each ID.
+type claims struct {
+	*txn
+	commits   *commits
+	runs      *runs
+	members   *members
+	tasks     *tasks
+	segments  *segments
+	volumes   *volumes
+	deletions *deletions
+	blocks    *blocks
+	rounds    *rounds
+
+	lastProvisional uint64            // serial of the newest offer with a provisional part
+	unsaved         map[*run]struct{} // runs whose claimed IDs have grown since the last commit
+}
+
+// winnable is the IDs of a part that it could still win. A block that closed whole takes no more,
+// since all stores had offered their results first, unless an operator wrote off one that was awaited.
+func (cl *claims) winnable(p api.Part) ids.Set {
+	r := cl.runs.get(p.Run)
+	free := p.IDs.Minus(r.claimed)
+	switch {
+	case len(free) == 0 || r.takes(p.Block):
+	case p.Grade == parcel.ProvisionalDead || r.isFreed(p.Block):
+		return nil
+	case r.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Run }):
+		return nil
+	case r.blocks[p.Block] != nil && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Returned >= p.Run }):
+		return free.Minus(r.blocks[p.Block].Dead.Set) // dead time that readers were told yields only to a returning store
+	}
+	return free
+}
+
+func (cl *claims) canWin(parts []api.Part) bool {
+	return slices.ContainsFunc(parts, func(p api.Part) bool { return len(cl.winnable(p)) > 0 })
+}
+
+// canClaim reports whether none of the blocks in which an offer could win is filed.
+func (cl *claims) canClaim(s *seg) bool {
+	return !slices.ContainsFunc(s.offer.parts, func(p api.Part) bool {
+		return cl.runs.get(p.Run).volumeOf(p.Block) != nil && len(cl.winnable(p)) > 0 && !cl.volumes.unfiled(keyOf(p.Run, p.Block))
+	})
+}
+
+// pendingIn reports whether a readable offer could still win IDs in a run that has ended, or in a block that was given up.
+func (cl *claims) pendingIn(r *run) bool {
+	canStillWin := func(p api.Part) bool {
+		return p.Run == r.Number && (r.Ended || r.GivenUp.Has(p.Block)) && len(cl.winnable(p)) > 0
+	}
+	for s := range cl.segments.offers {
+		if slices.ContainsFunc(s.copies, replica.usable) && slices.ContainsFunc(s.offer.parts, canStillWin) {
+			return true
+		}
+	}
+	return false
 }
 
 // openOffer takes up a buffer segment that the ledger has not seen. It returns
 // nil for one of an unknown run, which is left alone.
-func (l *Ledger) openOffer(o api.Offer) *seg {
-	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return l.run(p.Run) == nil }) {
+func (cl *claims) openOffer(o api.Offer) *seg {
+	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return cl.runs.get(p.Run) == nil }) {
 		return nil
 	}
-	s := &seg{id: o.Segment, segRecord: segRecord{Order: l.next()}, offer: &offer{parts: o.Parts, since: l.now}}
+	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{parts: o.Parts, since: cl.now}}
 	if slices.ContainsFunc(o.Parts, api.Part.Provisional) {
-		s.offer.provisional, l.lastProvisional, l.asked = true, s.Order, s.Order
+		s.offer.provisional, cl.lastProvisional = true, s.Order
+		cl.rounds.askAfter(s.Order)
 		s.offer.firstRun = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Run, b.Run) }).Run
 	}
-	l.segments[s.id] = s
-	l.offers[s] = struct{}{}
+	cl.segments.addOffer(s)
 	return s
 }
 
 // settle decides an offer, if that can be done now. Only a segment on two racks
 // wins anything, so by the time that a loser is deleted, its winners are safe.
-func (l *Ledger) settle(s *seg) {
+func (cl *claims) settle(s *seg) {
 	switch {
-	case !l.canWin(s.offer.parts):
-		l.dismiss(s)
-	case !l.canClaim(s):
+	case !cl.canWin(s.offer.parts):
+		cl.deletions.dismiss(s)
+	case !cl.canClaim(s):
 	case !s.offer.provisional && s.onTwoRacks(replica.usable):
-		l.claim([]*seg{s})
+		cl.claim([]*seg{s})
 	}
 }
 
 // claim lets offers win the IDs that are still free: all their verdicts of one
 // grade before any of the next.
-func (l *Ledger) claim(offers []*seg) {
+func (cl *claims) claim(offers []*seg) {
 	won := make([]byBlock, len(offers))
 	for i := range won {
 		won[i] = byBlock{}
 	}
 	for grade := range parcel.Grades {
 		for i, s := range offers {
-			l.win(s.offer.parts, grade, won[i])
+			cl.win(s.offer.parts, grade, won[i])
 		}
 	}
 	for i, s := range offers {
-		l.accept(s, won[i])
+		cl.accept(s, won[i])
 	}
 }
 
 // win claims the free IDs of an offer's parts of one grade, and adds them to won.
 // It changes each run's set once, since that can be large.
-func (l *Ledger) win(parts []api.Part, grade parcel.Grade, won byBlock) {
+func (cl *claims) win(parts []api.Part, grade parcel.Grade, won byBlock) {
 	byRun := map[uint32]ids.Set{}
 	for _, p := range parts {
 		if p.Grade != grade {
 			continue
 		}
-		free, all := l.winnable(p), byRun[p.Run]
+		free, all := cl.winnable(p), byRun[p.Run]
 		if all.Overlaps(free.Span()) {
 			free = free.Minus(all)
 		}
-		if len(free) > 0 && !l.noteProvisional(p, free) {
+		if len(free) > 0 && !cl.noteProvisional(p, free) {
 			won.add(keyOf(p.Run, p.Block), free)
 			all.AddSet(free)
 			byRun[p.Run] = all
 		}
 	}
 	for number, all := range byRun {
-		l.addClaimed(l.run(number), all)
+		cl.add(cl.runs.get(number), all)
 	}
 }
 
-func (l *Ledger) accept(s *seg, won byBlock) {
+func (cl *claims) accept(s *seg, won byBlock) {
 	if len(won) == 0 {
-		l.dismiss(s)
+		cl.deletions.dismiss(s)
 		return
 	}
 	for _, p := range s.offer.parts {
@@ -131,70 +185,12 @@ func (l *Ledger) accept(s *seg, won byBlock) {
 			s.Lost[p.Run] = all
 		}
 	}
-	s.Blocks, s.WonSum, s.offer = won.keys(), won.sum(), nil
-	delete(l.offers, s)
+	s.Blocks, s.WonSum = won.keys(), won.sum()
+	cl.segments.endOffer(s)
 	for _, k := range s.Blocks {
-		l.makeWay(k, won[k])
-		l.noteDecision(k)
+		cl.blocks.makeWay(k, won[k])
+		cl.commits.noteDecision(k)
 	}
-	l.admit(s)
-	l.saveSegment(s)
-}
-
-// settleProvisional decides the offers that have provisional verdicts.
-//
-// A provisional verdict says that a readout no longer has an event. The reason may be
-// that the event was judged, stored on two racks and released. That result must
-// win, so a provisional verdict waits until any such result has been offered, and then
-// for every offer with a better verdict on the same IDs.
-func (l *Ledger) settleProvisional() {
-	if l.lastProvisional == 0 {
-		return
-	}
-	var ready []*seg
-	// By grade: the IDs on which an offer that cannot be decided yet has a better verdict.
-	waiting := [parcel.Grades]byBlock{{}, {}, {}}
-	wait := func(s *seg) {
-		for _, p := range s.offer.parts {
-			for worse := p.Grade + 1; worse < parcel.Grades; worse++ {
-				waiting[worse].add(keyOf(p.Run, p.Block), l.winnable(p))
-			}
-		}
-	}
-	contested := func(p api.Part) bool {
-		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Run, p.Block)].Overlaps)
-	}
-	offered := map[uint32]uint64{} // by run
-	heard := func(s *seg) bool {
-		run := s.offer.firstRun
-		if _, known := offered[run]; !known {
-			offered[run] = l.offeredUpTo(run)
-		}
-		return s.Order < offered[run]
-	}
-	anyProvisional := false
-	for s := range l.offers {
-		anyProvisional = anyProvisional || s.offer.provisional
-		switch {
-		case s.onTwoRacks(replica.usable) && (!s.offer.provisional || heard(s)) && l.canClaim(s):
-			ready = append(ready, s)
-		case slices.ContainsFunc(s.copies, replica.usable):
-			wait(s)
-		}
-	}
-	if !anyProvisional {
-		l.lastProvisional = 0
-	}
-	slices.SortFunc(ready, byOrder)
-	for before := -1; len(ready) != before; {
-		before = len(ready)
-		ready = slices.DeleteFunc(ready, func(s *seg) bool {
-			held := slices.ContainsFunc(s.offer.parts, contested)
-			if held {
-				wait(s)
-			}
-			return held
-		})
-	}
-	l.claim(ready)
+	cl.segments.admit(s)
+	cl.segments.save(s)
 }

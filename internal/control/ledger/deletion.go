@@ -31,67 +31,69 @@ const (
 	entrySpan = time.Hour
 )
 
-// deletions gathers what is deleted or kept outside routine turnover, for the history.
-type deletions struct {
-	entries map[string]*deletionEntry // by why
-	kept    map[segment.ID]bool       // the stores need not offer these again
-}
-
 type deletionEntry struct {
 	seq             uint64 // 0 until it is in the history
 	count, recorded int
 	named           []string
 }
 
-func (l *Ledger) noteDeletion(why string, id segment.ID, st *store) {
-	e := l.deletions.entries[why]
-	if e == nil || e.seq != 0 && e.count == e.recorded && l.now.Sub(l.history[e.seq-1].Time) >= entrySpan {
+// deletions decides what may be deleted, and records what is deleted or kept outside routine turnover.
+type deletions struct {
+	*txn
+	commits  *commits
+	runs     *runs
+	history  *history
+	segments *segments
+	leases   *leases
+
+	entries map[string]*deletionEntry // by why
+	kept    map[segment.ID]bool       // the stores need not offer these again
+}
+
+func (dl *deletions) note(why string, id segment.ID, st *store) {
+	e := dl.entries[why]
+	if e == nil || e.seq != 0 && e.count == e.recorded && dl.now.Sub(dl.history.entries[e.seq-1].Time) >= entrySpan {
 		e = &deletionEntry{}
-		l.deletions.entries[why] = e
+		dl.entries[why] = e
 	}
 	if e.count++; len(e.named) < namedInHistory {
 		e.named = append(e.named, fmt.Sprintf("%v on %s", id, st.Node.Name()))
 	}
 }
 
-func (l *Ledger) recordDeletions() {
-	for _, why := range slices.Sorted(maps.Keys(l.deletions.entries)) {
-		e := l.deletions.entries[why]
+func (dl *deletions) record() {
+	for _, why := range slices.Sorted(maps.Keys(dl.entries)) {
+		e := dl.entries[why]
 		if e.count == e.recorded {
 			continue
 		}
 		detail := fmt.Sprintf("%d %s: %v", e.count, why, e.named)
 		if e.recorded = e.count; e.seq == 0 {
-			l.record("ledger", "segments deleted", detail)
-			e.seq = l.HistoryLen()
+			dl.history.record("ledger", "segments deleted", detail)
+			e.seq = dl.history.HistoryLen()
 			continue
 		}
-		l.history = slices.Clone(l.history) // readers may still have its pages
-		l.history[e.seq-1].Detail = detail
-		l.dirty[numberedKey(changePrefix, e.seq)] = l.history[e.seq-1]
+		dl.history.amend(e.seq, detail)
 	}
 }
 
-// deleteCopy has a store delete a segment once all that the ledger has done so far is safe.
-func (l *Ledger) deleteCopy(st *store, id segment.ID) { st.orderDelete(id, l.nextCommit()) }
-
 // keep leaves a segment on its stores for good.
-func (l *Ledger) keep(id segment.ID) {
-	if !l.deletions.kept[id] {
-		l.deletions.kept[id] = true
-		l.record("ledger", "segment kept", fmt.Sprintf("%v has verdicts that no archive is known to replace", id))
+func (dl *deletions) keep(id segment.ID) {
+	if !dl.kept[id] {
+		dl.kept[id] = true
+		dl.history.record("ledger", "segment kept", fmt.Sprintf("%v has verdicts that no archive is known to replace", id))
 	}
 }
 
 // archived says whether a block's archive has verdicts on some IDs.
-func (l *Ledger) archived(k blockKey, set ids.Set) proof {
-	r := l.run(k.run())
+func (dl *deletions) archived(k blockKey, set ids.Set) proof {
+	r := dl.runs.get(k.run())
 	if r == nil {
 		return wanting
 	}
 	if v := r.volumeOf(k.block()); v != nil {
 		switch {
-		case len(set.Minus(ids.Of(v.IDs).Minus(v.Gone.Set))) > 0 || l.hasGone(k):
+		case len(set.Minus(ids.Of(v.IDs).Minus(v.Gone.Set))) > 0 || dl.segments.hasGone(k):
 			return wanting
 		case v.isDue || v.Unreachable > 0:
 			return notYet
@@ -103,68 +105,58 @@ func (l *Ledger) archived(k blockKey, set ids.Set) proof {
 		return wanting
 	case b == nil || !b.closed():
 		return notYet
-	case b.Archive == nil || len(set.Minus(b.decided())) > 0 || l.segments[*b.Archive].Gone:
+	case b.Archive == nil || len(set.Minus(b.decided())) > 0 || dl.segments.byID[*b.Archive].Gone:
 		return wanting
-	case l.segments[*b.Archive].danger > leaving:
+	case dl.segments.byID[*b.Archive].danger > leaving:
 		return notYet
 	}
 	return proven
 }
 
-// hasGone reports whether a segment with verdicts in a block has been written off.
-func (l *Ledger) hasGone(k blockKey) bool {
-	for s := range l.gone {
-		if slices.Contains(s.Blocks, k) {
-			return true
-		}
-	}
-	return false
-}
-
 // dropIfSpent deletes a result, or an archive that was opened again, once its blocks' archives have all its verdicts.
-func (l *Ledger) dropIfSpent(s *seg) {
-	if len(s.IDs) == 0 || s.Gone || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return l.run(k.run()).takes(k.block()) }) {
+func (dl *deletions) dropIfSpent(s *seg) {
+	if len(s.IDs) == 0 || s.Gone || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return dl.runs.get(k.run()).takes(k.block()) }) {
 		return
 	}
 	for i, k := range s.Blocks {
-		if l.archived(k, s.IDs[i]) == wanting {
-			l.keep(s.id)
+		if dl.archived(k, s.IDs[i]) == wanting {
+			dl.keep(s.id)
 			return
 		}
 	}
 	for _, c := range s.copies {
 		if s.id.Kind == segment.Archive {
-			l.noteDeletion("replaced by a fuller archive", s.id, c.store)
+			dl.note("replaced by a fuller archive", s.id, c.store)
 		}
 	}
-	l.discard(s)
+	dl.segments.discard(s)
 }
 
 // dismiss ends an offer that has nothing to win. It is kept if it may be all that is left of some
 // events: if their winner is destroyed, or is an `incomplete` that did not wait for its store.
-func (l *Ledger) dismiss(s *seg) {
+func (dl *deletions) dismiss(s *seg) {
 	needed := func(p api.Part) bool {
-		r := l.run(p.Run)
+		r := dl.runs.get(p.Run)
 		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
 		tooLate := r.isFreed(p.Block) && len(p.IDs.Minus(r.claimed)) > 0
-		return p.Grade != parcel.ProvisionalDead && (l.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
+		return p.Grade != parcel.ProvisionalDead && (dl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
 	}
 	if slices.ContainsFunc(s.offer.parts, needed) {
-		l.keep(s.id)
-		l.forget(s)
+		dl.keep(s.id)
+		dl.segments.forget(s)
 	} else {
-		l.discard(s)
+		dl.segments.discard(s)
 	}
 }
 
 // takeOrphan deals with a result, archive or manifest that is in no record, and reports
 // whether the store is to keep it without offering it again.
-func (l *Ledger) takeOrphan(st *store, o api.Offer) (kept bool) {
+func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
 	id, verdict := o.Segment, proven
 	switch {
-	case l.tasks.leases[id.Name] != nil:
+	case dl.leases.byNumber[id.Name] != nil:
 		return false
-	case id.Name > l.serial || id.Kind == segment.Manifest && !l.cannotMatter(id):
+	case id.Name > dl.serial || id.Kind == segment.Manifest && !dl.cannotMatter(id):
 		verdict = wanting
 	case id.Kind == segment.Manifest:
 	case !o.Described:
@@ -173,27 +165,27 @@ func (l *Ledger) takeOrphan(st *store, o api.Offer) (kept bool) {
 	}
 	for _, p := range o.Parts {
 		if p.Grade != parcel.ProvisionalDead {
-			verdict = max(verdict, l.archived(keyOf(p.Run, p.Block), p.IDs))
+			verdict = max(verdict, dl.archived(keyOf(p.Run, p.Block), p.IDs))
 		}
 	}
 	switch verdict {
 	case proven:
-		l.noteDeletion("left over, and replaced", id, st)
-		l.deleteCopy(st, id)
+		dl.note("left over, and replaced", id, st)
+		dl.segments.deleteCopy(st, id)
 	case wanting:
-		l.keep(id)
+		dl.keep(id)
 	case notYet:
 	}
 	return verdict == wanting
 }
 
-// cannotMatter reports whether a segment that is in no record is replaced, whatever it holds.
-func (l *Ledger) cannotMatter(id segment.ID) bool {
+// cannotMatter reports whether a segment with no record can be deleted without knowing what it holds.
+func (dl *deletions) cannotMatter(id segment.ID) bool {
 	switch {
-	case id.Kind == segment.Manifest: // it is made of records that the ledger has, or has in another
-		return id.Name <= l.serial && (!l.mirror.Lossy || id.Name>>termShift == l.head.Term)
-	case !l.allClaimed() || len(l.gone) > 0 || l.mirror.Lossy || l.deletions.kept[id]:
+	case id.Kind == segment.Manifest: // its blocks are in the ledger, or in another manifest
+		return id.Name <= dl.serial && (!dl.commits.Lossy || id.Name>>termShift == dl.head.Term)
+	case !dl.runs.allClaimed() || len(dl.segments.gone) > 0 || dl.commits.Lossy || dl.kept[id]:
 		return false
 	}
-	return id.Kind == segment.Buffer || id.Name <= l.serial && !slices.ContainsFunc(l.runs, func(r *run) bool { return !r.drained() })
+	return id.Kind == segment.Buffer || id.Name <= dl.serial && !slices.ContainsFunc(dl.runs.list, func(r *run) bool { return !r.drained() })
 }

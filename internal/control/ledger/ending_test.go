@@ -108,7 +108,7 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 			r.elect()
 			r.drain(2, 3)
 			r.wantStates(api.Complete, api.Complete)
-			if run := r.Runs()[0]; run.Complete != 2 || run.Damaged != 0 || run.Totals.Rejected != 200 || run.Totals.DeadTime != 0 || len(r.gone) != 0 {
+			if run := r.Runs()[0]; run.Complete != 2 || run.Damaged != 0 || run.Totals.Rejected != 200 || run.Totals.DeadTime != 0 || len(r.segments.gone) != 0 {
 				t.Fatalf("the run is %+v", run)
 			}
 			r.stand("store-0", api.Present)
@@ -123,8 +123,8 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 // wantAllFiledBut demands that only so many segments besides manifests have records.
 func (r *rig) wantAllFiledBut(segments int) {
 	r.Helper()
-	if left := len(r.segments) - len(r.runs[0].volumes); left != segments || len(r.runs[0].blocks) != 0 {
-		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.runs[0].blocks))
+	if left := len(r.segments.byID) - len(r.runs.list[0].volumes); left != segments || len(r.runs.list[0].blocks) != 0 {
+		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.runs.list[0].blocks))
 	}
 }
 

@@ -44,12 +44,12 @@ func TestACommitIsRefusedIfItsGroundsHaveChanged(t *testing.T) {
 			r.park(span(0, 40), 0, 1)
 			r.pass(2 * TickPeriod)
 		}, api.ErrLeaseLost},
-		"a store may be switched off": {archiving, func(r *rig, _ *api.Commit) { r.members["store-3"].Emptied = true }, api.ErrLeaseLost},
+		"a store may be switched off": {archiving, func(r *rig, _ *api.Commit) { r.members.byName["store-3"].Emptied = true }, api.ErrLeaseLost},
 		"the archive has an undecided event": {archiving, func(_ *rig, c *api.Commit) {
 			c.Counts.Rejected, c.Counts.Undecided = c.Counts.Rejected-1, 1
 		}, api.ErrInvalid},
 		"the input is written off": {func(t *testing.T) (*rig, *api.Task) { return leased(t, 2) }, func(r *rig, c *api.Commit) {
-			r.writeOff(r.tasks.leases[c.Lease].seg)
+			r.segments.writeOff(r.leases.byNumber[c.Lease].seg)
 		}, api.ErrLeaseLost},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAResultPastTheEndOfAFreedBlockIsKept(t *testing.T) {
 	if !r.tryFree(request, time.Minute) {
 		t.Fatal("the blocks are not freed")
 	}
-	r.stores[5].Overruled = 1
+	r.members.stores[5].Overruled = 1
 	parts := span(300, 310)
 	parts[0].Block = 2
 	late := r.park(parts, 3, 4)
@@ -174,12 +174,12 @@ func TestNoTaskIsNamedBeforeTheLeadersTermIsSafe(t *testing.T) {
 func TestACopyThatIsToBeDeletedNeverCountsAgain(t *testing.T) {
 	r, _ := leased(t, 2)
 	id := r.disks[0].sorted()[0]
-	st := r.stores[0]
-	r.deleteCopy(st, id)
-	r.forgetCopy(r.segments[id], st)
+	st := r.members.stores[0]
+	r.segments.deleteCopy(st, id)
+	r.segments.forgetCopy(r.segments.byID[id], st)
 	r.disks[0].files[id].unsettled = true
 	r.call(r.disks[0]) // the reply is lost
-	if slices.Contains(r.segments[id].source().Stores, "store-0") {
+	if slices.Contains(r.segments.byID[id].source().Stores, "store-0") {
 		t.Error("it counts")
 	}
 }
@@ -210,10 +210,10 @@ func TestARetiredStoreThatStillTakesWritesIsNotCalledEmpty(t *testing.T) {
 		r.disks[5].next.Refusing = false
 		r.pass(TickPeriod)
 	}
-	if r.stores[5].Emptied {
+	if r.members.stores[5].Emptied {
 		t.Error("it may be switched off")
 	}
-	if r.pass(time.Second); !r.stores[5].Emptied {
+	if r.pass(time.Second); !r.members.stores[5].Emptied {
 		t.Error("it is never called empty")
 	}
 }

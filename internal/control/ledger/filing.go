@@ -6,7 +6,6 @@ package ledger
 // unfiled whole. All other code thus deals with ordinary records only.
 
 import (
-	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -27,40 +26,14 @@ const (
 	maxUnfiled = 8
 	// filingPause is the number of pending changes at which filing waits for a commit.
 	filingPause = 16_384
-	// filingRest lets the stores repeat whatever a volume was unfiled for.
+	// filingRest keeps a volume unfiled until the stores have repeated the report that needed it.
 	filingRest = 2 * time.Second
 	// manifestPatience is how long a store is given to write or send a manifest.
 	manifestPatience = time.Second
 )
 
-type volume struct {
-	volumeRecord
-	run      *run
-	manifest *manifest // if it is in memory
-	// doubts has, for each store whose inventory does not add up, its archives in Names.
-	doubts   map[*store][]segment.ID
-	isDue    bool
-	isUrgent bool  // a block in it is to be reopened
-	failure  error // why its manifest is of no use
-}
-
-type filing struct {
-	volumeBlocks int
-	due          []*volume // to be unfiled, the first first
-	kept         []*volume // whose manifests are in memory, the last used last
-	fetches      []*fetch
-	draft        *draft
-	resting      map[blockKey]time.Time // until when the volumes that begin with these are not filed
-}
-
-// fetch is the wait for a manifest.
-type fetch struct {
-	*volume
-	asked time.Time
-}
-
-// draft is a manifest on its way to one store in each rack.
-type draft struct {
+// newManifest is a manifest on its way to one store in each rack.
+type newManifest struct {
 	api.Manifest
 	run     *run
 	content *manifest
@@ -69,40 +42,51 @@ type draft struct {
 	written *seg // with the copies offered so far
 }
 
-// file does one tick's share of filing and unfiling.
-func (l *Ledger) file() {
-	f := &l.filing
-	if f.resting == nil {
-		f.resting = map[blockKey]time.Time{}
-	}
-	if l.Pending() >= filingPause {
-		return
-	}
-	waiting, blocks := l.nextVolumes()
-	mayUnfile := func(v *volume) bool {
-		return (v.isUrgent || blocks < uint64(maxUnfiled*f.volumeBlocks)) && (v.manifest != nil || l.canFetch(v))
-	}
-	if at := slices.IndexFunc(f.due, mayUnfile); at >= 0 && l.manifestOf(f.due[at]) != nil {
-		l.unfile(f.due[at])
-	}
-	maps.DeleteFunc(f.resting, func(_ blockKey, until time.Time) bool { return l.now.After(until) })
-	switch {
-	case f.draft != nil:
-		l.finishDraft()
-	case l.mirror.established() && l.allInventoried():
-		l.beginDraft(waiting)
-	}
-}
-
 // stretch is consecutive blocks of a run.
 type stretch struct {
 	run *run
 	ids.Range
 }
 
+// filing moves closed blocks into volumes, and back.
+type filing struct {
+	*txn
+	commits  *commits
+	runs     *runs
+	members  *members
+	segments *segments
+	volumes  *volumes
+	blocks   *blocks
+
+	volumeBlocks int
+	draft        *newManifest
+	resting      map[blockKey]time.Time // until when the volumes that begin with these are not filed
+}
+
+// step does one tick's share of filing and unfiling.
+func (fi *filing) step() {
+	if len(fi.dirty) >= filingPause {
+		return
+	}
+	waiting, blocks := fi.nextVolumes()
+	mayUnfile := func(v *volume) bool {
+		return (v.isUrgent || blocks < uint64(maxUnfiled*fi.volumeBlocks)) && (v.manifest != nil || fi.volumes.canFetch(v))
+	}
+	if at := slices.IndexFunc(fi.volumes.due, mayUnfile); at >= 0 && fi.volumes.manifestOf(fi.volumes.due[at]) != nil {
+		fi.unfile(fi.volumes.due[at])
+	}
+	maps.DeleteFunc(fi.resting, func(_ blockKey, until time.Time) bool { return fi.now.After(until) })
+	switch {
+	case fi.draft != nil:
+		fi.finishDraft()
+	case fi.commits.established() && fi.members.allInventoried():
+		fi.beginDraft(waiting)
+	}
+}
+
 // nextVolumes lists the stretches of closed blocks that are to be filed, and counts their blocks.
-func (l *Ledger) nextVolumes() (stretches []stretch, blocks uint64) {
-	for _, r := range l.runs {
+func (fi *filing) nextVolumes() (stretches []stretch, blocks uint64) {
+	for _, r := range fi.runs.list {
 		if len(r.blocks) == 0 {
 			continue
 		}
@@ -111,7 +95,7 @@ func (l *Ledger) nextVolumes() (stretches []stretch, blocks uint64) {
 			unfiled.Remove(v.Blocks)
 		}
 		for _, gap := range unfiled {
-			for size := uint64(l.filing.volumeBlocks); !gap.Empty(); gap.First += size {
+			for size := uint64(fi.volumeBlocks); !gap.Empty(); gap.First += size {
 				next := gap.Clip(ids.Range{End: gap.First + size})
 				if gap.End < r.count() || next.End <= r.firstOpen && (next.Len() == size || r.drained()) {
 					stretches, blocks = append(stretches, stretch{r, next}), blocks+next.Len()
@@ -123,15 +107,15 @@ func (l *Ledger) nextVolumes() (stretches []stretch, blocks uint64) {
 }
 
 // gather makes the manifest of closed blocks, or nil if one of their archives needs work.
-func (l *Ledger) gather(r *run, blocks ids.Range) *manifest {
+func (fi *filing) gather(r *run, blocks ids.Range) *manifest {
 	m := &manifest{Version: manifestVersion, Run: r.Run}
 	for number := blocks.First; number < blocks.End; number++ {
 		b := filedBlock{block: *r.blocks[number]}
 		if !b.closed() {
 			return nil
 		}
-		if b.Archive != nil && !l.segments[*b.Archive].Gone {
-			s := l.segments[*b.Archive]
+		if b.Archive != nil && !fi.segments.byID[*b.Archive].Gone {
+			s := fi.segments.byID[*b.Archive]
 			beyondHelp := len(s.copies) > 0 && !slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.live || c.damaged })
 			if s.danger != safe && !beyondHelp || s.copier != nil || slices.ContainsFunc(s.copies, func(c replica) bool { return c.damaged }) {
 				return nil
@@ -145,21 +129,28 @@ func (l *Ledger) gather(r *run, blocks ids.Range) *manifest {
 	return m
 }
 
-func (l *Ledger) beginDraft(waiting []stretch) {
+func (fi *filing) beginDraft(waiting []stretch) {
 	for _, next := range waiting {
-		if _, rests := l.filing.resting[keyOf(next.run.Number, next.First)]; rests {
+		if _, rests := fi.resting[keyOf(next.run.Number, next.First)]; rests {
 			continue
 		}
-		if m := l.gather(next.run, next.Range); m != nil {
-			l.filing.draft = &draft{Manifest: api.Manifest{Name: l.next(), Text: m.encode()}, run: next.run, content: m, began: l.now, sent: map[*store]bool{}}
+		if m := fi.gather(next.run, next.Range); m != nil {
+			fi.draft = &newManifest{Manifest: api.Manifest{Name: fi.next(), Text: m.encode()}, run: next.run, content: m, began: fi.now, sent: map[*store]bool{}}
 			return
 		}
 	}
 }
 
+// orderDraft has the stores that keep a mirror write the manifest being filed.
+func (fi *filing) orderDraft(st *store, reply *api.StoreOrders) {
+	if d := fi.draft; d != nil && reply.Mirror.Feed != 0 && !d.sent[st] {
+		reply.WriteManifest, d.sent[st] = &d.Manifest, true
+	}
+}
+
 // takeDraftCopy takes a store's word that it has the manifest being filed.
-func (f *filing) takeDraftCopy(st *store, id segment.ID) bool {
-	d := f.draft
+func (fi *filing) takeDraftCopy(st *store, id segment.ID) bool {
+	d := fi.draft
 	if d == nil || id.Kind != segment.Manifest || id.Name != d.Name {
 		return false
 	}
@@ -172,21 +163,28 @@ func (f *filing) takeDraftCopy(st *store, id segment.ID) bool {
 	return true
 }
 
+// abandonDraftOn gives up the manifest being filed if it was sent to a store, which may have lost it.
+func (fi *filing) abandonDraftOn(st *store) {
+	if fi.draft != nil && fi.draft.sent[st] {
+		fi.draft = nil
+	}
+}
+
 // finishDraft files the draft's blocks once it is on two racks, unless they have changed meanwhile.
 // It waits for inventories, since one that is under way may be older than a copy.
-func (l *Ledger) finishDraft() {
-	f, d := &l.filing, l.filing.draft
-	waited := l.now.Sub(d.began)
-	if s := d.written; s == nil || !s.onTwoRacks(replica.lasting) || len(s.copies) < len(d.sent) && waited < manifestPatience || !l.allInventoried() {
+func (fi *filing) finishDraft() {
+	d := fi.draft
+	waited := fi.now.Sub(d.began)
+	if s := d.written; s == nil || !s.onTwoRacks(replica.lasting) || len(s.copies) < len(d.sent) && waited < manifestPatience || !fi.members.allInventoried() {
 		if waited > SilentAfter {
-			f.draft, f.resting[keyOf(d.run.Number, d.content.Blocks[0].Block)] = nil, l.now.Add(SilentAfter)
+			fi.draft, fi.resting[keyOf(d.run.Number, d.content.Blocks[0].Block)] = nil, fi.now.Add(SilentAfter)
 		}
 		return
 	}
-	f.draft = nil
+	fi.draft = nil
 	blocks := d.content.Blocks
 	numbers := ids.Range{First: blocks[0].Block, End: blocks[0].Block + uint64(len(blocks))}
-	if again := l.gather(d.run, numbers); again == nil || !reflect.DeepEqual(again.Blocks, blocks) {
+	if again := fi.gather(d.run, numbers); again == nil || !reflect.DeepEqual(again.Blocks, blocks) {
 		return
 	}
 	copies := d.written.copies
@@ -194,33 +192,33 @@ func (l *Ledger) finishDraft() {
 	for _, c := range copies {
 		d.written.attach(c.store)
 	}
-	l.admit(d.written)
-	l.saveSegment(d.written)
+	fi.segments.admit(d.written)
+	fi.segments.save(d.written)
 	v := &volume{run: d.run, volumeRecord: volumeRecord{
 		Manifest: d.written.id, Blocks: numbers, IDs: ids.Range{First: blocks[0].First, End: blocks[len(blocks)-1].End}, Holdings: map[int]holding{},
 	}}
 	for i := range blocks {
-		l.fileBlock(v, &blocks[i])
+		fi.fileBlock(v, &blocks[i])
 	}
-	l.addVolume(v)
-	l.dirty[volumeKey(v)] = &v.volumeRecord
-	f.keep(v, d.content)
+	fi.volumes.add(v)
+	fi.dirty[volumeKey(v)] = &v.volumeRecord
+	fi.volumes.keep(v, d.content)
 	if r := d.run; len(r.blocks) == 0 { // let go of the room that the run needed at its busiest
 		r.blocks, r.claimed = map[uint64]*block{}, r.claimed.Clone()
 	}
 }
 
-func (l *Ledger) fileBlock(v *volume, b *filedBlock) {
+func (fi *filing) fileBlock(v *volume, b *filedBlock) {
 	delete(v.run.blocks, b.Block)
-	l.dirty[blockRecordKey(v.run.Number, b.Block)] = nil
-	if l.addClosed(&v.closedSum, &b.block); !b.whole() {
+	fi.dirty[blockRecordKey(v.run.Number, b.Block)] = nil
+	if fi.blocks.addClosed(&v.closedSum, &b.block); !b.whole() {
 		v.Damaged.Add(ids.One(b.Block))
 		v.Gone.AddSet(b.Gone.Set)
 	}
 	if len(b.Stores) == 0 {
 		return
 	}
-	s := l.segments[*b.Archive]
+	s := fi.segments.byID[*b.Archive]
 	v.Archives, v.Names = v.Archives+1, ids.Of(v.Names, ids.One(s.id.Name)).Span()
 	if s.danger == unreachable {
 		v.Unreachable++
@@ -230,98 +228,54 @@ func (l *Ledger) fileBlock(v *volume, b *filedBlock) {
 		held.Rack = c.store.Node.Rack
 		v.Holdings[c.store.Node.Index] = held
 	}
-	l.forget(s)
-}
-
-func volumeKey(v *volume) string { return runRecordKey(volumePrefix, v.run.Number, v.Blocks.First) }
-
-func (l *Ledger) addVolume(v *volume) {
-	at, _ := v.run.findVolume(v.Blocks.First)
-	v.run.volumes = slices.Insert(v.run.volumes, at, v)
-	l.countHoldings(v, 1)
-}
-
-func (l *Ledger) countHoldings(v *volume, sign int) {
-	for index, held := range v.Holdings {
-		st := l.storeAt(index)
-		st.filed.Count += sign * held.Count
-		st.filed.Sum += uint64(sign) * held.Sum
-	}
+	fi.segments.forget(s)
 }
 
 // unfile makes ordinary records of a volume whose manifest is in memory.
-func (l *Ledger) unfile(v *volume) {
-	f, r, blocks := &l.filing, v.run, v.manifest.Blocks
-	isIt := func(o *volume) bool { return o == v }
-	f.due, f.kept, r.volumes = slices.DeleteFunc(f.due, isIt), slices.DeleteFunc(f.kept, isIt), slices.DeleteFunc(r.volumes, isIt)
-	f.resting[keyOf(r.Number, v.Blocks.First)] = l.now.Add(filingRest)
-	l.countHoldings(v, -1)
-	l.dirty[volumeKey(v)] = nil
+func (fi *filing) unfile(v *volume) {
+	r, blocks := v.run, v.manifest.Blocks
+	fi.volumes.remove(v)
+	fi.resting[keyOf(r.Number, v.Blocks.First)] = fi.now.Add(filingRest)
+	fi.dirty[volumeKey(v)] = nil
 	for _, b := range blocks {
 		r.blocks[b.Block] = &b.block
-		l.saveBlock(r, &b.block)
+		fi.runs.saveBlock(r, &b.block)
 		if len(b.Stores) > 0 {
-			l.unfileArchive(v, b)
+			fi.unfileArchive(v, b)
 		}
 	}
-	l.discard(l.segments[v.Manifest])
-	l.claimListed(v)
+	fi.segments.discard(fi.segments.byID[v.Manifest])
+	fi.attachListed(v)
 }
 
-// keep holds a volume's manifest in memory, in place of the one least lately used.
-func (f *filing) keep(v *volume, m *manifest) {
-	v.manifest = m
-	f.kept = append(slices.DeleteFunc(f.kept, func(o *volume) bool { return o == v }), v)
-	if len(f.kept) > keptManifests {
-		f.kept[0].manifest, f.kept = nil, f.kept[1:]
-	}
-}
-
-func (l *Ledger) canFetch(v *volume) bool {
-	return v.failure == nil && slices.ContainsFunc(l.segments[v.Manifest].copies, replica.usable)
-}
-
-// manifestOf returns a volume's manifest, or nil while it is being fetched.
-func (l *Ledger) manifestOf(v *volume) *manifest {
-	f := &l.filing
-	if v.manifest != nil {
-		f.keep(v, v.manifest)
-	} else if !slices.ContainsFunc(f.fetches, func(o *fetch) bool { return o.volume == v }) {
-		f.fetches = append(f.fetches, &fetch{volume: v})
-	}
-	return v.manifest
-}
-
-// orderManifests asks the first store that calls, and has a copy, for each manifest that is wanted.
-func (l *Ledger) orderManifests(st *store, reply *api.StoreOrders) {
-	f := &l.filing
-	if d := f.draft; d != nil && reply.Mirror.Feed != 0 && !d.sent[st] {
-		reply.WriteManifest, d.sent[st] = &d.Manifest, true
-	}
-	for _, wanted := range f.fetches {
-		c := l.segments[wanted.Manifest].replicaOn(st)
-		if c != nil && c.usable() && l.now.Sub(wanted.asked) > manifestPatience && len(reply.ReadManifests) < api.MaxManifests {
-			reply.ReadManifests, wanted.asked = append(reply.ReadManifests, wanted.Manifest), l.now
+// unfileArchive restores an archive's record, with the copies in the manifest, except on stores whose inventory differed.
+func (fi *filing) unfileArchive(v *volume, b filedBlock) {
+	s := &seg{id: *b.Archive, segRecord: segRecord{Order: b.Archive.Name, Blocks: []blockKey{keyOf(v.run.Number, b.Block)}}}
+	for _, index := range b.Stores {
+		st := fi.members.storeAt(index)
+		if _, doubted := v.doubts[st]; !doubted && st.Standing != api.Absent {
+			if c, _ := s.attach(st); !st.inventoried {
+				c.seen = 0 // the inventory under way has yet to show it
+			}
 		}
 	}
+	fi.segments.admit(s)
+	fi.segments.save(s)
 }
 
-func (l *Ledger) takeManifest(sent api.Manifest) {
-	f := &l.filing
-	at := slices.IndexFunc(f.fetches, func(o *fetch) bool { return o.Manifest.Name == sent.Name })
-	if at < 0 {
-		return
+// attachListed adds, to a volume that was just unfiled, the copies listed by stores whose inventory differed.
+func (fi *filing) attachListed(v *volume) {
+	for _, st := range fi.members.stores {
+		for _, id := range v.doubts[st] {
+			switch s := fi.segments.byID[id]; {
+			case st.Standing == api.Absent || st.isToDelete(id):
+			case s == nil:
+				st.askAbout(id)
+			case s.Blocks[0].run() == v.run.Number && v.Blocks.Has(s.Blocks[0].block()):
+				if fi.segments.setCopy(s, st, false); !st.inventoried {
+					s.replicaOn(st).seen = 0
+				}
+			}
+		}
 	}
-	v := f.fetches[at].volume
-	f.fetches = slices.Delete(f.fetches, at, at+1)
-	m, err := decodeManifest(sent.Text)
-	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Run.Number != v.run.Number || m.Blocks[0].Block != v.Blocks.First) {
-		err = errOutOfPlace
-	}
-	if err != nil {
-		v.failure = fmt.Errorf("%v cannot be read: %w", v.Manifest, err)
-		l.record("ledger", "record damaged", v.failure.Error())
-		return
-	}
-	f.keep(v, m)
 }

@@ -36,7 +36,7 @@ type replacement struct {
 	offers map[*store]sighting
 }
 
-// sighting is an offer of a segment, and which of a store's reports made it.
+// sighting is an offered segment, with the store's session and report in which it was offered.
 type sighting struct {
 	id           segment.ID
 	session, seq uint64
@@ -49,10 +49,24 @@ func (p *replacement) offeredBy(st *store) (segment.ID, bool) {
 	return o.id, ok && o.session == st.began && o.seq == st.seq
 }
 
+// freeing replaces the archives of transferred blocks with ones that have no events.
+type freeing struct {
+	*txn
+	commits  *commits
+	runs     *runs
+	members  *members
+	answers  *answers
+	history  *history
+	segments *segments
+	volumes  *volumes
+
+	replacements []*replacement
+}
+
 // Free starts or continues the freeing of blocks, and returns how many still take their room.
-func (l *Ledger) Free(who string, request api.Free, now time.Time) (waiting int, _ error) {
-	l.now = now
-	r, err := l.findRun(request.Run)
+func (fr *freeing) Free(who string, request api.Free, now time.Time) (waiting int, _ error) {
+	fr.now = now
+	r, err := fr.answers.findRun(request.Run)
 	if err != nil {
 		return 0, err
 	}
@@ -61,22 +75,22 @@ func (l *Ledger) Free(who string, request api.Free, now time.Time) (waiting int,
 	}
 	for _, number := range slices.Sorted(maps.Keys(request.Blocks)) {
 		freed := request.Blocks[number]
-		b, err := l.checkFree(r, number, freed)
+		b, err := fr.checkFree(r, number, freed)
 		if err != nil {
 			return 0, err
 		}
-		if !l.freeBlock(who, r, b, freed) {
+		if !fr.freeBlock(who, r, b, freed) {
 			waiting++
 		}
 	}
-	if l.restOn(0, false); waiting == 0 {
-		l.restOn(l.nextCommit(), true)
+	if fr.answers.await(0, false); waiting == 0 {
+		fr.answers.await(fr.commits.nextCommit(), true)
 	}
 	return waiting, nil
 }
 
 // checkFree returns a block if it is final, and what was copied is its archive.
-func (l *Ledger) checkFree(r *run, number uint64, freed api.Freed) (*block, error) {
+func (fr *freeing) checkFree(r *run, number uint64, freed api.Freed) (*block, error) {
 	if u, err := url.Parse(freed.URL); err != nil || u.Scheme == "" || u.User != nil || len(freed.URL) > api.MaxURLBytes {
 		return nil, api.ErrInvalid.With("a destination is a URL of at most %d bytes, with no user or password", api.MaxURLBytes)
 	}
@@ -86,7 +100,7 @@ func (l *Ledger) checkFree(r *run, number uint64, freed api.Freed) (*block, erro
 	if number >= r.count() {
 		return nil, api.ErrNotFound.With("run %d has no block %d", r.Number, number)
 	}
-	b, archive, err := l.findBlock(r, number)
+	b, archive, err := fr.volumes.findBlock(r, number)
 	switch {
 	case err != nil:
 		return nil, err
@@ -101,46 +115,43 @@ func (l *Ledger) checkFree(r *run, number uint64, freed api.Freed) (*block, erro
 }
 
 // freeBlock takes the next step for one block, and reports whether it is done.
-func (l *Ledger) freeBlock(who string, r *run, b *block, freed api.Freed) bool {
+func (fr *freeing) freeBlock(who string, r *run, b *block, freed api.Freed) bool {
 	k := keyOf(r.Number, b.Block)
 	switch {
 	case b.Freed != nil && *b.Freed == freed:
-		return !slices.ContainsFunc(l.stores, func(st *store) bool { return st.live && (!st.inventoried || st.isDoomed(freed.Segment)) })
-	case !l.mirror.established(): // no name may be given out yet
+		return !slices.ContainsFunc(fr.members.stores, func(st *store) bool { return st.live && (!st.inventoried || st.isToDelete(freed.Segment)) })
+	case !fr.commits.established(): // no name may be given out yet
 	case b.Freed == nil:
-		l.askReplacement(who, k, freed)
-	case l.unfiled(k):
-		l.recordFreed(who, r, b, freed)
+		fr.askReplacement(who, k, freed)
+	case fr.volumes.unfiled(k):
+		fr.recordFreed(who, r, b, freed)
 	}
 	return false
 }
 
-func (l *Ledger) askReplacement(who string, k blockKey, freed api.Freed) {
-	at := slices.IndexFunc(l.replacements, func(p *replacement) bool { return p.freed.Segment == freed.Segment })
+func (fr *freeing) askReplacement(who string, k blockKey, freed api.Freed) {
+	at := slices.IndexFunc(fr.replacements, func(p *replacement) bool { return p.freed.Segment == freed.Segment })
 	if at < 0 {
-		at, l.replacements = len(l.replacements), append(l.replacements, &replacement{block: k, name: l.next(), offers: map[*store]sighting{}})
+		at, fr.replacements = len(fr.replacements), append(fr.replacements, &replacement{block: k, name: fr.next(), offers: map[*store]sighting{}})
 	}
-	p := l.replacements[at]
-	p.who, p.freed, p.asked = who, freed, l.now
+	p := fr.replacements[at]
+	p.who, p.freed, p.asked = who, freed, fr.now
 }
 
 // recordFreed notes where a block's events are. The history has one entry for a run, place and operator.
-func (l *Ledger) recordFreed(who string, r *run, b *block, freed api.Freed) {
+func (fr *freeing) recordFreed(who string, r *run, b *block, freed api.Freed) {
 	b.Freed = &freed
-	l.saveBlock(r, b)
+	fr.runs.saveBlock(r, b)
 	detail := fmt.Sprintf("run %d to %s", r.Number, freed.URL)
-	for i := len(l.history) - 1; i >= 0; i-- {
-		if c := &l.history[i]; c.Action == freeAction && c.Who == who && c.Detail == detail {
-			return
-		}
+	if !fr.history.has(who, freeAction, detail) {
+		fr.history.record(who, freeAction, detail)
 	}
-	l.record(who, freeAction, detail)
 }
 
 // orderReplacements has a store write those whose archives it holds.
-func (l *Ledger) orderReplacements(st *store, reply *api.StoreOrders) {
-	for _, p := range l.replacements {
-		old := l.segments[p.freed.Segment]
+func (fr *freeing) orderReplacements(st *store, reply *api.StoreOrders) {
+	for _, p := range fr.replacements {
+		old := fr.segments.byID[p.freed.Segment]
 		if _, made := p.offeredBy(st); made || old == nil || len(reply.Copy) >= 2*copiesPerStore {
 			continue
 		}
@@ -151,33 +162,33 @@ func (l *Ledger) orderReplacements(st *store, reply *api.StoreOrders) {
 }
 
 // takeReplacement takes a store's word that it has one, and reports whether the segment is that.
-func (l *Ledger) takeReplacement(st *store, id segment.ID) bool {
-	at := slices.IndexFunc(l.replacements, func(p *replacement) bool { return id.Kind == segment.Archive && p.name == id.Name })
+func (fr *freeing) takeReplacement(st *store, id segment.ID) bool {
+	at := slices.IndexFunc(fr.replacements, func(p *replacement) bool { return id.Kind == segment.Archive && p.name == id.Name })
 	if at >= 0 {
-		l.replacements[at].offers[st] = sighting{id, st.began, st.seq}
+		fr.replacements[at].offers[st] = sighting{id, st.began, st.seq}
 	}
 	return at >= 0
 }
 
-// advanceFreeing swaps in the replacements that are on two racks, and forgets those that are not wanted.
-func (l *Ledger) advanceFreeing() {
-	l.replacements = slices.DeleteFunc(l.replacements, func(p *replacement) bool {
-		if l.now.Sub(p.asked) > freePatience {
+// step swaps in the replacements that are on two racks, and forgets those that are not wanted.
+func (fr *freeing) step() {
+	fr.replacements = slices.DeleteFunc(fr.replacements, func(p *replacement) bool {
+		if fr.now.Sub(p.asked) > freePatience {
 			return true
 		}
-		if !l.unfiled(p.block) {
+		if !fr.volumes.unfiled(p.block) {
 			return false
 		}
-		r := l.run(p.block.run())
-		b, err := l.checkFree(r, p.block.block(), p.freed)
-		return err != nil || b.Freed != nil || l.swapArchive(r, b, p)
+		r := fr.runs.get(p.block.run())
+		b, err := fr.checkFree(r, p.block.block(), p.freed)
+		return err != nil || b.Freed != nil || fr.swapArchive(r, b, p)
 	})
 }
 
-func (l *Ledger) swapArchive(r *run, b *block, p *replacement) bool {
+func (fr *freeing) swapArchive(r *run, b *block, p *replacement) bool {
 	s := &seg{segRecord: segRecord{Order: p.name, Blocks: []blockKey{p.block}}}
-	for _, st := range l.stores {
-		if id, made := p.offeredBy(st); made && st.inventoried && !st.isDoomed(id) && cmp.Or(s.id, id) == id {
+	for _, st := range fr.members.stores {
+		if id, made := p.offeredBy(st); made && st.inventoried && !st.isToDelete(id) && cmp.Or(s.id, id) == id {
 			s.id, s.copies = id, append(s.copies, replica{store: st})
 		}
 	}
@@ -189,15 +200,10 @@ func (l *Ledger) swapArchive(r *run, b *block, p *replacement) bool {
 	for _, c := range copies {
 		s.attach(c.store)
 	}
-	l.admit(s)
-	l.saveSegment(s)
-	l.discard(l.segments[*b.Archive])
+	fr.segments.admit(s)
+	fr.segments.save(s)
+	fr.segments.discard(fr.segments.byID[*b.Archive])
 	b.Archive = new(s.id)
-	l.recordFreed(p.who, r, b, p.freed)
+	fr.recordFreed(p.who, r, b, p.freed)
 	return true
-}
-
-// isFreed reports whether a block that is not filed has handed its events on, and so can never be opened again.
-func (r *run) isFreed(number uint64) bool {
-	return r.blocks[number] != nil && r.blocks[number].Freed != nil
 }

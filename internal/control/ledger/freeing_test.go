@@ -141,7 +141,7 @@ func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
 func TestAResultPastTheEndOfAFreedRunIsKeptAndOpensNothing(t *testing.T) {
 	r, request := transferred(t)
 	r.tryFree(request, 10*time.Second)
-	r.stores[5].Overruled = 1
+	r.members.stores[5].Overruled = 1
 	late := r.park([]api.Part{{Run: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 	r.drain(0, 2)
 	r.wantStates(api.Complete, api.Complete, api.Complete)
@@ -168,7 +168,7 @@ func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
 						fault(r, r.disks[2*random.IntN(2)])
 					}
 					done := r.tryFree(request, TickPeriod)
-					for number, b := range r.run(1).blocks {
+					for number, b := range r.runs.get(1).blocks {
 						if len(r.holders(*b.Archive)) == 0 {
 							t.Fatalf("tick %d: block %d has no copy of %v", tick, number, b.Archive)
 						}

@@ -11,20 +11,15 @@
 package ledger
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 
 // TickPeriod is how often the owner should call Tick.
 const TickPeriod = 100 * time.Millisecond
-
-// termShift puts the leader's term above the count in a serial number.
-const termShift = 40
 
 // Config is what a ledger needs besides its stored state.
 type Config struct {
@@ -37,78 +32,54 @@ type Config struct {
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
 // it returns are never changed afterwards, and values passed to it must not be.
+//
+// Each part below has one job, and calls only parts that come before it.
+// Those that have some of the Ledger's exported methods are embedded.
 type Ledger struct {
-	config Config
-	now    time.Time
-	serial uint64
-	head   head
-	dirty  map[string]any // by key: the record to store, or nil to delete
-	// claiming is the runs whose claimed IDs have grown since the last Changes.
-	claiming map[*run]struct{}
+	// Tables, and what may be told of them.
+	*txn                     // the time, serial numbers and unsaved changes
+	commits     *commits     // which commits are safe on the stores
+	runs        *runs        // runs and their blocks
+	*members                 // nodes
+	staleCheck  *staleCheck  // whether the stores know of a later ledger
+	*answers                 // holds back answers until they are safe
+	*history                 // who changed what
+	*menus                   // stored menus
+	*orders                  // what the nodes are to follow
+	*tasks                   // work that waits for stage two
+	repairQueue *repairQueue // segments that lack copies
+	segments    *segments    // segments and their copies
+	volumes     *volumes     // blocks whose records have moved to the stores
 
-	members map[string]*member
-	stores  []*store // by index
-	orders  *api.Orders
-	menus   []api.Menu
-	history []api.Change
-	runs    []*run // run n is runs[n-1]
+	// The rules, from a claim to an archive.
+	*leases                // work that is given out
+	deletions   *deletions // what may be deleted
+	blocks      *blocks    // closing and reopening
+	rounds      *rounds    // has the stores offer all that they hold
+	claims      *claims    // which offer wins an ID
+	mirrors     *mirrors   // sends commits to the stores
+	*allClear              // whether all that was released is on two racks
+	*schedules             // where a menu or mask begins
+	*runControl            // starting and stopping runs
+	*endings               // blocks' ranges and runs' ends
+	filing      *filing    // moves closed blocks into volumes, and back
+	repairs     *repairs   // makes lost copies again
+	*freeing               // drops transferred events
+	*results               // accepts the output of tasks
+	*membership            // nodes that join, restart or are written off
+	*recovery              // rebuilds a stale ledger
 
-	segments        map[segment.ID]*seg // accepted and offered
-	offers          map[*seg]struct{}   // those not accepted yet
-	gone            map[*seg]struct{}
-	lastProvisional uint64 // serial of the newest offer with a provisional part
-	asked           uint64 // serial after which every store is to offer all that it holds
-	unjudged        int
-
-	mirror    mirroring
-	recovery  *recovery // nil unless one has been asked for
-	filing    filing
-	deletions deletions
-	sweep     sweep
-
-	replacements []*replacement // of archives that are being freed
-
-	tasks   tasks
-	repairs repairs
-}
-
-// head is the record of what belongs to no run, node or segment.
-type head struct {
-	ID            string `json:"id"`
-	Term          uint64 `json:"term"` // how many leaders there have been
-	OrdersVersion uint64 `json:"orders_version"`
-	OrdersSum     uint64 `json:"orders_sum"`
-	Menu          string `json:"menu"`
-	Held          bool   `json:"held"`
-	Scrub         uint64 `json:"scrub"`
-	risk
-	Masked  parcel.Set  `json:"masked,omitempty"`
-	Moved   []site.Node `json:"moved,omitempty"`   // readouts on spare machines
-	Revoked []string    `json:"revoked,omitempty"` // users
+	// The calls that draw on many parts.
+	*storeSync // a store's report and orders
+	*queries   // users' questions
 }
 
 // Open begins a new leader's term from the records that earlier Changes left.
 // Those of an earlier version must have been through Upgrade.
 func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, error) {
-	l := &Ledger{
-		config:   config,
-		now:      now,
-		head:     head{ID: config.NewID},
-		dirty:    map[string]any{},
-		claiming: map[*run]struct{}{},
-		members:  map[string]*member{},
-		segments: make(map[segment.ID]*seg, len(stored)),
-		offers:   map[*seg]struct{}{},
-		gone:     map[*seg]struct{}{},
-		tasks:    newTasks(),
-		repairs:  newRepairs(),
-
-		mirror:    mirroring{records: map[string][]byte{}, reports: map[int]storeWord{}, moved: now},
-		filing:    filing{volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks)},
-		deletions: deletions{entries: map[string]*deletionEntry{}, kept: map[segment.ID]bool{}},
-	}
+	l := assemble(config, len(stored), now)
 	for _, n := range config.Nodes {
-		l.addMember(memberRecord{Node: n, Standing: api.Present}).listed = true
+		l.members.add(memberRecord{Node: n, Standing: api.Present}).listed = true
 	}
 	if err := l.load(stored); err != nil {
 		return nil, err
@@ -116,33 +87,53 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	l.head.Term++
 	l.serial = l.head.Term << termShift
 	l.saveHead()
-	l.reviseOrders()
-	l.beginSweep()
+	l.orders.revise()
+	l.allClear.beginSweep()
 	return l, nil
 }
 
 // Tick does all that depends on time.
 func (l *Ledger) Tick(now time.Time) {
 	l.now = now
-	l.noticeSilence()
-	if l.checkCurrent(); !l.mirror.current() {
+	l.membership.noticeSilence()
+	if l.mirrors.checkCurrent(); !l.commits.current() {
 		return
 	}
-	l.mirror.tick(now)
-	l.settleProvisional()
-	l.revive()
-	l.settleRuns()
-	l.expireLeases()
-	l.file()
-	l.advanceFreeing()
-	l.repair()
-	l.advanceSweep()
-	l.noteAllClear()
-	l.noteEmptied()
+	l.commits.tick(now)
+	l.claims.settleProvisional()
+	l.blocks.revive()
+	l.endings.settle()
+	l.leases.expire()
+	l.filing.step()
+	l.freeing.step()
+	l.repairs.step()
+	l.allClear.advanceSweep()
+	l.allClear.note()
+	l.allClear.noteEmptied()
 }
 
-// next returns a number above all that this or any earlier leader has used.
-func (l *Ledger) next() uint64 {
-	l.serial++
-	return l.serial
+// Pending is about the number of keys that Changes would return.
+func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claims.unsaved) }
+
+// Changes returns what has changed since it was last called. It must be stored
+// atomically, before the next call. If that fails, the Ledger must be thrown away.
+func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
+	l.claims.save()
+	l.deletions.record()
+	l.commits.number(len(l.runs.list))
+	puts = make(map[string][]byte, len(l.dirty))
+	for key, record := range l.dirty {
+		switch record := record.(type) {
+		case nil:
+			deletes = append(deletes, key)
+		case *seg:
+			puts[key] = seal(key, record.appendRecord(nil))
+		default:
+			puts[key] = seal(key, mustJSON(record))
+		}
+	}
+	slices.Sort(deletes)
+	l.commits.commit(puts, deletes)
+	l.dirty = map[string]any{}
+	return puts, deletes
 }

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/json"
-	"hash/crc64"
 	"slices"
 	"time"
 
@@ -37,130 +35,6 @@ type memberRecord struct {
 	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
 }
 
-func (l *Ledger) addMember(record memberRecord) *member {
-	m := &member{memberRecord: record}
-	l.members[m.Node.Name()] = m
-	if m.Node.Role == site.Store {
-		m.store = newStore(m, l.now)
-		at, _ := l.storeIndex(m.Node.Index)
-		l.stores = slices.Insert(l.stores, at, m.store)
-	}
-	return m
-}
-
-func (l *Ledger) storeIndex(index int) (int, bool) {
-	return slices.BinarySearchFunc(l.stores, index, func(s *store, index int) int { return cmp.Compare(s.Node.Index, index) })
-}
-
-// Join makes a farm node or store a member, or records where it has moved to.
-// Readouts and control nodes are members only by the site file, but a readout may move.
-func (l *Ledger) Join(node site.Node, now time.Time) error {
-	l.now = now
-	m := l.members[node.Name()]
-	switch {
-	case m != nil && node.Role == site.Readout:
-		l.moveReadout(m, node)
-		return nil
-	case m != nil && (m.listed || m.Node == node):
-		return nil
-	case node.Role != site.Farm && node.Role != site.Store:
-		return api.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
-	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
-		return api.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
-	case m != nil:
-		m.Node = node
-	case len(l.members) >= maxMembers:
-		return api.ErrConflict.With("the cluster already has %d nodes", maxMembers)
-	default:
-		m = l.addMember(memberRecord{Node: node, Standing: api.Present})
-	}
-	l.saveMember(m)
-	if m.store != nil {
-		l.reviewAll(m.store)
-		l.reviseOrders()
-	}
-	return nil
-}
-
-// SetStanding records an operator's word on a node.
-func (l *Ledger) SetStanding(who string, request api.SetStanding, now time.Time) error {
-	l.now = now
-	m := l.members[request.Node]
-	if m == nil {
-		return api.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
-	}
-	if m.Standing == request.Standing {
-		if m.Standing != api.Absent { // which a recovery may need, and so must succeed on a stale ledger
-			l.restOnAll()
-		}
-		return nil
-	}
-	if err := l.checkStanding(m, request.Standing); err != nil {
-		return err
-	}
-	if request.Standing == api.Absent && slices.Contains(l.awaited(), request.Node) {
-		m.Overruled = uint32(len(l.runs))
-	}
-	if m.store != nil && m.Standing == api.Absent {
-		m.Returned = uint32(len(l.runs))
-	}
-	m.Standing = request.Standing
-	l.saveMember(m)
-	if m.store != nil {
-		l.restand(m.store)
-	}
-	if r := l.newest(); r != nil && !r.Ended {
-		l.noteAbsent(r)
-	}
-	l.record(who, "node "+string(m.Standing), request.Node)
-	l.reviseOrders()
-	return nil
-}
-
-func (l *Ledger) checkStanding(m *member, to api.Standing) error {
-	name, role := m.Node.Name(), m.Node.Role
-	switch {
-	case to == api.Present:
-		return nil
-	case to != api.Absent && to != api.Retired:
-		return api.ErrInvalid.With("a node is present, absent or retired, not %q", to)
-	case role == site.Control:
-		return api.ErrInvalid.With("%s is a control node; those are fixed by the site file", name)
-	case role == site.Readout && to == api.Retired:
-		return api.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
-	case role == site.Readout && len(l.indexes(site.Readout, true)) == 1:
-		return api.ErrConflict.With("%s is the last readout present", name)
-	case role == site.Store && to == api.Absent && m.store.live && !slices.Contains(l.awaited(), name):
-		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
-	case role == site.Store && to == api.Retired && l.racksWithout(m.store) < 2:
-		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)
-	}
-	return nil
-}
-
-// racksWithout counts the racks that have a store present, other than this one.
-func (l *Ledger) racksWithout(leaving *store) int {
-	racks := map[int]bool{}
-	for _, st := range l.stores {
-		if st != leaving && st.Standing == api.Present {
-			racks[st.Node.Rack] = true
-		}
-	}
-	return len(racks)
-}
-
-// indexes lists, in order, the members of a role that are present, or that are not.
-func (l *Ledger) indexes(role site.Role, present bool) []int {
-	var found []int
-	for _, m := range l.members {
-		if m.Node.Role == role && (m.Standing == api.Present) == present {
-			found = append(found, m.Node.Index)
-		}
-	}
-	slices.Sort(found)
-	return found
-}
-
 // Member is what the ledger knows of a node.
 type Member struct {
 	Node     site.Node
@@ -169,12 +43,129 @@ type Member struct {
 	Segments int  // held by a store; at least 1 until a retired one can be switched off
 }
 
+// members is the table of nodes, with what is known of each store.
+type members struct {
+	*txn
+	runs *runs
+
+	byName map[string]*member
+	stores []*store // by index
+}
+
+func (ms *members) add(record memberRecord) *member {
+	m := &member{memberRecord: record}
+	ms.byName[m.Node.Name()] = m
+	if m.Node.Role == site.Store {
+		m.store = newStore(m, ms.now)
+		at, _ := ms.storeIndex(m.Node.Index)
+		ms.stores = slices.Insert(ms.stores, at, m.store)
+	}
+	return m
+}
+
+func (ms *members) save(m *member) { ms.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
+
+func (ms *members) storeIndex(index int) (int, bool) {
+	return slices.BinarySearchFunc(ms.stores, index, func(s *store, index int) int { return cmp.Compare(s.Node.Index, index) })
+}
+
+// storeAt returns a store that a loaded record names.
+func (ms *members) storeAt(index int) *store {
+	at, _ := ms.storeIndex(index)
+	return ms.stores[at]
+}
+
+// racksWithout counts the racks that have a store present, other than this one.
+func (ms *members) racksWithout(leaving *store) int {
+	racks := map[int]bool{}
+	for _, st := range ms.stores {
+		if st != leaving && st.Standing == api.Present {
+			racks[st.Node.Rack] = true
+		}
+	}
+	return len(racks)
+}
+
+// mirrorRacks is how many racks make a commit safe: two, unless the others are written off.
+func (ms *members) mirrorRacks() int { return min(ms.racksWithout(nil), 2) }
+
+// indexes lists, in order, the members of a role that are present, or that are not.
+func (ms *members) indexes(role site.Role, present bool) []int {
+	var found []int
+	for _, m := range ms.byName {
+		if m.Node.Role == role && (m.Standing == api.Present) == present {
+			found = append(found, m.Node.Index)
+		}
+	}
+	slices.Sort(found)
+	return found
+}
+
+// succession is the order in which the present readouts take over as dispatcher: by index,
+// with those first that the site file names for that.
+func (ms *members) succession() []int {
+	var named, rest []int
+	for _, i := range ms.indexes(site.Readout, true) {
+		if ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node.Dispatcher {
+			named = append(named, i)
+		} else {
+			rest = append(rest, i)
+		}
+	}
+	return append(named, rest...)
+}
+
+// startLead grows for the largest sites, whose heartbeats are up to 2 s apart.
+func (ms *members) startLead() time.Duration {
+	return api.StartLead + time.Duration(min(max(len(ms.byName)-1000, 0), 1000))*time.Millisecond
+}
+
+// notice is how long orders take to reach the dispatcher, with some to spare.
+func (ms *members) notice() time.Duration {
+	return 600*time.Millisecond + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
+}
+
+// lacksStore reports whether a store that may hold results of the run is written off.
+func (ms *members) lacksStore(run uint32) bool {
+	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= run })
+}
+
+// allInventoried reports whether every live store has said what it holds.
+func (ms *members) allInventoried() bool {
+	return !slices.ContainsFunc(ms.stores, func(st *store) bool { return st.live && !st.inventoried })
+}
+
+func (ms *members) askInventory(st *store) {
+	st.inventory, st.nextPage, st.inventoried = ms.next(), 0, false
+	st.unrecorded = nil
+}
+
+// unsettle records that a store may have lost parcels of the runs so far.
+func (ms *members) unsettle(st *store) {
+	if newest := uint32(len(ms.runs.list)); st.Unsettled != newest {
+		st.Unsettled = newest
+		ms.save(st.member)
+	}
+}
+
+// ReadoutAt is where a readout is: on a spare, or else where the site file has it.
+func (ms *members) ReadoutAt(name string) (at site.Node, known bool) {
+	m := ms.byName[name]
+	if m == nil || m.Node.Role != site.Readout {
+		return at, false
+	}
+	if i := slices.IndexFunc(ms.head.Moved, func(n site.Node) bool { return n.Index == m.Node.Index }); i >= 0 {
+		return ms.head.Moved[i], true
+	}
+	return m.Node, true
+}
+
 // Members lists all nodes by role, then index.
-func (l *Ledger) Members() []Member {
-	list := make([]Member, 0, len(l.members))
-	for name, m := range l.members {
+func (ms *members) Members() []Member {
+	list := make([]Member, 0, len(ms.byName))
+	for name, m := range ms.byName {
 		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.listed})
-		if at, isReadout := l.ReadoutAt(name); isReadout {
+		if at, isReadout := ms.ReadoutAt(name); isReadout {
 			node := &list[len(list)-1].Node
 			node.Host, node.Port = at.Host, at.Port
 		}
@@ -189,15 +180,4 @@ func (l *Ledger) Members() []Member {
 		return cmp.Or(cmp.Compare(a.Node.Role, b.Node.Role), cmp.Compare(a.Node.Index, b.Node.Index))
 	})
 	return list
-}
-
-var sumTable = crc64.MakeTable(crc64.ECMA)
-
-// mustJSON encodes a record. Records hold only values that JSON can express.
-func mustJSON(record any) []byte {
-	text, err := json.Marshal(record)
-	if err != nil {
-		panic(err)
-	}
-	return text
 }

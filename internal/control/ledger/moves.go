@@ -13,8 +13,8 @@ import (
 
 // BacklogMenus lists the menus that the undecided events of a run, or with 0 of the
 // newest, may have been parked under.
-func (l *Ledger) BacklogMenus(number uint32) (run uint32, versions []string, err error) {
-	r, err := l.findRun(cmp.Or(number, uint32(len(l.runs))))
+func (ls *leases) BacklogMenus(number uint32) (run uint32, versions []string, err error) {
+	r, err := ls.answers.findRun(cmp.Or(number, uint32(len(ls.runs.list))))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -35,10 +35,10 @@ func (l *Ledger) BacklogMenus(number uint32) (run uint32, versions []string, err
 
 // MoveBacklog has a run's events that were parked under some menus decided under another, whose
 // stage one the caller has found identical. It ends the leases on them, so every later commit obeys.
-func (l *Ledger) MoveBacklog(who string, number uint32, from []string, to string, now time.Time) {
-	l.now = now
-	defer l.restOnAnnouncements(true)
-	r, moves := l.run(number), map[string]string{}
+func (ls *leases) MoveBacklog(who string, number uint32, from []string, to string, now time.Time) {
+	ls.now = now
+	defer ls.answers.awaitAnnouncements(true)
+	r, moves := ls.runs.get(number), map[string]string{}
 	maps.Copy(moves, r.Moves)
 	for _, version := range from {
 		moves[version] = to
@@ -55,25 +55,13 @@ func (l *Ledger) MoveBacklog(who string, number uint32, from []string, to string
 		return
 	}
 	r.Moves = moves
-	l.saveRun(r)
-	l.announce(noRun)
-	l.record(who, "stage2 move", fmt.Sprintf("run %d from %s to %s", number, strings.Join(from, ", "), to))
-	for id, held := range l.tasks.leases {
+	ls.runs.save(r)
+	ls.commits.announce(noRun)
+	ls.history.record(who, "stage2 move", fmt.Sprintf("run %d from %s to %s", number, strings.Join(from, ", "), to))
+	for id, held := range ls.byNumber {
 		if held.seg != nil && slices.ContainsFunc(held.seg.Blocks, func(k blockKey) bool { return k.run() == number }) {
-			delete(l.tasks.leases, id)
-			l.tasks.add(held.task)
+			delete(ls.byNumber, id)
+			ls.tasks.add(held.task)
 		}
 	}
-}
-
-// movesFor is those of the runs in a segment.
-func (l *Ledger) movesFor(s *seg) (moves []api.Move) {
-	for i, k := range s.Blocks {
-		if r := l.run(k.run()); r != nil && (i == 0 || s.Blocks[i-1].run() != k.run()) {
-			for _, from := range slices.Sorted(maps.Keys(r.Moves)) {
-				moves = append(moves, api.Move{Run: r.Number, From: from, To: r.Moves[from]})
-			}
-		}
-	}
-	return moves
 }

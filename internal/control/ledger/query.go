@@ -1,24 +1,70 @@
 package ledger
 
 import (
-	"errors"
-	"sort"
-
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
 // maxPageSources ends a page of blocks early, to bound the reply.
 const maxPageSources = 8192
 
-// ErrFetching means that a manifest is on its way from a store. Ask again soon.
-var ErrFetching = errors.New("a manifest is being fetched")
+// queries describes runs, blocks and the ledger's state to users.
+type queries struct {
+	*txn
+	commits  *commits
+	runs     *runs
+	members  *members
+	answers  *answers
+	menus    *menus
+	segments *segments
+	volumes  *volumes
+	leases   *leases
+	blocks   *blocks
+	allClear *allClear
+}
+
+// Runs lists every run, oldest first.
+func (qu *queries) Runs() []api.RunInfo {
+	qu.answers.requireCurrent()
+	runs := qu.runs.list
+	if qu.answers.awaitAnnouncements(false); qu.commits.stalled(qu.now) {
+		runs = qu.runs.announced()
+	}
+	list := make([]api.RunInfo, len(runs))
+	for i, r := range runs {
+		seq, _ := qu.commits.unsafe(r.Number)
+		qu.answers.await(seq, false)
+		list[i] = qu.info(r)
+	}
+	return list
+}
+
+func (qu *queries) info(r *run) api.RunInfo {
+	if r.recountDue {
+		qu.blocks.recount(r)
+	}
+	info := api.RunInfo{
+		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Masks: r.Schedule.Masks,
+		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
+		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
+	}
+	info.Ended, info.Totals = r.final(), api.Totals{}
+	info.Totals.Merge(r.Totals) // a copy, maps included
+	for s := range qu.segments.gone {
+		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
+			info.Complete--
+			info.Damaged++
+		}
+	}
+	return info
+}
 
 // Blocks returns a page of a run's blocks. While the mirrors are stalled, it ends before
 // the first with decisions that are not safe.
-func (l *Ledger) Blocks(query api.BlockQuery) (api.BlockPage, error) {
-	l.restOnCheck()
-	r, err := l.findRun(query.Run)
+func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
+	qu.answers.requireCurrent()
+	r, err := qu.answers.findRun(query.Run)
 	if err != nil {
 		return api.BlockPage{}, err
 	}
@@ -27,16 +73,16 @@ func (l *Ledger) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 		limit = min(limit, query.Limit)
 	}
 	if query.ID != nil {
-		if query.From, err = l.blockWith(r, *query.ID); err != nil {
+		if query.From, err = qu.volumes.blockWith(r, *query.ID); err != nil {
 			return api.BlockPage{}, err
 		}
 		limit = 1
 	}
-	seq, unsafeFrom := l.mirror.unsafe(r.Number)
+	seq, unsafeFrom := qu.commits.unsafe(r.Number)
 	for number, sources := query.From, 0; number < r.count() && len(reply.Blocks) < limit && sources <= maxPageSources; number++ {
-		b, err := l.describe(r, number, query.Sources)
+		b, err := qu.describe(r, number, query.Sources)
 		if seq != 0 && number >= unsafeFrom && (b.State != api.Open || len(b.Sources) > 0) && err == nil {
-			if l.restOn(seq, false); l.mirror.stalled(l.now) {
+			if qu.answers.await(seq, false); qu.commits.stalled(qu.now) {
 				err = errUnmirrored
 			}
 		}
@@ -50,71 +96,8 @@ func (l *Ledger) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 	return reply, nil
 }
 
-// blockWith returns the block that has an ID, or else the number of blocks.
-func (l *Ledger) blockWith(r *run, id uint64) (uint64, error) {
-	if !r.span().Has(id) {
-		return r.count(), nil
-	}
-	number := uint64(sort.Search(int(r.count()), func(n int) bool {
-		if v := r.volumeOf(uint64(n)); v != nil {
-			return v.IDs.End > id
-		}
-		return r.blocks[uint64(n)].End > id
-	}))
-	v := r.volumeOf(number)
-	if v == nil {
-		return number, nil
-	}
-	blocks, err := l.filedBlocks(v)
-	return number + uint64(sort.Search(len(blocks), func(i int) bool { return blocks[i].End > id })), err
-}
-
-func (l *Ledger) filedBlocks(v *volume) ([]filedBlock, error) {
-	switch {
-	case v.manifest == nil && v.failure != nil:
-		return nil, api.ErrConflict.With("%v", v.failure)
-	case v.manifest == nil && !l.canFetch(v):
-		return nil, api.ErrNotReady.With("blocks %d to %d of run %d are listed in %v, and no store that has it answers: %v",
-			v.Blocks.First, v.Blocks.End-1, v.run.Number, v.Manifest, l.segments[v.Manifest].source().Stores)
-	case l.manifestOf(v) == nil:
-		at, _ := v.run.findVolume(v.Blocks.First)
-		for _, next := range v.run.volumes[at:min(at+api.MaxManifests, len(v.run.volumes))] { // most readers go on
-			if l.canFetch(next) {
-				l.manifestOf(next)
-			}
-		}
-		return nil, ErrFetching
-	}
-	return v.manifest.Blocks, nil
-}
-
-// findBlock returns a block and its archive. Those of a filed block are only to be looked at.
-func (l *Ledger) findBlock(r *run, number uint64) (b *block, archive *seg, _ error) {
-	var stores []int
-	if v := r.volumeOf(number); v == nil {
-		b = r.blocks[number]
-	} else if blocks, err := l.filedBlocks(v); err != nil {
-		return nil, nil, err
-	} else {
-		b, stores = &blocks[number-v.Blocks.First].block, blocks[number-v.Blocks.First].Stores
-	}
-	if b.Archive == nil {
-		return b, nil, nil
-	}
-	if len(stores) == 0 {
-		return b, l.segments[*b.Archive], nil
-	}
-	archive = &seg{id: *b.Archive}
-	for _, index := range stores {
-		if st := l.storeAt(index); st.Standing != api.Absent {
-			archive.copies = append(archive.copies, replica{store: st})
-		}
-	}
-	return b, archive, nil
-}
-
-func (l *Ledger) describe(r *run, number uint64, withSources bool) (api.Block, error) {
-	b, archive, err := l.findBlock(r, number)
+func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block, error) {
+	b, archive, err := qu.volumes.findBlock(r, number)
 	if err != nil {
 		return api.Block{}, err
 	}

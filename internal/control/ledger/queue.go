@@ -12,10 +12,13 @@ type queue[T any] struct {
 	before func(a, b T) bool
 }
 
-func (q *queue[T]) Len() int           { return len(q.items) }
+func (q *queue[T]) Len() int { return len(q.items) }
+
 func (q *queue[T]) Less(i, j int) bool { return q.before(q.items[i], q.items[j]) }
-func (q *queue[T]) Swap(i, j int)      { q.items[i], q.items[j] = q.items[j], q.items[i] }
-func (q *queue[T]) Push(item any)      { q.items = append(q.items, item.(T)) }
+
+func (q *queue[T]) Swap(i, j int) { q.items[i], q.items[j] = q.items[j], q.items[i] }
+
+func (q *queue[T]) Push(item any) { q.items = append(q.items, item.(T)) }
 
 func (q *queue[T]) Pop() any {
 	last := len(q.items) - 1
@@ -26,7 +29,8 @@ func (q *queue[T]) Pop() any {
 }
 
 func (q *queue[T]) add(item T) { heap.Push(q, item) }
-func (q *queue[T]) take() T    { return heap.Pop(q).(T) }
+
+func (q *queue[T]) take() T { return heap.Pop(q).(T) }
 
 // timers holds items until they are due. Items due together come out in no set
 // order, so their user puts them into a queue.

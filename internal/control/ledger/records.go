@@ -28,14 +28,27 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/crc64"
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 )
+
+var sumTable = crc64.MakeTable(crc64.ECMA)
+
+// mustJSON encodes a record. Records hold only values that JSON can express.
+func mustJSON(record any) []byte {
+	text, err := json.Marshal(record)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
 
 const (
 	magic         = "KL"
@@ -62,51 +75,14 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func numberedKey(prefix string, n uint64) string { return fmt.Sprintf("%s%016x", prefix, n) }
-func segmentKey(id segment.ID) string            { return segmentPrefix + id.String() }
+
+func segmentKey(id segment.ID) string { return segmentPrefix + id.String() }
 
 func runRecordKey(prefix string, run uint32, n uint64) string {
 	return numberedKey(numberedKey(prefix, uint64(run))+"/", n)
 }
 
 func blockRecordKey(run uint32, block uint64) string { return runRecordKey(blockPrefix, run, block) }
-
-func (l *Ledger) saveHead()            { l.dirty[headKey] = &l.head }
-func (l *Ledger) saveMember(m *member) { l.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
-func (l *Ledger) saveRun(r *run)       { l.dirty[numberedKey(runPrefix, uint64(r.Number))] = &r.runRecord }
-
-func (l *Ledger) saveBlock(r *run, b *block) { l.dirty[blockRecordKey(r.Number, b.Block)] = b }
-
-func (l *Ledger) saveSegment(s *seg) {
-	if s.offer == nil {
-		l.dirty[segmentKey(s.id)] = s
-	}
-}
-
-// Pending is about the number of keys that Changes would return.
-func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claiming) }
-
-// Changes returns what has changed since it was last called. It must be stored
-// atomically, before the next call. If that fails, the Ledger must be thrown away.
-func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
-	l.saveClaims()
-	l.recordDeletions()
-	l.numberCommit()
-	puts = make(map[string][]byte, len(l.dirty))
-	for key, record := range l.dirty {
-		switch record := record.(type) {
-		case nil:
-			deletes = append(deletes, key)
-		case *seg:
-			puts[key] = seal(key, record.appendRecord(nil))
-		default:
-			puts[key] = seal(key, mustJSON(record))
-		}
-	}
-	slices.Sort(deletes)
-	l.mirror.commit(puts, deletes)
-	l.dirty = map[string]any{}
-	return puts, deletes
-}
 
 func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)

@@ -22,7 +22,7 @@ var update = flag.Bool("update", false, "write the golden file of the current fo
 func goldenFile(version int) string { return fmt.Sprintf("testdata/ledger-v%d.json", version) }
 
 // everyKindOfRecord has a complete block that is filed, and an open one with a result and a
-// buffer segment that has lost IDs and a strike.
+// buffer segment that has lost IDs and a crash.
 func everyKindOfRecord(t testing.TB) *rig {
 	r := newRig(t, 2)
 	r.must(r.Join(site.Node{Role: site.Farm, Index: 7, Host: "late"}, r.clock))
@@ -70,7 +70,7 @@ func (r *rig) matchDisks() {
 		}
 		d.wipe()
 	}
-	for v := range r.volumes() {
+	for v := range r.runs.volumes() {
 		for index := range v.Holdings {
 			m, err := decodeManifest(byKind[segment.Manifest].text)
 			r.must(err)
@@ -79,7 +79,7 @@ func (r *rig) matchDisks() {
 			r.disks[index].files[*m.Blocks[0].Archive] = byKind[segment.Archive]
 		}
 	}
-	for _, s := range r.segments {
+	for _, s := range r.segments.byID {
 		for _, c := range s.copies {
 			r.disks[c.store.Node.Index].files[s.id] = &file{parts: byKind[s.id.Kind].parts, text: byKind[s.id.Kind].text}
 		}

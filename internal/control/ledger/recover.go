@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -13,9 +11,18 @@ import (
 	"valmont.example/kestrel/internal/proto/mirror"
 )
 
-// recovery is the rebuilding of a stale ledger. It reads the newest mirror, and takes
-// that for the ledger if it passes the check that any new leader must pass.
+// recovery rebuilds a stale ledger. It reads the newest mirror, and takes that
+// for the ledger if it passes the check that any new leader must pass.
 type recovery struct {
+	*txn
+	commits    *commits
+	runs       *runs
+	members    *members
+	staleCheck *staleCheck
+	history    *history
+	orders     *orders
+
+	config   Config
 	who      string
 	loseData bool
 	readable map[int]mirror.Position // how far mirrors could really be read, by store
@@ -31,31 +38,26 @@ type recovery struct {
 
 // Recover starts or continues a recovery, if the ledger is stale. When Recovered has
 // records, the owner must store them and open the ledger anew.
-func (l *Ledger) Recover(who string, request api.Recover, now time.Time) (api.Recovery, error) {
-	l.now = now
-	m := &l.mirror
-	if m.Stale == "" {
+func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.Recovery, error) {
+	r.now = now
+	if r.commits.Stale == "" {
 		if request.LoseData { // a ledger that cannot tell whether it is stale is taken to be current
-			for _, name := range l.unchecked() {
-				l.members[name].Silent = true
-				l.record(who, "recover", "goes on without a word from "+name)
+			for _, name := range r.staleCheck.unchecked() {
+				r.members.byName[name].Silent = true
+				r.history.record(who, "recover", "goes on without a word from "+name)
 			}
 		}
 		racks := map[int]bool{}
-		for _, st := range l.stores {
+		for _, st := range r.members.stores {
 			if st.takesWrites() {
 				racks[st.Node.Rack] = true
 			}
 		}
-		done := m.established() || m.current() && len(racks) < l.mirrorRacks() // then there is no more to wait for
-		return api.Recovery{Done: done, Awaited: l.unchecked(), Runs: len(l.runs)}, nil
+		done := r.commits.established() || r.commits.current() && len(racks) < r.members.mirrorRacks() // then there is no more to wait for
+		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.runs.list)}, nil
 	}
-	if l.recovery == nil {
-		l.recovery = &recovery{readable: map[int]mirror.Position{}, lacking: map[*store][]string{}}
-	}
-	r := l.recovery
 	r.who, r.loseData = who, request.LoseData
-	l.advanceRecovery()
+	r.advance()
 	progress := api.Recovery{Stale: true, Awaited: r.awaited, Bytes: r.reader.Bytes}
 	if r.from != nil {
 		progress.From = r.from.Node.Name()
@@ -64,32 +66,14 @@ func (l *Ledger) Recover(who string, request api.Recover, now time.Time) (api.Re
 }
 
 // Recovered is the records that must replace all the ledger's, or nil.
-func (l *Ledger) Recovered() map[string][]byte {
-	if l.recovery == nil {
-		return nil
-	}
-	return l.recovery.records
+func (r *recovery) Recovered() map[string][]byte {
+	return r.records
 }
 
-// unchecked names the stores that a new leader has long been waiting for.
-func (l *Ledger) unchecked() []string {
-	if m := &l.mirror; m.current() || m.Stale != "" || !m.stalled(l.now) {
-		return nil
-	}
-	return namesOf(l.unheard(l.mirror.reports))
-}
-
-func namesOf(stores []*store) (names []string) {
-	for _, st := range stores {
-		names = append(names, st.Node.Name())
-	}
-	return names
-}
-
-// ownReports is the word of the stores that belong to the ledger that most do, or to none.
-func (l *Ledger) ownReports() map[int]storeWord {
+// ownReports is the stores' reports, less those of stores that belong to another ledger than most do.
+func (r *recovery) ownReports() map[int]storeReport {
 	stores := map[string]int{}
-	for _, word := range l.mirror.reports {
+	for _, word := range r.staleCheck.reports {
 		if word.ledger != "" {
 			stores[word.ledger]++
 		}
@@ -100,9 +84,9 @@ func (l *Ledger) ownReports() map[int]storeWord {
 			own = id
 		}
 	}
-	reports := maps.Clone(l.mirror.reports)
-	maps.DeleteFunc(reports, func(_ int, word storeWord) bool { return word.ledger != "" && word.ledger != own })
-	for index, at := range l.recovery.readable {
+	reports := maps.Clone(r.staleCheck.reports)
+	maps.DeleteFunc(reports, func(_ int, word storeReport) bool { return word.ledger != "" && word.ledger != own })
+	for index, at := range r.readable {
 		if word, ok := reports[index]; ok {
 			word.Copy = at
 			reports[index] = word
@@ -111,25 +95,24 @@ func (l *Ledger) ownReports() map[int]storeWord {
 	return reports
 }
 
-func (l *Ledger) advanceRecovery() {
-	r := l.recovery
+func (r *recovery) advance() {
 	if r.records != nil {
 		return
 	}
 	r.awaited, r.failure = nil, nil
-	reports := l.ownReports()
+	reports := r.ownReports()
 	usable := func(st *store) bool {
 		return st != nil && reports[st.Node.Index].Copy.Era != 0 && (st.live || st == r.from && r.found != nil) && (r.lacking[st] == nil || r.loseData)
 	}
 	var best *store
 	var unanswered []*store
-	for _, st := range slices.Concat([]*store{r.from}, l.stores) {
+	for _, st := range slices.Concat([]*store{r.from}, r.members.stores) {
 		if usable(st) && (best == nil || reports[st.Node.Index].Copy.Compare(reports[best.Node.Index].Copy) > 0) {
 			best = st
 		}
 	}
-	for _, st := range l.stores {
-		if _, answered := l.mirror.reports[st.Node.Index]; (!answered || !st.live) && st.Standing != api.Absent {
+	for _, st := range r.members.stores {
+		if _, answered := r.staleCheck.reports[st.Node.Index]; (!answered || !st.live) && st.Standing != api.Absent {
 			unanswered = append(unanswered, st)
 		}
 	}
@@ -138,11 +121,11 @@ func (l *Ledger) advanceRecovery() {
 	}
 	switch {
 	case r.found != nil:
-		l.concludeRecovery(reports)
+		r.conclude(reports)
 	case best != nil:
 	case len(unanswered) > 0 && (!r.loseData || slices.ContainsFunc(unanswered, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(unanswered)
-	case l.mirror.New && len(unanswered) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(l.mirror.reports)), storeWord.knowsLedger):
+	case r.commits.New && len(unanswered) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(r.staleCheck.reports)), storeReport.knowsLedger):
 		r.records = map[string][]byte{} // the only mirror of a site's first commits is lost, and none of them was safe
 	case len(r.lacking) > 0:
 		later := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(r.lacking))...))))
@@ -153,142 +136,76 @@ func (l *Ledger) advanceRecovery() {
 	}
 }
 
-// serveRecovery takes a piece of a store's mirror, and asks for the next.
-func (l *Ledger) serveRecovery(st *store, piece *mirror.Piece) mirror.Orders {
-	r := l.recovery
-	if r == nil || r.from != st || r.found != nil {
+// serve takes a piece of a store's mirror, and asks for the next.
+func (r *recovery) serve(st *store, piece *mirror.Piece) mirror.Orders {
+	if r.from != st || r.found != nil {
 		return mirror.Orders{}
 	}
 	if piece != nil && piece.Offset == r.reader.Bytes {
 		if r.reader.Take(piece.Data); len(piece.Data) == 0 || r.reader.Err != nil {
-			l.openMirror()
-			l.advanceRecovery()
+			r.openMirror()
+			r.advance()
 			return mirror.Orders{}
 		}
 	}
 	return mirror.Orders{Read: new(r.reader.Bytes)}
 }
 
-func (l *Ledger) openMirror() {
-	r := l.recovery
-	found, err := Open(l.config, r.reader.Records, l.now)
+func (r *recovery) openMirror() {
+	found, err := Open(r.config, r.reader.Records, r.now)
 	if r.found, r.readable[r.from.Node.Index] = found, r.reader.At; err != nil || r.reader.At.Era == 0 {
-		l.record("ledger", "mirror unreadable", fmt.Sprintf("%s: %v", r.from.Node.Name(), cmp.Or(err, r.reader.Err)))
+		r.history.record("ledger", "mirror unreadable", fmt.Sprintf("%s: %v", r.from.Node.Name(), cmp.Or(err, r.reader.Err)))
 		r.readable[r.from.Node.Index], r.from, r.found = mirror.Position{}, nil, nil
 	}
 }
 
-// concludeRecovery adopts the ledger that was found, unless a later one may exist.
-func (l *Ledger) concludeRecovery(reports map[int]storeWord) {
-	r := l.recovery
-	found, newest := r.found, r.found.mirror.At
+// conclude adopts the ledger that was found, unless a later one may exist.
+func (r *recovery) conclude(reports map[int]storeReport) {
+	found, newest := r.found, r.found.commits.At
 	var later []string
-	for _, st := range l.stores {
+	for _, st := range r.members.stores {
 		word := reports[st.Node.Index]
 		for _, p := range [...]mirror.Position{word.Mark, word.Copy} {
 			newest.Era, newest.Term, newest.Run = max(newest.Era, p.Era), max(newest.Term, p.Term), max(newest.Run, p.Run)
 		}
-		if !found.hasMark(word) {
+		if !found.staleCheck.hasMark(word) {
 			later = append(later, st.Node.Name())
 		}
 	}
-	for _, st := range found.stores { // the ledger that listens knows who has had time to answer
-		if at, known := l.storeIndex(st.Node.Index); known || l.mirror.stalled(l.now) {
-			st.live = known && l.stores[at].live
+	for _, st := range found.members.stores { // only this ledger knows which stores have been calling
+		if at, known := r.members.storeIndex(st.Node.Index); known || r.commits.stalled(r.now) {
+			st.live = known && r.members.stores[at].live
 		}
 	}
-	missing := found.unheard(reports)
+	missing := found.staleCheck.unheard(reports)
 	switch {
 	case len(missing) > 0 && (!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(missing)
 		return
 	case len(later) > 0 && !r.loseData:
 		r.lacking[r.from] = later
-		l.advanceRecovery()
+		r.advance()
 		return
 	}
 	for _, st := range missing {
 		st.Silent = true
-		found.saveMember(st.member)
+		found.members.save(st.member)
 	}
-	found.now = l.now
-	found.record(r.who, "recover", fmt.Sprintf("from the mirror on %s, at commit %d; %s", r.from.Node.Name(), found.mirror.At.Seq, l.mirror.Stale))
-	found.goOnAfter(newest, len(later)+len(missing) > 0)
+	found.now = r.now
+	found.history.record(r.who, "recover", fmt.Sprintf("from the mirror on %s, at commit %d; %s", r.from.Node.Name(), found.commits.At.Seq, r.commits.Stale))
+	found.recovery.goOnAfter(newest, len(later)+len(missing) > 0)
 	puts, deletes := found.Changes()
 	r.records = r.reader.Records
 	Batch{puts, deletes}.Apply(r.records)
 }
 
-// goOnAfter makes a recovered ledger follow all that any store has heard of.
-func (l *Ledger) goOnAfter(newest mirror.Position, lossy bool) {
-	for uint32(len(l.runs)) < newest.Run {
-		l.saveRun(l.addRun(runRecord{StartedBy: "unknown", Run: api.Run{Number: uint32(len(l.runs)) + 1, Ended: true}}))
-		l.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(l.runs)))
+// goOnAfter moves a recovered ledger past every run number, term and commit that any store has heard of.
+func (r *recovery) goOnAfter(newest mirror.Position, lossy bool) {
+	for uint32(len(r.runs.list)) < newest.Run {
+		r.runs.save(r.runs.add(runRecord{StartedBy: "unknown", Run: api.Run{Number: uint32(len(r.runs.list)) + 1, Ended: true}}))
+		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(r.runs.list)))
 	}
-	m := &l.mirror
-	if m.At, m.New = m.lineage.Begin(newest, l.now), false; lossy {
-		m.lineage.Since, m.Lossy = m.At.Era, true
-	}
-	l.dirty[lineageKey] = &m.lineage
-	l.nextCommit()
-	l.head.Term, l.head.OrdersSum = max(l.head.Term, newest.Term), 0 // nodes may have had later orders
-	l.reviseOrders()
-}
-
-// Batch is one atomic change of the stored records.
-type Batch struct {
-	Puts    map[string][]byte
-	Deletes []string
-}
-
-// Apply makes the change to records in memory.
-func (b Batch) Apply(records map[string][]byte) {
-	maps.Copy(records, b.Puts)
-	for _, key := range b.Deletes {
-		delete(records, key)
-	}
-}
-
-// batchBytes keeps a batch well within what the quorum takes at once.
-const batchBytes = 4 << 20
-
-// batches cuts changes, in which nil deletes, into batches. Their keys are in order, which etcd stores fastest.
-func batches(changes map[string][]byte) iter.Seq[Batch] {
-	return func(yield func(Batch) bool) {
-		batch, size := Batch{Puts: map[string][]byte{}}, 0
-		for _, key := range slices.Sorted(maps.Keys(changes)) {
-			if changes[key] == nil {
-				batch.Deletes = append(batch.Deletes, key)
-			} else {
-				batch.Puts[key] = changes[key]
-			}
-			if size += len(key) + len(changes[key]); size >= batchBytes {
-				if !yield(batch) {
-					return
-				}
-				batch, size = Batch{Puts: map[string][]byte{}}, 0
-			}
-		}
-		if size > 0 {
-			yield(batch)
-		}
-	}
-}
-
-// Replace gives the batches that turn the stored records into the recovered ones.
-// Until the last is stored, the ledger opens as a stale one with no records.
-func Replace(stored, recovered map[string][]byte) []Batch {
-	changes := map[string][]byte{}
-	for key := range stored {
-		if recovered[key] == nil && key != replacingKey {
-			changes[key] = nil
-		}
-	}
-	for key, value := range recovered {
-		if !bytes.Equal(stored[key], value) {
-			changes[key] = value
-		}
-	}
-	begin := Batch{Puts: map[string][]byte{replacingKey: seal(replacingKey, nil)}}
-	return append(slices.AppendSeq([]Batch{begin}, batches(changes)), Batch{Deletes: []string{replacingKey}})
+	r.commits.resumeAfter(newest, lossy)
+	r.head.Term, r.head.OrdersSum = max(r.head.Term, newest.Term), 0 // nodes may have had later orders
+	r.orders.revise()
 }

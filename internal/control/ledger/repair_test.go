@@ -132,9 +132,9 @@ func TestABlockWhoseDataIsDestroyedEndsAsDamaged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			r.cut(2, true)
-			doomed := r.park(span(0, 30), 2, 3)
+			destroyed := r.park(span(0, 30), 2, 3)
 			r.pass(time.Second)
-			destroy(r, doomed)
+			destroy(r, destroyed)
 			r.drain(0, 1)
 			r.elect()
 			r.wantStates(api.Open, api.Open) // the rest of the block is still to come

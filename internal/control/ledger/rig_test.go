@@ -122,7 +122,7 @@ func (r *rig) elect() {
 
 // Lease first gives a new leader the time that it needs to mirror its term.
 func (r *rig) Lease(node string, _ time.Time) *api.Task {
-	for i := 0; i < 5 && !r.mirror.established(); i++ {
+	for i := 0; i < 5 && !r.commits.established(); i++ {
 		r.pass(TickPeriod)
 	}
 	return r.Ledger.Lease(api.LeaseRequest{Node: node}, r.clock)

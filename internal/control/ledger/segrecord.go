@@ -25,7 +25,8 @@ var errBadSegRecord = errors.New("it is not a segment's record")
 // storedCopy is a store's index, doubled, with whether its copy is damaged in the last bit.
 type storedCopy uint64
 
-func (c storedCopy) index() int    { return int(c >> 1) }
+func (c storedCopy) index() int { return int(c >> 1) }
+
 func (c storedCopy) damaged() bool { return c&1 == 1 }
 
 func (s *seg) appendRecord(dst []byte) []byte {
@@ -60,7 +61,7 @@ func (r *segRecord) append(dst []byte, copies []storedCopy) []byte {
 		dst = set.Append(dst)
 	}
 	if len(r.Lost) > 0 || len(r.Crashes) > 0 || r.Gone {
-		dst = append(dst, mustJSON(r.segMishaps)...)
+		dst = append(dst, mustJSON(r.segRareFields)...)
 	}
 	return dst
 }
@@ -87,7 +88,7 @@ func (r *segRecord) decode(src []byte, copies []storedCopy) (_ []storedCopy, err
 		r.IDs[i], src, err = ids.Decode(src)
 	}
 	if err == nil && len(src) > 0 {
-		err = json.Unmarshal(src, &r.segMishaps)
+		err = json.Unmarshal(src, &r.segRareFields)
 	}
 	return copies, err
 }

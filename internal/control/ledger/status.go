@@ -7,25 +7,22 @@ import (
 )
 
 // Status fills in the parts of a status that come from the ledger.
-func (l *Ledger) Status(now time.Time) api.Status {
+func (qu *queries) Status(now time.Time) api.Status {
 	status := api.Status{
-		Time: now, Menu: l.head.Menu, MenuName: l.menu(l.head.Menu).Name, MaxLevel: l.topLevel(),
-		Backlog: l.backlog(now), Storage: l.storage(),
+		Time: now, Menu: qu.head.Menu, MenuName: qu.menus.get(qu.head.Menu).Name, MaxLevel: qu.menus.topLevel(),
+		Backlog: qu.backlog(now), Storage: qu.allClear.storage(),
 	}
-	status.Buffer = l.buffer()
-	if r := l.run(uint32(len(l.announcedRuns()))); r != nil {
-		status.Run = new(l.info(r))
+	status.Buffer = qu.buffer()
+	if r := qu.runs.get(uint32(len(qu.runs.announced()))); r != nil {
+		status.Run = new(qu.info(r))
 		status.DeadTimeEvents = r.Totals.DeadTime
 	}
 	return status
 }
 
-// Trouble is the last failure of a task that keeps failing, or zero.
-func (l *Ledger) Trouble() Trouble { return l.tasks.trouble }
-
 // buffer adds up the stores that take writes.
-func (l *Ledger) buffer() (b api.Buffer) {
-	for _, st := range l.stores {
+func (qu *queries) buffer() (b api.Buffer) {
+	for _, st := range qu.members.stores {
 		if st.takesWrites() {
 			b.Bytes += st.room.BufferBytes
 			b.UsedBytes += st.room.UsedBytes
@@ -35,10 +32,10 @@ func (l *Ledger) buffer() (b api.Buffer) {
 	return b
 }
 
-func (l *Ledger) backlog(now time.Time) api.Backlog {
-	b := api.Backlog{Held: l.head.Held, Offers: len(l.offers), Segments: l.unjudged, Leases: len(l.tasks.leases), Awaited: l.awaited()}
-	l.describeLeases(&b)
-	for _, r := range l.runs {
+func (qu *queries) backlog(now time.Time) api.Backlog {
+	b := api.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
+	qu.leases.describe(&b)
+	for _, r := range qu.runs.list {
 		if open := r.count() - r.complete - r.damaged; open > 0 {
 			b.OpenBlocks += open
 			ended := r.Start.Add(time.Duration(r.firstOpen+1) * r.Block)

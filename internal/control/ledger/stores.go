@@ -1,12 +1,18 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
+
+func namesOf(stores []*store) (names []string) {
+	for _, st := range stores {
+		names = append(names, st.Node.Name())
+	}
+	return names
+}
 
 // SilentAfter is how long a store may go unheard before its copies are made
 // again elsewhere. Silence alone never writes data off.
@@ -42,11 +48,11 @@ type session struct {
 	round, offered uint64    // the full offer last asked for, and last finished
 	asked          time.Time // when that was asked for
 
-	damaged map[segment.ID]bool   // in no record, and already reported
-	unknown map[segment.ID]bool   // it has yet to say what these hold
-	doomed  map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
-	deletes []segment.ID          // doomed in order, among some that no longer are
-	copying []*seg
+	damaged  map[segment.ID]bool   // in no record, and already reported
+	unknown  map[segment.ID]bool   // it has yet to say what these hold
+	toDelete map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
+	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
+	copying  []*seg
 }
 
 // newStore counts a store as live at first, so that a new leader repairs nothing
@@ -60,21 +66,21 @@ func (st *store) takesWrites() bool { return st.live && st.Standing == api.Prese
 
 func (st *store) segments() int { return len(st.held) + st.filed.Count }
 
-func (st *store) isDoomed(id segment.ID) bool {
-	_, doomed := st.doomed[id]
-	return doomed
+func (st *store) isToDelete(id segment.ID) bool {
+	_, ordered := st.toDelete[id]
+	return ordered
 }
 
 func (st *store) orderDelete(id segment.ID, after uint64) {
-	if st.begun && !st.isDoomed(id) { // otherwise its inventory will bring the segment up
-		st.doomed[id] = after
+	if st.begun && !st.isToDelete(id) { // before a session has begun, the inventory will list the segment again
+		st.toDelete[id] = after
 		st.deletes = append(st.deletes, id)
 	}
 }
 
 // nextDeletes returns the oldest deletions that are still owed, and are safe to make.
 func (st *store) nextDeletes(safe uint64) []segment.ID {
-	for len(st.deletes) > 0 && !st.isDoomed(st.deletes[0]) {
+	for len(st.deletes) > 0 && !st.isToDelete(st.deletes[0]) {
 		st.deletes = st.deletes[1:]
 	}
 	var next []segment.ID
@@ -82,17 +88,11 @@ func (st *store) nextDeletes(safe uint64) []segment.ID {
 		if len(next) == api.MaxOffers {
 			break
 		}
-		if after, doomed := st.doomed[id]; doomed && after <= safe {
+		if after, ordered := st.toDelete[id]; ordered && after <= safe {
 			next = append(next, id)
 		}
 	}
 	return next
-}
-
-// storeAt returns a store that a loaded record names.
-func (l *Ledger) storeAt(index int) *store {
-	at, _ := l.storeIndex(index)
-	return l.stores[at]
 }
 
 // askAbout has the store describe a segment that is in no record.
@@ -100,65 +100,4 @@ func (st *store) askAbout(id segment.ID) {
 	if st.begun {
 		st.unknown[id] = true
 	}
-}
-
-func (l *Ledger) askInventory(st *store) {
-	st.inventory, st.nextPage, st.inventoried = l.next(), 0, false
-	st.unrecorded = nil
-}
-
-// endSession forgets what was said to a store's process, and what it offered.
-func (l *Ledger) endSession(st *store) {
-	l.cancelCopies(st)
-	for _, s := range l.sortedOffers() {
-		if s.replicaOn(st) != nil {
-			l.forgetCopy(s, st)
-		}
-	}
-	if d := l.filing.draft; d != nil && d.sent[st] {
-		l.filing.draft = nil
-	}
-	st.session = session{}
-}
-
-func (l *Ledger) sortedOffers() []*seg {
-	offers := make([]*seg, 0, len(l.offers))
-	for s := range l.offers {
-		offers = append(offers, s)
-	}
-	slices.SortFunc(offers, byOrder)
-	return offers
-}
-
-func (l *Ledger) noticeSilence() {
-	for _, st := range l.stores {
-		if st.live && l.now.Sub(st.heard) > SilentAfter {
-			st.live = false
-			l.dropMirror(st)
-			l.cancelCopies(st)
-			l.reviewAll(st)
-			l.noteRisk(st)
-		}
-		if l.mirror.established() && st.Silent == st.live {
-			st.Silent = !st.live
-			l.saveMember(st.member)
-		}
-	}
-}
-
-// restand follows a change of a store's standing.
-func (l *Ledger) restand(st *store) {
-	st.Emptied, st.refusing = false, 0
-	l.unsettle(st)
-	l.noteRisk(st)
-	l.dropMirror(st)
-	l.cancelCopies(st)
-	if st.Standing == api.Absent {
-		st.live = false
-		l.endSession(st)
-		for s := range st.held {
-			l.forgetCopy(s, st)
-		}
-	}
-	l.reviewAll(st)
 }

@@ -12,90 +12,6 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// StoreSync takes a store's report and gives its orders. api.StoreSync describes
-// the protocol.
-func (l *Ledger) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrders, error) {
-	l.now = now
-	st, err := l.identify(sync)
-	if err != nil {
-		return api.StoreOrders{}, err
-	}
-	if !l.hearMirror(st, sync) {
-		if st.Standing != api.Absent || l.mirror.Stale != "" {
-			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
-			l.hear(st)
-		}
-		return api.StoreOrders{Held: true, Mirror: l.serveRecovery(st, sync.Mirror.Piece)}, nil
-	}
-	if err := l.greet(st, sync.Boot); err != nil {
-		return api.StoreOrders{}, err
-	}
-	reply := api.StoreOrders{Ledger: l.head.ID}
-	if sync.Seq < st.seq {
-		return reply, nil
-	}
-	st.seq, st.room = sync.Seq, sync.Room
-	l.hear(st)
-	if reply.Mirror = l.serveMirror(st, sync.Mirror); l.mirror.New {
-		return api.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
-	}
-	if sync.Losses > 0 {
-		l.noteRisk(st)
-		l.unsettle(st)
-	}
-	page := sync.Inventory
-	if page != nil && page.Number != st.inventory {
-		page = nil
-	}
-	st.fresh = st.fresh || page != nil
-	if st.fresh {
-		reply.Accepted = l.takeReport(st, sync, page)
-	}
-	l.giveOrders(st, &reply)
-	return reply, nil
-}
-
-// identify checks a request, and returns its store. A ledger that may be lost listens to any.
-func (l *Ledger) identify(sync api.StoreSync) (*store, error) {
-	name := sync.Node.Name()
-	if err := checkSync(sync); err != nil {
-		return nil, err
-	}
-	if sync.Ledger != "" && sync.Ledger != l.head.ID && !l.mirror.New {
-		return nil, api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", name, sync.Ledger, l.head.ID)
-	}
-	if err := l.Join(sync.Node, l.now); err != nil {
-		return nil, err
-	}
-	return l.members[name].store, nil
-}
-
-func (l *Ledger) hear(st *store) {
-	if st.heard = l.now; !st.live {
-		st.live = true
-		l.askInventory(st)
-		l.reviewAll(st)
-	}
-}
-
-// greet begins a session if the store's process is new to this leader.
-func (l *Ledger) greet(st *store, boot uint64) error {
-	if name := st.Node.Name(); st.Standing == api.Absent {
-		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
-	}
-	if !st.begun || st.Boot != boot {
-		if st.Boot != boot {
-			st.restarted = l.next()
-		}
-		l.noteBoot(st, boot)
-		l.dropMirror(st)
-		l.endSession(st)
-		st.session = session{begun: true, began: l.next(), doomed: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
-		l.askInventory(st)
-	}
-	return nil
-}
-
 func checkSync(sync api.StoreSync) error {
 	name := sync.Node.Name()
 	switch {
@@ -137,121 +53,192 @@ func checkParts(parts []api.Part) error {
 	return nil
 }
 
+// storeSync passes each store's report to the parts concerned, and gathers their orders.
+type storeSync struct {
+	*txn
+	commits     *commits
+	members     *members
+	repairQueue *repairQueue
+	segments    *segments
+	volumes     *volumes
+	leases      *leases
+	deletions   *deletions
+	rounds      *rounds
+	claims      *claims
+	mirrors     *mirrors
+	allClear    *allClear
+	filing      *filing
+	repairs     *repairs
+	freeing     *freeing
+	membership  *membership
+	recovery    *recovery
+}
+
+// StoreSync takes a store's report and gives its orders. api.StoreSync describes
+// the protocol.
+func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrders, error) {
+	sy.now = now
+	st, err := sy.identify(sync)
+	if err != nil {
+		return api.StoreOrders{}, err
+	}
+	if !sy.mirrors.hear(st, sync) {
+		if st.Standing != api.Absent || sy.commits.Stale != "" {
+			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
+			sy.membership.hear(st)
+		}
+		return api.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
+	}
+	if err := sy.membership.greet(st, sync.Boot); err != nil {
+		return api.StoreOrders{}, err
+	}
+	reply := api.StoreOrders{Ledger: sy.head.ID}
+	if sync.Seq < st.seq {
+		return reply, nil
+	}
+	st.seq, st.room = sync.Seq, sync.Room
+	sy.membership.hear(st)
+	if reply.Mirror = sy.mirrors.serve(st, sync.Mirror); sy.commits.New {
+		return api.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
+	}
+	if sync.Losses > 0 {
+		sy.allClear.noteRisk(st)
+		sy.members.unsettle(st)
+	}
+	page := sync.Inventory
+	if page != nil && page.Number != st.inventory {
+		page = nil
+	}
+	st.fresh = st.fresh || page != nil
+	if st.fresh {
+		reply.Accepted = sy.takeReport(st, sync, page)
+	}
+	sy.giveOrders(st, &reply)
+	return reply, nil
+}
+
+// identify checks a request, and returns its store. A ledger that may be lost listens to any.
+func (sy *storeSync) identify(sync api.StoreSync) (*store, error) {
+	name := sync.Node.Name()
+	if err := checkSync(sync); err != nil {
+		return nil, err
+	}
+	if sync.Ledger != "" && sync.Ledger != sy.head.ID && !sy.commits.New {
+		return nil, api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", name, sync.Ledger, sy.head.ID)
+	}
+	if err := sy.membership.Join(sync.Node, sy.now); err != nil {
+		return nil, err
+	}
+	return sy.members.byName[name].store, nil
+}
+
 // takeReport applies all that a store says, and returns what is accepted.
-func (l *Ledger) takeReport(st *store, sync api.StoreSync, page *api.InventoryPage) (accepted []segment.ID) {
+func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.InventoryPage) (accepted []segment.ID) {
 	for _, id := range sync.Deleted {
-		delete(st.doomed, id)
+		delete(st.toDelete, id)
 		delete(st.unknown, id)
 		delete(st.damaged, id)
 	}
 	for _, o := range sync.Offers {
-		if l.takeOffer(st, o) {
+		if sy.takeOffer(st, o) {
 			accepted = append(accepted, o.Segment)
 			delete(st.unknown, o.Segment)
 		}
 	}
 	if page != nil {
-		accepted = append(accepted, l.takeInventory(st, page)...)
+		accepted = append(accepted, sy.takeInventory(st, page)...)
 	}
 	for _, id := range sync.Damaged {
-		l.takeDamage(st, id)
+		sy.takeDamage(st, id)
 	}
 	for _, failure := range sync.Failed {
-		l.takeCopyFailure(st, failure)
+		sy.repairs.takeCopyFailure(st, failure)
 	}
 	for _, m := range sync.Manifests {
-		l.takeManifest(m)
+		sy.volumes.takeManifest(m)
 	}
 	if sync.Refusing && st.refusing == 0 && st.Standing == api.Retired {
-		st.refusing = l.askRound()
+		st.refusing = sy.rounds.ask()
 	}
 	if sync.Offered == st.round {
 		st.offered = st.round
 	}
-	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= l.head.Scrub {
+	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= sy.head.Scrub {
 		st.Scrubbed = sync.Scrubbed
-		l.saveMember(st.member)
+		sy.members.save(st.member)
 	}
 	return accepted
 }
 
-// known returns the ledger's entry for a segment that a store has, if the store is to keep it.
-func (l *Ledger) known(st *store, id segment.ID) *seg {
-	if st.isDoomed(id) {
-		return nil // the order may be on its way, so this copy must never count again
-	}
-	return l.segments[id]
-}
-
-func (l *Ledger) takeOffer(st *store, o api.Offer) (accepted bool) {
-	s := l.known(st, o.Segment)
+func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
+	s := sy.segments.known(st, o.Segment)
 	switch {
 	case s != nil:
-	case l.deletions.kept[o.Segment]:
+	case sy.deletions.kept[o.Segment]:
 		return true
-	case st.isDoomed(o.Segment) || l.filing.takeDraftCopy(st, o.Segment) || l.takeReplacement(st, o.Segment) || l.mayBeFiled(o.Segment):
+	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
 		return false // the store will offer it again
 	case o.Segment.Kind != segment.Buffer:
-		return l.takeOrphan(st, o)
+		return sy.deletions.takeOrphan(st, o)
 	default:
-		if s = l.openOffer(o); s == nil {
+		if s = sy.claims.openOffer(o); s == nil {
 			return false
 		}
 	}
 	if s.copier == st {
 		s.cancelCopy()
-		l.review(s)
+		sy.repairQueue.review(s)
 	}
-	l.setCopy(s, st, false)
+	sy.segments.setCopy(s, st, false)
 	if s.offer != nil {
-		l.settle(s)
+		sy.claims.settle(s)
 	}
 	return s.offer == nil
 }
 
-func (l *Ledger) takeInventory(st *store, page *api.InventoryPage) (accepted []segment.ID) {
+func (sy *storeSync) takeInventory(st *store, page *api.InventoryPage) (accepted []segment.ID) {
 	if page.Page > st.nextPage {
-		l.askInventory(st)
+		sy.members.askInventory(st)
 		return nil
 	}
 	var unrecorded []segment.ID
 	for _, id := range page.Segments {
-		switch s := l.known(st, id); {
+		switch s := sy.segments.known(st, id); {
 		case s != nil:
-			if l.takeListed(s, st); s.offer == nil {
+			if sy.takeListed(s, st); s.offer == nil {
 				accepted = append(accepted, id)
 			}
-		case id.Kind == segment.Archive && !st.isDoomed(id) && l.tasks.leases[id.Name] == nil:
+		case id.Kind == segment.Archive && !st.isToDelete(id) && sy.leases.byNumber[id.Name] == nil:
 			unrecorded = append(unrecorded, id)
 		}
 	}
 	if page.Page == st.nextPage && !st.inventoried {
 		st.nextPage, st.unrecorded = st.nextPage+1, append(st.unrecorded, unrecorded...)
 		if page.Last {
-			l.finishInventory(st)
+			sy.finishInventory(st)
 		}
 	}
 	return append(accepted, unrecorded...) // the store is asked about those that turn out not to be filed
 }
 
-func (l *Ledger) takeListed(s *seg, st *store) {
+func (sy *storeSync) takeListed(s *seg, st *store) {
 	if c := s.replicaOn(st); c != nil {
 		c.seen = st.inventory
 	} else if s.offer == nil {
-		l.setCopy(s, st, false)
+		sy.segments.setCopy(s, st, false)
 	}
 }
 
 // finishInventory forgets the copies that a store with an empty or old disk lacks.
-func (l *Ledger) finishInventory(st *store) {
+func (sy *storeSync) finishInventory(st *store) {
 	unrecorded := slices.DeleteFunc(st.unrecorded, func(id segment.ID) bool {
-		s := l.known(st, id) // it may have been unfiled since it was listed
+		s := sy.segments.known(st, id) // it may have been unfiled since it was listed
 		if s != nil {
-			l.takeListed(s, st)
+			sy.takeListed(s, st)
 		}
 		return s != nil
 	})
-	l.checkFiled(st, unrecorded)
+	sy.volumes.checkFiled(st, unrecorded)
 	st.inventoried, st.unrecorded = true, nil
 	var missing []*seg
 	for s := range st.held {
@@ -260,38 +247,39 @@ func (l *Ledger) finishInventory(st *store) {
 		}
 	}
 	for _, s := range missing {
-		l.forgetCopy(s, st)
+		sy.segments.forgetCopy(s, st)
 	}
 }
 
-func (l *Ledger) takeDamage(st *store, id segment.ID) {
-	s := l.known(st, id)
+func (sy *storeSync) takeDamage(st *store, id segment.ID) {
+	s := sy.segments.known(st, id)
 	delete(st.unknown, id)
 	switch {
 	case s != nil && s.offer == nil:
-		l.setCopy(s, st, true)
+		sy.segments.setCopy(s, st, true)
 		return
-	case st.isDoomed(id) || l.tasks.leases[id.Name] != nil || !st.damaged[id] && l.mayBeFiled(id):
+	case st.isToDelete(id) || sy.leases.byNumber[id.Name] != nil || !st.damaged[id] && sy.volumes.mayBeFiled(id):
 		return
 	case id.Kind == segment.Buffer && !st.damaged[id]:
-		l.noteRisk(st)
+		sy.allClear.noteRisk(st)
 	}
 	if st.damaged[id] = true; id.Kind == segment.Buffer {
-		l.unsettle(st)
+		sy.members.unsettle(st)
 	}
 	if s != nil {
-		l.forgetCopy(s, st)
-	} else if l.cannotMatter(id) {
-		l.noteDeletion("damaged, and needed by no block", id, st)
-		l.deleteCopy(st, id)
+		sy.segments.forgetCopy(s, st)
+	} else if sy.deletions.cannotMatter(id) {
+		sy.deletions.note("damaged, and needed by no block", id, st)
+		sy.segments.deleteCopy(st, id)
 	}
 }
 
-func (l *Ledger) giveOrders(st *store, reply *api.StoreOrders) {
-	reply.Delete, reply.Retired = st.nextDeletes(l.mirror.safe().Seq), st.Standing == api.Retired
+func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
+	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == api.Retired
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), api.MaxOffers)]
-	l.orderManifests(st, reply)
+	sy.filing.orderDraft(st, reply)
+	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
 		order := api.CopyOrder{Segment: s.id, Unblocks: s.offer != nil}
 		for _, from := range slices.DeleteFunc(s.bestFirst(), func(from *store) bool { return from == st }) {
@@ -299,19 +287,19 @@ func (l *Ledger) giveOrders(st *store, reply *api.StoreOrders) {
 		}
 		reply.Copy = append(reply.Copy, order)
 	}
-	l.orderReplacements(st, reply)
+	sy.freeing.orderReplacements(st, reply)
 	if !st.inventoried {
 		reply.Inventory = st.inventory
 	}
 	// A round is finished before the next is asked for, so that a steady flow of
 	// provisional offers cannot keep it from ever finishing.
-	if st.fresh && st.offered == st.round && st.round < l.asked {
-		st.round, st.asked = l.next(), l.now
+	if st.fresh && st.offered == st.round && st.round < sy.rounds.asked {
+		st.round, st.asked = sy.next(), sy.now
 	}
 	if st.offered != st.round {
 		reply.Round = st.round
 	}
-	if st.Scrubbed < l.head.Scrub {
-		reply.Scrub = l.head.Scrub
+	if st.Scrubbed < sy.head.Scrub {
+		reply.Scrub = sy.head.Scrub
 	}
 }

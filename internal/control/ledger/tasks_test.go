@@ -87,19 +87,19 @@ func TestAWrongResultIsRefused(t *testing.T) {
 func TestAnEventIsConvictedOnlyOnASecondNode(t *testing.T) {
 	killer := api.EventRef{Run: 1, ID: 7}
 	r, _ := leased(t, 2)
-	r.pass(api.LeaseLife + time.Second) // the node's own death convicts nothing
+	r.pass(api.LeaseLife + time.Second) // the node's own death counts against no event
 	task := r.Lease("farm-1", r.clock)
 	if task.Confirms(killer, "farm-1") {
-		t.Fatal("an expired lease counted as a strike")
+		t.Fatal("an expired lease counted as a crash")
 	}
 	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
 	r.elect()
 	if r.Lease("farm-1", r.clock) != nil {
-		t.Fatal("the segment went back to the node on which it struck")
+		t.Fatal("the segment went back to the node on which it crashed")
 	}
 	task = r.Lease("farm-0", r.clock)
 	if !task.Confirms(killer, "farm-0") || task.Confirms(api.EventRef{Run: 1, ID: 8}, "farm-0") {
-		t.Fatalf("the second node should convict event 7 alone: %+v", task)
+		t.Fatalf("the second node should try event 7 alone: %+v", task)
 	}
 }
 

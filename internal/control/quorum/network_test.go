@@ -68,12 +68,12 @@ func TestLoneMemberMovesToIPv6ButCannotBecomeThree(t *testing.T) {
 	}
 	must(t, free.Close())
 	s := newSite(t, 1)
-	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
+	terms(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"key": {7}}, nil))
 	})
 	n := &s.Nodes[len(s.Nodes)-1]
 	n.Host, n.Port = "::1", free.Addr().(*net.TCPAddr).Port-2
-	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
+	terms(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		if value, err := store.Get(ctx, "key"); string(value) != "\x07" {
 			t.Errorf("got %v, %v", value, err)
 		}

@@ -168,7 +168,7 @@ func (m *Member) serve(ctx context.Context, server *etcdserver.EtcdServer, lead 
 		case <-time.After(leaderPoll):
 		}
 		if leads(server) {
-			if err := m.reign(ctx, server, lead); err != nil {
+			if err := m.leadOnce(ctx, server, lead); err != nil {
 				return err
 			}
 		}
@@ -184,8 +184,8 @@ func leads(server *etcdserver.EtcdServer) bool {
 	}
 }
 
-// reign runs lead once, behind a new fence.
-func (m *Member) reign(parent context.Context, server *etcdserver.EtcdServer, lead func(context.Context, Store) error) error {
+// leadOnce runs lead once, behind a new fence.
+func (m *Member) leadOnce(parent context.Context, server *etcdserver.EtcdServer, lead func(context.Context, Store) error) error {
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)
 	go func() {

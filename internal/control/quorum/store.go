@@ -11,14 +11,14 @@ import (
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 )
 
-// Store is the replicated state, as one spell of leadership sees it. After any
-// error the spell is over: the outcome of the call is unknown, every later call
+// Store is the replicated state, as one term of leadership sees it. After any
+// error the term is over: the outcome of the call is unknown, every later call
 // fails, and the next Load, by whichever member, tells what happened.
 type Store interface {
 	// Load returns every key that sorts before end, and its value, as of all earlier
 	// commits by any leader.
 	Load(ctx context.Context, end string) (map[string][]byte, error)
-	// Get returns a key's value, or nil, as of this spell's last commit. It asks no
+	// Get returns a key's value, or nil, as of this term's last commit. It asks no
 	// other member, so it proves nothing about leadership.
 	Get(ctx context.Context, key string) ([]byte, error)
 	// Commit applies all of the change or none, and returns nil once a majority has
@@ -27,7 +27,7 @@ type Store interface {
 	Commit(ctx context.Context, puts map[string][]byte, deletes []string) error
 }
 
-// ErrDeposed means that another spell of leadership has begun, or may have.
+// ErrDeposed means that another term has begun, or may have.
 var ErrDeposed = errors.New("this member no longer leads")
 
 const (
@@ -36,25 +36,25 @@ const (
 	barrierKey = "barrier"
 )
 
-// fencedStore makes each call conditional on the fence key being as its spell
+// fencedStore makes each call conditional on the fence key being as its term
 // wrote it. Being raft's leader is not enough: etcd forwards the proposals of a
 // deposed leader to the new one.
 type fencedStore struct {
 	server *etcdserver.EtcdServer
 	fence  int64 // the revision that wrote the fence
-	spell  context.Context
+	term   context.Context
 	end    context.CancelCauseFunc
 }
 
-func raiseFence(spell context.Context, end context.CancelCauseFunc, server *etcdserver.EtcdServer) (*fencedStore, error) {
-	put, err := server.Put(spell, &pb.PutRequest{Key: []byte(fenceKey), Value: []byte(server.Cfg.Name)})
+func raiseFence(term context.Context, end context.CancelCauseFunc, server *etcdserver.EtcdServer) (*fencedStore, error) {
+	put, err := server.Put(term, &pb.PutRequest{Key: []byte(fenceKey), Value: []byte(server.Cfg.Name)})
 	if errors.Is(err, etcderrors.ErrNoSpace) {
-		err = errors.Join(err, clearQuotaAlarms(spell, server))
+		err = errors.Join(err, clearQuotaAlarms(term, server))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &fencedStore{server: server, fence: put.Header.Revision, spell: spell, end: end}, nil
+	return &fencedStore{server: server, fence: put.Header.Revision, term: term, end: end}, nil
 }
 
 // clearQuotaAlarms lifts what etcd stored if the database once passed a quota.
@@ -119,20 +119,20 @@ func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, delete
 	return nil
 }
 
-// fenced runs ops as one transaction behind the fence, and ends the spell on any failure.
+// fenced runs ops as one transaction behind the fence, and ends the term on any failure.
 func (s *fencedStore) fenced(ctx context.Context, ops []*pb.RequestOp) (*pb.TxnResponse, error) {
-	if s.spell.Err() != nil {
+	if s.term.Err() != nil {
 		return nil, ErrDeposed
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(s.spell, cancel)()
+	defer context.AfterFunc(s.term, cancel)()
 	intact := &pb.Compare{
 		Key: []byte(fenceKey), Target: pb.Compare_MOD, Result: pb.Compare_EQUAL,
 		TargetUnion: &pb.Compare_ModRevision{ModRevision: s.fence},
 	}
 	reply, err := s.server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{intact}, Success: ops})
-	if err == nil && !reply.Succeeded || err != nil && s.spell.Err() != nil {
+	if err == nil && !reply.Succeeded || err != nil && s.term.Err() != nil {
 		err = ErrDeposed
 	}
 	if err != nil {

@@ -26,8 +26,8 @@ func newLoneMember(t *testing.T, s *site.Site) *Member {
 	return New(Config{Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler)})
 }
 
-// spells runs a lone member, giving each spell of leadership to the next function.
-func spells(t *testing.T, m *Member, each ...func(context.Context, Store)) {
+// terms runs a lone member, giving each term to the next function.
+func terms(t *testing.T, m *Member, each ...func(context.Context, Store)) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -48,7 +48,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 		want[fmt.Sprint("key/", i)] = []byte{byte(i)}
 	}
 	m := newLoneMember(t, s.Site)
-	spells(t, m, func(ctx context.Context, store Store) {
+	terms(t, m, func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"gone": {1}, "big": {1}}, nil))
 		must(t, store.Commit(ctx, want, []string{"gone", "big", "never there"}))
 		must(t, store.Commit(ctx, nil, nil))
@@ -56,7 +56,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 			t.Errorf("leader is %q", m.Leader())
 		}
 	})
-	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
+	terms(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		got, err := store.Load(ctx, pastAllKeys)
 		must(t, err)
 		if !maps.EqualFunc(got, want, bytes.Equal) {
@@ -67,7 +67,7 @@ func TestLargeCommitSurvivesARestart(t *testing.T) {
 
 func TestKeysThatAreNotLoadedCanBeFetched(t *testing.T) {
 	t.Parallel()
-	spells(t, newLoneMember(t, newSite(t, 1).Site), func(ctx context.Context, store Store) {
+	terms(t, newLoneMember(t, newSite(t, 1).Site), func(ctx context.Context, store Store) {
 		for value := range byte(50) {
 			must(t, store.Commit(ctx, map[string][]byte{"a": {1}, "m": {value}}, nil))
 			if got, err := store.Get(ctx, "m"); err != nil || !bytes.Equal(got, []byte{value}) {
@@ -107,7 +107,7 @@ func TestALaterFenceStopsEveryCall(t *testing.T) {
 			t.Errorf("a read behind an old fence: %v", err)
 		}
 	}
-	spells(t, m, deposed(map[string][]byte{"stale": {1}}), deposed(nil), staleRead, oversized, func(ctx context.Context, store Store) {
+	terms(t, m, deposed(map[string][]byte{"stale": {1}}), deposed(nil), staleRead, oversized, func(ctx context.Context, store Store) {
 		if got, err := store.Load(ctx, pastAllKeys); err != nil || len(got) != 0 {
 			t.Errorf("state after refused commits: %d keys, %v", len(got), err)
 		}
@@ -118,7 +118,7 @@ func TestPeerPortRefusesUsers(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	m := newLoneMember(t, s.Site)
-	spells(t, m, func(ctx context.Context, _ Store) {
+	terms(t, m, func(ctx context.Context, _ Store) {
 		creds, err := credentials.Load(s.Credentials, credentials.Operator)
 		must(t, err)
 		user := New(Config{Site: s.Site, Credentials: creds})
@@ -134,7 +134,7 @@ func TestCopyReachesTheEndOfAnIdleLog(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	m := newLoneMember(t, s.Site)
-	spells(t, m, func(ctx context.Context, _ Store) {
+	terms(t, m, func(ctx context.Context, _ Store) {
 		copier := newLoneMember(t, s.Site)
 		copier.config.Dir = t.TempDir()
 		d, err := copier.openDisk()
@@ -153,12 +153,12 @@ func TestStoredQuotaAlarmIsCleared(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	m := newLoneMember(t, s.Site)
-	spells(t, m, func(ctx context.Context, _ Store) {
+	terms(t, m, func(ctx context.Context, _ Store) {
 		server := m.running()
 		_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(server.MemberID()), Alarm: pb.AlarmType_NOSPACE})
 		must(t, err)
 	})
-	spells(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
+	terms(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"key": {1}}, nil))
 	})
 }

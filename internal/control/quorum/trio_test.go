@@ -13,14 +13,14 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// trio is three members in this process, whose spells of leadership are handed to the test.
+// trio is three members in this process, whose terms are handed to the test.
 type trio struct {
 	*testing.T
-	stops  map[*Member]func()
-	spells chan spell
+	stops map[*Member]func()
+	terms chan term
 }
 
-type spell struct {
+type term struct {
 	Store
 	leader *Member
 }
@@ -30,7 +30,7 @@ func startTrio(t *testing.T, adjust func(*Member)) trio {
 	s := newSite(t, 3)
 	creds, err := credentials.Load(s.Credentials, credentials.Node)
 	must(t, err)
-	c := trio{t, map[*Member]func(){}, make(chan spell)}
+	c := trio{t, map[*Member]func(){}, make(chan term)}
 	for _, n := range s.Of(site.Control) {
 		m := New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler)})
 		adjust(m)
@@ -39,7 +39,7 @@ func startTrio(t *testing.T, adjust func(*Member)) trio {
 		running.Go(func() {
 			err := m.Run(ctx, func(ctx context.Context, store Store) error {
 				select {
-				case c.spells <- spell{store, m}:
+				case c.terms <- term{store, m}:
 				case <-ctx.Done():
 				}
 				<-ctx.Done()
@@ -55,13 +55,13 @@ func startTrio(t *testing.T, adjust func(*Member)) trio {
 	return c
 }
 
-func (c trio) next() spell {
+func (c trio) next() term {
 	select {
-	case s := <-c.spells:
+	case s := <-c.terms:
 		return s
 	case <-time.After(90 * time.Second):
 		c.Fatal("no member leads")
-		return spell{}
+		return term{}
 	}
 }
 

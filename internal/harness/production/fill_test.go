@@ -40,7 +40,7 @@ type fills struct {
 	now               time.Duration
 	start             time.Time
 
-	book   *ledger.Ledger
+	ledger *ledger.Ledger
 	stored map[string][]byte
 	disks  *disks
 	lanes  []lane
@@ -85,7 +85,7 @@ func newFills(t testing.TB, cluster scenario.Cluster, length time.Duration) *fil
 		f.lanes = append(f.lanes, lane{node: n.Name()}, lane{node: n.Name()})
 	}
 	f.open()
-	f.book.PutMenu("operator", api.Menu{Version: "v1", Streams: []string{"a", "b", "c", "d", "e", "f", "g", "h"}, Levels: 6}, f.clock())
+	f.ledger.PutMenu("operator", api.Menu{Version: "v1", Streams: []string{"a", "b", "c", "d", "e", "f", "g", "h"}, Levels: 6}, f.clock())
 	return f
 }
 
@@ -102,7 +102,7 @@ func (f *fills) run(afterElection func()) {
 			afterElection()
 		}
 		status := f.serve()
-		switch runs := len(f.book.Runs()); {
+		switch runs := len(f.ledger.Runs()); {
 		case runs == 1 && f.now >= second && f.taking == nil:
 			f.lagAtSecondRun = status.Backlog.OldestOpenS
 			f.startRun(f.length / 6)
@@ -117,7 +117,7 @@ func (f *fills) run(afterElection func()) {
 }
 
 func (f *fills) startRun(length time.Duration) {
-	run, err := f.book.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
+	run, err := f.ledger.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	f.began, f.told = f.now, 0
 	f.taking = newTaking(run.Number, dispatchtest.Config{
@@ -160,7 +160,7 @@ func (f *fills) serve() api.Status {
 	now := f.clock()
 	if t := f.taking; t != nil {
 		var err error
-		f.told, err = f.book.ReportBlocks(t.blocks(f.told, "v1"), now)
+		f.told, err = f.ledger.ReportBlocks(t.blocks(f.told, "v1"), now)
 		f.must(err)
 	}
 	for _, s := range f.disks.stores {
@@ -170,8 +170,8 @@ func (f *fills) serve() api.Status {
 			f.must(err)
 		}
 	}
-	f.book.Tick(now)
-	status := f.book.Status(now)
+	f.ledger.Tick(now)
+	status := f.ledger.Status(now)
 	f.work(f.now > f.length || status.Backlog.OldestOpenS > (f.length/3).Seconds())
 	if t := f.taking; t != nil && t.Now < t.Beam.Length {
 		level := t.Dispatcher.Ladder().Level
@@ -187,14 +187,14 @@ func (f *fills) serve() api.Status {
 }
 
 func (f *fills) commit() {
-	puts, deletes := f.book.Changes()
+	puts, deletes := f.ledger.Changes()
 	ledger.Batch{Puts: puts, Deletes: deletes}.Apply(f.stored)
 }
 
 func (f *fills) storeSync(request api.StoreSync) (api.StoreOrders, error) {
 	defer func(began time.Time) { f.syncing += time.Since(began) }(time.Now())
 	defer f.commit()
-	return f.book.StoreSync(request, f.clock())
+	return f.ledger.StoreSync(request, f.clock())
 }
 
 // lane is one of a farm node's two places for a task.
@@ -213,16 +213,16 @@ func (f *fills) work(takeMore bool) {
 	}
 	for i := range f.lanes {
 		l := &f.lanes[i]
-		if l.task != nil && f.book.Renew(api.Renewal{Lease: l.task.Lease, Progress: uint64(f.now)}, now) != nil {
+		if l.task != nil && f.ledger.Renew(api.Renewal{Lease: l.task.Lease, Progress: uint64(f.now)}, now) != nil {
 			l.task = nil
 		}
 		if l.task != nil && f.now >= l.done {
 			f.finish(l.task, l.began)
 			l.task = nil
 		}
-		if l.task == nil && takeMore && f.book.HasTasks() {
+		if l.task == nil && takeMore && f.ledger.HasTasks() {
 			l.began = f.now
-			l.task, l.done = f.book.Lease(api.LeaseRequest{Node: l.node}, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
+			l.task, l.done = f.ledger.Lease(api.LeaseRequest{Node: l.node}, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
 		}
 	}
 }
@@ -230,13 +230,13 @@ func (f *fills) work(takeMore bool) {
 func (f *fills) finish(task *api.Task, began time.Duration) {
 	switch commit, err := f.disks.perform(task); {
 	case err != nil:
-		f.book.Fail(api.Failure{Lease: task.Lease, Reason: err.Error()}, f.clock())
+		f.ledger.Fail(api.Failure{Lease: task.Lease, Reason: err.Error()}, f.clock())
 	case f.disks.random.IntN(1000) > 0:
 		// A store that has restarted since the lease began may have lost the output, so the task is done again.
 		doubtful := slices.ContainsFunc(f.disks.stores, func(s *store) bool {
 			return s.restarted >= began && slices.Contains(commit.Stores, s.node.Name())
 		})
-		if err := f.book.Commit(commit, f.clock()); !doubtful || !errors.Is(err, api.ErrLeaseLost) {
+		if err := f.ledger.Commit(commit, f.clock()); !doubtful || !errors.Is(err, api.ErrLeaseLost) {
 			f.must(err)
 		}
 	}
@@ -244,7 +244,7 @@ func (f *fills) finish(task *api.Task, began time.Duration) {
 
 func (f *fills) open() {
 	var err error
-	f.book, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production"}, f.stored, f.clock())
+	f.ledger, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production"}, f.stored, f.clock())
 	f.must(err)
 }
 
@@ -257,11 +257,11 @@ func heapBytes() int {
 
 // elect replaces the leader. The old one's heap shows whatever it has leaked.
 func (f *fills) elect() {
-	e := election{waiting: f.book.Status(f.clock()).Backlog.Segments, oldHeap: heapBytes()}
+	e := election{waiting: f.ledger.Status(f.clock()).Backlog.Segments, oldHeap: heapBytes()}
 	for key, value := range f.stored {
 		e.storedBytes += len(key) + len(value)
 	}
-	f.book = nil
+	f.ledger = nil
 	without, began := heapBytes(), time.Now()
 	f.open()
 	e.rebuild, e.oldHeap, e.rebuiltBytes = time.Since(began), e.oldHeap-without, heapBytes()-without
@@ -275,7 +275,7 @@ func mb(bytes int) float64 { return float64(bytes) / 1e6 }
 // check demands that every block is complete, and that only its archive is left, on two racks.
 func (f *fills) check() {
 	blocks := 0
-	for i, run := range f.book.Runs() {
+	for i, run := range f.ledger.Runs() {
 		want := uint64([]time.Duration{f.length, f.length / 6}[i] / time.Second)
 		if events := run.Totals.Rejected + run.Totals.Saved; !run.Drained || run.Complete != want || events != want*f.disks.blockIDs {
 			f.Errorf("run %d has %d of %d blocks complete, with %d events", run.Number, run.Complete, want, events)
@@ -290,7 +290,7 @@ func (f *fills) check() {
 		f.Errorf("the level rose to %d, the buffer filled to %.2f, and an event waited %v", f.mostLevel, f.mostFill, f.worstWait)
 	}
 	f.Logf("%d blocks from %d segments by %v; %d farm faults, %d store deaths, %d changes of leader, %d history entries",
-		blocks, f.segments, f.now, f.faults, f.storeDeaths, len(f.elections), f.book.HistoryLen())
+		blocks, f.segments, f.now, f.faults, f.storeDeaths, len(f.elections), f.ledger.HistoryLen())
 	f.Logf("worst wait %v, lag %.0f s (%.0f s at the second start), buffer %.3f, level %d", f.worstWait, f.mostLagS, f.lagAtSecondRun, f.mostFill, f.mostLevel)
 }
 
@@ -305,9 +305,9 @@ func (f *fills) checkLeftovers(blocks int) {
 	if last := f.elections[len(f.elections)-1]; segments != blocks || last.storedBytes > 256*blocks {
 		f.Errorf("%d blocks leave %d segments, and %d bytes in the ledger", blocks, segments, last.storedBytes)
 	}
-	for _, run := range f.book.Runs() {
+	for _, run := range f.ledger.Runs() {
 		for from := uint64(0); from < run.Blocks; {
-			page, err := f.book.Blocks(api.BlockQuery{Run: run.Number, From: from})
+			page, err := f.ledger.Blocks(api.BlockQuery{Run: run.Number, From: from})
 			if from += uint64(len(page.Blocks)); errors.Is(err, ledger.ErrFetching) {
 				f.serve()
 				f.now += time.Second

@@ -20,8 +20,8 @@ var thinning = flag.Int("thinning", 1, "by how much BenchmarkRecovery shrinks ea
 // park takes a run with stage two held, in as many segments as production makes.
 func (f *fills) park(blocks uint64) {
 	const segmentsPerBlock, blocksPerStep = 120, 100
-	f.book.HoldStageTwo("operator", true, f.clock())
-	run, err := f.book.StartRun("operator", api.StartRun{Token: "held", Menu: "v1", Block: time.Second}, nil, f.clock())
+	f.ledger.HoldStageTwo("operator", true, f.clock())
+	run, err := f.ledger.StartRun("operator", api.StartRun{Token: "held", Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	size := f.disks.blockIDs
 	for b := range blocks {
@@ -29,7 +29,7 @@ func (f *fills) park(blocks uint64) {
 			own := ids.Range{First: b*size + i*size/segmentsPerBlock, End: b*size + (i+1)*size/segmentsPerBlock}
 			f.disks.write(segment.ID{Name: f.disks.random.Uint64(), Bytes: 1}, &file{run: run.Number, ids: ids.Of(own)}, f.disks.pair()...)
 		}
-		_, err = f.book.ReportBlocks(api.BlockReport{Run: run.Number, Blocks: []api.BlockCut{{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"}}}, f.clock())
+		_, err = f.ledger.ReportBlocks(api.BlockReport{Run: run.Number, Blocks: []api.BlockCut{{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"}}}, f.clock())
 		if f.must(err); b%blocksPerStep == 0 {
 			f.serve()
 			f.now += time.Second
@@ -43,9 +43,9 @@ func (f *fills) park(blocks uint64) {
 
 // recoverOnEmptyDisks starts three real control members beside the stores as they are, and times the recovery.
 func (f *fills) recoverOnEmptyDisks(b *testing.B) {
-	before := f.book.Status(f.clock())
+	before := f.ledger.Status(f.clock())
 	f.Logf("%d runs, %d segments of which %d wait, %d records", before.Run.Number, before.Storage.Segments, before.Backlog.Segments, len(f.stored))
-	f.book, f.stored = nil, nil
+	f.ledger, f.stored = nil, nil
 	ctx, stop := context.WithCancel(b.Context())
 	l := &load{ctx: ctx, site: f.site, disks: f.disks, creds: nodeCredentials(b, f.site), metrics: telemetry.NewSet()}
 	defer l.running.Wait()
@@ -85,7 +85,7 @@ func BenchmarkRecovery(b *testing.B) {
 	b.Run("fills", func(b *testing.B) {
 		f := newFills(b, production, time.Minute)
 		f.commit()
-		f.book = must(ledger.Open(ledger.Config{Nodes: f.site.Nodes, VolumeBlocks: 4096 / *thinning}, f.stored, f.clock()))
+		f.ledger = must(ledger.Open(ledger.Config{Nodes: f.site.Nodes, VolumeBlocks: 4096 / *thinning}, f.stored, f.clock()))
 		f.now = 2 * f.length // from then on stage two never waits
 		f.settle()
 		for range *pastFills {

@@ -18,7 +18,7 @@ var pastFills = flag.Int("fills", 256, "how many fills BenchmarkManyFills takes"
 // are parked at once, in few segments. What it leaves behind is the same.
 func (f *fills) hurry(blocks uint64) {
 	const blocksPerSegment = 600
-	run, err := f.book.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
+	run, err := f.ledger.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	size := f.disks.blockIDs
 	for first := uint64(0); first < blocks; first += blocksPerSegment {
@@ -27,7 +27,7 @@ func (f *fills) hurry(blocks uint64) {
 		for b := first; b < end; b++ {
 			report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"})
 		}
-		_, err = f.book.ReportBlocks(report, f.clock())
+		_, err = f.ledger.ReportBlocks(report, f.clock())
 		f.must(err)
 		f.segments++
 		f.disks.write(segment.ID{Name: f.segments, Bytes: 1}, &file{run: run.Number, ids: ids.Of(ids.Range{First: first * size, End: end * size})}, f.disks.pair()...)

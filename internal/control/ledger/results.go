@@ -11,61 +11,74 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
+// results accepts the output of tasks.
+type results struct {
+	*txn
+	commits   *commits
+	runs      *runs
+	members   *members
+	tasks     *tasks
+	segments  *segments
+	leases    *leases
+	deletions *deletions
+	blocks    *blocks
+}
+
 // Commit accepts a task's output and frees its inputs, if its lease is alive.
 // Output that is not what the task asked for fails the task.
-func (l *Ledger) Commit(commit api.Commit, now time.Time) error {
-	l.now = now
-	if commit.Segment.Name == commit.Lease && commit.Segment.Kind != segment.Buffer && l.segments[commit.Segment] != nil {
+func (re *results) Commit(commit api.Commit, now time.Time) error {
+	re.now = now
+	if commit.Segment.Name == commit.Lease && commit.Segment.Kind != segment.Buffer && re.segments.byID[commit.Segment] != nil {
 		return nil // a repeat
 	}
-	held := l.tasks.leases[commit.Lease]
-	if held == nil || held.seg != nil && !l.toJudge(held.seg) || !l.mirror.current() {
+	held := re.leases.byNumber[commit.Lease]
+	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.current() {
 		return api.ErrLeaseLost
 	}
 	// A store that has restarted since the lease began may have lost its copy, and the inputs must not go for one copy.
 	unsure := func(name string) bool {
-		m := l.members[name]
+		m := re.members.byName[name]
 		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease)
 	}
-	if held.seg == nil && !l.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
-		l.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted or retired"}, now)
+	if held.seg == nil && !re.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
+		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted or retired"}, now)
 		return api.ErrLeaseLost
 	}
 	written := byBlock{}
-	stores, err := l.checkCommit(commit, held, written)
+	stores, err := re.checkCommit(commit, held, written)
 	if err != nil {
-		l.Fail(api.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
+		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
 		return err
 	}
-	delete(l.tasks.leases, commit.Lease)
-	s := &seg{id: commit.Segment, segRecord: segRecord{Order: l.next(), Blocks: written.keys()}}
+	re.leases.end(commit.Lease)
+	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
 	for _, k := range s.Blocks {
-		l.noteDecision(k)
+		re.commits.noteDecision(k)
 	}
 	for _, st := range stores {
 		s.attach(st)
 	}
 	if held.seg != nil {
-		l.commitResult(s, held.seg, written, commit.Suspects)
+		re.commitResult(s, held.seg, written, commit.Suspects)
 	} else {
-		l.commitArchive(s, held, commit)
+		re.commitArchive(s, held, commit)
 	}
 	return nil
 }
 
 // stillArchivable reports whether a block still lacks all that its archive task was told it does.
-func (l *Ledger) stillArchivable(held *lease) bool {
-	gone, ok := l.run(held.block.run()).archivable(held.block.block())
+func (re *results) stillArchivable(held *lease) bool {
+	gone, ok := re.runs.get(held.block.run()).archivable(held.block.block())
 	return ok && len(held.gone.Minus(gone)) == 0
 }
 
 // checkCommit gathers a commit's IDs into written, and returns its stores.
-func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([]*store, error) {
+func (re *results) checkCommit(commit api.Commit, held *lease, written byBlock) ([]*store, error) {
 	kind, want := segment.Result, uint64(0)
 	if held.seg != nil {
 		want = held.seg.WonSum
 	} else {
-		span := l.run(held.block.run()).block(held.block.block()).Range()
+		span := re.runs.get(held.block.run()).block(held.block.block()).Range()
 		kind, want = segment.Archive, byBlock{held.block: ids.Of(span)}.sum()
 		if commit.Counts.Undecided != 0 || commit.Counts.Events() != span.Len() {
 			return nil, api.ErrInvalid.With("%v counts %d events, %d of them undecided, for a block of %d", commit.Segment, commit.Counts.Events(), commit.Counts.Undecided, span.Len())
@@ -91,7 +104,7 @@ func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([
 	var stores []*store
 	racks := map[int]bool{}
 	for _, name := range commit.Stores {
-		if m := l.members[name]; m != nil && m.store != nil && m.Standing != api.Absent {
+		if m := re.members.byName[name]; m != nil && m.store != nil && m.Standing != api.Absent {
 			stores, racks[m.Node.Rack] = append(stores, m.store), true
 		}
 	}
@@ -102,7 +115,7 @@ func (l *Ledger) checkCommit(commit api.Commit, held *lease, written byBlock) ([
 }
 
 // commitResult frees a buffer segment, or settles the suspects of an earlier result.
-func (l *Ledger) commitResult(result, input *seg, written byBlock, undecided []api.Part) {
+func (re *results) commitResult(result, input *seg, written byBlock, undecided []api.Part) {
 	suspects := byBlock{}
 	for _, p := range undecided {
 		suspects.add(keyOf(p.Run, p.Block), p.IDs)
@@ -113,30 +126,30 @@ func (l *Ledger) commitResult(result, input *seg, written byBlock, undecided []a
 	for _, k := range result.Blocks {
 		result.IDs = append(result.IDs, written[k].Minus(suspects[k]))
 	}
-	l.admit(result)
-	l.saveSegment(result)
+	re.segments.admit(result)
+	re.segments.save(result)
 	if input.id.Kind == segment.Buffer {
-		l.discard(input)
+		re.segments.discard(input)
 	} else {
 		input.WonSum, input.Crashes, input.Avoid = 0, nil, ""
-		l.saveSegment(input)
-		l.eachWork(input, func(r *run, _ *work, i int) { l.considerArchive(r, input.Blocks[i].block()) })
+		re.segments.save(input)
+		re.runs.eachWork(input, func(r *run, _ *work, i int) { re.tasks.considerArchive(r, input.Blocks[i].block()) })
 	}
-	l.eachWork(result, func(r *run, _ *work, i int) { l.considerArchive(r, result.Blocks[i].block()) })
-	l.dropIfSpent(result)
+	re.runs.eachWork(result, func(r *run, _ *work, i int) { re.tasks.considerArchive(r, result.Blocks[i].block()) })
+	re.deletions.dropIfSpent(result)
 }
 
-func (l *Ledger) commitArchive(archive *seg, held *lease, commit api.Commit) {
-	l.admit(archive)
-	l.saveSegment(archive)
-	r := l.run(held.block.run())
+func (re *results) commitArchive(archive *seg, held *lease, commit api.Commit) {
+	re.segments.admit(archive)
+	re.segments.save(archive)
+	r := re.runs.get(held.block.run())
 	b := r.block(held.block.block())
 	b.Archive, b.Counts, b.Gone = new(archive.id), commit.Counts, packedSet{held.gone}
-	if len(commit.Shares) > 0 { // the sheets know better than a readout that lost its plan
+	if len(commit.Shares) > 0 { // the winning results decide the setting, and the dispatcher's report was only a forecast
 		b.Menu, b.Level = commit.Shares[0].Menu, commit.Shares[0].Level
 	}
 	if len(commit.Shares) > 1 || len(commit.Shares) == 1 && commit.Shares[0].Setting != (parcel.Setting{Menu: b.Menu, Level: b.Level}) {
 		b.Shares = commit.Shares
 	}
-	l.closeBlock(r, b)
+	re.blocks.close(r, b)
 }

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+// danger ranks segments for repair. Higher ones go first.
+type danger uint8
+
+const (
+	safe        danger = iota
+	surplus            // it has more copies than it needs
+	leaving            // it is on two racks only thanks to a store being retired
+	degraded           // its copy in a second rack is silent or damaged
+	lastRack           // it has no copy in a second rack
+	unreachable        // it has no usable copy
+	dangers
+)
+
+// repairEntry is out of date, and skipped, unless its danger is seg.queuedAs.
+type repairEntry struct {
+	seg    *seg
+	danger danger
+}
+
+// lasting reports whether a copy counts towards the two that must be kept.
+func (c replica) lasting() bool { return c.usable() && c.store.takesWrites() }
+
+// wanted is how many copies are kept: two, but of a manifest one in every rack that has one.
+func (s *seg) wanted() int {
+	if s.id.Kind != segment.Manifest {
+		return 2
+	}
+	racks := map[int]bool{}
+	for _, c := range s.copies {
+		if c.lasting() {
+			racks[c.store.Node.Rack] = true
+		}
+	}
+	return max(len(racks), 2)
+}
+
+func (s *seg) assess() danger {
+	switch {
+	case s.Gone:
+		return safe // nothing can be done
+	case !slices.ContainsFunc(s.copies, replica.usable):
+		return unreachable
+	case s.onTwoRacks(replica.lasting):
+		if s.offer == nil && len(s.copies) > s.wanted() {
+			return surplus
+		}
+		return safe
+	case s.onTwoRacks(replica.usable):
+		return leaving
+	case s.onTwoRacks(func(replica) bool { return true }):
+		return degraded
+	}
+	return lastRack
+}
+
+func (e repairEntry) before(o repairEntry) bool {
+	return cmp.Or(cmp.Compare(o.danger, e.danger), byOrder(e.seg, o.seg)) < 0
+}
+
+// repairQueue counts the segments by danger, and orders them for repair.
+type repairQueue struct {
+	due   queue[repairEntry]
+	count [dangers]int // of segments, safe ones aside
+}
+
+func (rq *repairQueue) setDanger(s *seg, to danger) {
+	rq.count[s.danger]--
+	rq.count[to]++
+	if s.danger = to; to == safe {
+		s.queuedAs = safe
+	}
+}
+
+// review looks at a segment's copies, and queues it if it needs anything.
+func (rq *repairQueue) review(s *seg) {
+	rq.setDanger(s, s.assess())
+	if s.danger != s.queuedAs && s.copier == nil {
+		s.queuedAs = s.danger
+		rq.due.add(repairEntry{s, s.danger})
+	}
+}

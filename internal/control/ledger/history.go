@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// history is the lasting list of who changed what.
+type history struct {
+	*txn
+	runs    *runs
+	answers *answers
+
+	entries []api.Change
+}
+
+func (hi *history) record(who, action, detail string) {
+	change := api.Change{Seq: uint64(len(hi.entries)) + 1, Time: hi.now.UTC(), Run: uint32(len(hi.runs.list)), Who: who, Action: action, Detail: detail}
+	hi.entries = append(hi.entries, change)
+	hi.dirty[numberedKey(changePrefix, change.Seq)] = change
+	hi.answers.awaitAll()
+}
+
+// amend replaces the detail of an entry.
+func (hi *history) amend(seq uint64, detail string) {
+	hi.entries = slices.Clone(hi.entries) // readers may still have its pages
+	hi.entries[seq-1].Detail = detail
+	hi.dirty[numberedKey(changePrefix, seq)] = hi.entries[seq-1]
+}
+
+func (hi *history) has(who, action, detail string) bool {
+	for _, c := range slices.Backward(hi.entries) {
+		if c.Action == action && c.Who == who && c.Detail == detail {
+			return true
+		}
+	}
+	return false
+}
+
+// History returns a page of the changes whose Seq is above after.
+func (hi *history) History(after uint64) []api.Change {
+	rest := hi.entries[min(after, uint64(len(hi.entries))):]
+	return slices.Clip(rest[:min(len(rest), api.MaxHistoryPage)])
+}
+
+// HistoryLen is the Seq of the last change.
+func (hi *history) HistoryLen() uint64 { return uint64(len(hi.entries)) }

@@ -1,0 +1,222 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// membership follows nodes as they join, restart, fall silent or are written off.
+type membership struct {
+	*txn
+	commits     *commits
+	runs        *runs
+	members     *members
+	answers     *answers
+	history     *history
+	orders      *orders
+	repairQueue *repairQueue
+	segments    *segments
+	volumes     *volumes
+	allClear    *allClear
+	runControl  *runControl
+	filing      *filing
+}
+
+// Join makes a farm node or store a member, or records where it has moved to.
+// Readouts and control nodes are members only by the site file, but a readout may move.
+func (mb *membership) Join(node site.Node, now time.Time) error {
+	mb.now = now
+	m := mb.members.byName[node.Name()]
+	switch {
+	case m != nil && node.Role == site.Readout:
+		mb.moveReadout(m, node)
+		return nil
+	case m != nil && (m.listed || m.Node == node):
+		return nil
+	case node.Role != site.Farm && node.Role != site.Store:
+		return api.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
+	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
+		return api.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
+	case m != nil:
+		m.Node = node
+	case len(mb.members.byName) >= maxMembers:
+		return api.ErrConflict.With("the cluster already has %d nodes", maxMembers)
+	default:
+		m = mb.members.add(memberRecord{Node: node, Standing: api.Present})
+	}
+	mb.members.save(m)
+	if m.store != nil {
+		mb.reviewAll(m.store)
+		mb.orders.revise()
+	}
+	return nil
+}
+
+// moveReadout records that a readout runs at an address, if that is news.
+func (mb *membership) moveReadout(m *member, to site.Node) {
+	if at, _ := mb.members.ReadoutAt(to.Name()); at.DataAddr() == to.DataAddr() {
+		return
+	}
+	mb.head.Moved = slices.DeleteFunc(slices.Clone(mb.head.Moved), func(n site.Node) bool { return n.Index == to.Index })
+	if to.DataAddr() != m.Node.DataAddr() {
+		mb.head.Moved = append(mb.head.Moved, to)
+	}
+	mb.saveHead()
+	mb.history.record("readout", "readout moved", to.Name()+" to "+to.DataAddr())
+	mb.orders.revise()
+}
+
+// SetStanding records an operator's word on a node.
+func (mb *membership) SetStanding(who string, request api.SetStanding, now time.Time) error {
+	mb.now = now
+	m := mb.members.byName[request.Node]
+	if m == nil {
+		return api.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
+	}
+	if m.Standing == request.Standing {
+		if m.Standing != api.Absent { // a write-off must succeed on a stale ledger, since a recovery may need it
+			mb.answers.awaitAll()
+		}
+		return nil
+	}
+	if err := mb.checkStanding(m, request.Standing); err != nil {
+		return err
+	}
+	if request.Standing == api.Absent && slices.Contains(mb.allClear.awaited(), request.Node) {
+		m.Overruled = uint32(len(mb.runs.list))
+	}
+	if m.store != nil && m.Standing == api.Absent {
+		m.Returned = uint32(len(mb.runs.list))
+	}
+	m.Standing = request.Standing
+	mb.members.save(m)
+	if m.store != nil {
+		mb.applyStanding(m.store)
+	}
+	if r := mb.runs.newest(); r != nil && !r.Ended {
+		mb.runControl.noteAbsent(r)
+	}
+	mb.history.record(who, "node "+string(m.Standing), request.Node)
+	mb.orders.revise()
+	return nil
+}
+
+func (mb *membership) checkStanding(m *member, to api.Standing) error {
+	name, role := m.Node.Name(), m.Node.Role
+	switch {
+	case to == api.Present:
+		return nil
+	case to != api.Absent && to != api.Retired:
+		return api.ErrInvalid.With("a node is present, absent or retired, not %q", to)
+	case role == site.Control:
+		return api.ErrInvalid.With("%s is a control node; those are fixed by the site file", name)
+	case role == site.Readout && to == api.Retired:
+		return api.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
+	case role == site.Readout && len(mb.members.indexes(site.Readout, true)) == 1:
+		return api.ErrConflict.With("%s is the last readout present", name)
+	case role == site.Store && to == api.Absent && m.store.live && !slices.Contains(mb.allClear.awaited(), name):
+		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
+	case role == site.Store && to == api.Retired && mb.members.racksWithout(m.store) < 2:
+		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)
+	}
+	return nil
+}
+
+// applyStanding follows a change of a store's standing.
+func (mb *membership) applyStanding(st *store) {
+	st.Emptied, st.refusing = false, 0
+	mb.members.unsettle(st)
+	mb.allClear.noteRisk(st)
+	mb.commits.dropMirror(st)
+	mb.segments.cancelCopies(st)
+	if st.Standing == api.Absent {
+		st.live = false
+		mb.endSession(st)
+		for s := range st.held {
+			mb.segments.forgetCopy(s, st)
+		}
+	}
+	mb.reviewAll(st)
+}
+
+// greet begins a session if the store's process is new to this leader.
+func (mb *membership) greet(st *store, boot uint64) error {
+	if name := st.Node.Name(); st.Standing == api.Absent {
+		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
+	}
+	if !st.begun || st.Boot != boot {
+		if st.Boot != boot {
+			st.restarted = mb.next()
+		}
+		mb.noteBoot(st, boot)
+		mb.commits.dropMirror(st)
+		mb.endSession(st)
+		st.session = session{begun: true, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
+		mb.members.askInventory(st)
+	}
+	return nil
+}
+
+// noteBoot records which process of a store has called. A new one may have an empty or old disk.
+func (mb *membership) noteBoot(st *store, boot uint64) {
+	if st.Boot != boot {
+		if st.Boot != 0 || len(mb.runs.list) > 0 {
+			mb.allClear.noteRisk(st)
+		}
+		st.Boot = boot
+		st.Emptied = false
+		mb.members.save(st.member)
+		if st.Standing == api.Present { // any other is sent no parcels
+			mb.members.unsettle(st)
+		}
+	}
+}
+
+// endSession forgets what was said to a store's process, and what it offered.
+func (mb *membership) endSession(st *store) {
+	mb.segments.cancelCopies(st)
+	for _, s := range mb.segments.sortedOffers() {
+		if s.replicaOn(st) != nil {
+			mb.segments.forgetCopy(s, st)
+		}
+	}
+	mb.filing.abandonDraftOn(st)
+	st.session = session{}
+}
+
+func (mb *membership) hear(st *store) {
+	if st.heard = mb.now; !st.live {
+		st.live = true
+		mb.members.askInventory(st)
+		mb.reviewAll(st)
+	}
+}
+
+func (mb *membership) noticeSilence() {
+	for _, st := range mb.members.stores {
+		if st.live && mb.now.Sub(st.heard) > SilentAfter {
+			st.live = false
+			mb.commits.dropMirror(st)
+			mb.segments.cancelCopies(st)
+			mb.reviewAll(st)
+			mb.allClear.noteRisk(st)
+		}
+		if mb.commits.established() && st.Silent == st.live {
+			st.Silent = !st.live
+			mb.members.save(st.member)
+		}
+	}
+}
+
+func (mb *membership) reviewAll(st *store) {
+	for s := range st.held {
+		mb.repairQueue.review(s)
+	}
+	for v := range mb.runs.volumes() {
+		mb.volumes.reviewHolding(v, st)
+	}
+}

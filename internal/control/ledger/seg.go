@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func (s *seg) cancelCopy() {
+	if s.copier != nil {
+		s.copier.copying = slices.DeleteFunc(s.copier.copying, func(o *seg) bool { return o == s })
+		s.copier = nil
+	}
+}
+
+// seg is a sealed segment that the ledger has accepted, or that is on offer.
+type seg struct {
+	id segment.ID
+	segRecord
+	copies []replica
+	offer  *offer // nil once accepted; nothing is stored before that
+
+	danger   danger
+	queuedAs danger // its entry in the repair queue, if any
+	copier   *store // that is making a copy now
+	refuser  *store // that last failed to
+}
+
+// segRecord is kept small, since millions of buffer segments can be waiting. A
+// buffer segment's own IDs are not here: its sheets have them.
+type segRecord struct {
+	Order  uint64 // serial of its arrival; older ones are served first
+	Blocks []blockKey
+	WonSum uint64    // fingerprint of the IDs to judge: those that a buffer segment won, or a result's suspects
+	IDs    []ids.Set // result, or archive of a reopened block: its decided IDs in each of Blocks
+	segRareFields
+}
+
+// segRareFields is the part of a record that is nearly always empty.
+type segRareFields struct {
+	Lost    map[uint32]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
+	Crashes []api.Crash          `json:"strikes,omitempty"`
+	Avoid   string               `json:"avoid,omitempty"` // the node of the last crash
+	Gone    bool                 `json:"gone,omitempty"`  // no copy can be read
+}
+
+// replica is one store's copy of a segment.
+type replica struct {
+	store   *store
+	seen    uint64 // the inventory during or after which the store was known to have it
+	damaged bool
+}
+
+// usable reports whether the copy can be read now.
+func (c replica) usable() bool { return c.store.live && !c.damaged }
+
+func (s *seg) replicaOn(st *store) *replica {
+	for i := range s.copies {
+		if s.copies[i].store == st {
+			return &s.copies[i]
+		}
+	}
+	return nil
+}
+
+// onTwoRacks reports whether the copies that count lie in different racks.
+func (s *seg) onTwoRacks(counts func(replica) bool) bool {
+	first := slices.IndexFunc(s.copies, counts)
+	return first >= 0 && slices.ContainsFunc(s.copies, func(c replica) bool {
+		return counts(c) && c.store.Node.Rack != s.copies[first].store.Node.Rack
+	})
+}
+
+// bestFirst lists the stores with a copy: usable, then damaged, then silent.
+func (s *seg) bestFirst() []*store {
+	rank := func(c replica) int {
+		switch {
+		case c.usable():
+			return 0
+		case c.store.live:
+			return 1
+		}
+		return 2
+	}
+	copies := slices.Clone(s.copies)
+	slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(rank(a), rank(b)) })
+	stores := make([]*store, len(copies))
+	for i, c := range copies {
+		stores[i] = c.store
+	}
+	return stores
+}
+
+func (s *seg) source() api.Source {
+	source := api.Source{Segment: s.id}
+	for _, st := range s.bestFirst() {
+		source.Stores = append(source.Stores, st.Node.Name())
+	}
+	if len(s.Lost) > 0 {
+		source.Lost = map[uint32]ids.Set{}
+		for run, lost := range s.Lost {
+			source.Lost[run] = lost.Set
+		}
+	}
+	return source
+}
+
+// attach records a copy in memory, or that one is still there.
+func (s *seg) attach(st *store) (c *replica, isNew bool) {
+	if c = s.replicaOn(st); c == nil {
+		s.copies = append(s.copies, replica{store: st})
+		st.held[s] = struct{}{}
+		c, isNew = &s.copies[len(s.copies)-1], true
+	}
+	c.seen = st.inventory
+	return c, isNew
+}
+
+// awaitsJudging reports whether the segment holds undecided events that can be read.
+func (s *seg) awaitsJudging() bool { return !s.Gone && (s.id.Kind == segment.Buffer || s.WonSum != 0) }
+
+func byOrder(a, b *seg) int { return cmp.Compare(a.Order, b.Order) }
+
+// silent reports whether no store with a copy answers.
+func (s *seg) silent() bool {
+	return !slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.live })
+}

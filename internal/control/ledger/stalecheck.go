@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror"
+)
+
+// storeReport is a store's report of the ledger that it last knew.
+type storeReport struct {
+	mirror.Report
+	ledger string
+	boot   uint64
+}
+
+func (w storeReport) knowsLedger() bool { return w.ledger != "" || w.Mark.Era != 0 || w.Copy.Era != 0 }
+
+// staleCheck compares a new leader's ledger with what the stores know, since control's disks may be old or empty.
+type staleCheck struct {
+	*txn
+	commits *commits
+	members *members
+
+	reports map[int]storeReport // by store; kept only until the ledger is current
+	used    bool                // a readout has spoken of a run that the ledger lacks
+}
+
+// knowsOf reports whether the ledger has every commit that a store knows of. Until the ledger is current,
+// that includes the commits in the store's mirror beyond its mark: they may have become safe without its being told.
+func (sc *staleCheck) knowsOf(word storeReport) bool {
+	return sc.hasMark(word) && (sc.commits.current() || word.Copy.Compare(sc.commits.At) <= 0)
+}
+
+func (sc *staleCheck) hasMark(word storeReport) bool {
+	return (word.ledger == "" || word.ledger == sc.head.ID) && sc.commits.lineage.Contains(sc.commits.At, word.Mark)
+}
+
+// unheard lists the stores that must answer before the ledger counts as current.
+//
+// Any later safe commit is in two racks, so one rack may be silent or have lost its
+// disks. A store that the ledger has recorded as silent was sent nothing. One that
+// has restarted may have an old disk, so the others are then given time to answer.
+func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
+	doubtful, heard, restarted := map[int]bool{}, map[int]bool{}, false
+	for _, st := range sc.members.stores {
+		switch word, answered := reports[st.Node.Index]; {
+		case st.Standing == api.Absent && !st.Silent: // written off since the last leader that was current
+			doubtful[st.Node.Rack] = true
+		case st.Standing == api.Absent || st.Emptied:
+		case answered:
+			heard[st.Node.Rack], restarted = true, restarted || word.boot != st.Boot
+			if word.Mark.Era == 0 && word.Copy.Era == 0 && sc.commits.At.Era != 0 && !sc.commits.New {
+				doubtful[st.Node.Rack] = true
+			}
+		case !st.Silent:
+			missing, doubtful[st.Node.Rack] = append(missing, st), true
+		}
+	}
+	enough := len(doubtful) <= 1
+	if sc.commits.New { // a new site must be able to start with some stores down
+		enough = len(heard) >= 2 && !sc.used
+	}
+	if enough && !((restarted || sc.commits.New) && slices.ContainsFunc(missing, func(st *store) bool { return st.live })) {
+		return nil
+	}
+	return missing
+}
+
+// unchecked names the stores that a new leader has long been waiting for.
+func (sc *staleCheck) unchecked() []string {
+	if sc.commits.current() || sc.commits.Stale != "" || !sc.commits.stalled(sc.now) {
+		return nil
+	}
+	return namesOf(sc.unheard(sc.reports))
+}
+
+// note takes a store's report.
+func (sc *staleCheck) note(st *store, word storeReport) {
+	word.Piece = nil
+	sc.reports[st.Node.Index] = word
+}
+
+// passed forgets the reports.
+func (sc *staleCheck) passed() { sc.reports = map[int]storeReport{} }
+
+// noteUnknownRun records that a readout has reported a run that the ledger lacks, so the site is not new.
+func (sc *staleCheck) noteUnknownRun() { sc.used = true }

@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/site"
+)
+
+// termShift puts the leader's term above the count in a serial number.
+const termShift = 40
+
+// head is the record of what belongs to no run, node or segment. Each field is set by one part.
+type head struct {
+	ID            string `json:"id"`
+	Term          uint64 `json:"term"`           // how many leaders there have been
+	OrdersVersion uint64 `json:"orders_version"` // orders
+	OrdersSum     uint64 `json:"orders_sum"`     // orders
+	Menu          string `json:"menu"`           // schedules: the version in force
+	Held          bool   `json:"held"`           // tasks: stage two is on hold
+	Scrub         uint64 `json:"scrub"`          // allClear: the last one asked for
+	risk
+	Masked  parcel.Set  `json:"masked,omitempty"`  // schedules
+	Moved   []site.Node `json:"moved,omitempty"`   // membership: readouts on spare machines
+	Revoked []string    `json:"revoked,omitempty"` // orders: users
+}
+
+// txn gathers the changes for the next commit. Every part of the ledger has it, and with it the time,
+// the serial numbers and the head record.
+type txn struct {
+	now    time.Time
+	serial uint64
+	head   head
+	dirty  map[string]any // by key: the record to store, or nil to delete
+}
+
+// next returns a number above all that this or any earlier leader has used.
+func (tx *txn) next() uint64 {
+	tx.serial++
+	return tx.serial
+}
+
+func (tx *txn) saveHead() { tx.dirty[headKey] = &tx.head }
