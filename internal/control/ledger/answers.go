@@ -44,13 +44,6 @@ func (an *answers) Mirrored(needed uint64, now time.Time) (give, wait bool) {
 	return needed <= an.commits.safe().Seq, an.commits.Stale == "" && !an.commits.stalled(now)
 }
 
-// MayOrder reports whether Orders may be given to the nodes. A leader that cannot learn
-// whether it is stale gives them in the end, so that the beam can still be stopped.
-func (an *answers) MayOrder() bool {
-	announced, _ := an.commits.unsafe(0)
-	return an.commits.Stale == "" && announced == 0 && (an.commits.current() || an.commits.stalled(an.now))
-}
-
 // Stale says why the ledger must be recovered, or is empty.
 func (an *answers) Stale() string { return an.commits.Stale }
 

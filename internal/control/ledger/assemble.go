@@ -18,7 +18,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.answers = &answers{txn: l.txn, commits: l.commits, runs: l.runs, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, runs: l.runs, answers: l.answers}
 	l.menus = &menus{txn: l.txn, commits: l.commits, answers: l.answers, history: l.history}
-	l.orders = &orders{txn: l.txn, runs: l.runs, members: l.members, history: l.history, menus: l.menus}
+	l.orders = &orders{txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
 		txn: l.txn, commits: l.commits, history: l.history,
 		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst}, later: newTimers[*task](),

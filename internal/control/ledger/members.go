@@ -120,9 +120,9 @@ func (ms *members) startLead() time.Duration {
 	return api.StartLead + time.Duration(min(max(len(ms.byName)-1000, 0), 1000))*time.Millisecond
 }
 
-// notice is how long orders take to reach the dispatcher, with some to spare.
+// notice is how long orders take to be mirrored and reach the dispatcher, with some to spare.
 func (ms *members) notice() time.Duration {
-	return 600*time.Millisecond + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
+	return 600*time.Millisecond + api.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
 }
 
 // lacksStore reports whether a store that may hold results of the run is written off.

@@ -10,16 +10,27 @@ import (
 // orders derives what the nodes are to follow from the other parts.
 type orders struct {
 	*txn
+	commits *commits
 	runs    *runs
 	members *members
 	history *history
 	menus   *menus
 
-	current *api.Orders
+	current   *api.Orders
+	changedIn uint64 // the commit in which this leader last changed them
 }
 
 // Orders is what the nodes are to follow now.
 func (od *orders) Orders() *api.Orders { return od.current }
+
+// MayOrder reports whether Orders may be given to the nodes: once they are safe, so that no recovery can
+// forget a mask, menu or stop that nodes have obeyed. If the mirrors have stalled, all but a new run or menu
+// are given anyway, so that the beam can still be stopped.
+func (od *orders) MayOrder() bool {
+	cm := od.commits
+	announced, _ := cm.unsafe(0)
+	return cm.Stale == "" && announced == 0 && (cm.established() && od.changedIn <= cm.safe().Seq || cm.stalled(od.now))
+}
 
 // revise rebuilds the orders. Their version goes by their content, so it
 // also rises when a new leader has another site file, and not otherwise. It follows
@@ -49,7 +60,7 @@ func (od *orders) revise() {
 		}
 	}
 	if sum := crc64.Checksum(mustJSON(orders), sumTable); sum != od.head.OrdersSum {
-		od.head.OrdersSum = sum
+		od.head.OrdersSum, od.changedIn = sum, od.commits.nextCommit()
 		od.head.OrdersVersion = max(od.head.OrdersVersion+1, uint64(max(od.now.UnixMicro(), 0)))
 		od.saveHead()
 	}

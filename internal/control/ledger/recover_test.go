@@ -409,3 +409,43 @@ func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
+	for name, change := range map[string]func(r *rig) error{
+		"mask": func(r *rig) error {
+			_, err := r.MaskBoards("op", api.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock)
+			return err
+		},
+		"menu": func(r *rig) error { _, err := r.SwitchMenu("op", "v2", r.clock); return err },
+		"stop": func(r *rig) error { _, err := r.StopRun("op", 1, r.clock); return err },
+		"absent": func(r *rig) error {
+			return r.SetStanding("op", api.SetStanding{Node: "readout-1", Standing: api.Absent}, r.clock)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+			r.pass(time.Second)
+			r.must(change(r))
+			for _, d := range r.disks {
+				d.silent = d.node.Rack != 0
+			}
+			if r.pass(time.Second); r.MayOrder() {
+				t.Fatal("the orders go out with the change on one rack")
+			}
+			if r.pass(mirrorPatience); !r.MayOrder() {
+				t.Fatal("the orders are held back though the mirrors have stalled")
+			}
+			r.elect()
+			for _, d := range r.disks {
+				d.silent = false
+			}
+			if r.pass(TickPeriod); r.MayOrder() {
+				t.Fatal("a new leader gives the orders before it has mirrored them")
+			}
+			if r.pass(time.Second); !r.MayOrder() {
+				t.Fatal("the orders are still held back")
+			}
+		})
+	}
+}

@@ -205,6 +205,7 @@ func (c *checker) finish(s survey) {
 			if e := c.event(run.Number, id); !e.decided && (e.released && e.worst < allLost || !c.mayEndShort(run.Number, id)) {
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			}
+			c.maskRecorded(run, id)
 		}
 	}
 }

@@ -67,6 +67,7 @@ var plantedBugs = []plantedBug{
 	{"the last rack is given up on after 10 s", "control/ledger/provisional.go", "return s.Order < offered[run]", "return s.Order < offered[run] || cl.now.Sub(s.offer.since) >= 10*time.Second && s.Order < cl.rounds.offeredUpTo(1<<31)"},
 	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
 	{"what was never judged is called destroyed", "control/ledger/provisional.go", "*r.Released < b.End {", "false {"},
+	{"a mask is ordered before it is mirrored", "control/ledger/orders.go", " && od.changedIn <= cm.safe().Seq", ""},
 	{"a block keeps the setting that was guessed", "control/ledger/results.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 

@@ -119,9 +119,12 @@ func (r *readout) save() {
 }
 
 func (r *readout) heartbeat(seen uint64) {
-	beat := func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) {
+	beat := func(l *ledger.Ledger, now time.Time) (*api.Orders, error) {
 		if !l.MayOrder() {
 			return nil, nil
+		}
+		if _, advancing := l.Mirrored(0, now); !advancing {
+			r.checker.orderedUnmirrored = true
 		}
 		return l.Orders(), nil
 	}

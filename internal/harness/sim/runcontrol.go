@@ -66,6 +66,15 @@ func (c *checker) masked(s *parcel.Sheet) {
 	}
 }
 
+// maskRecorded checks that the run's record, in the end, has the mask under which an event was decided.
+func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
+	boards := c.event(run.Number, id).setting.Masked
+	recorded := slices.ContainsFunc(run.Masks, func(m api.MaskChange) bool { return m.FromID <= id && m.Boards == boards })
+	if !boards.Empty() && !recorded && !c.orderedUnmirrored {
+		c.w.failf("early mask: event %d of run %d was decided with boards %v masked, and its run has %v", id, run.Number, boards, run.Masks)
+	}
+}
+
 // ended takes a readout's end of a run. It may drop no collision from before the order to stop. A readout
 // that ends before another drops fragments that the other keeps, which only a fault among the readouts excuses.
 func (c *checker) ended(run api.Run, stop uint64) {
