@@ -176,7 +176,11 @@ func (h *eventBuffer) spill() {
 	h.spilling = true
 	h.seen["spill"]++
 	h.afterSync(func() {
-		h.spilling = false
+		if h.spilling = false; h.now < h.badDiskUntil {
+			h.spillFull = true
+			h.seen["spill failed"]++
+			return
+		}
 		for _, b := range due {
 			h.disk.spill = append(h.disk.spill, b.Range)
 			h.index.Spilled(b.Range, h.place(b.Range), h.nowNs())
@@ -200,8 +204,11 @@ func (h *eventBuffer) saveJournal() {
 	h.saving = true
 	marks, released := h.index.Furthest(), h.index.Released.Clone()
 	h.afterSync(func() {
+		if h.saving = false; h.now < h.badDiskUntil {
+			return
+		}
 		disk := h.disk
-		h.saving, disk.marks, disk.released = false, marks, released
+		disk.marks, disk.released = marks, released
 		disk.spill = slices.DeleteFunc(disk.spill, released.Covers)
 	})
 }

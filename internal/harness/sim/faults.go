@@ -26,6 +26,7 @@ var readoutFaults = []fault{
 	{"readout restart", func(w *world, lasts time.Duration) { pick(w, w.readouts...).crash(lasts/4, w.oneIn(2)) }},
 	{"readout absent", absentReadout},
 	{"readout cut off", cutOffReadout},
+	{"readout's disk fails", failReadoutDisk},
 	{"board masked", maskBoard},
 }
 
@@ -239,6 +240,19 @@ func absentReadout(w *world, lasts time.Duration) {
 	}
 	w.operator.setStanding(m, api.Absent)
 	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+}
+
+// failReadoutDisk has a readout's disk refuse all writes, often while events must be spilled.
+// The readout may then restart from what it wrote before.
+func failReadoutDisk(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts[0], pick(w, w.readouts...))
+	m.badDiskUntil = max(m.badDiskUntil, w.now+lasts)
+	if w.oneIn(2) {
+		crashAll(w.farm, lasts/2)
+	}
+	if w.oneIn(2) {
+		w.after(lasts*3/4, func() { m.crash(lasts/4, w.oneIn(2)) })
+	}
 }
 
 // replaceReadout restarts a readout on an empty disk.

@@ -20,6 +20,7 @@ type machine struct {
 
 	downUntil, darkUntil         time.Duration // no process runs; nor does the kernel answer
 	slowDiskUntil, slowLinkUntil time.Duration
+	badDiskUntil                 time.Duration   // a readout's disk takes no writes
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
 	destroyed, writtenOff        bool
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -111,7 +112,13 @@ func (r *readout) save() {
 	r.saving = true
 	state, edit := r.state, r.edit
 	r.after(r.syncTime(), func() {
-		r.readoutState, r.saving = state, false
+		if r.saving = false; r.now < r.badDiskUntil {
+			r.seen["state file unsaved"]++
+			r.duty.Saved(state, syscall.EIO)
+			r.after(time.Second, r.save)
+			return
+		}
+		r.readoutState = state
 		if r.duty.Saved(state, nil); edit != r.edit {
 			r.save()
 		}

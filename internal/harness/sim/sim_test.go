@@ -29,6 +29,7 @@ var rarePaths = []string{
 	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "salvage", "spill",
 	"built in two steps", "given up", "grant of events given up", "hung stage one", "parked unjudged",
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "two open runs", "freed block",
+	"spill failed", "state file unsaved",
 }
 
 func TestSchedules(t *testing.T) {
