@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -39,7 +40,7 @@ func newBoardCommand(o *options) *cobra.Command {
 				case mask.Boards.Empty():
 					return o.say(cmd, mask, "no board is masked %s", mask.Since())
 				}
-				return o.say(cmd, mask, "boards %v are masked %s", mask.Boards, mask.Since())
+				return o.say(cmd, mask, "boards %s are masked %s", archive.BoardSetText(mask.Boards), mask.Since())
 			}),
 		}
 	}

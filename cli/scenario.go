@@ -12,8 +12,7 @@ import (
 func init() { commands = append(commands, newScenarioCommand) }
 
 func newScenarioCommand(*options) *cobra.Command {
-	cmd := &cobra.Command{Use: "scenario", Short: "Check a scenario, or draw a random one"}
-	cmd.AddCommand(&cobra.Command{
+	return commandGroup("scenario", "Check a scenario, or draw a random one", &cobra.Command{
 		Use:               "show [SCENARIO]",
 		Short:             "Check a scenario and print it with its defaults; with no file, the demonstration",
 		Args:              cobra.MaximumNArgs(1),
@@ -26,7 +25,6 @@ func newScenarioCommand(*options) *cobra.Command {
 			return printScenario(cmd, sc)
 		},
 	}, newRandomScenarioCommand())
-	return cmd
 }
 
 func newRandomScenarioCommand() *cobra.Command {

@@ -14,6 +14,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [sick-boards.md](sick-boards.md): Keeping the physics when a board fails.
 - [traffic-shaping.md](traffic-shaping.md): Grants, against a calendar and unscheduled push.
 - [where-the-buffer-lives.md](where-the-buffer-lives.md): Where parked events wait for stage two.
+- [packing-parked-events.md](packing-parked-events.md): Writing fewer bytes for each parked event.
 - [disk-writes.md](disk-writes.md): How a store writes and syncs.
 
 ## Decisions
@@ -58,9 +59,11 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 
 - [baseline.md](baseline.md): The rates of the first commit that ran whole.
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
+- [top-rate.md](top-rate.md): What bounds the whole job's rate on one machine.
 - [vector-kernels.md](vector-kernels.md): Batches, vector kernels and prefetching in both stages.
 - [many-machines.md](many-machines.md): Fills on many machines.
 - [the-tail.md](the-tail.md): Why slices were late at 480 readouts, and what cured it.
+- [the-slowest-readout.md](the-slowest-readout.md): The queue at the slowest readout.
 - [wiped-readouts-at-scale.md](wiped-readouts-at-scale.md): Three costs of a wiped disk that grew with the site.
 - [filing-closed-blocks.md](filing-closed-blocks.md): Keeping past fills out of the leader, and control's ceiling.
 - [production-scale.md](production-scale.md): What breaks at 30 MHz, found without 2,000 machines.
