@@ -276,16 +276,25 @@ func TestVerdictsAndResultsFitWhenParkingIsFull(t *testing.T) {
 	const limit = 1 << 20
 	c := storetest.Start(t, 2, func(c *store.Config) { c.BufferBytes = limit })
 	w := c.Client().NewWriter(time.Hour)
-	var last <-chan error
+	var outcomes []<-chan error
 	for n := range uint64(30) {
-		last = w.Write(segmenttest.Parcel(n, 3, eventBytes))
+		outcomes = append(outcomes, w.Write(segmenttest.Parcel(n, 3, eventBytes)))
 	}
 	eventually(t, "the writer says that parking is full", func() bool { return w.Fill() == 1 })
 	confirmed(t, w.Write(segmenttest.Parcel(30, 0, 0)))
 	put(t, c, segment.Result, 30)
 	w.Close()
-	if err, peak := <-last, c.Metrics(0).Gauge("buffer_fill_peak").Value(); !errors.Is(err, storeclient.ErrClosed) || peak > 0.97 {
-		t.Errorf("with the buffer %v full, the last parcel got %v", peak, err)
+	// Any parcels may be the ones left out: a later segment can take the room before an earlier one's bytes arrive.
+	var parked []int
+	for n, outcome := range outcomes {
+		if err := <-outcome; err == nil {
+			parked = append(parked, n)
+		} else if !errors.Is(err, storeclient.ErrClosed) {
+			t.Errorf("parcel %d got %v", n, err)
+		}
+	}
+	if peak := c.Metrics(0).Gauge("buffer_fill_peak").Value(); len(parked)*3*eventBytes > limit*96/100 || peak > 0.97 {
+		t.Errorf("with the buffer %v full, parcels %v were confirmed", peak, parked)
 	}
 }
 
