@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 		Version:       buildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		// A cluster that is named on the command line owes nothing to the environment.
+		// Either flag overrides both variables.
 		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
 			if !cmd.Flags().Changed("dir") && !cmd.Flags().Changed("site") {
 				o.dir, o.siteFile = os.Getenv("KESTREL_DIR"), os.Getenv("KESTREL_SITE")

@@ -15,7 +15,7 @@ const (
 	mirrorDir   = "mirror"
 	mirrorFile  = mirrorDir + "/ledger"
 	mirrorBegun = mirrorDir + "/ledger.tmp"
-	// The mark is the name of an empty file, which cannot be half written and needs no room.
+	// The mirror's mark is kept in the name of an empty file, which cannot be half written and needs no room.
 	markFormat = mirrorDir + "/mark-%d-%d-%d-%d"
 )
 

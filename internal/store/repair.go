@@ -77,7 +77,7 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	if err != nil {
 		return err
 	}
-	if err := pour(r, open); err != nil {
+	if err := copyRecords(r, open); err != nil {
 		open.Discard()
 		return err
 	}
@@ -88,9 +88,9 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	return nil
 }
 
-// pour feeds records to the open segment until sealing it would give the reader's ID. The
+// copyRecords feeds records to the open segment until sealing it would give the reader's ID. The
 // index is thus made anew, and need not be intact anywhere.
-func pour(r *segment.Reader, open *segfiles.OpenSegment) error {
+func copyRecords(r *segment.Reader, open *segfiles.OpenSegment) error {
 	if open.ID() == r.ID {
 		return nil // a segment with no parcel
 	}

@@ -14,8 +14,8 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// patrolRest is the pause before each pass of the background scrub.
-const patrolRest = 30 * time.Second
+// scrubRest is the pause before each pass of the background scrub.
+const scrubRest = 30 * time.Second
 
 // pacer waits until that many bytes may be read.
 type pacer func(ctx context.Context, bytes int) error
@@ -81,10 +81,10 @@ func (s *Store) scrub(ctx context.Context) error {
 	return nil
 }
 
-// patrol is the background scrub. Its order is random, so that restarts do not
+// scrubInBackground reads every segment slowly, for ever. Its order is random, so that restarts do not
 // keep it from ever reaching some segments.
-func (s *Store) patrol(ctx context.Context) {
-	for pace.Sleep(ctx, patrolRest) {
+func (s *Store) scrubInBackground(ctx context.Context) {
+	for pace.Sleep(ctx, scrubRest) {
 		list := s.files.List()
 		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		for _, id := range list {

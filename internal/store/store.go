@@ -130,7 +130,7 @@ func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	running.Go(func() { s.accept(ctx, data, true) })
 	running.Go(func() { s.accept(ctx, users, false) })
 	running.Go(func() { s.reportToLedger(ctx) })
-	running.Go(func() { s.patrol(ctx) })
+	running.Go(func() { s.scrubInBackground(ctx) })
 	running.Go(func() { s.checkSuspects(ctx) })
 	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub}
 	for range copiers {

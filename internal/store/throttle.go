@@ -11,28 +11,28 @@ import (
 // Rates in bytes a second. Copies and ordered scrubs share one, which depends on
 // how the live writes are doing, and is never zero: repair must not starve.
 const (
-	idleRate    = 1 << 30
-	beamRate    = 96 << 20
-	strainRate  = 16 << 20
-	patrolRate  = 8 << 20   // the background scrub
-	userRate    = 400 << 20 // all users' reads together
-	yieldRate   = 48 << 20  // stage two's and users' reads, while the disk is strained
-	burstBytes  = 2 << 20
-	strainedLag = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
-	memory      = time.Second
+	idleRate            = 1 << 30
+	beamRate            = 96 << 20
+	strainRate          = 16 << 20
+	backgroundScrubRate = 8 << 20   // the background scrub
+	userRate            = 400 << 20 // all users' reads together
+	yieldRate           = 48 << 20  // stage two's and users' reads, while the disk is strained
+	burstBytes          = 2 << 20
+	strainedLag         = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
+	memory              = time.Second
 )
 
 // throttle keeps other work on the disk behind the live writes.
 type throttle struct {
-	start                        time.Time
-	liveUntil, tightUntil        atomic.Int64 // since start
-	repair, patrol, users, yield *rate.Limiter
+	start                                   time.Time
+	liveUntil, tightUntil                   atomic.Int64 // since start
+	repair, scrubInBackground, users, yield *rate.Limiter
 }
 
 func newThrottle() *throttle {
 	return &throttle{
 		start: time.Now(), repair: rate.NewLimiter(idleRate, burstBytes),
-		patrol: rate.NewLimiter(patrolRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
+		scrubInBackground: rate.NewLimiter(backgroundScrubRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
 		yield: rate.NewLimiter(yieldRate, burstBytes),
 	}
 }
@@ -60,7 +60,7 @@ func (p *throttle) repairRead(ctx context.Context, bytes int) error {
 }
 
 func (p *throttle) patrolRead(ctx context.Context, bytes int) error {
-	return wait(ctx, p.patrol, bytes)
+	return wait(ctx, p.scrubInBackground, bytes)
 }
 func (p *throttle) userRead(ctx context.Context, bytes int) error { return wait(ctx, p.users, bytes) }
 

@@ -38,7 +38,7 @@ type kind struct {
 	held, late bool
 }
 
-// kinds numbers the kinds of a sheet. Most verdicts say the same as the last but one.
+// kinds numbers the kinds of a sheet. Rejections and parked events alternate, so most verdicts have the kind of the last but one.
 type kinds struct {
 	numbers map[kind]uint64
 	recent  [2]struct {

@@ -40,7 +40,7 @@ func Shares(sheets []Sheet) ([]Sheet, error) {
 	return shares, checkApart(shares)
 }
 
-// judged is the number of events whose verdict is the menu's doing.
+// judged is the number of events that the menu judged.
 func (s *Sheet) judged() uint64 {
 	c := s.Counts()
 	return c.Events() - c.Incomplete - c.DeadTime

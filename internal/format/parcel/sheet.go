@@ -27,7 +27,7 @@ type Sheet struct {
 	// Provisional marks a sheet that says Incomplete or DeadTime because a readout
 	// restarted or is absent. A real result for those IDs may exist elsewhere.
 	Provisional bool
-	// Programs names, in order, the programs that judged its events. The releases left it empty.
+	// Programs names, in order, the programs that judged its events. It is empty in sheets of version 1.
 	Programs []string
 	Verdicts []Verdict // sorted, disjoint and not empty
 }

@@ -33,7 +33,7 @@ func (r *Reader) Detector(ctx context.Context, number uint32) (api.Detector, err
 }
 
 // storedBoards counts the boards of an event of the run, or is 0 if it has none.
-// A whole event is the best witness: a quarantined one may hold any bytes.
+// It prefers a whole event: a quarantined one may hold any bytes.
 func (r *Reader) storedBoards(ctx context.Context, run uint32) (boards int, err error) {
 	found := errors.New("found")
 	var unread error

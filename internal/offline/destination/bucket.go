@@ -119,7 +119,7 @@ func (b *bucket) Prepare(ctx context.Context) error {
 }
 
 func (b *bucket) Put(ctx context.Context, name string, size int64, content io.Reader) error {
-	// The read-back checks the content, and with a stronger proof than a signature of it.
+	// The content is not signed, since it is read back and compared.
 	options := minio.PutObjectOptions{DisableContentSha256: true, DisableMultipart: size <= maxPutBytes, PartSize: partBytes}
 	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), content, size, options)
 	return b.explain(name, err)

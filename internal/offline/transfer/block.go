@@ -49,7 +49,7 @@ func (t *transfer) place(ctx context.Context, b api.Block, earlier Entry) (o out
 	toFree := t.Free && b.Final()
 	onlyCopy := b.Freed != nil && b.Freed.URL == t.to.URL()
 	if o.SHA256 != "" {
-		// A file is taken on the manifest's word only to resume, and never to free anything.
+		// Resuming trusts the manifest and the file's size. A file is read back before its block is freed.
 		trusted := earlier.SHA256 == o.SHA256 && t.resuming && (!toFree || onlyCopy)
 		err = t.verify(ctx, o.Entry, trusted)
 		o.Resumed = err == nil

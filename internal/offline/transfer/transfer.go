@@ -28,7 +28,7 @@ const (
 	pollPeriod = 200 * time.Millisecond
 	// A step is tried this often, after pauses that double: for 15 s in all.
 	attempts, firstPause = 7, 250 * time.Millisecond
-	// maxFailures ends a transfer early: so many blocks do not fail each for its own reason.
+	// maxFailures ends a transfer early: that many failed blocks have one cause, such as the destination.
 	maxFailures = 8
 	// freePatience is how long the stores may go without freeing one more block.
 	freePatience = 2 * time.Minute

@@ -173,8 +173,8 @@ func (s *Files) MarkDamaged(id segment.ID, cause error) {
 	}
 }
 
-// damaged also has the intact parcels of an unclaimed buffer segment salvaged. It
-// may have no other copy of the same length to be mended from, and is never offered again.
+// damaged reports a segment, and salvages the intact parcels of an unclaimed buffer segment. Such a
+// one is never offered again, and its other copy may have another length, so it cannot be mended.
 func (s *Files) damaged(id segment.ID) {
 	if s.Observer.Damaged(id) && id.Kind == segment.Buffer {
 		s.Observer.Opened(Path(id))

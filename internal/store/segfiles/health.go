@@ -9,8 +9,8 @@ import (
 const (
 	// warnAhead is one fill: a disk that will not last it is filling.
 	warnAhead = 12 * time.Hour
-	// The archive's pace is taken over growthWindow, and trusted for at most
-	// trustedWindows times the time that it has been watched.
+	// The archive's growth is measured over growthWindow, and extrapolated at most
+	// trustedWindows times as far as it has been measured.
 	growthWindow   = 10 * time.Minute
 	trustedWindows = 100
 	// lowPercent of the disk left is too little, whoever took the rest.

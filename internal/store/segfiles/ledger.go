@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// The ledger's ID is the name of an empty file, which cannot be half written
+// The ledger's ID is kept in the name of an empty file, which cannot be half written
 // and needs no room.
 const ledgerPrefix = "ledger-"
 

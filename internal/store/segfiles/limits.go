@@ -3,8 +3,8 @@ package segfiles
 import "valmont.example/kestrel/internal/proto/api"
 
 // How far, in percent, each kind of write may fill the buffer. Only stage two
-// frees room, and it takes only segments that are on two racks and whose
-// neighbours' verdicts can be written, so parking must stop first. Results and
+// frees room, and it needs room itself: for second copies, and for the verdicts
+// that complete a block. So parking must stop first. Results and
 // archives are outside the buffer, and bounded by the disk alone.
 const (
 	offeredPercent = 94 // what writers are told; the gap to the next covers their writes in flight

@@ -21,7 +21,7 @@ const (
 	Whole
 	// Replacement is a Whole that takes the place, and the room, of another file.
 	Replacement
-	// Unblocking is a Whole that claims wait for. Only the disk bounds its room.
+	// Unblocking is a second copy without which the ledger cannot count some results. Only the disk bounds its room.
 	Unblocking
 )
 

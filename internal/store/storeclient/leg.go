@@ -67,8 +67,8 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request sto
 	}
 }
 
-// restrain keeps a parcel from bursting into a store's port. A builder's pieces are
-// small only on a network of slow ports, and there about two may be unacknowledged.
+// restrain keeps a parcel from bursting into a store's port. Small pieces mean that the
+// builder has found slow ports, so the socket's buffer is cut to about two pieces.
 func (c *Client) restrain(tcp *link.Socket) {
 	const smallPieceBytes, leastSegments = 64 << 10, 8
 	if c.config.PieceBytes != nil {

@@ -90,7 +90,7 @@ func (a *State) page() *api.InventoryPage {
 	return page
 }
 
-// present leaves out doomed segments too: no ledger may count on those.
+// present reports whether a ledger may count on the segment, which rules out one that is to be deleted.
 func (a *State) present(id segment.ID) bool {
 	return a.is(id, listed, undescribed, unsettled, accepted, damaged)
 }

@@ -15,7 +15,7 @@ type Life struct {
 	graced bool
 }
 
-// Refused reports whether the segment may take no bytes: the ledger may have been told that no more can come.
+// Refused reports whether the segment may take no bytes: the store is retired, and may have told the ledger that it is empty.
 func (l *Life) Refused() bool { return l.Due.IsZero() && l.State.Retired() }
 
 // Over is called after bytes have come, and when it is Due.

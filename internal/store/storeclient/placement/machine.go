@@ -2,8 +2,8 @@
 // confirmed. It is a pure state machine: events and the time go in, actions come
 // out, and equal seeds and inputs give equal actions.
 //
-// Parcels go to the current lane: one segment, written to two stores in
-// different racks over one leg each. A lane is replaced only by one whose stores
+// Parcels go to the current pair: one segment, written to two stores in
+// different racks over one leg each. A pair is replaced only by one whose stores
 // have both just created the new file. So a planned move never lands on a dead
 // store, and when every disk is busy or every store is paused there is nowhere
 // to move to, and nothing is written twice.
@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// linger is how long a silent lane that nothing waits for is kept, since if it
+	// linger is how long a silent pair that nothing waits for is kept, since if it
 	// catches up its two copies get the same ID and need no repair.
 	linger = time.Second
-	// maxLanes bounds the old lanes whose late acknowledgements still count.
-	maxLanes = 6
+	// maxPairs bounds the old pairs whose late acknowledgements still count.
+	maxPairs = 6
 )
 
 // SegmentBytes ends a segment early, which bounds the work of salvaging it. It grows
@@ -69,7 +69,7 @@ type Action struct {
 type parcel struct {
 	bytes     int64
 	parks     bool  // it holds events, so it needs room
-	home      *lane // the lane expected to confirm it, if any
+	home      *pair // the pair expected to confirm it, if any
 	sent      bool
 	confirmed bool
 }
@@ -85,10 +85,10 @@ type leg struct {
 
 type sending struct {
 	parcel uint64
-	end    int64 // in the lane's stream
+	end    int64 // in the pair's stream
 }
 
-type lane struct {
+type pair struct {
 	name    uint64
 	legs    []*leg // two, except while opening
 	sent    int64
@@ -98,7 +98,7 @@ type lane struct {
 }
 
 // silence is the longest that a leg has had work and made no progress.
-func (l *lane) silence(now time.Duration) (longest time.Duration) {
+func (l *pair) silence(now time.Duration) (longest time.Duration) {
 	for _, g := range l.legs {
 		if g.acked < l.sent {
 			longest = max(longest, now-g.since)
@@ -108,7 +108,7 @@ func (l *lane) silence(now time.Duration) (longest time.Duration) {
 }
 
 // room is the bytes of events that both stores would take after those in flight.
-func (l *lane) room() int64 {
+func (l *pair) room() int64 {
 	a, b := l.legs[0], l.legs[1]
 	return min(a.room.Bytes+a.acked, b.room.Bytes+b.acked) - l.sent
 }
@@ -124,14 +124,14 @@ type Machine struct {
 
 	parcels  []parcel // from the oldest unconfirmed one
 	first    uint64   // its number
-	homeless int
-	held     int64 // the size of the oldest parcel that the current lane has no room for
+	unplaced int
+	held     int64 // the size of the oldest parcel that the current pair has no room for
 
-	lanes   []*lane // oldest first
-	current *lane   // the last of lanes, or nil
+	pairs   []*pair // oldest first
+	current *pair   // the last of pairs, or nil
 	next    *opening
 
-	// RewrittenBytes counts what was sent to a second or later lane.
+	// RewrittenBytes counts what was sent to a second or later pair.
 	RewrittenBytes int64
 }
 
@@ -156,7 +156,7 @@ func (m *Machine) SetStores(now time.Duration, list []Store) {
 // Add takes a parcel and returns its number. Numbers count up from 0.
 func (m *Machine) Add(now time.Duration, bytes int64, parks bool) uint64 {
 	m.parcels = append(m.parcels, parcel{bytes: bytes, parks: parks})
-	m.homeless++
+	m.unplaced++
 	number := m.first + uint64(len(m.parcels)) - 1
 	m.Tick(now)
 	return number
@@ -189,8 +189,8 @@ func (m *Machine) Broke(now time.Duration, id Leg) {
 	if g == nil {
 		return
 	}
-	m.stores.shun(now, g.store)
-	if m.next != nil && l == &m.next.lane {
+	m.stores.avoid(now, g.store)
+	if m.next != nil && l == &m.next.pair {
 		m.dropLegs(l, func(other *leg) bool { return other == g })
 	} else {
 		m.end(l)
@@ -206,12 +206,12 @@ func (m *Machine) Fill() float64 {
 	return m.stores.fillInUse
 }
 
-func (m *Machine) find(id Leg) (*lane, *leg) {
-	lanes := m.lanes
+func (m *Machine) find(id Leg) (*pair, *leg) {
+	pairs := m.pairs
 	if m.next != nil {
-		lanes = append(lanes, &m.next.lane)
+		pairs = append(pairs, &m.next.pair)
 	}
-	for _, l := range lanes {
+	for _, l := range pairs {
 		for _, g := range l.legs {
 			if g.id == id {
 				return l, g
@@ -231,12 +231,12 @@ func (m *Machine) unconfirmed(number uint64) *parcel {
 
 // confirm settles the parcels that both legs of l have synced, even if they have
 // since been sent elsewhere.
-func (m *Machine) confirm(l *lane) {
+func (m *Machine) confirm(l *pair) {
 	synced, n := min(l.legs[0].acked, l.legs[1].acked), 0
 	for ; n < len(l.waiting) && l.waiting[n].end <= synced; n++ {
 		if p := m.unconfirmed(l.waiting[n].parcel); p != nil {
 			m.evict(p)
-			m.homeless--
+			m.unplaced--
 			p.confirmed = true
 			m.patience.rewrites = 0
 			m.actions = append(m.actions, Action{Verb: Confirm, Parcel: l.waiting[n].parcel})
@@ -252,12 +252,12 @@ func (m *Machine) evict(p *parcel) {
 	if p.home != nil {
 		p.home.homes--
 		p.home = nil
-		m.homeless++
+		m.unplaced++
 	}
 }
 
 // evictAll stops relying on l for the parcels that it was sent.
-func (m *Machine) evictAll(l *lane) {
+func (m *Machine) evictAll(l *pair) {
 	for _, s := range l.waiting {
 		if p := m.unconfirmed(s.parcel); p != nil && p.home == l {
 			m.evict(p)
@@ -265,7 +265,7 @@ func (m *Machine) evictAll(l *lane) {
 	}
 }
 
-func (m *Machine) dropLegs(l *lane, drop func(*leg) bool) {
+func (m *Machine) dropLegs(l *pair, drop func(*leg) bool) {
 	l.legs = slices.DeleteFunc(l.legs, func(g *leg) bool {
 		if !drop(g) {
 			return false
@@ -277,10 +277,10 @@ func (m *Machine) dropLegs(l *lane, drop func(*leg) bool) {
 
 func every(*leg) bool { return true }
 
-func (m *Machine) end(l *lane) {
+func (m *Machine) end(l *pair) {
 	m.evictAll(l)
 	m.dropLegs(l, every)
-	m.lanes = slices.DeleteFunc(m.lanes, func(other *lane) bool { return other == l })
+	m.pairs = slices.DeleteFunc(m.pairs, func(other *pair) bool { return other == l })
 	if m.current == l {
 		m.current = nil
 	}

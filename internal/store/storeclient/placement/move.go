@@ -13,19 +13,19 @@ func (m *Machine) Tick(now time.Duration) {
 	m.send(now)
 	patience := m.patience.limit(now)
 	silence := m.suspect(now, patience/2)
-	worn := m.current == nil || m.worn(now)
+	expired := m.current == nil || m.expired(now)
 	// The search starts at half the patience, so that moving takes no time when it runs out.
-	if !worn && m.held == 0 && silence < patience/2 {
+	if !expired && m.held == 0 && silence < patience/2 {
 		m.stopOpening()
 	} else {
 		need := m.held
-		if worn || silence >= patience/2 {
-			need = 0 // any lane will do: parcels without events must keep flowing
+		if expired || silence >= patience/2 {
+			need = 0 // any pair will do: parcels without events must keep flowing
 		}
 		a, b := m.open(now, need)
-		planned := (worn || m.held > 0) && len(m.lanes) <= maxLanes
+		planned := (expired || m.held > 0) && len(m.pairs) <= maxPairs
 		stalled := silence >= patience
-		if a != nil && (planned || m.current == nil || stalled) && (!stalled || !m.next.justWoke(now)) {
+		if a != nil && (planned || m.current == nil || stalled) && (!stalled || !m.next.justResumed(now)) {
 			m.move(now, a, b, patience)
 			m.send(now)
 		}
@@ -33,49 +33,49 @@ func (m *Machine) Tick(now time.Duration) {
 	m.retire(now)
 }
 
-// worn reports whether the current lane is due to be replaced.
-func (m *Machine) worn(now time.Duration) bool {
+// expired reports whether the current pair is due to be replaced.
+func (m *Machine) expired(now time.Duration) bool {
 	l := m.current
 	return l.sent >= SegmentBytes(m.sealAfter) || l.sent > 0 && now-l.began >= m.sealAfter ||
 		!m.stores.listed(l.legs[0].store) || !m.stores.listed(l.legs[1].store)
 }
 
-// suspect shuns each store that has kept a parcel waiting for limit, and returns the longest silence.
+// suspect avoids each store that has kept a parcel waiting for limit, and returns the longest silence.
 func (m *Machine) suspect(now, limit time.Duration) (longest time.Duration) {
-	for _, l := range m.lanes {
+	for _, l := range m.pairs {
 		if l.homes == 0 {
 			continue
 		}
 		longest = max(longest, l.silence(now))
 		for _, g := range l.legs {
 			if g.acked < l.sent && now-g.since >= limit {
-				m.stores.shun(now, g.store)
+				m.stores.avoid(now, g.store)
 			}
 		}
 	}
 	return longest
 }
 
-// move makes two ready legs the current lane, and takes parcels away from silent ones.
+// move makes two ready legs the current pair, and takes parcels away from silent ones.
 func (m *Machine) move(now time.Duration, a, b *leg, patience time.Duration) {
-	for _, l := range m.lanes {
+	for _, l := range m.pairs {
 		if l.homes > 0 && l.silence(now) >= patience {
 			m.evictAll(l)
 			m.patience.rewrites++
 		}
 	}
-	m.current, m.next = &m.next.lane, nil
+	m.current, m.next = &m.next.pair, nil
 	m.dropLegs(m.current, func(g *leg) bool {
 		if !g.ready {
-			m.stores.shun(now, g.store)
+			m.stores.avoid(now, g.store)
 		}
 		return g != a && g != b
 	})
-	m.lanes = append(m.lanes, m.current)
+	m.pairs = append(m.pairs, m.current)
 	m.stores.moved(a.store, b.store)
 }
 
-// send gives homeless parcels to the current lane. Those with events go in order
+// send gives unplaced parcels to the current pair. Those with events go in order
 // and wait for room; those without pass them.
 func (m *Machine) send(now time.Duration) {
 	m.held = 0
@@ -84,7 +84,7 @@ func (m *Machine) send(now time.Duration) {
 		return
 	}
 	m.stores.fillInUse = max(l.legs[0].room.Fill, l.legs[1].room.Fill)
-	for i := 0; m.homeless > 0 && i < len(m.parcels) && l.sent < SegmentBytes(m.sealAfter); i++ {
+	for i := 0; m.unplaced > 0 && i < len(m.parcels) && l.sent < SegmentBytes(m.sealAfter); i++ {
 		switch p := &m.parcels[i]; {
 		case p.confirmed || p.home != nil || p.parks && m.held > 0:
 		case p.parks && p.bytes > l.room():
@@ -95,7 +95,7 @@ func (m *Machine) send(now time.Duration) {
 	}
 }
 
-func (m *Machine) sendOne(now time.Duration, l *lane, p *parcel, number uint64) {
+func (m *Machine) sendOne(now time.Duration, l *pair, p *parcel, number uint64) {
 	if l.sent == 0 {
 		l.began = now
 	}
@@ -111,22 +111,22 @@ func (m *Machine) sendOne(now time.Duration, l *lane, p *parcel, number uint64) 
 	l.sent += p.bytes
 	l.waiting = append(l.waiting, sending{number, l.sent})
 	l.homes++
-	m.homeless--
+	m.unplaced--
 	p.home, p.sent = l, true
 }
 
-// retire closes old lanes that are done, or of no more use. One that is done is
+// retire closes old pairs that are done, or of no more use. One that is done is
 // closed with all its bytes acknowledged, so both copies get the same ID.
 func (m *Machine) retire(now time.Duration) {
 	for {
-		i := slices.IndexFunc(m.lanes, func(l *lane) bool {
+		i := slices.IndexFunc(m.pairs, func(l *pair) bool {
 			return l != m.current && l.homes == 0 &&
-				(len(l.waiting) == 0 || l.silence(now) >= linger || len(m.lanes) > maxLanes)
+				(len(l.waiting) == 0 || l.silence(now) >= linger || len(m.pairs) > maxPairs)
 		})
 		if i < 0 {
 			return
 		}
-		m.end(m.lanes[i])
+		m.end(m.pairs[i])
 	}
 }
 
@@ -144,7 +144,7 @@ type patience struct {
 	rewrites int
 }
 
-// recent forgets a fifth of a second each second.
+// recent is the slowest acknowledgement, less a fifth of the time since.
 func (p *patience) recent(now time.Duration) time.Duration { return p.slowest - (now-p.at)/5 }
 
 func (p *patience) limit(now time.Duration) time.Duration {

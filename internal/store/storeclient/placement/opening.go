@@ -14,40 +14,40 @@ const (
 	maxOpeningLegs = 6
 	// openTimeout frees the place of a leg that got no answer.
 	openTimeout = 3 * time.Second
-	// wakeGrace is the head start that old lanes get when stores answer after a long search.
-	wakeGrace = 100 * time.Millisecond
+	// resumeGrace is the head start that old pairs get when stores answer after a long search.
+	resumeGrace = 100 * time.Millisecond
 )
 
-// opening is the search for the next lane. It asks two stores for a file, then
+// opening is the search for the next pair. It asks two stores for a file, then
 // one more after each hedge, and the first two in different racks to answer win.
 type opening struct {
-	lane
+	pair
 	asked   int
 	askedAt time.Duration
 	startAt time.Duration
-	emptyAt time.Duration // the last time at which it had no pair
+	emptyAt time.Duration // the last time at which it had no two ready legs
 }
 
-// justWoke reports whether a pair has only now answered a long search. Then all
-// stores were away, and the old ones are probably about to acknowledge too.
-func (o *opening) justWoke(now time.Duration) bool {
-	return o.emptyAt-o.startAt >= 3*MinPatience && now-o.emptyAt < wakeGrace
+// justResumed reports whether two stores have just answered after a long time in which none did.
+// All stores were then paused or cut off, so the old pair is probably about to acknowledge too.
+func (o *opening) justResumed(now time.Duration) bool {
+	return o.emptyAt-o.startAt >= 3*MinPatience && now-o.emptyAt < resumeGrace
 }
 
 // open carries the search on, and returns two ready legs once there are such.
 func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 	if m.next == nil {
-		m.next = &opening{lane: lane{name: m.random.Uint64()}, startAt: now}
+		m.next = &opening{pair: pair{name: m.random.Uint64()}, startAt: now}
 	}
 	o := m.next
-	m.dropLegs(&o.lane, func(g *leg) bool {
+	m.dropLegs(&o.pair, func(g *leg) bool {
 		late := !g.ready && now-g.since >= openTimeout
 		if late {
-			m.stores.shun(now, g.store)
+			m.stores.avoid(now, g.store)
 		}
 		return late || !m.stores.listed(g.store)
 	})
-	if a, b = o.pair(); a != nil {
+	if a, b = o.ready(); a != nil {
 		return a, b
 	}
 	o.emptyAt = now
@@ -64,7 +64,7 @@ func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 	return nil, nil
 }
 
-func (o *opening) pair() (a, b *leg) {
+func (o *opening) ready() (a, b *leg) {
 	for _, g := range o.legs {
 		switch {
 		case !g.ready:
@@ -79,7 +79,7 @@ func (o *opening) pair() (a, b *leg) {
 
 func (m *Machine) stopOpening() {
 	if m.next != nil {
-		m.dropLegs(&m.next.lane, every)
+		m.dropLegs(&m.next.pair, every)
 		m.next = nil
 	}
 }

@@ -7,15 +7,15 @@ import (
 )
 
 const (
-	// shunFor is how long a store that failed is asked only for want of others. It
+	// avoidFor is how long a store that failed is asked only for want of others. It
 	// can be short, since asking a dead store delays no parcel.
-	shunFor = time.Second
+	avoidFor = time.Second
 	// retryGap is the least time between two requests to a store that failed.
 	retryGap = 100 * time.Millisecond
 
 	// A store's cost is its fill, from 0 to 1, plus these.
 	noiseCost    = 0.05 // at most; keeps writers from all choosing the same store
-	shunnedCost  = 3
+	avoidedCost  = 3
 	sameRackCost = 6
 	// restingFill stands in for the fill of a store that was used a moment ago, so
 	// that an empty one gets about twice its share of the writers, not all of them.
@@ -27,8 +27,8 @@ type storeState struct {
 	fill      float64
 	heardMove int // the value of moves when fill was heard
 	restUntil int // a value of moves
-	shunned   bool
-	shunnedAt time.Duration
+	avoided   bool
+	avoidedAt time.Duration
 	askedAt   time.Duration
 }
 
@@ -63,16 +63,16 @@ func (s *stores) heard(store Store, fill float64) {
 	}
 }
 
-// moved notes the stores of a new lane, which are listed.
+// moved notes the stores of a new pair, which are listed.
 func (s *stores) moved(a, b Store) {
 	s.moves++
 	s.byIndex[a.Index].restUntil = s.moves + len(s.list)/4
 	s.byIndex[b.Index].restUntil = s.moves + len(s.list)/4
 }
 
-func (s *stores) shun(now time.Duration, store Store) {
+func (s *stores) avoid(now time.Duration, store Store) {
 	if state := s.byIndex[store.Index]; state != nil {
-		state.shunned, state.shunnedAt = true, now
+		state.avoided, state.avoidedAt = true, now
 	}
 }
 
@@ -82,13 +82,13 @@ func (s *stores) choose(now time.Duration, legs []*leg, random *rand.Rand) (Stor
 	least := math.Inf(1)
 	for _, state := range s.list {
 		cost, ok := fit(state.Store, legs)
-		state.shunned = state.shunned && now-state.shunnedAt < shunFor
-		if !ok || state.shunned && now-state.askedAt < retryGap {
+		state.avoided = state.avoided && now-state.avoidedAt < avoidFor
+		if !ok || state.avoided && now-state.askedAt < retryGap {
 			continue
 		}
 		switch {
-		case state.shunned: // these take turns
-			cost += shunnedCost - min(1, (now-state.askedAt).Minutes())
+		case state.avoided: // these take turns
+			cost += avoidedCost - min(1, (now-state.askedAt).Minutes())
 		case s.moves < state.restUntil:
 			cost += max(state.fill, restingFill) + noiseCost*random.Float64()
 		case s.moves-state.heardMove <= 2*len(s.list): // older news is dropped, so that every store is visited

@@ -150,12 +150,12 @@ func (f *fakeWriter) act() {
 			f.confirmed[a.Parcel], f.worst = true, max(f.worst, w.now-f.addedAt[a.Parcel])
 		}
 	}
-	if len(f.legs) > 2*(maxLanes+1)+maxOpeningLegs {
+	if len(f.legs) > 2*(maxPairs+1)+maxOpeningLegs {
 		w.t.Fatalf("seed %d: %d connections", w.seed, len(f.legs))
 	}
 }
 
-// inUse is a store of the first writer's current lane.
+// inUse is a store of the first writer's current pair.
 func (w *world) inUse() *fakeStore { return w.stores[w.writers[0].current.legs[0].store.Index] }
 
 // expect lets the writers finish, and bounds the longest wait and the bytes written again.
