@@ -88,7 +88,7 @@ func (s *Store) scrubInBackground(ctx context.Context) {
 		list := s.files.List()
 		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		for _, id := range list {
-			if !s.verifyOrLog(ctx, id, s.throttle.patrolRead) {
+			if !s.verifyOrLog(ctx, id, s.throttle.scrubRead) {
 				return
 			}
 		}

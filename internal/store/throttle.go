@@ -11,28 +11,28 @@ import (
 // Rates in bytes a second. Copies and ordered scrubs share one, which depends on
 // how the live writes are doing, and is never zero: repair must not starve.
 const (
-	idleRate            = 1 << 30
-	beamRate            = 96 << 20
-	strainRate          = 16 << 20
-	backgroundScrubRate = 8 << 20   // the background scrub
-	userRate            = 400 << 20 // all users' reads together
-	yieldRate           = 48 << 20  // stage two's and users' reads, while the disk is strained
-	burstBytes          = 2 << 20
-	strainedLag         = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
-	memory              = time.Second
+	idleRate    = 1 << 30
+	beamRate    = 96 << 20
+	strainRate  = 16 << 20
+	scrubRate   = 8 << 20   // the background scrub
+	userRate    = 400 << 20 // all users' reads together, under beam
+	yieldRate   = 48 << 20  // stage two's and users' reads, while the disk is strained
+	burstBytes  = 2 << 20
+	strainedLag = 60 * time.Millisecond // a live sync that takes this long shows a strained disk
+	memory      = time.Second
 )
 
 // throttle keeps other work on the disk behind the live writes.
 type throttle struct {
-	start                                   time.Time
-	liveUntil, tightUntil                   atomic.Int64 // since start
-	repair, scrubInBackground, users, yield *rate.Limiter
+	start                       time.Time
+	liveUntil, tightUntil       atomic.Int64 // since start
+	repair, scrub, users, yield *rate.Limiter
 }
 
 func newThrottle() *throttle {
 	return &throttle{
 		start: time.Now(), repair: rate.NewLimiter(idleRate, burstBytes),
-		scrubInBackground: rate.NewLimiter(backgroundScrubRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
+		scrub: rate.NewLimiter(scrubRate, burstBytes), users: rate.NewLimiter(userRate, burstBytes),
 		yield: rate.NewLimiter(yieldRate, burstBytes),
 	}
 }
@@ -59,10 +59,17 @@ func (p *throttle) repairRead(ctx context.Context, bytes int) error {
 	return wait(ctx, p.repair, bytes)
 }
 
-func (p *throttle) patrolRead(ctx context.Context, bytes int) error {
-	return wait(ctx, p.scrubInBackground, bytes)
+func (p *throttle) scrubRead(ctx context.Context, bytes int) error {
+	return wait(ctx, p.scrub, bytes)
 }
-func (p *throttle) userRead(ctx context.Context, bytes int) error { return wait(ctx, p.users, bytes) }
+
+// userRead waits only while there are live writes.
+func (p *throttle) userRead(ctx context.Context, bytes int) error {
+	if int64(time.Since(p.start)) >= p.liveUntil.Load() {
+		return nil
+	}
+	return wait(ctx, p.users, bytes)
+}
 
 // clientRead waits only while the live writes are slow: a backlog that has left the page cache shares their disk.
 func (p *throttle) clientRead(ctx context.Context, bytes int) error {

@@ -27,6 +27,7 @@ func TestOtherWorkYieldsToLiveWritesButNeverStops(t *testing.T) {
 		for want, got := range map[float64]float64{
 			idleRate: rate(p.repairRead, 0), beamRate: rate(p.repairRead, time.Millisecond),
 			strainRate: rate(p.repairRead, strainedLag), yieldRate: rate(p.clientRead, strainedLag),
+			userRate: rate(p.userRead, time.Millisecond),
 		} {
 			if got < want || got > 1.05*want {
 				t.Errorf("moved %.0f bytes a simulated second, not %.0f", got, want)
@@ -34,6 +35,9 @@ func TestOtherWorkYieldsToLiveWritesButNeverStops(t *testing.T) {
 		}
 		if got := rate(p.clientRead, time.Millisecond); got < 10*idleRate {
 			t.Errorf("reads were held to %.0f bytes a second by a healthy disk", got)
+		}
+		if got := rate(p.userRead, 0); got < 10*idleRate {
+			t.Errorf("users were held to %.0f bytes a second with no beam", got)
 		}
 	})
 }
