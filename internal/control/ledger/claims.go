@@ -61,19 +61,27 @@ type claims struct {
 	unsaved         map[*run]struct{} // runs whose claimed IDs have grown since the last commit
 }
 
+// undecided is the IDs of a part that no segment has claimed, less the dead time that readers
+// have been told of. That yields only once a store that was written off is back.
+func (cl *claims) undecided(p api.Part) ids.Set {
+	r := cl.runs.get(p.Run)
+	free := p.IDs.Minus(r.claimed)
+	if b := r.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !cl.members.hasReturned(p.Run) {
+		return free.Minus(b.Dead.Set)
+	}
+	return free
+}
+
 // winnable is the IDs of a part that it could still win. A block that closed whole takes no more,
 // since all stores had offered their results first, unless an operator wrote off one that was awaited.
 func (cl *claims) winnable(p api.Part) ids.Set {
-	r := cl.runs.get(p.Run)
-	free := p.IDs.Minus(r.claimed)
+	r, free := cl.runs.get(p.Run), cl.undecided(p)
 	switch {
 	case len(free) == 0 || r.takes(p.Block):
 	case p.Grade == parcel.ProvisionalDead || r.isFreed(p.Block):
 		return nil
 	case r.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Run }):
 		return nil
-	case r.blocks[p.Block] != nil && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Returned >= p.Run }):
-		return free.Minus(r.blocks[p.Block].Dead.Set) // dead time that readers were told yields only to a returning store
 	}
 	return free
 }
@@ -123,7 +131,7 @@ func (cl *claims) openOffer(o api.Offer) *seg {
 func (cl *claims) settle(s *seg) {
 	switch {
 	case !cl.canWin(s.offer.parts):
-		cl.deletions.dismiss(s)
+		cl.dismiss(s)
 	case !cl.canClaim(s):
 	case !s.offer.provisional && s.onTwoRacks(replica.usable):
 		cl.claim([]*seg{s})
@@ -172,7 +180,7 @@ func (cl *claims) win(parts []api.Part, grade parcel.Grade, won byBlock) {
 
 func (cl *claims) accept(s *seg, won byBlock) {
 	if len(won) == 0 {
-		cl.deletions.dismiss(s)
+		cl.dismiss(s)
 		return
 	}
 	for _, p := range s.offer.parts {
@@ -193,4 +201,21 @@ func (cl *claims) accept(s *seg, won byBlock) {
 	}
 	cl.segments.admit(s)
 	cl.segments.save(s)
+}
+
+// dismiss ends an offer that has nothing to win. It is kept if it may be all that is left of some
+// events: if their winner is destroyed or is an `incomplete` that did not wait for its store, or if their block is freed.
+func (cl *claims) dismiss(s *seg) {
+	needed := func(p api.Part) bool {
+		r := cl.runs.get(p.Run)
+		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
+		tooLate := r.isFreed(p.Block) && len(cl.undecided(p)) > 0
+		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
+	}
+	if slices.ContainsFunc(s.offer.parts, needed) {
+		cl.deletions.keep(s.id)
+		cl.segments.forget(s)
+	} else {
+		cl.segments.discard(s)
+	}
 }

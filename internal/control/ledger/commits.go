@@ -113,9 +113,9 @@ func (cm *commits) beginEra(snapshot func() mirror.Snapshot) {
 }
 
 // resumeAfter places a recovered ledger after the newest commit that any store has heard of.
-// If it is lossy, the ledger lacks some of those commits.
-func (cm *commits) resumeAfter(newest mirror.Position, lossy bool) {
-	if cm.At, cm.New = cm.lineage.Begin(newest, cm.now), false; lossy {
+// tied means that some store knows a commit to have been safe, and lossy that the ledger may lack some.
+func (cm *commits) resumeAfter(newest mirror.Position, tied, lossy bool) {
+	if cm.At, cm.New = cm.lineage.Begin(newest, cm.now), cm.New && !tied && !lossy; lossy {
 		cm.lineage.Since, cm.Lossy = cm.At.Era, true
 	}
 	cm.dirty[lineageKey] = &cm.lineage

@@ -132,23 +132,6 @@ func (dl *deletions) dropIfSpent(s *seg) {
 	dl.segments.discard(s)
 }
 
-// dismiss ends an offer that has nothing to win. It is kept if it may be all that is left of some
-// events: if their winner is destroyed, or is an `incomplete` that did not wait for its store.
-func (dl *deletions) dismiss(s *seg) {
-	needed := func(p api.Part) bool {
-		r := dl.runs.get(p.Run)
-		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
-		tooLate := r.isFreed(p.Block) && len(p.IDs.Minus(r.claimed)) > 0
-		return p.Grade != parcel.ProvisionalDead && (dl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
-	}
-	if slices.ContainsFunc(s.offer.parts, needed) {
-		dl.keep(s.id)
-		dl.segments.forget(s)
-	} else {
-		dl.segments.discard(s)
-	}
-}
-
 // takeOrphan deals with a result, archive or manifest that is in no record, and reports
 // whether the store is to keep it without offering it again.
 func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {

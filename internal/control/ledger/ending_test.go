@@ -308,3 +308,17 @@ func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
 	r.pass(2 * time.Second)
 	want(200, 0)
 }
+
+func TestDeadTimeThatWasToldStandsOnceTheStoreThatReturnedIsWrittenOffAgain(t *testing.T) {
+	r := newRig(t, 2)
+	r.withoutStore2(parcel.ProvisionalDead, true)
+	r.drain(1, 3)
+	r.stand("store-2", api.Present) // it never calls
+	r.stand("store-2", api.Absent)
+	late := r.park(span(0, 60), 1, 3)
+	r.drain(1, 3)
+	r.drain(1, 3)
+	if r.wantOn(late); r.Runs()[0].Totals.DeadTime != 100 {
+		t.Errorf("the run has %+v", r.Runs()[0].Totals)
+	}
+}

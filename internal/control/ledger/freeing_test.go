@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -181,4 +182,17 @@ func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALateAttemptAtTheDeadTimeOfAFreedBlockIsDeletedLikeAnyOther(t *testing.T) {
+	r := newRig(t, 2)
+	r.withoutStore2(parcel.ProvisionalDead, true)
+	r.drain(1, 3)
+	freed := api.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
+	if !r.tryFree(api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: freed}}, 10*time.Second) {
+		t.Fatal("the block is not freed")
+	}
+	late := r.park(span(0, 60), 1, 3)
+	r.drain(1, 3)
+	r.wantOn(late)
 }

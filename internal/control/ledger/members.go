@@ -125,6 +125,11 @@ func (ms *members) notice() time.Duration {
 	return 600*time.Millisecond + api.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
 }
 
+// hasReturned reports whether a store that was written off has been back since a run began, and still is.
+func (ms *members) hasReturned(run uint32) bool {
+	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing != api.Absent && st.Returned >= run })
+}
+
 // lacksStore reports whether a store that may hold results of the run is written off.
 func (ms *members) lacksStore(run uint32) bool {
 	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= run })

@@ -163,11 +163,13 @@ func (r *recovery) openMirror() {
 func (r *recovery) conclude(reports map[int]storeReport) {
 	found, newest := r.found, r.found.commits.At
 	var later []string
+	tied := false
 	for _, st := range r.members.stores {
 		word := reports[st.Node.Index]
 		for _, p := range [...]mirror.Position{word.Mark, word.Copy} {
 			newest.Era, newest.Term, newest.Run = max(newest.Era, p.Era), max(newest.Term, p.Term), max(newest.Run, p.Run)
 		}
+		tied = tied || word.ledger != "" || word.Mark.Era != 0
 		if !found.staleCheck.hasMark(word) {
 			later = append(later, st.Node.Name())
 		}
@@ -193,19 +195,19 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	}
 	found.now = r.now
 	found.history.record(r.who, "recover", fmt.Sprintf("from the mirror on %s, at commit %d; %s", r.from.Node.Name(), found.commits.At.Seq, r.commits.Stale))
-	found.recovery.goOnAfter(newest, len(later)+len(missing) > 0)
+	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0)
 	puts, deletes := found.Changes()
 	r.records = r.reader.Records
 	Batch{puts, deletes}.Apply(r.records)
 }
 
 // goOnAfter moves a recovered ledger past every run number, term and commit that any store has heard of.
-func (r *recovery) goOnAfter(newest mirror.Position, lossy bool) {
+func (r *recovery) goOnAfter(newest mirror.Position, tied, lossy bool) {
 	for uint32(len(r.runs.list)) < newest.Run {
 		r.runs.save(r.runs.add(runRecord{StartedBy: "unknown", Run: api.Run{Number: uint32(len(r.runs.list)) + 1, Ended: true}}))
 		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(r.runs.list)))
 	}
-	r.commits.resumeAfter(newest, lossy)
+	r.commits.resumeAfter(newest, tied, lossy)
 	r.head.Term, r.head.OrdersSum = max(r.head.Term, newest.Term), 0 // nodes may have had later orders
 	r.orders.revise()
 }

@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
+	"valmont.example/kestrel/internal/site"
 )
 
 func (r *rig) backup() map[string][]byte {
@@ -383,6 +384,37 @@ func TestASiteWhoseFirstCommitsAreAllLostStartsAfresh(t *testing.T) {
 	}
 	r.disks[0].wipe()
 	r.pass(time.Second)
+	r.recover()
+}
+
+// Tied to a store that has no mirror, it could not start afresh if the other store and control were then lost.
+func TestARecoveredLedgerTiesNoStoreBeforeItsFirstSafeCommit(t *testing.T) {
+	r := newRig(t, 2)
+	for _, d := range r.disks {
+		d.wipe()
+		d.silent = d.node.Index > 1
+	}
+	r.config.Nodes = []site.Node{r.disks[0].node, r.disks[1].node}
+	r.Ledger, r.stored = nil, map[string][]byte{}
+	r.elect()
+	r.call(r.disks[1]) // and no reply reaches it
+	r.disks[1].silent = true
+	r.pass(time.Second)
+	r.disks[1].silent = false
+	if r.restore(nil); r.Stale() == "" {
+		t.Fatal("the ledger does not notice the mirror on store-0")
+	}
+	for i := 0; i < 100 && r.Recovered() == nil; i++ {
+		_, err := r.Recover("op", api.Recover{}, r.clock)
+		r.must(err)
+		r.pass(TickPeriod)
+	}
+	r.Ledger, r.stored = nil, r.Recovered()
+	r.elect()
+	r.call(r.disks[0])
+	if orders := r.call(r.disks[1]); orders.Ledger != "" {
+		t.Error("store-1 is tied to a ledger of which it has no mirror")
+	}
 	r.recover()
 }
 

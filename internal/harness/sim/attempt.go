@@ -139,8 +139,8 @@ func (w *work) judgeFrom(i int) {
 		return
 	}
 	id := w.Range.First + uint64(i)
-	cost := w.stageOneCost(w.Job.Run, id, w.Setting)
-	w.workerFreeAt = max(w.workerFreeAt, w.hungUntil, w.now) + cost
+	begins := max(w.workerFreeAt, w.hungUntil, w.now)
+	w.workerFreeAt = begins + w.stageOneCost(begins, w.Job.Run, id, w.Setting)
 	w.later(w.workerFreeAt-w.now, func() {
 		w.Outcomes[i] = stageOne(w.Job.Run, id, w.Setting, w.Partly)
 		w.Judged.Add(1)

@@ -67,10 +67,10 @@ func (f *farmNode) slowDown(until time.Duration) {
 	f.slowUntil, f.slowCost = max(f.slowUntil, until), time.Duration(pick(f.world, 1.5, 3, 10)*float64(len(f.farm))/f.rate*float64(time.Second))
 }
 
-// stageOneCost is the time to judge an event. Most of it is the low-priority line's.
-func (f *farmNode) stageOneCost(run uint32, id uint64, s parcel.Setting) time.Duration {
+// stageOneCost is the time to judge an event whose turn comes at begins. Most of it is the low-priority line's.
+func (f *farmNode) stageOneCost(begins time.Duration, run uint32, id uint64, s parcel.Setting) time.Duration {
 	cost := f.between(100*time.Microsecond, 2*time.Millisecond)
-	if f.now < f.slowUntil {
+	if begins < f.slowUntil {
 		cost = f.slowCost
 	}
 	if !examinesLow(run, id, s) {
