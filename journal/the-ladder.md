@@ -80,7 +80,8 @@ Capacity comes from a trial of 3 s, and one core's rate moved between 11,000 and
 
 A TCP feeder's backlog showed the opposite mistake. It fills memory at the pace of the spill and loses nothing, but the dispatcher named dead time and skipped readouts that were about to return.
 Memory now counts as no pressure while the marks gain on the clock and the feeder can be made to wait.
-A skipped readout also cost the whole spilled backlog at once: 11,000 events in one check, for a wait that ended 0.6 s too soon. Only the live beam presses, so the backlog now waits as long again.
+A skipped readout also cost the whole spilled backlog at once: 11,000 events in one check, for a wait that ended 0.6 s too soon. Only the live beam presses, so the backlog waits on while the spill has room.
+At first it waited only as long again, and an outage of 8 s that followed one of the farm cost 13.6 s of beam.
 To build the oldest first, at the beam's pace, would lose less still, but would send the whole beam through the disks for as long as the readout is away.
 
 ## Short of stage one

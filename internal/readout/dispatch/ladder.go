@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -96,6 +97,10 @@ func (d *Dispatcher) pressure(now time.Duration) pressure {
 		beam: 4 * float64(d.beam.since(now-d.timing.Buffer/4)), queue: float64(d.fresh.Len() + d.again.Len()),
 		spillFill: d.memory.spillFill, memoryFill: d.memory.fill, stalled: d.stalled(now),
 		spillRoom: (1 - d.memory.spillFill) * float64(d.config.SpillBytes) * float64(d.config.Readouts) / max(d.sizer.eventBytes, 1),
+	}
+	if d.DeferBacklog { // no prescale would shorten that part of the queue
+		spilled := ids.Range{End: d.inMemoryFrom(now)}
+		p.queue -= float64(d.fresh.Within(spilled).Len() + d.again.Within(spilled).Len())
 	}
 	p.backlog = float64(d.released.Missing(d.beam.all()).Len()) - float64(d.givenUp.Len())
 	p.behind = p.backlog + float64(d.ladder.lost)

@@ -65,6 +65,18 @@ func TestAFarmThatWasAwayShedsNothingToCatchUp(t *testing.T) {
 	}
 }
 
+func TestABacklogThatWaitsForAReadoutKeepsNoPrescaleUp(t *testing.T) {
+	m := newModel(4, len(charmPrescales), 2, 6)
+	m.run(3 * s)
+	m.farm, m.DeferBacklog = 0, true
+	m.run(5800 * ms)
+	m.farm = 0.5
+	if m.run(5 * s); m.early == 0 {
+		t.Fatalf("with a short farm: %v", m)
+	}
+	m.recovers(t)
+}
+
 // A quarter of the memory is the margin within which the readouts hear of dead time, and slices are fetched.
 func TestAnOutageCostsOnlyWhatMemoryCannotHold(t *testing.T) {
 	m := newModel(4, 0, 2, 0)

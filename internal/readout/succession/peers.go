@@ -29,8 +29,6 @@ type peer struct {
 	news uint64
 	// givenUp means that it was stuck until waiting would have lost events, and has not caught up since.
 	givenUp bool
-	// hopedUntil is when it will have been stuck for twice as long as it was waited for.
-	hopedUntil time.Time
 }
 
 // stuckAfter is how long a readout may stand still before it is said to hold up the rest.
@@ -130,7 +128,6 @@ func (l *lead) judgePeers(now time.Time) {
 			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || p.answered.IsZero())
 		case !p.givenUp && len(l.session.builders) > 0:
 			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
-			p.hopedUntil = now.Add(max(now.Sub(t.readouts[i].moved), now.Sub(p.reached)))
 		}
 	}
 }
@@ -139,7 +136,7 @@ func (l *lead) judgePeers(now time.Time) {
 // They press on nothing, and to build them without it would make a moment's delay cost the whole spill.
 func (l *lead) hopeful(now time.Time, t *tracker) bool {
 	for i, p := range l.peers {
-		if p.givenUp && now.Before(p.hopedUntil) && !l.masked(t, i) && !l.absent(i) {
+		if p.givenUp && !l.masked(t, i) && !l.absent(i) {
 			spillFill, _ := l.fills(now)
 			return spillFill < spillNeeded && !t.vote.ended
 		}

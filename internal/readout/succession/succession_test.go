@@ -231,9 +231,10 @@ func TestAStuckReadoutIsAwaitedThenSkippedThenTakenBack(t *testing.T) {
 	}
 }
 
-func TestSpilledEventsDoNotWaitForEverForASkippedReadout(t *testing.T) {
+func TestSpilledEventsWaitForASkippedReadoutWhileThatLosesNothing(t *testing.T) {
 	for name, end := range map[string]func(r *rig){
-		"as long again":   func(r *rig) { r.run(3 * time.Second) },
+		"it is back":      func(r *rig) { r.start(2) },
+		"it is absent":    func(r *rig) { r.setStanding("readout-2", api.Absent) },
 		"a spill is full": func(r *rig) { r.machines[0].spillFill = spillNeeded },
 		"it is masked":    func(r *rig) { r.mask(true, 4, 5) },
 		"the run stops":   (*rig).stopRun,
@@ -244,8 +245,8 @@ func TestSpilledEventsDoNotWaitForEverForASkippedReadout(t *testing.T) {
 		r.kill(2)
 		r.run(4 * time.Second)
 		r.machines[0].spillFill = spillPressed
-		if r.run(300 * ms); r.ids(1, all).Overlaps(spilled) {
-			t.Errorf("%s: %v are built at once", name, r.ids(1, all))
+		if r.run(20 * time.Second); r.ids(1, all).Overlaps(spilled) {
+			t.Errorf("%s: %v are built without it", name, r.ids(1, all))
 		}
 		end(r)
 		if r.run(2 * time.Second); !r.ids(1, all).Covers(spilled) {
