@@ -1,6 +1,7 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -130,7 +131,12 @@ func shownFaults() map[string]shownFault {
 	return faults
 }
 
+var crew = flag.Bool("crew", false, "apply each fault to a site, and demand that it shows within 10 s; needs an idle machine")
+
 func TestTheCrewSeesEachFault(t *testing.T) {
+	if !*crew {
+		t.Skip("run with -crew, and with no other tests beside it: a starved site has faults of its own")
+	}
 	var chromium *browser.Tab
 	if browser.Installed() {
 		chromium = new(browser.Open(t, "about:blank"))

@@ -32,10 +32,12 @@ func terms(t *testing.T, m *Member, each ...func(context.Context, Store)) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	must(t, m.Run(ctx, func(ctx context.Context, store Store) error {
+		defer func() { // t.Fatal ends only this goroutine
+			if each = each[1:]; len(each) == 0 || t.Failed() {
+				cancel()
+			}
+		}()
 		each[0](ctx, store)
-		if each = each[1:]; len(each) == 0 {
-			cancel()
-		}
 		return nil
 	}))
 }
