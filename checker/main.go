@@ -35,6 +35,7 @@ func main() {
 	flag.StringVar((*string)(&c.Drill), "drill", "", fmt.Sprint("the rarest fault, one of ", drive.Drills, " (default: by the seed)"))
 	flag.StringVar((*string)(&c.Way), "way", "", "feed every readout by ring, tcp, lanes or v1 (default: by the seed)")
 	flag.BoolVar(&c.Cuts, "cuts", false, "also cut the network, which needs nft and root")
+	flag.BoolVar(&c.Power, "power", false, "killed nodes lose what they have not synced, which needs mkfs.ext4, loop devices and root")
 	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
 	flag.IntVar(&c.Readouts, "readouts", c.Readouts, "readout nodes, 3 to 90, without --site")
 	flag.IntVar(&c.Farms, "farms", c.Farms, "farm nodes, 1 to 100, without --site")

@@ -31,6 +31,7 @@ scenario:
 // A cluster is the node processes that the checker started, on loopback addresses of their own.
 type cluster struct {
 	binary, dir string
+	images      bool // nodes have file systems of their own
 	died        func(node string)
 
 	starting sync.Mutex // held while disks are changed

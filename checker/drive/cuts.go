@@ -3,7 +3,6 @@ package drive
 import (
 	"fmt"
 	"maps"
-	"os/exec"
 	"slices"
 	"strings"
 
@@ -27,13 +26,6 @@ func cut(name string, nodes, all []record.Node, oneWay bool) (heal func() error,
 		rules += fmt.Sprintf("ip saddr {%s} ip daddr {%s} drop;", b, a)
 	}
 	table := "table ip " + name
-	err = nft(table + " { chain cut { type filter hook input priority 0; " + rules + " }; }")
-	return func() error { return nft("delete " + table) }, err
-}
-
-func nft(command string) error {
-	if out, err := exec.Command("nft", command).CombinedOutput(); err != nil {
-		return fmt.Errorf("nft %s: %w: %s", command, err, out)
-	}
-	return nil
+	err = execute("nft", table+" { chain cut { type filter hook input priority 0; "+rules+" }; }")
+	return func() error { return execute("nft", "delete "+table) }, err
 }

@@ -2,12 +2,10 @@ package drive
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"math"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"unsafe"
@@ -29,7 +27,24 @@ func (c *cluster) whileDown(nodes []record.Node, change func(record.Node) error)
 }
 
 func (c *cluster) wipe(nodes []record.Node) error {
-	return c.whileDown(nodes, func(n record.Node) error { return os.RemoveAll(c.folder(n)) })
+	return c.whileDown(nodes, c.empty)
+}
+
+// empty leaves the folder itself, which may be a mount point.
+func (c *cluster) empty(n record.Node) error {
+	entries, err := filepath.Glob(filepath.Join(c.folder(n), "*"))
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(entry))
+	}
+	return errors.Join(err, c.sync(n))
+}
+
+// sync makes the checker's own changes outlast a power cut.
+func (c *cluster) sync(n record.Node) error {
+	if !c.hasImage(n) {
+		return nil
+	}
+	return execute("sync", "--file-system", c.folder(n))
 }
 
 // snapshot stops the nodes for as long as it takes to copy their disks.
@@ -43,8 +58,8 @@ func (c *cluster) snapshot(nodes []record.Node) error {
 		if err := errors.Join(os.RemoveAll(old), os.MkdirAll(c.folder(n), 0o755)); err != nil {
 			return err
 		}
-		if out, err := exec.Command("cp", "-a", c.folder(n), old).CombinedOutput(); err != nil {
-			return fmt.Errorf("copying %s: %w: %s", n.Name(), err, out)
+		if err := execute("cp", "-a", c.folder(n), old); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -53,7 +68,7 @@ func (c *cluster) snapshot(nodes []record.Node) error {
 // rollBack puts the snapshots in place of the disks.
 func (c *cluster) rollBack(nodes []record.Node) error {
 	return c.whileDown(nodes, func(n record.Node) error {
-		return errors.Join(os.RemoveAll(c.folder(n)), os.Rename(c.folder(n)+".old", c.folder(n)))
+		return errors.Join(c.empty(n), execute("cp", "-aT", c.folder(n)+".old", c.folder(n)), c.sync(n))
 	})
 }
 

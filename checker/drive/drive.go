@@ -40,6 +40,8 @@ type Config struct {
 	Drill Drill
 	// Cuts adds network cuts, which need nft and root.
 	Cuts bool
+	// Power makes a killed node lose what it has not synced, which needs loop devices and root.
+	Power bool
 	// Way is how all readouts are fed. If empty, the seed picks one for each.
 	Way record.Way
 
@@ -105,7 +107,10 @@ func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 		if err := s.makeSite(ctx, subnet); err != nil {
 			return nil, err
 		}
-		defer func() { s.cluster.kill(s.nodes) }()
+		defer func() {
+			s.cluster.kill(s.nodes)
+			err = errors.Join(err, s.cluster.unmountAll(s.nodes))
+		}()
 	}
 	defer func() {
 		for _, f := range s.feeders {
@@ -129,7 +134,7 @@ func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 
 func (s *session) makeSite(ctx context.Context, subnet string) error {
 	s.Site = filepath.Join(s.Dir, "site.yaml")
-	s.cluster = &cluster{binary: s.Binary, dir: s.Dir, running: map[string]*process{}, died: func(node string) {
+	s.cluster = &cluster{binary: s.Binary, dir: s.Dir, images: s.Power, running: map[string]*process{}, died: func(node string) {
 		s.note(func() { s.site.Deaths = append(s.site.Deaths, node) })
 	}}
 	if err := writeSite(s.Site, subnet, s.Config); err != nil {
@@ -147,6 +152,9 @@ func (s *session) startRun(ctx context.Context) (err error) {
 		return err
 	}
 	if s.cluster != nil {
+		if err := s.cluster.makeImages(s.nodes); err != nil {
+			return err
+		}
 		if err := s.cluster.startAll(s.nodes); err != nil {
 			return err
 		}
@@ -281,7 +289,9 @@ func (s *session) inspect(ctx context.Context) error {
 	if s.cluster == nil {
 		return nil
 	}
-	s.cluster.kill(s.nodes)
+	if err := s.cluster.cutPower(s.nodes); err != nil {
+		return err
+	}
 	rest := slices.DeleteFunc(slices.Clone(s.nodes), func(n record.Node) bool {
 		return n.Role == "store" && n.Rack == int(s.Seed%racks)
 	})

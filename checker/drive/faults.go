@@ -40,8 +40,10 @@ func (s *session) apply(ctx context.Context, st step) error {
 		sleep(ctx, st.length)
 		s.cluster.signal(st.nodes, syscall.SIGCONT)
 	case record.Kill:
+		// A readout's machine that lost power would take its ring along, so only its process dies here.
 		s.cluster.kill(st.nodes)
-		return s.restart(ctx, st.nodes, st.length)
+		others := slices.DeleteFunc(slices.Clone(st.nodes), func(n record.Node) bool { return n.Role == "readout" })
+		return errors.Join(s.cluster.cutPower(others), s.restart(ctx, st.nodes, st.length))
 	case record.Wipe, record.Rollback:
 		return errors.Join(s.destroy(st), s.restart(ctx, st.nodes, st.length))
 	case record.Corrupt:
@@ -58,9 +60,9 @@ func (s *session) apply(ctx context.Context, st step) error {
 		sleep(ctx, st.length)
 		return heal()
 	case record.PowerCut:
-		s.cluster.kill(st.nodes)
+		err := s.cluster.cutPower(st.nodes)
 		sleep(ctx, st.length)
-		return errors.Join(s.cluster.whileDown(st.nodes, s.forget), s.cluster.startAll(st.nodes))
+		return errors.Join(err, s.cluster.whileDown(st.nodes, s.forget), s.cluster.startAll(st.nodes))
 	case record.Absent:
 		return s.without(ctx, st, "node", "absent", "present")
 	case record.MaskDead:
