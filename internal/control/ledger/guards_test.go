@@ -1,0 +1,302 @@
+package ledger
+
+// Each case here takes away one condition of a safety rule, and leaves the others true.
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/store/storeclient/placement"
+)
+
+func TestALeftoverIsKeptIfNoArchiveHasItsVerdicts(t *testing.T) {
+	for name, c := range map[string]struct {
+		parts   []api.Part
+		destroy bool
+	}{
+		"IDs that the block lacks": {parts: span(30, 50)},
+		"a block past the end":     {parts: span(200, 210)},
+		"an empty block":           {parts: []api.Part{{Run: 1, Block: 1, IDs: ids.Of(ids.One(100))}}},
+		"a destroyed archive":      {parts: span(40, 50), destroy: true},
+	} {
+		for filed, volumeBlocks := range map[string]int{"filed": 1, "not filed": 100} {
+			t.Run(name+", "+filed, func(t *testing.T) {
+				r := newRig(t, 2)
+				r.config.VolumeBlocks = volumeBlocks
+				r.elect()
+				r.park(span(40, 100), 0, 1)
+				_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: 2, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 100}}}, r.clock)
+				r.must(err)
+				if r.drain(0, 1); c.destroy {
+					r.silence(0, 1)
+					r.stand("store-0", api.Absent)
+					r.stand("store-1", api.Absent)
+				}
+				r.pass(5 * time.Second)
+				leftover := segment.ID{Kind: segment.Result, Name: 1, Bytes: 1}
+				r.write(leftover, c.parts, 2)
+				r.pass(5 * time.Second)
+				r.wantOn(leftover, 2)
+				r.wantInHistory("segment kept", leftover.String())
+			})
+		}
+	}
+}
+
+func TestASegmentThatCannotBeReadIsDeletedOnlyIfNothingCanNeedIt(t *testing.T) {
+	buffer, result := segment.ID{Kind: segment.Buffer, Name: 99}, segment.ID{Kind: segment.Result, Name: 1}
+	manifest := segment.ID{Kind: segment.Manifest, Name: 1}
+	lossy := func(r *rig) { r.commits.Lossy = true }
+	for name, c := range map[string]struct {
+		id     segment.ID
+		change func(*rig)
+	}{
+		"a run is open":                  {buffer, func(r *rig) { r.start("two") }},
+		"a segment is destroyed":         {buffer, func(r *rig) { r.segments.gone[&seg{}] = struct{}{} }},
+		"a recovery lost commits":        {buffer, lossy},
+		"it is already kept":             {buffer, func(r *rig) { r.deletions.keep(buffer) }},
+		"a block is open":                {result, func(r *rig) { r.runs.get(1).firstOpen = 0 }},
+		"the name was never given":       {result, func(r *rig) { r.serial = 0 }},
+		"a manifest of lost commits":     {manifest, lossy},
+		"a manifest with a strange name": {manifest, func(r *rig) { r.serial = 0 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := transferred(t)
+			if !r.deletions.cannotMatter(c.id) {
+				t.Fatal("it is kept after a run that has drained")
+			}
+			if c.change(r); r.deletions.cannotMatter(c.id) {
+				t.Error("it would be deleted")
+			}
+		})
+	}
+}
+
+func TestAManifestThatARecoveryMayHaveLostIsKept(t *testing.T) {
+	r, _ := transferred(t)
+	r.commits.Lossy = true
+	manifest := segment.ID{Kind: segment.Manifest, Name: 1, Bytes: 1}
+	r.write(manifest, nil, 2)
+	r.pass(time.Second)
+	r.wantOn(manifest, 2)
+}
+
+func TestASegmentOfAnUnknownRunIsLeftAlone(t *testing.T) {
+	r := newRig(t, 2)
+	stranger := r.park([]api.Part{{Run: 7, IDs: ids.Of(ids.One(0))}}, 0, 1)
+	r.pass(10 * time.Second)
+	r.wantOn(stranger, 0, 1)
+}
+
+func TestARoundIsOverOnlyOnceEveryStoreOfARackHasFinishedIt(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	r.disks[3].unsealed, r.disks[4].unsealed = true, true // the second stores of two racks
+	r.park(provisional(span(0, 100)), 0, 1)
+	r.pass(5 * time.Second)
+	r.wantWinners(0)
+	released := r.park(span(0, 100), 3, 4)
+	r.disks[3].unsealed, r.disks[4].unsealed = false, false
+	r.pass(time.Second)
+	r.wantWinners(0, released)
+}
+
+// The dead time is contested only by an offer that itself waits for a third.
+func TestAProvisionalVerdictWaitsForABetterOneThatIsWaitingToo(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	for _, d := range r.disks {
+		d.failing = true
+	}
+	r.park(provisional(span(50, 100)), 0, 1)
+	incomplete := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 0, 1)
+	whole := r.park(span(0, 10), 2)
+	r.pass(5 * time.Second)
+	r.wantWinners(0)
+	for _, d := range r.disks {
+		d.failing = false
+	}
+	r.pass(5 * time.Second)
+	r.wantWinners(0, incomplete, whole)
+}
+
+func TestALoneProvisionalVerdictDoesNotWin(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	for _, d := range r.disks {
+		d.failing = true
+	}
+	r.park(provisional(span(0, 100)), 0)
+	r.pass(5 * time.Second)
+	r.wantWinners(0)
+}
+
+func TestABlockIsNotGivenUpWhileALoneCopyMayStillWinInIt(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	for _, d := range r.disks {
+		d.failing = true
+	}
+	r.park(span(0, 100), 0)
+	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.drain(0, 1)
+	r.wantStates(api.Open)
+}
+
+func TestAnOutputOfTheWrongShapeIsRefused(t *testing.T) {
+	judging := func(t *testing.T) (*rig, *api.Task) { return leased(t, 2) }
+	for name, c := range map[string]struct {
+		begin func(*testing.T) (*rig, *api.Task)
+		spoil func(*rig, *api.Commit)
+	}{
+		"an archive that counts an event twice": {archiving, func(_ *rig, c *api.Commit) { c.Counts.Rejected++ }},
+		"an archive with suspects":              {archiving, func(_ *rig, c *api.Commit) { c.Suspects = span(40, 41) }},
+		"a result for an archive":               {archiving, func(_ *rig, c *api.Commit) { c.Segment.Kind = segment.Result }},
+		"suspects that it was not given":        {judging, func(_ *rig, c *api.Commit) { c.Suspects = span(900, 901) }},
+		"an unknown grade":                      {judging, func(_ *rig, c *api.Commit) { c.Parts = graded(parcel.Grades, slices.Clone(c.Parts)) }},
+		"an unknown store":                      {judging, func(_ *rig, c *api.Commit) { c.Stores[0] = "store-9" }},
+		"a farm node for a store":               {judging, func(_ *rig, c *api.Commit) { c.Stores[0] = "farm-1" }},
+		"a store that is written off":           {judging, func(r *rig, _ *api.Commit) { r.members.stores[2].Standing = api.Absent }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, task := c.begin(t)
+			commit, _ := r.perform(task, 2, 3)
+			c.spoil(r, &commit)
+			if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrInvalid) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
+	for name, spoil := range map[string]func(*rig, *store){
+		"it is present":          func(_ *rig, st *store) { st.Standing = api.Present },
+		"it owes a round":        func(_ *rig, st *store) { st.offered = st.refusing },
+		"it owes an inventory":   func(_ *rig, st *store) { st.inventoried = false },
+		"it holds a segment":     func(_ *rig, st *store) { st.filed.Count = 1 },
+		"a sweep is under way":   func(r *rig, _ *store) { r.allClear.beginSweep() },
+		"the leader is not safe": func(r *rig, _ *store) { r.commits.beginEra(r.mirrors.snapshot) },
+		"one rack has a mirror":  func(r *rig, _ *store) { r.dropMirrorsBut(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.stand("store-5", api.Retired)
+			r.pass(10 * time.Second)
+			st := r.members.stores[5]
+			if !st.Emptied {
+				t.Fatal("it is never called empty")
+			}
+			st.Emptied = false
+			spoil(r, st)
+			if r.allClear.noteEmptied(); st.Emptied {
+				t.Error("it may be switched off")
+			}
+		})
+	}
+}
+
+func (r *rig) dropMirrorsBut(rack int) {
+	for _, st := range r.members.stores {
+		if st.Node.Rack != rack {
+			r.commits.dropMirror(st)
+		}
+	}
+}
+
+func TestThereIsNoAllClearWhileTheMirrorIsOnOneRack(t *testing.T) {
+	r, _ := transferred(t)
+	if r.pass(10 * time.Second); r.Status(r.clock).Storage.UnderReplicated != 0 {
+		t.Fatalf("storage is %+v", r.Status(r.clock).Storage)
+	}
+	if r.dropMirrorsBut(0); r.Status(r.clock).Storage.UnderReplicated == 0 {
+		t.Error("nothing is under-replicated")
+	}
+}
+
+// The lost store has confirmed its copy, and the other is still on its way.
+func TestASweepWaitsForParcelsThatAreBeingWritten(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(10 * time.Second)
+	r.disks[0].wipe()
+	for range placement.MaxPatience / TickPeriod {
+		if r.pass(TickPeriod); r.Status(r.clock).Storage.UnderReplicated == 0 {
+			t.Fatal("the all-clear comes before every writer has given up")
+		}
+	}
+}
+
+func TestALedgerIsStaleIfAStoreHasALaterCommitThatIsNotMarkedSafe(t *testing.T) {
+	r := newRig(t, 2)
+	r.elect()
+	later := r.commits.At
+	later.Seq++
+	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Mirror: mirror.Report{Copy: later}}, r.clock)
+	if r.must(err); r.Stale() == "" {
+		t.Error("it goes on")
+	}
+}
+
+func TestAnEmptyLedgerIsStaleIfAStoreBelongsToAnother(t *testing.T) {
+	r := newRig(t, 2)
+	r.Ledger, r.stored = nil, nil
+	r.elect()
+	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Ledger: "another"}, r.clock)
+	if r.must(err); r.Stale() == "" {
+		t.Error("it goes on")
+	}
+}
+
+func TestWhichStoresANewLeaderWaitsFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		empty, restarted bool
+		calling          []int
+		waited           time.Duration
+		current          bool
+	}{
+		"two racks are enough":                   {calling: []int{0, 1, 3, 4}, current: true},
+		"unless a store has restarted":           {restarted: true, calling: []int{0, 1, 3, 4}},
+		"until the rest have had time to call":   {restarted: true, calling: []int{0, 1, 3, 4}, waited: 2 * SilentAfter, current: true},
+		"an empty ledger gives all time to call": {empty: true, calling: []int{0, 1, 3, 4}},
+		"and then starts with two racks":         {empty: true, calling: []int{0, 1}, waited: 2 * SilentAfter, current: true},
+		"but never with one":                     {empty: true, calling: []int{0, 3}, waited: 2 * SilentAfter},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			for i, d := range r.disks {
+				if c.empty {
+					d.wipe()
+				} else if c.restarted && i == 0 {
+					d.restart()
+				}
+				d.silent = !slices.Contains(c.calling, i)
+			}
+			if c.empty {
+				r.Ledger, r.stored = nil, map[string][]byte{}
+			}
+			r.elect()
+			if r.pass(time.Second + c.waited); r.commits.current() != c.current {
+				t.Errorf("current: %v", r.commits.current())
+			}
+		})
+	}
+}
+
+func TestWithTheMirrorsStalledOnlyVitalAnswersAreRefused(t *testing.T) {
+	r := newRig(t, 2)
+	r.silence(1, 2, 4, 5)
+	r.pass(2 * mirrorPatience)
+	if _, refusal := r.answer(func() { r.PutMenu("op", api.Menu{Version: "v2"}, r.clock) }); !errors.Is(refusal, api.ErrNotReady) {
+		t.Errorf("a new menu gets %v", refusal)
+	}
+	if given, refusal := r.answer(func() { _, _ = r.StopRun("op", 1, r.clock) }); !given || refusal != nil {
+		t.Errorf("a stop is answered: %v, %v", given, refusal)
+	}
+}
