@@ -26,6 +26,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [control-rejoin.md](control-rejoin.md): How a control member rejoins with a wiped or old disk.
 - [mirroring-the-ledger.md](mirroring-the-ledger.md): How the ledger outlives control's disks.
 - [freeing-a-run.md](freeing-a-run.md): How a run leaves the stores.
+- [splitting-the-ledger.md](splitting-the-ledger.md): The ledger as parts that call each other one way, and why provisional verdicts stay.
 
 ## Selection
 

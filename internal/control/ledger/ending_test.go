@@ -301,6 +301,9 @@ func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
 	r.stand("store-1", api.Absent)
 	r.pass(time.Second)
 	want(100, 1)
+	if storage := r.Status(r.clock).Storage; storage.GoneBlocks != 1 {
+		t.Errorf("storage is %+v", storage)
+	}
 	r.wantAllFiledBut(1)
 
 	r.stand("store-1", api.Present)

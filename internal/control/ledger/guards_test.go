@@ -300,3 +300,87 @@ func TestWithTheMirrorsStalledOnlyVitalAnswersAreRefused(t *testing.T) {
 		t.Errorf("a stop is answered: %v, %v", given, refusal)
 	}
 }
+
+func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
+	at := mirror.Position{Era: 1, Seq: 1}
+	for name, report := range map[string]storeReport{"name": {ledger: "old"}, "mark": {Report: mirror.Report{Mark: at}}, "mirror": {Report: mirror.Report{Copy: at}}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			for _, d := range r.disks {
+				d.wipe()
+			}
+			r.Ledger, r.stored = nil, map[string][]byte{}
+			r.elect()
+			r.commits.markStale("a store knew more")
+			r.pass(time.Second)
+			r.staleCheck.note(r.members.stores[0], report)
+			r.recovery.readable[0] = mirror.Position{}
+			if _, err := r.Recover("op", api.Recover{}, r.clock); !errors.Is(err, api.ErrConflict) || r.Recovered() != nil {
+				t.Errorf("the recovery gives %v, and the records %v", err, r.Recovered())
+			}
+		})
+	}
+}
+
+func TestASegmentWinsAnIDOnceThoughItHasItInTwoBlocks(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(append(span(0, 100), api.Part{Run: 1, Block: 1, IDs: ids.Of(ids.One(99))}), 0, 1)
+	r.pass(time.Second)
+	r.wantWinners(1)
+}
+
+func TestAStoreThatWasNotWaitedForExtendsACompleteLastBlock(t *testing.T) {
+	for _, grade := range []parcel.Grade{parcel.Firm, parcel.ProvisionalIncomplete} {
+		r, _ := transferred(t)
+		r.pass(5 * time.Second)
+		r.elect() // the manifest must be fetched, while the offer waits
+		r.pass(time.Second)
+		r.members.stores[5].Overruled = 1
+		r.park([]api.Part{{Run: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+		r.drain(0, 2)
+		if r.wantStates(api.Complete, api.Complete, api.Complete); r.Runs()[0].Totals.Rejected != 310 {
+			t.Errorf("with grade %d the run has %+v", grade, r.Runs()[0].Totals)
+		}
+	}
+}
+
+func TestNothingIsDeletedOnTheWordOfAVolumeThatIsInDoubt(t *testing.T) {
+	r, _ := transferred(t)
+	r.pass(5 * time.Second)
+	r.volumes.queue(r.runs.get(1).volumeOf(0))
+	if got := r.deletions.archived(keyOf(1, 0), ids.Of(ids.One(0))); got != notYet {
+		t.Errorf("the proof is %d", got)
+	}
+}
+
+func TestAStoreThatAProvisionalVerdictWaitsForIsNamed(t *testing.T) {
+	r := newRig(t, 2)
+	r.disks[0].restart()
+	r.pass(10 * time.Second)
+	r.silence(2)
+	r.head.Unswept = nil // so that no sweep waits for it
+	r.wantAwaited()
+	r.park(provisional(span(0, 100)), 0, 1)
+	r.pass(time.Second)
+	r.wantAwaited("store-2")
+}
+
+func TestTheRiskIsOnRecordUntilTheAllClearAndNoLonger(t *testing.T) {
+	r := newRig(t, 2)
+	r.park(span(0, 100), 0, 1)
+	r.pass(10 * time.Second)
+	for _, d := range r.disks {
+		d.failing = true
+	}
+	r.disks[0].wipe()
+	if r.pass(time.Minute); !r.head.AtRisk {
+		t.Fatal("the risk is forgotten with a segment on one rack")
+	}
+	for _, d := range r.disks {
+		d.failing = false
+	}
+	if r.pass(10 * time.Second); r.head.AtRisk {
+		t.Error("the risk stays on record")
+	}
+}
