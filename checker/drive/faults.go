@@ -72,10 +72,7 @@ func (s *session) apply(ctx context.Context, st step) error {
 	case record.ScrubAndWipe, record.RetireAndWipe:
 		return s.wipeAtAllClear(ctx, st)
 	case record.Unplug:
-		select {
-		case s.feedersOf(st.nodes...)[0].unplug <- struct{}{}:
-		default:
-		}
+		s.unplug(ctx, st)
 	default:
 		return s.operate(ctx, st)
 	}
@@ -90,6 +87,21 @@ func (s *session) restart(ctx context.Context, nodes []record.Node, within time.
 		err = errors.Join(err, s.cluster.startAll(nodes[i:i+1]))
 	}
 	return err
+}
+
+// unplug breaks a feeder's connection again and again. The readout is paused each time, so it is still
+// reading one connection when the next comes.
+func (s *session) unplug(ctx context.Context, st step) {
+	for end := time.Now().Add(st.length); time.Now().Before(end) && sleep(ctx, rand.N(100*time.Millisecond)); {
+		s.cluster.signal(st.nodes, syscall.SIGSTOP)
+		sleep(ctx, rand.N(100*time.Millisecond))
+		select {
+		case s.feedersOf(st.nodes...)[0].unplug <- struct{}{}:
+		default:
+		}
+		sleep(ctx, rand.N(100*time.Millisecond))
+		s.cluster.signal(st.nodes, syscall.SIGCONT)
+	}
 }
 
 func (s *session) forget(n record.Node) error {

@@ -89,14 +89,11 @@ func (s *session) changeMenu(ctx context.Context, moved uint32) error {
 	}
 	if moved == 0 {
 		s.insist(ctx, "menu", "switch", path)
+	} else if _, _, err := s.kestrel(ctx, "stage2", "move", path, fmt.Sprint("--run=", moved)); err != nil {
+		s.Log.Info("not moved", "err", err) // a run that has drained meanwhile has no backlog, so this is no breach
 		return nil
 	}
-	// A run that has drained meanwhile has no backlog, so a refusal is no breach.
-	if _, _, err := s.kestrel(ctx, "stage2", "move", path, fmt.Sprint("--run=", moved)); err != nil {
-		s.Log.Info("not moved", "err", err)
-	} else {
-		s.note(func() { s.site.Menus[len(s.site.Menus)-1].Done = time.Now() })
-	}
+	s.note(func() { s.site.Menus[len(s.site.Menus)-1].Done = time.Now() })
 	return nil
 }
 

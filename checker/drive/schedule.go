@@ -35,10 +35,11 @@ const (
 	PowerCut    Drill = "power-cut"
 	StaleClear  Drill = "stale-all-clear"
 	OldOrders   Drill = "old-orders"
+	Reconnect   Drill = "reconnect"
 )
 
 // Drills is in the order in which seeds pick them.
-var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders}
+var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect}
 
 // A planner draws faults that stay within the promises: data is destroyed in one rack of stores between two
 // all-clears, and at most one readout is absent. No node is planned two faults at once.
@@ -136,6 +137,10 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 		p.steps = append(p.steps, s)
 	case OldOrders:
 		p.addOldOrders(coin)
+	case Reconnect:
+		for _, n := range p.role("readout") {
+			p.steps = append(p.steps, step{do: record.Unplug, nodes: []record.Node{n}, length: p.span * 2 / 3})
+		}
 	case PowerCut:
 		if s := p.add(record.PowerCut, p.nodes); coin {
 			s.at = p.span - s.length/2 // the operator's stop is waiting when the power returns

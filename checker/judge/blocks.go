@@ -95,6 +95,8 @@ func (j *judge) checkBlocks() {
 			j.Tested["blocks_moved"]++
 		} else if known && !judged {
 			continue
+		} else if known && m.Number < menu && j.mayHaveMissed(j.Menus[menu], b) {
+			j.Tested["blocks_under_old_orders"]++
 		} else if !known || m.Number < menu || j.Menus[m.Number].Moved != 0 {
 			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, version, menu)
 		} else {
@@ -105,6 +107,18 @@ func (j *judge) checkBlocks() {
 		}
 	}
 	j.Tested["menu_switches"] = menu
+}
+
+// mayHaveMissed reports whether a readout was away during a switch of menus, and had not caught up when a block began.
+// It may have given out that block under its old orders, beside a dispatcher that had the new ones.
+func (j *judge) mayHaveMissed(m record.Menu, b record.Block) bool {
+	const catchUp = 2 * time.Second
+	began := j.Start.Add(j.Beam.Block * time.Duration(b.Block))
+	return slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		hitsReadout := slices.ContainsFunc(j.readouts, func(n record.Node) bool { return slices.Contains(f.Nodes, n.Name()) })
+		back := f.Until.Add(catchUp)
+		return hitsReadout && f.From.Before(m.Done) && m.Done.Before(back) && began.Before(back)
+	})
 }
 
 // firstMenu is the menu of a block's first decision. A block with none has a menu that no slice was given.
