@@ -27,10 +27,9 @@ type queries struct {
 // Runs lists every run, oldest first.
 func (qu *queries) Runs() []api.RunInfo {
 	qu.answers.requireCurrent()
+	// A run that is not known to be safe cannot just be left out: an earlier leader may have told of it.
 	runs := qu.runs.list
-	if qu.answers.awaitAnnouncements(false); qu.commits.stalled(qu.now) {
-		runs = qu.runs.announced()
-	}
+	qu.answers.awaitAnnouncements(len(qu.runs.announced()) < len(runs))
 	list := make([]api.RunInfo, len(runs))
 	for i, r := range runs {
 		seq, _ := qu.commits.unsafe(r.Number)

@@ -125,7 +125,7 @@ func (r *recovery) advance() {
 	case best != nil:
 	case len(unanswered) > 0 && (!r.loseData || slices.ContainsFunc(unanswered, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(unanswered)
-	case r.commits.New && len(unanswered) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(r.staleCheck.reports)), storeReport.knowsLedger):
+	case r.commits.New && !slices.ContainsFunc(slices.Collect(maps.Values(r.staleCheck.reports)), storeReport.knowsLedger):
 		r.records = map[string][]byte{} // the only mirror of a site's first commits is lost, and none of them was safe
 	case len(r.lacking) > 0:
 		later := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(r.lacking))...))))

@@ -387,6 +387,40 @@ func TestASiteWhoseFirstCommitsAreAllLostStartsAfresh(t *testing.T) {
 	r.recover()
 }
 
+func TestASiteStartsAfreshWithoutTheStoreThatHadItsOnlyMirror(t *testing.T) {
+	r := newRig(t, 2)
+	for _, d := range r.disks[1:] {
+		d.wipe()
+	}
+	r.restore(nil)
+	r.disks[0].silent = true
+	r.elect()
+	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Equal(state.Awaited, []string{"store-0"}) {
+		t.Fatalf("the recovery gives %+v, %v", state, err)
+	}
+	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+		t.Errorf("with data lost, it gives %+v, %v", state, err)
+	}
+}
+
+func TestARunThatWasToldIsNeverLeftOutOfTheList(t *testing.T) {
+	r, _ := archived(t)
+	r.start("two")
+	committed := r.backup() // the leader dies before it records that this has become safe
+	r.pass(time.Second)
+	for _, d := range r.disks {
+		d.silent = true
+	}
+	r.Ledger, r.stored = nil, committed
+	r.elect()
+	r.commits.beginEra(r.mirrors.snapshot)
+	r.pass(2 * mirrorPatience)
+	var runs []api.RunInfo
+	if _, refusal := r.answer(func() { runs = r.Runs() }); !errors.Is(refusal, api.ErrNotReady) {
+		t.Errorf("%d runs are listed, with the refusal %v", len(runs), refusal)
+	}
+}
+
 // Tied to a store that has no mirror, it could not start afresh if the other store and control were then lost.
 func TestARecoveredLedgerTiesNoStoreBeforeItsFirstSafeCommit(t *testing.T) {
 	r := newRig(t, 2)

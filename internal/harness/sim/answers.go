@@ -180,6 +180,9 @@ func (c *checker) untidy(s survey) string {
 	// While a store that had last copies is written off, the ledger keeps whatever touches their blocks.
 	kept := slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.writtenOff })
 	for _, m := range c.w.stores {
+		if !m.destroyed && slices.ContainsFunc(m.storeDisk.unsealed, func(d *openSegment) bool { return len(d.parcels) > 0 }) {
+			return m.node.Name() + " has parcels that it has not offered"
+		}
 		for id := range m.storeDisk.sealed {
 			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest {
 				return m.node.Name() + " keeps garbage"

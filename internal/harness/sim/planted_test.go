@@ -61,7 +61,7 @@ var plantedBugs = []plantedBug{
 	{"dead time beats a result that returns", "control/ledger/provisional.go", "!cl.members.lacksStore(p.Run)", "true"},
 	{"a used site is taken for a new one", "control/ledger/stalecheck.go", " && !sc.used", ""},
 	{"a written-off rack counts as heard", "control/ledger/stalecheck.go", "st.Standing == api.Absent && !st.Silent:", "false:"},
-	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && len(unanswered) == 0", "case false && len(unanswered) == 0"},
+	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && ", "case false && "},
 	{"all provisional verdicts rank alike", "format/parcel/winners.go", "case s.Provisional && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == ProvisionalIncomplete", "case s.Provisional:\n\t\t\treturn g == ProvisionalDead"},
 	{"the last rack is not waited for", "control/ledger/rounds.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"the last rack is given up on after 10 s", "control/ledger/provisional.go", "return s.Order < offered[run]", "return s.Order < offered[run] || cl.now.Sub(s.offer.since) >= 10*time.Second && s.Order < cl.rounds.offeredUpTo(1<<31)"},
