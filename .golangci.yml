@@ -18,5 +18,9 @@ linters:
             - {pkg: valmont.example/kestrel/internal/harness, desc: a node is not told that it is being tested}
             - {pkg: valmont.example/kestrel/internal/site/sitefile, desc: it knows scenarios; use site.Site}
             - {pkg: valmont.example/kestrel/internal/offline, desc: these are tools for users}
+  exclusions:
+    rules:
+      # Ledger embeds its parts only for their exported methods. Its own code names the part that it calls.
+      - {path: internal/control/ledger/, linters: [staticcheck], text: QF1008}
 formatters:
   enable: [gofmt]

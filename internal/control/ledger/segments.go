@@ -126,9 +126,10 @@ func (sg *segments) writeOff(s *seg) {
 	sg.gone[s] = struct{}{}
 	sg.save(s)
 	sg.repairQueue.review(s)
-	if s.id.Kind == segment.Buffer {
+	switch s.id.Kind {
+	case segment.Buffer:
 		sg.unjudged--
-	} else if s.id.Kind == segment.Archive {
+	case segment.Archive:
 		sg.runs.get(s.Blocks[0].run()).recountDue = true
 	}
 	sg.history.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, s.Blocks[0].run(), s.Blocks[0].block()))
