@@ -12,7 +12,7 @@ import (
 )
 
 func (p *parser) readPins(n *yaml.Node) {
-	p.pins = map[string]int{}
+	p.pins, p.usableFrom = map[string]int{}, map[string]int{}
 	for _, e := range p.entries(n, "algorithms") {
 		p.pins[e.key.Value] = p.count(e.value, "the version of "+e.key.Value)
 		p.lookup(e.key, e.key.Value)
@@ -48,6 +48,9 @@ func (p *parser) find(name string) (trigger.Spec, error) {
 // use adds an algorithm to the menu, with all that it needs. neededBy is the
 // chain of algorithms that led to it.
 func (p *parser) use(at *yaml.Node, name string, stage int, neededBy []string) trigger.Spec {
+	if i, used := p.menu.algorithmIndex(name); used && p.usableFrom[name] <= stage {
+		return p.menu.Algorithms[i]
+	}
 	spec := p.lookup(at, name)
 	chain := strings.Join(append(neededBy, name), ", which needs ")
 	switch {
@@ -65,6 +68,7 @@ func (p *parser) use(at *yaml.Node, name string, stage int, neededBy []string) t
 	if i, found := p.menu.algorithmIndex(name); !found {
 		p.menu.Algorithms = slices.Insert(p.menu.Algorithms, i, spec)
 	}
+	p.usableFrom[name] = stage
 	return spec
 }
 

@@ -52,13 +52,14 @@ func Outline(version string, text []byte) (*Menu, error) {
 
 type parser struct {
 	reader
-	outline  bool
-	menu     *Menu
-	pins     map[string]int // versions, by algorithm
-	formulas *formula.Parser
-	lines    map[string]*yaml.Node // by name
-	cuts     map[[2]string][]Cut   // by algorithm and text
-	stored   bool                  // the text was checked when it was stored, against the algorithms of its day
+	outline    bool
+	menu       *Menu
+	pins       map[string]int // versions, by algorithm
+	usableFrom map[string]int // the earliest stage in which each algorithm has been used
+	formulas   *formula.Parser
+	lines      map[string]*yaml.Node // by name
+	cuts       map[[2]string][]Cut   // by algorithm and text
+	stored     bool                  // the text was checked when it was stored, against the algorithms of its day
 }
 
 var errTooLong = fmt.Errorf("a menu may be at most %d MiB long, all its files together", MaxTextBytes>>20)

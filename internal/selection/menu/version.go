@@ -105,13 +105,24 @@ func (r Requirement) String() string {
 }
 
 func (m *Menu) hash() string {
-	text := []byte("kestrel menu 1\n")
+	sum, text := sha256.New(), []byte("kestrel menu 1\n")
+	sum.Write(text)
 	facts := m.facts()
 	for _, key := range slices.Sorted(maps.Keys(facts)) {
-		text = fmt.Appendf(text, "%q %q\n", key, facts[key])
+		text = append(appendQuoted(append(appendQuoted(text[:0], key), ' '), facts[key]), '\n')
+		sum.Write(text)
 	}
-	sum := sha256.Sum256(text)
-	return hex.EncodeToString(sum[:8])
+	return hex.EncodeToString(sum.Sum(nil)[:8])
+}
+
+// appendQuoted is strconv.AppendQuote, and much faster on text that needs no escape.
+func appendQuoted(dst []byte, text string) []byte {
+	for _, c := range []byte(text) {
+		if c < ' ' || c > '~' || c == '"' || c == '\\' {
+			return strconv.AppendQuote(dst, text)
+		}
+	}
+	return append(append(append(dst, '"'), text...), '"')
 }
 
 // Change is one difference between two menus. Old is empty for something

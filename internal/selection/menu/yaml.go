@@ -65,8 +65,7 @@ func (r *reader) entries(n *yaml.Node, what string) []entry {
 		r.failf(n, "%s must be `key: value` pairs", what)
 		return nil
 	}
-	var entries []entry
-	seen := map[string]*yaml.Node{}
+	entries, seen := make([]entry, 0, len(n.Content)/2), map[string]*yaml.Node{}
 	for pair := range slices.Chunk(n.Content, 2) {
 		if pair[0].Kind != yaml.ScalarNode {
 			r.failf(pair[0], "a key in %s must be a plain name", what)
