@@ -25,3 +25,6 @@ That was not enough: most events have a soft cluster or track. Stage one for the
 In two fills side by side at 15,000 events/s, the whole job's steady CPU was 73 s against the reference menu's 63 s.
 
 **What is left.** Each judging process reads a menu when it first meets it: 80 ms for 1,000 lines. All do so at once at a switch. With 4,001 lines on an oversubscribed machine that fill reached a residence of 1.7 s, spilled and shed. The cure is to have the children read it, a few at a time, before the node tells control that it can run it.
+
+Making the reading itself cheap does not cure it. For 4,001 lines (1 MB) it took 165 ms, and 25 ms more to bind: YAML 37%, lines and formulas 42%, the version's hash 19%.
+A quicker hash and checking each algorithm once made that 130 ms. Remembering bound formulas by address was slower. With all nodes on two cores, such a fill still parks events unjudged, at its start as well as at a switch.

@@ -32,6 +32,22 @@ cluster's folder in memory and a load average of over 100. The runs are 2,000 ev
 Readers barely disturb the beam. During a fill of 10,000 events/s (1.2 GB/s) on three stores that shared one disk, four raw
 exports of an earlier, recently written run took 690 MB/s together. Residence went from 25 to 28 ms at p99, and from 52 to 65 ms at worst.
 
+## What bounded the commands
+
+`bench/commands/run.sh 6000 32` on an idle 32-core machine, old and new alternately, three times. These are medians for 96,000 saved events.
+
+| Command | Before, s | After, s | What changed |
+|---|---|---|---|
+| `events` | 20.1 | 3.6 | A block for each core, not eight; the second copy is compared by XXH3-128, not SHA-256 |
+| `export` to raw; ROOT; Parquet | 11.2; 12.7; 14.7 | 2.1; 7.0; 5.0 | The same width. Stores held users to 400 MiB/s even with no beam |
+| `export` to one Parquet file; of parked events | 29.6; 33.6 | 10.5; 11.7 | Columns are encoded side by side, not row by row through reflection |
+| `export` to one ROOT file | 12.4 | 12.1 | Nothing: groot writes a tree in one goroutine |
+| `menu try` on a run's `muons`; on parked events | 24.0; 31.3 | 2.2; 2.8 | Events are chosen in order from the sheets, and then read side by side |
+| `audit` | 13.2 | 8.6 | As `events`; the collisions are laid out on all cores |
+
+The audit's start was thought to be a library built on one core. The library already used all of them, in 2.4 CPU-s; only its copy into records did not.
+An audit of 100 saved events now takes 0.7 to 0.8 s. Inlining the Parquet values' levels by hand saved under a tenth, and was dropped.
+
 ## Transfers
 
 A 12-hour fill of 15 TB needs 360 MB/s. The command prints its rate, read-back included, and uses about 3.5 CPU seconds a gigabyte.
