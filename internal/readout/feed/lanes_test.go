@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -234,5 +235,37 @@ func TestWhatComesAfterTheEndIsIgnoredAfterARestartToo(t *testing.T) {
 	c := checker{marks: eventindex.Marks{Block: 1000, Head: ended, Boundaries: []uint64{0, 5}}, resumed: ended}
 	if fresh, err := c.events(5, 7); fresh || err != nil || c.mark(mark{beamNs: 1000, id: 5}) != nil || c.mark(mark{beamNs: 1500, id: 7}) != nil {
 		t.Errorf("events gave %v, %v, or a mark was refused", fresh, err)
+	}
+}
+
+func TestADriverThatConnectsAgainWithMarksUnreadLosesNothing(t *testing.T) {
+	const rounds, events = 300, 300 // all in one block
+	f := startFed(t)
+	d := f.newDriver(0, 0)
+	d.send(mark2(3, 0, 0))
+	d.await(board.Status{NextBlock: 1})
+	for round := range uint64(rounds) {
+		first, end := round*events, (round+1)*events
+		for id := first; id < end; id++ {
+			d.write(f.packet(id, id+1, 4, 5))
+		}
+		mark := mark2(3, int64(round+1), end)
+		d.send(mark)
+		for range 1 + round%3 { // hellos can be read in any order
+			must(t, d.conn.Close())
+			d.attach(f)
+		}
+		d.send(mark)
+		for head, moved := f.Head(); head.NextID < end; head, moved = f.Head() {
+			select {
+			case <-moved:
+			case <-time.After(10 * time.Second):
+				t.Fatalf("round %d: the newest connection's mark was not taken: %v", round, d.receive())
+			}
+		}
+		if got := f.boardsIn(first, end); got != strings.Repeat(",45", events)[1:] {
+			t.Fatalf("round %d: events %s", round, got)
+		}
+		f.Release(ids.Of(ids.Range{End: end}))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -40,7 +41,31 @@ type fileID struct{ device, inode uint64 }
 // sharedRing is a feeder's ring. It has one reader however often the feeder connects.
 type sharedRing struct {
 	*ring.Reader
-	sessions int
+	sessions int // guarded by the server's lock
+
+	handOver sync.Mutex
+	owner    *session
+}
+
+// takeOver makes f the only session that reads the ring, unless a newer one does. A packet
+// can be read only once, so the last owner finishes with its own before f joins any run.
+func (r *sharedRing) takeOver(f *session) error {
+	replaced := board.Refuse(board.CodeReplaced, "a newer connection has this ring now")
+	r.handOver.Lock()
+	defer r.handOver.Unlock()
+	old := r.owner
+	if old == nil {
+		r.owner = f
+		return nil
+	}
+	if old.serial > f.serial {
+		return replaced
+	}
+	old.mu.Lock()
+	defer old.mu.Unlock()
+	old.cancel(replaced)
+	r.owner = f
+	return nil
 }
 
 // readStart reads the start of a hello, and the file that comes with it, if any.

@@ -36,6 +36,7 @@ type Server struct {
 	frozen atomic.Bool
 	// attached counts the feeders of version 2 that could take a run.
 	attached atomic.Int32
+	accepted atomic.Uint64
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
 	populated chan struct{}
@@ -140,7 +141,8 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 			// Accept fails while the process is out of descriptors, and once l is closed.
 			pace.Repeat(serving, tickPeriod, func(context.Context) {
 				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-					all.Go(func() { s.serve(serving, conn) })
+					serial := s.accepted.Add(1)
+					all.Go(func() { s.serve(serving, conn, serial) })
 				}
 			})
 		})

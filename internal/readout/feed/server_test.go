@@ -195,7 +195,7 @@ func FuzzFeeder(f *testing.F) {
 		feeder, readout := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, feeder) }()
 		go func() { _, _ = feeder.Write(data); _ = feeder.Close() }()
-		s.serve(t.Context(), readout)
+		s.serve(t.Context(), readout, 0)
 		if head, _ := h.Head(); !slices.IsSorted(h.Boundaries(0)) || head.Filled > head.NextID {
 			t.Fatalf("head %+v, boundaries %v", head, h.Boundaries(0))
 		}
@@ -240,7 +240,7 @@ func TestWhatAFeederSentBeforeItClosedIsTaken(t *testing.T) {
 	f := startFed(t)
 	near, far := net.Pipe()
 	conn, served := deaf{far, make(chan struct{})}, make(chan struct{})
-	go func() { f.server.serve(t.Context(), conn); close(served) }()
+	go func() { f.server.serve(t.Context(), conn, 0); close(served) }()
 	c := &feeder{TB: t, conn: near}
 	c.send(hello, markAt(0, 0))
 	<-conn.written

@@ -23,21 +23,22 @@ const (
 type session struct {
 	*Server
 	conn   net.Conn
+	serial uint64 // in the order of connecting
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	in     *decoder
 	hello  board.Hello
 	ring   *sharedRing // nil on TCP
 
-	// mu is held while a message is taken.
+	// mu is held while a message is taken, and while the ring is read.
 	mu      sync.Mutex
 	streams []*stream // of the runs that the feeder has been welcomed to
 }
 
-func (s *Server) serve(serving context.Context, conn net.Conn) {
+func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(serving, func() { _ = conn.Close() })()
-	f := &session{Server: s, conn: conn}
+	f := &session{Server: s, conn: conn, serial: serial}
 	f.ctx, f.cancel = context.WithCancelCause(serving)
 	// A deadline that cannot be set means a closed connection, which the next use reports.
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
@@ -94,7 +95,9 @@ func (f *session) greet() error {
 	case file != nil && f.in.version == 1:
 		return board.Refuse(board.CodeVersion, "a ring needs version 2 of the board protocol")
 	case file != nil:
-		f.ring, err = f.attach(file)
+		if f.ring, err = f.attach(file); err == nil {
+			err = f.ring.takeOver(f)
+		}
 	}
 	return err
 }
