@@ -49,3 +49,15 @@ closed their sockets straight after `end`, and each time the readouts lacked the
 A status made the readout's kernel delay its acknowledgements, so the feeder's last small write was still waiting for one.
 The readout now asks for prompt acknowledgements after each status, and reads on after a status fails to be sent. With four feeders that close at once, 7 of 11 runs lost an end before, and none of 28 after.
 A starved readout can still lose one. The dispatcher then stops the run by itself, if half of the readouts have ended it and the rest stand still.
+
+## What a dispatcher may believe
+
+| Loss | Rule | Set aside |
+|---|---|---|
+| One that missed `node present` went on without the readout: 331 events in one check | "Absent" counts only while control or that readout answers, or no builder reaches it | Asking any readout that answers, which leaves an operator no way to shut one out |
+| With most readouts and half of the farm down, the rest took themselves for cut off, and had dead time | A readout is also down if no builder here reaches it, and control has answered since it fell silent | Skipping whenever memory is full: a small part would race the large one, and the first claim wins |
+| A counter that ran ahead was refused once put right, until the next run | When its marks stand still beyond the next agreed boundary, and all before that is released, the readout opens the run afresh, as a spare does | Moving the buffer's head back, which spill files and the journal would have to survive |
+| A counter that lagged by more than the buffer was awaited for ever, since its marks moved | It counts as stuck | |
+| A run never ended: the last live readout marked blocks, and the count at its end took them back | A run ends no earlier than a boundary that any readout marked | Having the ledger stretch a short block, which could strand results |
+
+With control down too, a minority of readouts that has no more than half of the farm still has dead time. It cannot tell that from being cut off.

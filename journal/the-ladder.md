@@ -107,14 +107,51 @@ The script counts building and stage two in its capacity too, so the top level i
 Parking up to 85% was tried first. The protected streams then filled the rest, the builder waited 3 s for its stores, and a farm at 53% lost 21%.
 Stage two was not the cause: its 3% of the core frees the room that parking uses.
 
-RESULTS
+### Parking the busy events
+
+None of that removed the 72%. The median event's 16,897 steps are 4,217 for muon stubs, 6,678 for clusters and 5,983 for charm's tracks, and nothing is charged twice but the 1.7% that are kept.
+But the 0.5% of events that are busy take 834,000 each, a quarter of the top level's work, and they can be told beforehand: their first step brings about twice the bytes.
+
+| Option | Verdict |
+|---|---|
+| Seed stubs in the outer station, which showers miss | Exact, but busy events would stop being busy. That is a lighter workload |
+| Stop a search at a budget of steps, and park the event | Every user's algorithm would have to obey it |
+| Park the events that bring half as much again as the slice's median | Built. It needs nothing of an algorithm, and a wrong guess costs only room |
+
+A parked busy event spares 50 times the work of an ordinary one for the same 120 KB. Only the top level does it, so the level's own rule parks no more than it must:
+in a traced run the mean level was about 10 of 11, about three events a second were parked, and slices were 0.1 s old. The work is put off, not saved.
+A farm that is short of bytes does not do it. On a detector whose sizes spread widely, that would fetch and write many events to spare little.
+
+## Results
+
+On 16 of 32 cores of an AMD EPYC (10 for `cpu`), while other work ran on the rest. The runs are of `40ab0dc`, `6f5e5e9` and `afb91ab`, and every audit was clean.
+
+| `short_farm.py` | Farm left | Beam, events/s | Lost | Protected events saved |
+|---|---|---|---|---|
+| `cpu` | 60% | 1,138; 1,148; 1,102 | 0; 0; 0 | All |
+| `bytes` | 33% | 56,338; 62,506; 51,953 | 0; 0; 0 | All |
+| `bytes` | 25% | 75,117; 82,051 | 0; 0 | All |
+| `bytes` | 22.5% | 87,575 | 12% | 1,750 of 1,953 |
+| `bytes` | 20% | 102,041 | 20% | 1,886 of 2,313 |
+| `past` (limit 45%) | 60% | 67,204; 66,489; 69,832 | 31%; 31%; 37% | |
+
+One more `past` run, on cores that other work was using, lost 4% with the whole farm, and so ended before its test.
+
+| `overload.py excess`, lost | 1.1 times (limit 14.1%) | 1.3 times (28.1%) | 2 times (55%) |
+|---|---|---|---|
+| Farm | 3.2% | 8.4%; 16.1% | 39.5% |
+| Readouts | 0 | 0 | 32.4% |
+| Both, on one core | 13.5% | 20.3% | 47.4%; 48.4% |
+
+The trial of 3 s reads low for the first two, which flatters them. So they were run again with larger beams, and judged by the highest rate that any fill kept.
+The farm kept 45,700 events/s, and lost 52.1% of 2.1 times that, which is that fill's own excess. The readouts kept 74,800 at 1.15 times, and lost 30.4% at 1.34 times (excess 25.4%) and 54.6% at 2.1 times (52.1%).
 
 ## What is left
 
 Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused.
 
-A fifth of the farm is out of reach. At the top level one core built about 39,000 events/s of 50,000 on a busy machine, and no one part dominates. Of the node's time, stage one and two had 41%,
-the kernel's part of receiving and writing 31%, and the builder's checking and packing 28%. The first step's 12% of the bytes still costs all of the protected lines' work.
+A fifth of the farm is out of reach, and a quarter is about the least. At the top level one core builds about 80,000 events/s, four times what it builds whole. Stage one has 48% of it,
+and the first step's 12% of the bytes still costs all of the protected lines' work. Parking the busy events would win about a tenth here, by the profile, which is not enough.
 
-The low rungs waste work on the reference menu. Its charm line needs the tracker for every event that it examines, so at level 0 every event is screened and then judged again, for 2.20 medians in place of 1.25.
-The level rises past those rungs by itself, and so sheds more than it must. Building such events whole at once was not tried.
+The low rungs once wasted work on the reference menu. Its charm line needs the tracker for every event that it examines, so at level 0 every event was screened and then judged again, for 2.20 medians in place of 1.25.
+An algorithm now declares that (`NeedsWhole`), and its events are not screened. Learning it from the first events would need no declaration, but would still fetch level 0 in two steps.

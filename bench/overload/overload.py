@@ -69,7 +69,8 @@ def excess(kestrel: str, party: str, factors: list[float]) -> None:
     for factor in factors:
         r = fill(kestrel, f"rate: {round(capacity * factor)}\nmenu: none\nspill_bytes: 256MiB\nbeam: [{{for: {SECONDS}s}}]", farm, cores)
         lost = (r["dead_time_events"] + r["incomplete"]) / r["events"]
-        print(f"  x{factor}: excess {1 - 1 / factor:.1%}, lost {lost:.1%} ({r['incomplete']} incomplete), "
+        kept = r["events"] * (1 - lost) / SECONDS  # well above the capacity, it shows that the trial read low
+        print(f"  x{factor}: excess {1 - 1 / factor:.1%}, lost {lost:.1%} ({r['incomplete']} incomplete), kept {kept:.0f} events/s, "
               f"{r['beam_cpu_s']['farm']:.0f}+{r['beam_cpu_s']['readout']:.0f} CPU-s, {r['retried_events']} retried, {len(r['violations'])} violations", flush=True)
 
 

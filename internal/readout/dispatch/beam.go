@@ -103,6 +103,3 @@ func (d *Dispatcher) Mark(at time.Duration, nextID uint64, boundaries []uint64, 
 		b.marks[len(b.marks)-1].at = at
 	}
 }
-
-// Drained reports whether the run has ended and all of it is released.
-func (d *Dispatcher) Drained() bool { return d.beam.ended && d.released.Covers(d.beam.all()) }

@@ -212,3 +212,6 @@ func TestBacklogThatTheSpillHasNotReachedGoesFirst(t *testing.T) {
 		t.Errorf("the first slice after the outage is %v old, and the oldest event in memory %v", first.Age, age)
 	}
 }
+
+// Drained reports whether the run has ended and all of it is released.
+func (d *Dispatcher) Drained() bool { return d.beam.ended && d.released.Covers(d.beam.all()) }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -157,6 +158,22 @@ func TestPastTheTopLevelTheBuffersRoomIsUsedBeforeDeadTime(t *testing.T) {
 	}
 	if m.fill < lastParkBelow || m.peakFill > parkStragglersBelow || m.overflow {
 		t.Errorf("at the first dead time: %v", m)
+	}
+}
+
+func TestOnlyTheTopLevelParksBusyEventsAndOnlyWhereThatSavesAndFits(t *testing.T) {
+	for _, c := range []struct {
+		farm, judging, fill float64
+		parks               bool
+	}{{0.11, 0.9, 0.55, true}, {0.5, 0.9, 0.55, false}, {0.11, 0, 0.55, false}, {0.11, 0.9, 0.8, false}} {
+		m := newModel(1, len(charmPrescales), 2, 0)
+		m.judging, m.fill = c.judging, c.fill
+		m.run(3 * s)
+		m.farm = c.farm
+		m.run(6 * s)
+		if parks := slices.ContainsFunc(m.jobs, func(j *job) bool { return j.ParkBusy }); parks != c.parks || m.early == 0 {
+			t.Errorf("%+v: %v", c, m)
+		}
 	}
 }
 
