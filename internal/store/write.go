@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// syncGap is the least time between two syncs of one segment, unless its
-	// memory fills first. Parcels that come meanwhile share the next sync.
-	syncGap = 20 * time.Millisecond
+	// syncGap is the least time between two syncs of one segment, unless
+	// syncBytes come first. Parcels that come meanwhile share the next sync.
+	syncGap   = 20 * time.Millisecond
+	syncBytes = 2 << 20
 	// progressGap is the longest that part of a parcel goes unacknowledged, so that
 	// a large one on a slow link does not look like silence.
 	progressGap = 50 * time.Millisecond
@@ -62,10 +63,13 @@ func (a *appender) run() error {
 			return storewire.Ended
 		}
 		end := a.take(now, n)
-		if due := a.syncDue(); !due.IsZero() && (end != nil || !now.Before(due) || len(a.open.Space()) == 0) {
+		if due := a.syncDue(); !due.IsZero() && (end != nil || !now.Before(due) || a.open.Taken()-a.acked >= syncBytes) {
 			if err := a.sync(now); err != nil {
 				return err
 			}
+		}
+		if end == nil && len(a.open.Space()) == 0 {
+			end = a.open.Flush()
 		}
 		if end != nil {
 			return end

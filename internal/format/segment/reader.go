@@ -19,8 +19,8 @@ const (
 	// tailGuessBytes is read with the trailer. It nearly always holds the sheets
 	// and index of a buffer segment, which saves two round trips.
 	tailGuessBytes = 32 << 10
-	// windowBytes is how far a Reader reads ahead among records that are wanted.
-	windowBytes = 2 << 20
+	// windowBytes is how far a Reader reads ahead among records that are wanted. They are still in cache when used.
+	windowBytes = 512 << 10
 	// skipBytes is the longest stretch of unwanted bytes, in practice a sheet,
 	// that is cheaper to read than to skip.
 	skipBytes = 4 << 10

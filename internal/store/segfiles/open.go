@@ -112,8 +112,11 @@ func (d *OpenSegment) fail(err error) error {
 	return d.poison
 }
 
+// stagingBytes is how much is taken between writes: little enough to stay in the core's cache.
+const stagingBytes = 256 << 10
+
 // Space is where the writer's next bytes go. When it is empty, Flush or Sync.
-func (d *OpenSegment) Space() []byte { return d.buffer[d.filled:] }
+func (d *OpenSegment) Space() []byte { return d.buffer[d.filled:stagingBytes] }
 
 // Advance takes n bytes that were put in Space. After ErrFull or
 // segment.ErrDamaged the parcels before the refused record can be synced and sealed.
