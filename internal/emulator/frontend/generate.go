@@ -15,7 +15,7 @@ import (
 const (
 	// tick is the time between rounds. A longer one would add to residence, and a shorter
 	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
-	tick = 10 * time.Millisecond
+	tick = 20 * time.Millisecond
 
 	// A round is shared out so that each goroutine has up to shareTime of work: by what
 	// events have lately taken, or by a hopeful model if that is more, as at a run's start.
