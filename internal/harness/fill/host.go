@@ -110,7 +110,7 @@ func (h *host) environment(role site.Role) []string {
 		name, _, _ := strings.Cut(setting, "=")
 		return name == "KESTREL_SITE" || name == "KESTREL_DIR" || name == "GOMAXPROCS"
 	})
-	return append(env, "GOMAXPROCS="+strconv.Itoa(shareOfCores(role, cores(), len(h.ownOf(role)))))
+	return append(env, "GOMAXPROCS="+strconv.Itoa(shareOfCores(role, cores(), h.own)))
 }
 
 func (h *host) ownOf(role site.Role) []site.Node {

@@ -19,15 +19,26 @@ import (
 // cores is how many processors this machine lets us use, container limits included.
 func cores() int { return runtime.GOMAXPROCS(0) }
 
-// shareOfCores is the GOMAXPROCS of one of several processes of a role. Were each
-// to take the whole machine, their idle threads would spin against each other.
-// The one extra lets a process take up the slack of a dead one.
+// shareOfCores is the GOMAXPROCS of a role's processes among the nodes of one machine. Threads
+// beyond a process's need spin and wake each other, so the roles divide the cores, and the farm
+// counts twice. The one extra lets a process take up the slack of a dead one.
 // Readouts that outnumber the cores get one each: a second thread is woken for every grant.
-func shareOfCores(role site.Role, cores, processes int) int {
-	if role == site.Readout && processes >= cores {
+func shareOfCores(role site.Role, cores int, nodes []site.Node) int {
+	processes, parts := map[site.Role]int{}, map[site.Role]int{}
+	for _, n := range nodes {
+		processes[n.Role]++
+		if parts[n.Role] = 1; n.Role == site.Farm {
+			parts[n.Role] = 2
+		}
+	}
+	if role == site.Readout && processes[role] >= cores {
 		return 1
 	}
-	return min(cores, max(2, cores/processes+1))
+	all := 0
+	for _, n := range parts {
+		all += n
+	}
+	return min(cores, max(2, cores*parts[role]/(all*processes[role])+1))
 }
 
 // ErrMemory refuses a rate that is too high for this machine.
