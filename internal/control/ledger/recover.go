@@ -173,6 +173,9 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 		if !found.staleCheck.hasMark(word) {
 			later = append(later, st.Node.Name())
 		}
+		if !st.live && word.Copy.Compare(found.commits.At) > 0 {
+			delete(reports, st.Node.Index) // it fell silent before its later mirror was read, so it counts as unheard
+		}
 	}
 	for _, st := range found.members.stores { // only this ledger knows which stores have been calling
 		if at, known := r.members.storeIndex(st.Node.Index); known || r.commits.stalled(r.now) {

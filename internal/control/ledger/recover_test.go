@@ -421,6 +421,31 @@ func TestARunThatWasToldIsNeverLeftOutOfTheList(t *testing.T) {
 	}
 }
 
+// Marks are seldom synced, so after a power cut only a mirror itself shows that it has later commits.
+func TestARecoveryWaitsForAStoreThatFellSilentWithALaterMirror(t *testing.T) {
+	r := newRig(t, 2)
+	r.silence(2, 5)
+	r.stand("store-1", api.Retired) // its mirror stays behind, and store-4 takes over
+	r.pass(2 * time.Second)
+	r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+	r.pass(2 * time.Second)
+	r.disks[0].wipe()
+	r.disks[3].wipe()
+	for _, d := range []*disk{r.disks[1], r.disks[4]} {
+		d.mirror.LosePower()
+		d.restart()
+	}
+	r.restore(nil)
+	r.silence(4)
+	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
+		t.Fatalf("the recovery gives %+v, %v", state, err)
+	}
+	r.disks[4].silent = false
+	if r.recover(); len(r.Menus()) != 2 {
+		t.Errorf("the menus are %+v", r.Menus())
+	}
+}
+
 // Tied to a store that has no mirror, it could not start afresh if the other store and control were then lost.
 func TestARecoveredLedgerTiesNoStoreBeforeItsFirstSafeCommit(t *testing.T) {
 	r := newRig(t, 2)
