@@ -83,6 +83,60 @@ Before that the racks had 1.3% and 1.2%. The code uses 50 ms, to stay above a de
 a second attempt ends after 450 ms at best, and 1.8% of events were given out again. Only smaller slices or faster ports shorten both, and smaller slices work against the other aim, of halving a readout's processor time.
 That was 1.2 CPU-s/GB, of which grants took 57% (35 points in the kernel's send), Go's scheduler 20% and marks 11%. The synthetic board, now a process of its own, took 1.35 more, so together they are above the 2.3 of `6fac9ee`, on other machines.
 
+## After those runs, on one machine
+
+No cluster could be had for what follows, so **none of it has been run on many machines**. It is from two cores of a busy machine, over loopback, which leaves out the tunnels' cost.
+
+### A readout's cost
+
+The fills had no menu, and slices were held to the size that they have at 480 readouts. Figures are per cent of a core for a readout and its synthetic board, from two alternating rounds.
+
+| | `6fac9ee`, one process | `67f4fc3` | `209ab82` |
+|---|---|---|---|
+| One board at 200,000 events/s, 430 grants a second | 10.0, 9.4 | 3.6 + 4.1, 3.6 + 4.1 | 3.0 + 3.2, 2.4 + 2.6 |
+| Eight boards at 91,000, all on one core | 9.7, 9.5 | 4.4 + 4.2, 4.1 + 4.1 | 4.0 + 4.1, 4.1 + 4.0 |
+| The same, dispatching | 9.3, 9.1 | 6.0 + 4.0, 5.6 + 4.0 | 5.6 + 3.9, 5.8 + 4.1 |
+
+So one board costs 54 to 62% of what it did, and the readout's own process under a third. We suspected that the failure at 91,000 on 130 machines came from the second process.
+These figures do not bear that out, but the dispatcher's readout is up to 9% dearer, and `6fac9ee` itself failed at 92,000. Only both programs on one cluster can settle it.
+
+| In the profile | Design | Result |
+|---|---|---|
+| 18% of the readout in clearing pages and copying to them | Lend pieces from 32 KiB, not 128 | Kept; sending fell from 35% to 30% of a smaller whole |
+| 27% in Go's scheduler, with 1,040 switches a second | One thread where readouts outnumber cores; chores on one beat | Kept; 680 switches |
+| The same | One wake-up for many builders: read grants only every 4 ms | Not kept. 2.9% against 2.6, and 3.9 against 2.9 with half slices, in one run each |
+| A third of the board in cache misses | Load 16 records at once | Kept; 22% of a smaller whole |
+| 950 switches a second for the board's 100 rounds | A kernel timer, which leaves Go's monitor asleep | Kept; 270 switches |
+
+What is left of the readout is flat: a fifth in being woken, a quarter in the kernel's send, and nothing else over 6% by itself.
+
+### The tail
+
+A scale model has real processes, kills, stops and a cut of a third of farm and stores. It has the timing of 480 readouts, and each builder sleeps as if its port carried 280 to 400 MB/s.
+Its 23 or 30 builders stand for 120 or 160. It lacks the tunnels' stalls, and lasts 40 s. Each entry is one run: median, 99% and worst, in ms.
+
+| | 120 builders | 160 builders |
+|---|---|---|
+| Slices of 56 MB, as on the cluster, which gave 242, 639, 959 | 242, 803, 1,064; 233, 868, 1,130 | 217, 319, 639; 217, 319, 673 |
+| The same, with a patience of 169 ms and hedges from 160 | | 217, 319, 623 |
+| Slices of 28 MB (`workers: 1`) | 135, 418, 585; 129, 303, 467 | **129, 217, 517; 129, 217, 599** |
+| The same, with that patience and those hedges | 129, 303, 522 | 129, 201, 412 |
+
+We had blamed the fetch alone. **The other cause is room**: with a rack gone, 80 ports carry the beam at nine tenths of their speed, slices queue in the builders, and their hedges add to the queue.
+Half slices on a farm a third larger meet the aim here, and cost a readout about a tenth more (2.9% of a core against 2.6). Both are settings of the site. The shorter patience
+is not kept, since tunnels stall for 211 ms and it would take those builders for dead. A model of 45 builders with half slices overloaded its two cores, and lost 30% of the beam.
+
+### One slow readout
+
+One of four readouts had its port limited for 16 s of a 28 s fill at 2,500 events/s. No run had dead time or an incomplete event, and each drained within 1.1 s.
+
+| Its port carries | Spilled, of 67,750 | Worst residence, ms | `6fac9ee` |
+|---|---|---|---|
+| Three quarters of what it must send | 9,741; 9,394 if it dispatches | 1,155; 1,162 | 31,130 and 1,218 |
+| A third, and it dispatches | 29,347, with prescales | 1,183 | 35,708 and 1,845 |
+
+A readout that is short of processor is the harder case, and the run at 91,000 is still the only evidence on it.
+
 ## A rack that is cut off
 
 An idle builder says nothing, so a retry went to the quickest idle one, which could be in the same rack. On the dispatcher's test bench a slice was passed on until it was 631 ms old.
