@@ -135,7 +135,9 @@ One of four readouts had its port limited for 16 s of a 28 s fill at 2,500 event
 | Three quarters of what it must send | 9,741; 9,394 if it dispatches | 1,155; 1,162 | 31,130 and 1,218 |
 | A third, and it dispatches | 29,347, with prescales | 1,183 | 35,708 and 1,845 |
 
-A readout that is short of processor is the harder case, and the run at 91,000 is still the only evidence on it.
+A readout that is short of processor is the harder case, since spilling takes more of it. The step `slow` with a factor of 100 cost only time: 926 ms at worst.
+Put at the lowest priority beside two busy loops, a readout got 1.2% of a core where it had used 1.9%. Of the 40,000 events of those 16 s, **3,974 were dead time and 208 incomplete**,
+with a worst residence of 4.6 s. That is less than its shortfall, and more than time and spill. `6fac9ee` used 3.4% with its boards, got 1.1%, and lost 27,644. Each is one run.
 
 ## A rack that is cut off
 
