@@ -122,11 +122,44 @@ later, but that needs a second way to win, while leaving the IDs free reuses the
 At first any later attempt could win those IDs, which changed told dead time once in 30,000 schedules; now only a store's return allows it.
 An `incomplete` verdict that did not wait for a store is a decision, and stands. A segment that loses wholly to it is kept, and named in the history.
 
+## 280,000 more
+
+A thousand schedules cost 25 s of CPU. Three batches of new seeds, each on the fixes of the one before, had 5 failures in 80,000, 4 in 100,000 and
+1 in 100,000. From the second on, a readout's disk could refuse all writes. Each row but the model's two has a test in the ledger's package.
+
+| What happened | Fix |
+|---|---|
+| A store with the newest mirror answered a stale ledger and then fell silent. With the other rack wiped and marks lost in a power cut, the recovery took a retired store's old mirror | Such a store counts as unheard |
+| A new leader whose mirrors had stalled left a run out of the list, though it had been told | It refuses the list |
+| A site that never had a safe commit could not recover: its recovered ledger had tied a store with no mirror, or its only mirror was on a store that was gone (two seeds) | That ledger stays new, and `--lose-data` starts afresh |
+| Dead time that was told yielded to a late attempt, since a store had once been taken back | Only while that store is back |
+| A late attempt at a freed block's dead time was kept for ever | It is deleted, as in any other block |
+| The model's slow farm queued minutes of cancelled work past the fault's end (two seeds) | The slow cost ends with the fault |
+| The model ended a schedule while results were still in open segments (two seeds) | It waits for them |
+
+In those last two a site's only readout had lost its record of the stop, and took the run up again until it heard from control. The run is then extended by
+`incomplete` events, since it may not end before an ID that was released.
+
+Two more were found from outside, and are now scripts. IDs past the readouts' end that never had a verdict were called destroyed, which the checker had
+excused; it now fails on any. And a mask reached the nodes before the mirrors, so a recovery forgot it; all orders now wait for them, unless they have stalled.
+
 ## Disabling each check
 
 63 safety checks in the grants, stores, stage two and the ledger were disabled in turn. Those that no test missed included the fence on
 grants, a retired store's refusals, and the rule that a result goes to two racks: the simulation had its own copies of them.
 `readout/fence_test.go`, `ledger/fences_test.go` and new cases in the stores' and stage two's tests now notice them.
+
+Later every condition in nine of the ledger's files (claims, rounds, deletion, the stale check, results, the all-clear and others) was disabled in turn by a script.
+
+| Of 326 | Noticed by |
+|---|---|
+| 181 | The package's tests as they were |
+| 56 | New tests, most in `guards_test.go` |
+| 11 | The scripts, or 399 schedules |
+| 78 | None of these. On reading, nearly all only save work, repeat another check, shape a count or message, or make the ledger wait or keep more |
+
+The schedules alone cover 96% of the statements in `succession`, 94% in `dispatch`, 98% in `placement`, 88% in `syncstate` and in `mirror`, 83% in `ledger`,
+81% in `eventindex`, 62% in `stagetwo`, 47% in `builder` and 26% in `fetch`. The last three also have their sockets and goroutines.
 
 ## Wrong turns
 

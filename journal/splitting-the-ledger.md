@@ -20,8 +20,8 @@ became `segments`, `repairQueue` and `repairs`; and the mirror became `commits`,
 | | Before | After |
 |---|---|---|
 | Methods on `Ledger` | 254 | 5 |
-| Parts | 1 | 31, with 2 to 20 methods each |
-| The largest | | `members` 20, `runs` 19, `commits` 18, `volumes` 18, `segments` 16, `claims` 16 |
+| Parts | 1 | 31, with 2 to 19 methods each |
+| The largest | | `members` 19, `runs` 19, `commits` 18, `volumes` 18, `segments` 16, `claims` 15 |
 | Arrows, and those on a cycle | 201 between files, 165 | 169 between parts, none |
 | Lines | 6,222 | 6,805 |
 
