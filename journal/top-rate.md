@@ -41,7 +41,8 @@ These are counts from the code; the machines have no performance counters. The r
 | Arenas on huge pages; no ordinary system call or allocation for a read or write | Not measured apart | Yes |
 | [Packing parked events](packing-parked-events.md) | 30% fewer bytes to disk | When the stores are busy |
 
-Two designs were refused. Keeping only the boards that stage one reads would save the last write, but then no event is built. Slices small
+Three designs were refused. Running stage two in the builder, before parking, would spare the stores all but one event in 10,000, but the job is to park the survivors:
+a run could no longer be held, sampled or moved to new constants. Keeping only the boards that stage one reads would save the last write, but then no event is built. Slices small
 enough for all arenas to stay in a 32 MB cache would need pieces of about 100 KB, and a piece costs about 100 µs.
 
 ## Profile
@@ -61,9 +62,39 @@ enough for all arenas to stay in a 32 MB cache would need pieces of about 100 KB
 | **All** | **1.51** | **0.95** |
 
 Bare sockets cost 0.81 and 0.84 there within the hour. TCP's sending side is work for each page and each packet of 64 KiB, which no socket call that was tried avoids.
-What is left to try is the parked events' path: lending them to the socket, `sendfile` for stage two's reads, and receiving those straight into the arena.
 
-## Results
+## Small things, on a machine that can show them
+
+A profile at 190,000 events/s had no large item left, and we nearly stopped: each idea was worth 1 or 2% of it. But the idle machine repeats to 1%, so they were
+tried together, old and new in turn, four times, at 107,000 events/s (AVX2; bare sockets 131,000–155,000 at 1.29–1.33).
+
+| | CPU-s/GB | Generator | Stores | Worst residence, ms |
+|---|---|---|---|---|
+| Before | 1.82, 1.79, 1.76, 1.77 | 0.29–0.30 | 0.21, once 0.29 | 1,861 (failed; the machine's first fill), 410, 251, 386 |
+| Stores write each 256 KiB while it is in cache, readers take 512 KiB and not 2 MiB, rounds of 20 ms, every event packed | 1.70, 1.70, 1.64, 1.65 | 0.24–0.25 | 0.18–0.19 | 271, 267, 214, 180 |
+
+Then one thing was changed at a time, in beams of 7 s at 88,000 events/s. The machine drifted by more than most of them, so each stands beside its round's unchanged run.
+
+| Change | CPU-s/GB in three rounds | Unchanged | Kept |
+|---|---|---|---|
+| Two threads for each readout and store, not 5 and 6 | 1.81, 1.47, 1.56 | 1.87, 1.58, 1.67 | **Yes** |
+| Two for each farm node, not 3 | 1.77, 1.50, 1.59 | The same | **Yes** |
+| Rounds of 35 ms | 1.78, 1.61, 1.65 | The same | No: 20 ms more residence |
+| A pipe of 1 MiB | 1.56, 1.60, 1.67 | The same | No |
+| Packing only when the stores are busy | 1.86, 1.59, 1.64 | 2.06, 1.55, 1.66 | **Yes**, as it was: the farm pays what the stores save |
+| Receiving 96 KiB at a time; 384 KiB | 1.84, 1.71, 1.64; 1.86, 1.72, 1.67 | The same | No |
+| 128 KiB for stores, 256 for readers | 1.84, 1.60, 1.66 | The same | No |
+
+What is left, at 235,000 events/s with AVX-512, in per cent of the profile, of which other programs had a tenth:
+
+| Receiving | Sending | Generator | Stages | Writing the arena | Verifying | Parking and reading back | Go's scheduler |
+|---|---|---|---|---|---|---|---|
+| 16 | 13 | 12 | 13 | 5 | 5 | 15 | 4 |
+
+The first two are what bare sockets do. Three quarters of unpacking hits is waiting for memory. Lending parked events to the socket would save about 1%, and was not built:
+a slow store could then be sent the bytes of a later parcel.
+
+## Results before those
 
 Whole scenarios with their faults, by `bench/rate/rate.py`, each fill after its own probe. The rate rose after a pass and fell after a failure, so each entry is one run.
 An entry is the share of the probe's rate, then CPU-s/GB and the worst residence in ms. Failures are in italics.
@@ -74,11 +105,11 @@ An entry is the share of the probe's rate, then CPU-s/GB and the worst residence
 | Idle, slow memory, `0ccba30` | 122,000–142,000 at 1.34–1.43 | 80% (97,000/s): 1.93, 478. *80% (113,000/s), 88%* | 115% (140,000/s): 1.38, 915. *115% (163,000/s), 125%* |
 | The same, in turn, `6fac9ee` | 124,000–144,000 at 1.33–1.38 | 55%: 2.47, 463 and 2.32, 477. *63%* | 80%: 1.69, 377. 90%: 1.63, 671. *90%* |
 
-The whole job misses its aim on both. Where memory is slow, the count above explains it. On the quicker machine it used 25 of 32 cores at 190,000 events/s and gave
-out 3.5% of the events again, so stalls of the one disk may be the limit there. No profile was taken at that rate.
+The whole job missed its aim on both. Where memory is slow, the count above explains it. [Performance](../docs/performance.md) has the later figures.
 
 ## Wrong guesses
 
+- Idle threads looked too cheap to chase, at 5% of the samples. Two changes that took them away saved 4 to 7% each.
 - The disk was expected to be the limit everywhere, and packing was built first.
 - Sorting by collision was taken out when the shared machine showed no gain. A machine whose memory is not saturated cannot judge a design that saves memory traffic.
 - Verifying in cache was expected to gain by itself. The verifier is bound by its multiplications.
