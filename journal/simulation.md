@@ -137,8 +137,9 @@ A thousand schedules cost 25 s of CPU. Three batches of new seeds, each on the f
 | The model's slow farm queued minutes of cancelled work past the fault's end (two seeds) | The slow cost ends with the fault |
 | The model ended a schedule while results were still in open segments (two seeds) | It waits for them |
 
-In those last two a site's only readout had lost its record of the stop, and took the run up again until it heard from control. The run is then extended by
-`incomplete` events, since it may not end before an ID that was released.
+In those last two a site's only readout had lost its record of the stop, and took the run up again until it heard from control. A fourth batch showed that this was no
+oddity of the model: restarted twice, such a readout built events that the ledger had closed as dead time, and their result was deleted. A readout whose disk fails had counted
+as having synced the end. It now does so only if another really has. Deleting its state file would have needed no wait, but then it could not restart with control down.
 
 Two more were found from outside, and are now scripts. IDs past the readouts' end that never had a verdict were called destroyed, which the checker had
 excused; it now fails on any. And a mask reached the nodes before the mirrors, so a recovery forgot it; all orders now wait for them, unless they have stalled.

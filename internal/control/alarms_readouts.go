@@ -87,7 +87,7 @@ func successionAlarms(o *observation) {
 			"Events may wait for it, or be built without it. Check the network between the readouts.")
 	}
 	raise("state_unsaved", 1, api.Warning, "readout_disk", "Cannot write its state file: ",
-		"Make room on its disk, or replace it. The beam goes on, but after a restart it needs control or a dispatcher.")
+		"Make room on its disk, or replace it. The beam goes on, but a run ends only once some readout can write.")
 	raise("orders_refused", 1, api.Critical, "orders_refused", "Control does not know of a run that these readouts have taken: ",
 		"The ledger is older than the site: run `kestrel recover`. Only if control and the stores were emptied on purpose, empty the readouts' folders too.")
 }

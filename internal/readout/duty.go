@@ -151,14 +151,14 @@ func (d *duty) step(ctx context.Context) {
 }
 
 // save keeps the state file up to date until ctx ends. A readout whose disk fails
-// goes on like one whose disk was wiped, but under an alarm.
+// goes on under an alarm, and restarts like one with an old disk.
 func (d *duty) save(ctx context.Context) {
 	for failing := false; d.saveDue.await(ctx); {
 		state := *d.state.Load()
 		err := saveState(d.Dir, state)
 		d.act(func(n *succession.Node, _ time.Time) { n.Saved(state, err) })
 		if err != nil && !failing {
-			d.Log.Error("cannot write the state file: after a restart, this readout would need control or a dispatcher to go on", "error", err)
+			d.Log.Error("cannot write the state file: after a restart, this readout would learn of newer orders only from control or a dispatcher", "error", err)
 		}
 		if failing = err != nil; failing && pace.Sleep(ctx, saveAgainAfter) {
 			d.saveDue.ask()

@@ -81,8 +81,9 @@ type RunStatus struct {
 	RunID
 	Progress
 	StopBlock uint64 `json:"stop_block,omitempty"`
-	// Synced means that the run's end is on the readout's disk, or that the disk takes no writes.
-	Synced bool `json:"synced,omitempty"`
+	// Synced means that the run's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
+	Synced  bool `json:"synced,omitempty"`
+	Unsaved bool `json:"unsaved,omitempty"`
 }
 
 // Answer takes a dispatcher's call.
@@ -130,10 +131,8 @@ func (n *Node) reopenAt(run uint32, wrongHead uint64) {
 func (n *Node) statusOf(run uint32, fromBlock uint64, count int) RunStatus {
 	r, synced := n.state.run(run), n.synced.run(run)
 	s := RunStatus{RunID: r.id(), Progress: n.Buffers.Progress(run, fromBlock, count), StopBlock: r.StopBlock}
-	if n.unsaved { // which raises an alarm; the ledger also asks the stores where a run ends
-		synced = r
-	}
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
+	s.Unsaved = s.Ended && n.unsaved && r.End != nil && *r.End == s.NextID
 	return s
 }
 

@@ -44,9 +44,9 @@ type tracker struct {
 // follower is one readout's part in a run.
 type follower struct {
 	ballot
-	heard  bool
-	synced bool
-	moved  time.Time // when its marks were last seen to move, or to be as far as any
+	heard           bool
+	synced, unsaved bool      // as in its RunStatus
+	moved           time.Time // when its marks were last seen to move, or to be as far as any
 }
 
 func newLead(n *Node, now time.Time) *lead {
@@ -139,7 +139,7 @@ func (l *lead) observe(now time.Time, t *tracker, readout int, s RunStatus) {
 	if s.BeamNs != f.BeamNs {
 		f.moved = now
 	}
-	f.Progress, f.heard, f.synced = s.Progress, true, s.Synced
+	f.Progress, f.heard, f.synced, f.unsaved = s.Progress, true, s.Synced, s.Unsaved
 	t.release(s.Released)
 	l.node.stopAt(t.id.Number, s.StopBlock)
 }

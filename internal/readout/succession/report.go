@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
@@ -77,13 +78,16 @@ func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 }
 
 // settled reports whether the ledger may be told of a run's end: all of it is released,
-// and every readout that is waited for knows that, and has its own end on disk.
+// and every readout that is waited for knows that, and has its own end on disk. One whose disk
+// fails is excused if another has its end on disk: someone must remember it, or a restart takes the run up again.
 func (l *lead) settled(t *tracker) bool {
 	if !t.drained() {
 		return false
 	}
+	remembered := slices.ContainsFunc(t.readouts, func(f follower) bool { return f.synced })
 	for i := range t.readouts {
-		if f := &t.readouts[i]; !l.skipped(i) && (!f.synced || len(t.released.Minus(f.Released)) > 0) {
+		f := &t.readouts[i]
+		if ended := f.synced || f.unsaved && remembered; !l.skipped(i) && (!ended || len(t.released.Minus(f.Released)) > 0) {
 			return false
 		}
 	}

@@ -547,6 +547,26 @@ func TestAFailedWriteIsReportedAndStopsNothing(t *testing.T) {
 	}
 }
 
+func TestARunEndsOnlyOnceSomeReadoutsDiskRemembersIt(t *testing.T) {
+	for readouts := 1; readouts <= 2; readouts++ {
+		r := newRig(t, readouts)
+		r.startRun()
+		r.run(1200 * ms)
+		for _, m := range r.machines {
+			m.diskErr = errors.New("no space")
+		}
+		r.stopRun()
+		if r.run(5 * time.Second); len(r.ledger.Orders().Open) == 0 {
+			t.Fatalf("with %d readouts, the run has ended, and a restart would take it up again", readouts)
+		}
+		r.machines[0].diskErr = nil
+		if span := r.finish(1); span.Len() > 4000 {
+			t.Errorf("with %d readouts, the run went on past its stop, to %v", readouts, span)
+		}
+		r.wantAllWhole(1)
+	}
+}
+
 func TestAnOldDiskReleasesNothingAndReopensNoRun(t *testing.T) {
 	for old := range 2 {
 		r := newRig(t, 2)
