@@ -39,8 +39,8 @@ func (sc *staleCheck) hasMark(word storeReport) bool {
 // unheard lists the stores that must answer before the ledger counts as current.
 //
 // Any later safe commit is in two racks, so one rack may be silent or have lost its
-// disks. A store that the ledger has recorded as silent was sent nothing. One that
-// has restarted may have an old disk, so the others are then given time to answer.
+// disks. A store that the ledger has recorded as silent is excused once it has had time to call, since it may
+// have returned after a backup. One that has restarted may have an old disk, so the others are then given time to answer.
 func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
 	doubtful, heard, restarted := map[int]bool{}, map[int]bool{}, false
 	for _, st := range sc.members.stores {
@@ -53,7 +53,7 @@ func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
 			if word.Mark.Era == 0 && word.Copy.Era == 0 && sc.commits.At.Era != 0 && !sc.commits.New {
 				doubtful[st.Node.Rack] = true
 			}
-		case !st.Silent:
+		case !st.Silent || st.live:
 			missing, doubtful[st.Node.Rack] = append(missing, st), true
 		}
 	}
