@@ -184,7 +184,7 @@ func (c *checker) untidy(s survey) string {
 			return m.node.Name() + " has parcels that it has not offered"
 		}
 		for id := range m.storeDisk.sealed {
-			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && !c.cameAfterFreeing(id, s.blocks) {
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest {
 				return m.node.Name() + " keeps garbage"
 			}
 		}
@@ -218,18 +218,4 @@ func (c *checker) finish(s survey) {
 func (c *checker) mayEndShort(run uint32, id uint64) bool {
 	stop, ended := c.stops[run]
 	return ended && id >= c.rangeOf(stop).First || c.w.isDark(run)
-}
-
-// cameAfterFreeing reports whether a buffer segment has the only verdict on an event that a freed
-// block calls dead time. That block cannot be opened again, and nothing replaces the segment, so it is kept.
-func (c *checker) cameAfterFreeing(id segment.ID, blocks []api.Block) (only bool) {
-	for _, p := range c.segments[id].content {
-		freed := func(b api.Block) bool { return b.Run == p.Sheet.Run && b.Block == p.Sheet.Block && b.Freed != nil && b.State == api.Damaged }
-		if id.Kind == segment.Buffer && slices.ContainsFunc(blocks, freed) {
-			c.eachEvent(&p.Sheet, func(_ uint64, v parcel.Verdict, e *history) {
-				only = only || v.Reason != parcel.DeadTime && (!e.decided || e.outcome.Reason == parcel.DeadTime)
-			})
-		}
-	}
-	return only
 }
