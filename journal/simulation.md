@@ -144,6 +144,9 @@ as having synced the end. It now does so only if another really has. Deleting it
 That batch of 100,000 had one more failure. A backup made while a rack was silent excused that rack for ever, so the restored ledger went on before any store had called,
 and forked the mirrors. It deleted nothing, but `recover` then needed `--lose-data`, and in a script what had been told of a run changed. A new leader now gives such stores time to call.
 
+A fifth 100,000 had one failure. Blocks past the readouts' end closed as dead time while a cut-off readout still built them, and one was freed before that result came.
+We first took the result that was then kept for an error of the checker's, and excused it; the next check failed. A block with such holes is no longer freed.
+
 Two more were found from outside, and are now scripts. IDs past the readouts' end that never had a verdict were called destroyed, which the checker had
 excused; it now fails on any. And a mask reached the nodes before the mirrors, so a recovery forgot it; all orders now wait for them, unless they have stalled.
 

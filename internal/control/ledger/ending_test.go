@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -269,6 +271,15 @@ func TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed(t *testing.T) {
 	r.wantGone(1)
 	if totals := r.Runs()[0].Totals; totals.Rejected != 120 || totals.DeadTime != 80 {
 		t.Errorf("the run has %+v", totals)
+	}
+
+	page, err := r.Blocks(api.BlockQuery{Run: 1, From: 1})
+	if err != nil || page.Blocks[0].Final() {
+		t.Fatalf("a block that a result can still open is listed as final: %+v, %v", page, err)
+	}
+	copied := api.Freed{URL: "file:///tape", Segment: page.Blocks[0].Archive.Segment, SHA256: strings.Repeat("0", 64)}
+	if _, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{1: copied}}, r.clock); !errors.Is(err, api.ErrConflict) {
+		t.Errorf("freeing it gave %v", err)
 	}
 
 	r.park(span(100, 200), 2, 3) // a readout that was cut off may have released these

@@ -21,10 +21,13 @@ type unconfirmed struct {
 // unanswered is the IDs of a range that have neither a claim nor provisional dead time.
 func (r *run) unanswered(span ids.Range) ids.Set { return r.claimed.Missing(span).Minus(r.Dead.Set) }
 
+// holes is the IDs that a block closed without. A result that turns up wins them.
+func (b *block) holes() ids.Set { return b.Gone.Minus(b.Dead.Set) }
+
 // destroyed is the IDs of a closed block that had a verdict, of which no copy is left.
 // Those past the readouts' end that no segment has claimed never had one, and are dead time.
 func (r *run) destroyed(b *block) ids.Set {
-	gone := b.Gone.Minus(b.Dead.Set)
+	gone := b.holes()
 	if len(gone) > 0 && r.Released != nil && *r.Released < b.End {
 		return gone.Minus(r.claimed.Missing(ids.Range{First: *r.Released, End: b.End}))
 	}

@@ -101,6 +101,7 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block,
 		return api.Block{}, err
 	}
 	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: r.destroyed(b), Freed: b.Freed}
+	out.Reopenable = len(b.holes()) > 0
 	if w := r.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(r.Number, number), func(*seg) bool { return true })
 	}

@@ -37,6 +37,8 @@ type Block struct {
 	Sources []Source `json:"sources,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
+	// Reopenable means that some IDs were closed with no verdict, and a result that turns up would win them.
+	Reopenable bool `json:"reopenable,omitempty"`
 	// Freed is set once the events have left the stores. Archive then holds the verdicts alone.
 	Freed *Freed `json:"freed,omitempty"`
 }

@@ -14,7 +14,7 @@ type Freed struct {
 }
 
 // Final reports whether a block has an archive that no later result can change.
-func (b Block) Final() bool { return b.Archive != nil && len(b.Gone) == 0 }
+func (b Block) Final() bool { return b.Archive != nil && len(b.Gone) == 0 && !b.Reopenable }
 
 // Limits of Free.
 const (
