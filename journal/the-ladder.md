@@ -146,6 +146,28 @@ One more `past` run, on cores that other work was using, lost 4% with the whole 
 The trial of 3 s reads low for the first two, which flatters them. So they were run again with larger beams, and judged by the highest rate that any fill kept.
 The farm kept 45,700 events/s, and lost 52.1% of 2.1 times that, which is that fill's own excess. The readouts kept 74,800 at 1.15 times, and lost 30.4% at 1.34 times (excess 25.4%) and 54.6% at 2.1 times (52.1%).
 
+## A third of the farm at full size
+
+`third-of-farm.yaml` **fails** at `8541942`. It has 480 readouts on virtual machines at 200,000 events/s, and 256 MiB of spill, which is a second of a hot board.
+For 30 s, 24 of 140 farm nodes are left. They fetched 7.5 GB/s at most, which is 31% of the beam. Each row is one run of seed 2702, and both audits were clean.
+
+| Workers | Dead time, of those 6 million events | Events in a two-step slice | Events/s built, at most, over 2 s | The least, once the level had risen |
+|---|---|---|---|---|
+| 1 | 1,302,347 | 421 | 176,000 | 121,000 |
+| 3 | 1,012,293 | 1,263 | 234,000 | 90,000 |
+
+With one worker the farm may be short even at the top level: a slice of 7 MB still takes 200 ms to fetch. With three it is not short, and **the loss is the ladder's own**. From the builders' trace:
+
+| Seconds | 30 | 32 | 34 | 36 | 38 | 40 |
+|---|---|---|---|---|---|---|
+| Median level | 11 | 4 | 11 | 0 | 11 | 11 |
+| Events/s built | 199,000 | 125,000 | 229,000 | 90,000 | 224,000 | 156,000 |
+| Median fetch, ms | 291 | 461 | 291 | 719 | 285 | 287 |
+
+The level swings over its whole range every 4 or 5 s. At the low rungs the charm line has its events fetched whole, and slices of 1,263 events then hold all the builders' slots for most of a second.
+We believe that the band of 0.3 s is too narrow for that delay, and that dead time and spill empty the queue which the level follows. Neither has been tested.
+The rule under "Choosing the level" assumed that a level acts at once. On 130 machines, with 40 readouts, the same spill lasted several times as long.
+
 ## What is left
 
 Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused.

@@ -77,7 +77,7 @@ The timeout was tried in the middle of the passing run, by setting it to 20 ms f
 | 200 ms | 5,527 | 3.5% | 274 ms | 485 ms |
 | 20 ms | 5,672 | 0.0% | 106 ms | 394 ms |
 
-Before that the racks had 1.3% and 1.2%. The code uses 50 ms, to stay above a delayed acknowledgement; that value has not been run on many machines.
+Before that the racks had 1.3% and 1.2%. The code uses 50 ms, to stay above a delayed acknowledgement; with it, 99% of writes took 130 ms or less in [the later run](#three-minutes-with-half-slices).
 
 **What stops it** is the fetch. A slice's first attempt takes 240 ms, a stopped builder is noticed after 284, and a hedge waits for twice the typical time. So any slice that needs
 a second attempt ends after 450 ms at best, and 1.8% of events were given out again. Only smaller slices or faster ports shorten both, and smaller slices work against the other aim, of halving a readout's processor time.
@@ -85,7 +85,7 @@ That was 1.2 CPU-s/GB, of which grants took 57% (35 points in the kernel's send)
 
 ## After those runs, on one machine
 
-No cluster could be had for what follows, so **none of it has been run on many machines**. It is from two cores of a busy machine, over loopback, which leaves out the tunnels' cost.
+No cluster could be had for these trials; [the run that followed](#three-minutes-with-half-slices) tests them. They are from two cores of a busy machine, over loopback, which leaves out the tunnels' cost.
 
 ### A readout's cost
 
@@ -138,6 +138,34 @@ One of four readouts had its port limited for 16 s of a 28 s fill at 2,500 event
 A readout that is short of processor is the harder case, since spilling takes more of it. The step `slow` with a factor of 100 cost only time: 926 ms at worst.
 Put at the lowest priority beside two busy loops, a readout got 1.2% of a core where it had used 1.9%. Of the 40,000 events of those 16 s, **3,974 were dead time and 208 incomplete**,
 with a worst residence of 4.6 s. That is less than its shortfall, and more than time and spill. `6fac9ee` used 3.4% with its boards, got 1.1%, and lost 27,644. Each is one run.
+
+## Three minutes with half slices
+
+These runs are of `8541942`. We asked for 299 machines and got 265, with 854 cores, so the farm had 140 nodes and not the model's 160. They had three cores each and `workers: 1`.
+The dispatcher and the 24 hot boards had machines of their own, 80 machines of four cores had five or six readouts each, and there were 17 stores.
+
+| Fill | Result |
+|---|---|
+| A rehearsal on 18 machines: 21 readouts, 5,000 events/s for 15 s, a rack cut off for 6 s | Passed: 104, 217 and 406 ms |
+| `full-size.yaml`, seed 2701; 47 farm nodes and 6 stores cut off from 70 s to 115 s | **Passed.** Of 37,575,000 events none was lost, incomplete, spilled or shed, and 0.7% were given out again. Stage one's median was 10.0 µs |
+| `third-of-farm.yaml`, twice | **Failed**, with 1,302,347 and 1,012,293 events of dead time; see [the-ladder.md](the-ladder.md#a-third-of-the-farm-at-full-size) |
+| The same with 4 GiB of spill | No result. Our script gave up the machines before the beam began |
+
+| Residence, ms | Median | 99% | Worst |
+|---|---|---|---|
+| The model, for 160 builders | 129 | 217 | 599 |
+| Until the cut | | | 499 |
+| Until the first restart, at 170 s | 143 | 270 | 734, as the rack was cut off |
+| The whole fill, with three restarts | 143 | 467 | 943 |
+
+The third row's quantiles are from the histograms of three readouts, which agree; there about 2,000 of 32 million events took over 600 ms. The rack's return did not raise the worst.
+A typical slice of 28 MB waited 25 ms to be given out, and took 81 to fetch, 3 to judge and 20 to write. In the cut's first 10 s, 99% of slices took up to 484 ms and of writes up to 205.
+
+**Half slices cost the readouts more than the model said.** They took 1.7 CPU-s/GB, where slices of 56 MB had taken 1.2 on other machines. The synthetic board fell from 1.35 to 0.9.
+Together that is 2.6, against 2.3 at `6fac9ee` on yet other machines. With slices of 84 MB, in the last 8 s of a later fill here, readouts took 1.4 and the median slice 305 ms.
+So the halving seen over loopback does not show here, and one site cannot have both aims.
+
+The comparison with `6fac9ee` on 130 machines, and `short-farm.yaml` on this code, were not run: the machines could not be had.
 
 ## A rack that is cut off
 
