@@ -74,7 +74,7 @@ func storageAlarms(o *observation) {
 		fmt.Sprintf("%d segments have no intact copy on a store that answers", o.Storage.Unreachable),
 		"Bring the silent stores back. Only if their disks are destroyed, write them off with `kestrel node absent`.", silentStores...)
 	o.raiseIf(len(o.Backlog.Awaited) > 0, api.Critical, "store_awaited",
-		"Blocks stay open, since the only result on some events may be on "+someOf(o.Backlog.Awaited),
+		"The only result on some events may be on a store that is silent or full, and their blocks wait for it: "+someOf(o.Backlog.Awaited),
 		"Bring those stores back, with room on their disks. Only if their disks are destroyed, write them off with `kestrel node absent`.",
 		api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
 	o.raiseIf(o.Storage.UnderReplicated > 0, api.Warning, "under_replicated",

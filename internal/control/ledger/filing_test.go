@@ -247,6 +247,28 @@ func TestAScrubIsNotFinishedWhileItsDamageWaitsForAManifest(t *testing.T) {
 	t.Fatalf("no all-clear: %+v", r.Status(r.clock).Storage)
 }
 
+func TestAScrubIsNotFinishedBetweenAnUnfilingAndTheStoresNextCall(t *testing.T) {
+	r := oldRun(t)
+	archive := r.blocks(1)[0].Archive.Segment
+	holder := r.disks[r.holders(archive)[0]]
+	scrub := r.Scrub("op", r.clock)
+	holder.files[archive].rotten = true
+	for !holder.files[archive].damaged {
+		r.pass(TickPeriod)
+	}
+	r.pass(TickPeriod) // it reports the damage and the scrub's end together
+	holder.silent = true
+	for range 2 * time.Second / TickPeriod {
+		if r.pass(TickPeriod); r.Status(r.clock).Storage.AllClear(scrub) {
+			t.Fatalf("all clear, with %v damaged on %s", archive, holder.node.Name())
+		}
+	}
+	holder.silent = false
+	if r.pass(10 * time.Second); !r.Status(r.clock).Storage.AllClear(scrub) {
+		t.Errorf("no all-clear: %+v", r.Status(r.clock).Storage)
+	}
+}
+
 func TestFiledCopiesPartWhenTheirStoresComeToShareARack(t *testing.T) {
 	r := oldRun(t)
 	at := slices.Index(r.config.Nodes, r.disks[1].node)

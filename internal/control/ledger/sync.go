@@ -148,8 +148,9 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 	if page != nil {
 		accepted = append(accepted, sy.takeInventory(st, page)...)
 	}
+	deferred := false // a scrub is not finished until all that it found is on record
 	for _, id := range sync.Damaged {
-		sy.takeDamage(st, id)
+		deferred = sy.takeDamage(st, id) || deferred
 	}
 	for _, failure := range sync.Failed {
 		sy.repairs.takeCopyFailure(st, failure)
@@ -163,7 +164,7 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 	if sync.Offered == st.round {
 		st.offered = st.round
 	}
-	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= sy.head.Scrub {
+	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= sy.head.Scrub && !deferred {
 		st.Scrubbed = sync.Scrubbed
 		sy.members.save(st.member)
 	}
@@ -251,15 +252,17 @@ func (sy *storeSync) finishInventory(st *store) {
 	}
 }
 
-func (sy *storeSync) takeDamage(st *store, id segment.ID) {
+func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 	s := sy.segments.known(st, id)
 	delete(st.unknown, id)
 	switch {
 	case s != nil && s.offer == nil:
 		sy.segments.setCopy(s, st, true)
-		return
-	case st.isToDelete(id) || sy.leases.byNumber[id.Name] != nil || !st.damaged[id] && sy.volumes.mayBeFiled(id):
-		return
+		return false
+	case st.isToDelete(id) || sy.leases.byNumber[id.Name] != nil:
+		return false
+	case !st.damaged[id] && sy.volumes.mayBeFiled(id): // the store tells of it again once it is unfiled
+		return true
 	case id.Kind == segment.Buffer && !st.damaged[id]:
 		sy.allClear.noteRisk(st)
 	}
@@ -272,6 +275,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) {
 		sy.deletions.note("damaged, and needed by no block", id, st)
 		sy.segments.deleteCopy(st, id)
 	}
+	return false
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
