@@ -165,8 +165,17 @@ With one worker the farm may be short even at the top level: a slice of 7 MB sti
 | Median fetch, ms | 291 | 461 | 291 | 719 | 285 | 287 |
 
 The level swings over its whole range every 4 or 5 s. At the low rungs the charm line has its events fetched whole, and slices of 1,263 events then hold all the builders' slots for most of a second.
-We believe that the band of 0.3 s is too narrow for that delay, and that dead time and spill empty the queue which the level follows. Neither has been tested.
 The rule under "Choosing the level" assumed that a level acts at once. On 130 machines, with 40 readouts, the same spill lasted several times as long.
+
+The model swings too, once the low-priority line costs whole events and the builders hold half a second of beam or more. With a fifth of the farm, the seconds of dead time in the first 6 s, and in the next 30:
+
+| | 12 builders | 16 | 24 |
+|---|---|---|---|
+| Before | 0.2, 1.6 | 0.5, 1.8 | 0.7, 0 |
+| The level falls over eight slices' time | 0.1, 0.2 | 0.3, 2.8 | 0.7, 3.6 |
+| **Large slices only in the upper half of the levels** | 0, 0 | 0.1, 0 | 0.5, 0 |
+
+Slowing the fall was our first guess, and only moves the swing. What is left is the first second, whose slices are whole events. **The cure has not been run at full size.**
 
 ## What is left
 

@@ -112,7 +112,8 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		a.Setting.Level, a.Setting.Early = d.ladder.setting()
 		a.ParkAfter = d.parkAfter(from, a)
 		a.ParkBusy = a.Setting.Early && a.Setting.Level == stamp.Levels-1 && d.lastParking()
-		size = d.sizer.events(b.sliceBytes, a.Setting.Early)
+		// The low levels still fetch many events whole. Large slices of those would fill every builder before the queue shows it.
+		size = d.sizer.events(b.sliceBytes, a.Setting.Early && a.Setting.Level >= stamp.Levels/2)
 	}
 	if from == fromAgain && float64(size)*d.sizer.eventBytes >= splitBytes {
 		if size = (size + 1) / 2; r.Len() <= size+size/4 {

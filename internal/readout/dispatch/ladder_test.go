@@ -47,6 +47,17 @@ func TestAShortFarmShedsWhatItMustAndLosesNothing(t *testing.T) {
 	}
 }
 
+// Half a second of beam is with the builders, and at level 0 nearly all of it is fetched whole.
+func TestTheLevelDoesNotSwingWhereSlicesAreSlow(t *testing.T) {
+	m := newModel(12, len(charmPrescales), 2, 0.3)
+	m.lowLine = 0.88
+	m.run(3 * s)
+	m.farm = 0.2
+	if m.run(36 * s); m.dead > 0 {
+		t.Error(m)
+	}
+}
+
 func TestNothingIsShedWhileTheSpillLasts(t *testing.T) {
 	if m := shrunk(2, len(charmPrescales), 0.5, 100); m.early+m.dead > 0 || m.overflow {
 		t.Error(m)

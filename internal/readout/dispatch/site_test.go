@@ -28,6 +28,7 @@ type model struct {
 	levels                int
 	farm, readout, disk   float64
 	spill                 float64
+	lowLine               float64 // what the low-priority line costs an event that it examines, in whole events
 	judging               float64 // the part of a builder's work that parking saves
 	fill, fillIn, fillOut float64 // the buffer's, with a second's inflow at level 0, and outflow
 	peakFill              float64
@@ -57,7 +58,7 @@ type job struct {
 }
 
 func newModel(builders, levels int, farm, spill float64) *model {
-	m := &model{levels: levels, farm: farm, readout: 100, disk: 100, spill: spill}
+	m := &model{levels: levels, farm: farm, readout: 100, disk: 100, spill: spill, lowLine: 0.2}
 	m.Dispatcher = New(Config{
 		Timing: TimingFor(1, modelBuffer), Readouts: 1, EventBytes: modelEventBytes, SpillBytes: int64(spill * modelRate * modelEventBytes),
 		Stamp: func(_, _ uint64) Stamp { return Stamp{Levels: m.levels, Until: math.MaxUint64} },
@@ -70,12 +71,12 @@ func newModel(builders, levels int, farm, spill float64) *model {
 
 func idAt(at time.Duration) uint64 { return uint64(max(at, 0)/ms) * modelRate / 1000 }
 
-// eventCost is in whole events. A tenth is the first step's, and a fifth the low-priority line's.
-func eventCost(a wire.Assign) float64 {
+// eventCost is in whole events. A tenth is the first step's.
+func (m *model) eventCost(a wire.Assign) float64 {
 	if !a.Setting.Early {
 		return 1
 	}
-	return 0.12 + 0.2/charmPrescales[a.Setting.Level]
+	return 0.12 + m.lowLine/charmPrescales[a.Setting.Level]
 }
 
 func (m *model) run(d time.Duration) {
@@ -101,7 +102,7 @@ func (m *model) run(d time.Duration) {
 		}
 		for _, o := range m.Assign(m.now, orders) {
 			if events := float64(o.Range.Len()); !o.Cancel && !o.Dead {
-				m.jobs = append(m.jobs, &job{Order: o, toFetch: events * eventCost(o.Assign), toWork: events * eventCost(o.Assign)})
+				m.jobs = append(m.jobs, &job{Order: o, toFetch: events * m.eventCost(o.Assign), toWork: events * m.eventCost(o.Assign)})
 			} else if o.Dead {
 				m.jobs = append(m.jobs, &job{Order: o})
 			}
