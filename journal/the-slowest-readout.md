@@ -165,7 +165,7 @@ A typical slice of 28 MB waited 25 ms to be given out, and took 81 to fetch, 3 t
 Together that is 2.6, against 2.3 at `6fac9ee` on yet other machines. With slices of 84 MB, in the last 8 s of a later fill here, readouts took 1.4 and the median slice 305 ms.
 So the halving seen over loopback does not show here, and one site cannot have both aims.
 
-The comparison with `6fac9ee` on 130 machines, and `short-farm.yaml` on this code, were not run: the machines could not be had.
+The comparison with `6fac9ee` on 130 machines, and `short-farm.yaml` on this code, were not run: we asked twice for the machines, and could not have them.
 
 ## A rack that is cut off
 
