@@ -122,7 +122,7 @@ later, but that needs a second way to win, while leaving the IDs free reuses the
 At first any later attempt could win those IDs, which changed told dead time once in 30,000 schedules; now only a store's return allows it.
 An `incomplete` verdict that did not wait for a store is a decision, and stands. A segment that loses wholly to it is kept, and named in the history.
 
-## 280,000 more
+## 680,000 more
 
 A thousand schedules cost 25 s of CPU. Three batches of new seeds, each on the fixes of the one before, had 5 failures in 80,000, 4 in 100,000 and
 1 in 100,000. From the second on, a readout's disk could refuse all writes. Each row but the model's two has a test in the ledger's package.
@@ -146,6 +146,9 @@ and forked the mirrors. It deleted nothing, but `recover` then needed `--lose-da
 
 A fifth 100,000 had one failure. Blocks past the readouts' end closed as dead time while a cut-off readout still built them, and one was freed before that result came.
 We first took the result that was then kept for an error of the checker's, and excused it; the next check failed. A block with such holes is no longer freed.
+
+A sixth, at `cdc1e30`, had none. A seventh, at `6c75d09`, had one, which is not fixed (seed 94007648): before its first run a site lost control's disks twice, with one rack wiped
+and another down. It began afresh without a menu that it had stored, and refused to start a run under that.
 
 Two more were found from outside, and are now scripts. IDs past the readouts' end that never had a verdict were called destroyed, which the checker had
 excused; it now fails on any. And a mask reached the nodes before the mirrors, so a recovery forgot it; all orders now wait for them, unless they have stalled.
