@@ -15,8 +15,12 @@ import (
 // This file finds the cause of a symptom. It follows the data's path and
 // stops at the first fault, since everything downstream only shows its effects.
 
-// aftermath is how long a backlog is still blamed on a fault that has ended.
-const aftermath = 30 * time.Second
+const (
+	// aftermath is how long a backlog is still blamed on a fault that has ended.
+	aftermath = 30 * time.Second
+	// justBefore is how long a fault that has left no backlog is remembered. Symptoms take that long to show.
+	justBefore = 3 * time.Second
+)
 
 // late reports whether a node has missed heartbeats. Symptoms come sooner than
 // the alarm for a silent node, and must not be blamed on another meanwhile.
@@ -70,6 +74,7 @@ func (o *observation) faultyFarm() []api.Party {
 // causes is who has lately held events up.
 type causes struct {
 	building, stageTwo suspects // for each of the two places where events wait
+	slowReadouts       suspects
 	overload           overload
 	slowSince          map[string]time.Time // by farm node
 }
@@ -77,14 +82,13 @@ type causes struct {
 // suspects is when each party was last found at fault.
 type suspects map[api.Party]time.Time
 
-// blame returns the parties that were found last, for as long as the site may be catching up.
+// blame returns the parties that were found last, for as long as they are remembered.
 // A node that limps is found only now and then, so those found just before count too.
-func (s *suspects) blame(found []api.Party, now time.Time) []api.Party {
-	const justBefore = 3 * time.Second
+func (s *suspects) blame(found []api.Party, now time.Time, remembered time.Duration) []api.Party {
 	if len(found) > 0 {
 		maps.DeleteFunc(*s, func(p api.Party, seen time.Time) bool { return now.Sub(seen) > justBefore || p.Kind != found[0].Kind })
 	}
-	maps.DeleteFunc(*s, func(_ api.Party, seen time.Time) bool { return now.Sub(seen) > aftermath })
+	maps.DeleteFunc(*s, func(_ api.Party, seen time.Time) bool { return now.Sub(seen) > remembered })
 	if *s == nil {
 		*s = suspects{}
 	}
@@ -104,16 +108,19 @@ type overload struct {
 var slowRoles = map[dispatch.Cause]site.Role{dispatch.FarmShort: site.Farm, dispatch.ReadoutSlow: site.Readout, dispatch.StoresSlow: site.Store}
 
 // blame names the role once the dispatcher has reported it for as long as it takes to notice a failed node.
-func (v *overload) blame(o *observation) []api.Party {
+func (v *overload) blame(o *observation, remembered time.Duration) []api.Party {
+	if o.Time.Sub(v.seen) > remembered {
+		v.held = 0
+	}
 	if role, ok := slowRoles[dispatch.Cause(o.Metrics.Gauges["overload_cause"])]; ok {
-		if role != v.role || o.Time.Sub(v.seen) > aftermath {
+		if role != v.role {
 			v.role, v.held = role, 0
 		} else if v.seen.Equal(v.looked) {
 			v.held += o.Time.Sub(v.seen)
 		}
 		v.seen = o.Time
 	}
-	if v.looked = o.Time; v.held <= o.lateAfter || o.Time.Sub(v.seen) > aftermath {
+	if v.looked = o.Time; v.held <= o.lateAfter {
 		return nil
 	}
 	return api.Parties(api.PartyRole, v.role)
@@ -129,11 +136,25 @@ func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
 		hold = api.Parties(api.PartyOperator, "the hold on stage two")
 	}
 	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
-	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time), api.Parties(api.PartyRole, site.Farm))
+	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time, aftermath), api.Parties(api.PartyRole, site.Farm))
 	if o.Buffer.Fill > bufferCritical {
 		buffer = stageTwo
 	}
-	return first(c.building.blame(first(sources, stores, buffer, farm), o.Time), c.overload.blame(o)), stageTwo
+	remembered := justBefore
+	if o.buildingLags() {
+		remembered = aftermath
+	}
+	slow, _ := o.dispatcherSays("readout_slow")
+	return first(
+		c.building.blame(first(sources, stores, buffer, farm), o.Time, remembered),
+		c.slowReadouts.blame(nodeParties(slow), o.Time, remembered),
+		c.overload.blame(o, remembered),
+	), stageTwo
+}
+
+// buildingLags reports whether events are spilled, shed for the farm's sake or given up.
+func (o *observation) buildingLags() bool {
+	return o.Metrics.Gauges["spill_fill"]+o.Rates.Spilled+o.Rates.DeadTime > 0 || o.EarlyPrescales
 }
 
 // slowFarm is the farm nodes that the dispatcher has found slow for longer than a hiccup lasts.

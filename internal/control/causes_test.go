@@ -72,6 +72,33 @@ func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 	}
 }
 
+func TestAFaultThatLeftNoBacklogIsNotBlamedForTheNext(t *testing.T) {
+	const farm0 = 2
+	var c causes
+	for second := range 5 {
+		o := spillingSite(&c, second)
+		if o.Rates.Spilled = 0; second == 0 {
+			o.Nodes[farm0].SilentS = 2
+		}
+		symptoms(o)
+	}
+	if got := partiesOf(spillingSite(&c, 5), "spilling"); got != "[]" {
+		t.Errorf("the spill is laid on %s", got)
+	}
+}
+
+func TestAReadoutThatLimpsIsNamedWhateverRoleSeemsSlow(t *testing.T) {
+	var c causes
+	for second, slow := range []float64{1, 0, 0, 1, 0} {
+		o := spillingSite(&c, second)
+		o.Metrics.Gauges["overload_cause"] = float64(dispatch.FarmShort)
+		o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, "readout_slow/readout-1": slow}
+		if got := partiesOf(o, "spilling"); got != "[readout-1]" {
+			t.Errorf("at %d s the spill is laid on %s", second, got)
+		}
+	}
+}
+
 func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
 	o := spillingSite(&causes{}, 0)
 	o.Nodes[2].Standing, o.Nodes[3].Standing = api.Retired, api.Retired

@@ -32,6 +32,7 @@ func (g *healthGauges) update(env node.Env, n *succession.Node, now time.Time) {
 	flagReadouts(env, "readout_awaited", g.last.Awaited, h.Awaited)
 	flagReadouts(env, "readout_skipped", g.last.Skipped, h.Skipped)
 	flagReadouts(env, "readout_out_of_step", g.last.OutOfStep, h.OutOfStep)
+	flagReadouts(env, "readout_slow", g.last.Slow, h.Slow)
 	slow := n.SlowBuilders()
 	for _, name := range slices.Concat(g.slow, slow) {
 		env.Metrics.Gauge(telemetry.Labelled("builder_slow", name)).Set(oneIf(slices.Contains(slow, name)))

@@ -145,7 +145,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	}
 	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter()}
 	p := &l.peers[readout]
-	if !p.answered.IsZero() && call.Epoch.After(p.epoch) {
+	if p.called = now; !p.answered.IsZero() && call.Epoch.After(p.epoch) {
 		call.Orders = new(n.state.Orders)
 	}
 	count, next := fewBoundaries, n.slowPeriod()

@@ -133,6 +133,7 @@ func (n *Node) Step(now time.Time) {
 		n.ledAt = n.ledAt.Add(min(gap, now.Sub(n.ledAt)))
 		if n.lead != nil {
 			n.lead.watchAnew(now)
+			n.lead.peers[n.Self].delay.add(now, gap)
 		}
 	}
 	n.stepped = now

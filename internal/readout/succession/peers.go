@@ -23,6 +23,8 @@ type peer struct {
 	answered time.Time // zero until it has
 	heard    time.Time // that, or when its silence began to count
 	reached  time.Time // when some builder last could, or none had said
+	called   time.Time // of the call that it has not answered, or zero
+	delay    delay
 	epoch    api.Epoch
 	// told is its last call that was not brief, and news the lead's count then.
 	told time.Time
@@ -86,7 +88,7 @@ func (l *lead) absent(readout int) bool {
 // watchAnew forgets the others' silence, which this readout may itself have caused.
 func (l *lead) watchAnew(now time.Time) {
 	for i := range l.peers {
-		if l.peers[i].givenUp {
+		if l.peers[i].called = (time.Time{}); l.peers[i].givenUp {
 			continue
 		}
 		l.peers[i].heard, l.peers[i].reached = now, now
@@ -208,7 +210,7 @@ type Health struct {
 	Unsaved, OrdersRefused bool
 
 	// The rest comes from a dispatcher. Events wait for the Awaited readouts, and are built without the Skipped.
-	Awaited, Skipped, OutOfStep []int
+	Awaited, Skipped, OutOfStep, Slow []int
 	// Rate is the beam's, in events a second.
 	Rate float64
 }
@@ -225,7 +227,7 @@ func (n *Node) Health(now time.Time) Health {
 	if t == nil {
 		return h
 	}
-	h.Rate = t.rate.perS
+	h.Rate, h.Slow = t.rate.perS, l.slow(now)
 	for i := range l.peers {
 		switch f := &t.readouts[i]; {
 		case l.skipped(i) || f.Ended && l.behind(t, i):

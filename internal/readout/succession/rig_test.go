@@ -246,7 +246,10 @@ func (r *rig) step(i int, m *machine) {
 	m.Step(r.now)
 	r.deliver(i)
 	for to, peer := range r.machines {
-		if call, next, due := m.CallFor(r.now, to); due && to != i && peer.Node != nil && !r.cut[[2]int{i, to}] && !r.now.Before(m.due[to]) {
+		if to == i || peer.Node == nil || r.cut[[2]int{i, to}] || r.now.Before(m.due[to]) {
+			continue
+		}
+		if call, next, due := m.CallFor(r.now, to); due {
 			m.due[to] = r.now.Add(next)
 			m.Hear(r.now, to, overWire(r, peer.Answer(r.now, overWire(r, call))))
 			r.deliver(to)
