@@ -75,7 +75,7 @@ func (an *answers) awaitAnnouncements(vital bool) {
 // requireCurrent refuses an answer about runs for as long as the ledger may be stale.
 func (an *answers) requireCurrent() {
 	if unheard := an.staleCheck.unchecked(); len(unheard) > 0 {
-		an.refusal = api.ErrNotReady.With("control cannot tell whether its ledger is current until more stores answer; it waits for %v", unheard)
+		an.refusal = api.ErrNotReady.With("control cannot tell whether its ledger is current until more stores answer; it waits for %v. Start them, or write off with `kestrel node absent` any that is gone", unheard)
 	}
 }
 

@@ -61,7 +61,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		orders: l.orders, schedules: l.schedules,
 	}
 	l.endings = &endings{
-		txn: l.txn, commits: l.commits, runs: l.runs, staleCheck: l.staleCheck, answers: l.answers, history: l.history, orders: l.orders,
+		txn: l.txn, commits: l.commits, runs: l.runs, answers: l.answers, history: l.history, orders: l.orders,
 		tasks: l.tasks, blocks: l.blocks, rounds: l.rounds, claims: l.claims, runControl: l.runControl,
 	}
 	l.filing = &filing{

@@ -19,7 +19,6 @@ type endings struct {
 	*txn
 	commits    *commits
 	runs       *runs
-	staleCheck *staleCheck
 	answers    *answers
 	history    *history
 	orders     *orders
@@ -36,7 +35,6 @@ func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, 
 	en.now = now
 	r, err := en.answers.findRun(report.Run)
 	if err != nil {
-		en.staleCheck.noteUnknownRun()
 		return 0, err
 	}
 	limit := r.count() + api.MaxBlockCuts

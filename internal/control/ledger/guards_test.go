@@ -265,8 +265,9 @@ func TestWhichStoresANewLeaderWaitsFor(t *testing.T) {
 		"unless a store has restarted":           {restarted: true, calling: []int{0, 1, 3, 4}},
 		"until the rest have had time to call":   {restarted: true, calling: []int{0, 1, 3, 4}, waited: 2 * SilentAfter, current: true},
 		"an empty ledger gives all time to call": {empty: true, calling: []int{0, 1, 3, 4}},
-		"and then starts with two racks":         {empty: true, calling: []int{0, 1}, waited: 2 * SilentAfter, current: true},
-		"but never with one":                     {empty: true, calling: []int{0, 3}, waited: 2 * SilentAfter},
+		"and waits for the last one":             {empty: true, calling: []int{0, 1, 2, 3, 4}, waited: 2 * SilentAfter},
+		"or for whole racks":                     {empty: true, calling: []int{0, 3}, waited: 2 * SilentAfter},
+		"until all have called":                  {empty: true, calling: []int{0, 1, 2, 3, 4, 5}, current: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
@@ -382,5 +383,28 @@ func TestTheRiskIsOnRecordUntilTheAllClearAndNoLonger(t *testing.T) {
 	}
 	if r.pass(10 * time.Second); r.head.AtRisk {
 		t.Error("the risk stays on record")
+	}
+}
+
+func TestAnOperatorLetsANewSiteStartWithoutAStore(t *testing.T) {
+	for name, word := range map[string]func(r *rig){
+		"node absent": func(r *rig) { r.stand("store-5", api.Absent) },
+		"recover":     func(r *rig) { _, _ = r.Recover("op", api.Recover{LoseData: true}, r.clock) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			for _, d := range r.disks {
+				d.wipe()
+			}
+			r.disks[5].silent = true
+			r.restore(nil)
+			if r.pass(2 * SilentAfter); !slices.Equal(r.Status(r.clock).Backlog.Awaited, []string{"store-5"}) {
+				t.Fatalf("the status awaits %v", r.Status(r.clock).Backlog.Awaited)
+			}
+			word(r)
+			if r.pass(time.Second); !r.commits.established() {
+				t.Error("the site does not start")
+			}
+		})
 	}
 }

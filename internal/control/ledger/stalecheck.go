@@ -23,7 +23,6 @@ type staleCheck struct {
 	members *members
 
 	reports map[int]storeReport // by store; kept only until the ledger is current
-	used    bool                // a readout has spoken of a run that the ledger lacks
 }
 
 // knowsOf reports whether the ledger has every commit that a store knows of. Until the ledger is current,
@@ -41,27 +40,24 @@ func (sc *staleCheck) hasMark(word storeReport) bool {
 // Any later safe commit is in two racks, so one rack may be silent or have lost its
 // disks. A store that the ledger has recorded as silent is excused once it has had time to call, since it may
 // have returned after a backup. One that has restarted may have an old disk, so the others are then given time to answer.
+// On a new site every store is empty, so all must answer: it looks just like a used one whose only mirror is silent.
 func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
-	doubtful, heard, restarted := map[int]bool{}, map[int]bool{}, false
+	doubtful, restarted := map[int]bool{}, false
 	for _, st := range sc.members.stores {
 		switch word, answered := reports[st.Node.Index]; {
 		case st.Standing == api.Absent && !st.Silent: // written off since the last leader that was current
 			doubtful[st.Node.Rack] = true
 		case st.Standing == api.Absent || st.Emptied:
 		case answered:
-			heard[st.Node.Rack], restarted = true, restarted || word.boot != st.Boot
-			if word.Mark.Era == 0 && word.Copy.Era == 0 && sc.commits.At.Era != 0 && !sc.commits.New {
+			restarted = restarted || word.boot != st.Boot
+			if word.Mark.Era == 0 && word.Copy.Era == 0 && (sc.commits.At.Era != 0 || sc.commits.New) {
 				doubtful[st.Node.Rack] = true
 			}
 		case !st.Silent || st.live:
 			missing, doubtful[st.Node.Rack] = append(missing, st), true
 		}
 	}
-	enough := len(doubtful) <= 1
-	if sc.commits.New { // a new site must be able to start with some stores down
-		enough = len(heard) >= 2 && !sc.used
-	}
-	if enough && !((restarted || sc.commits.New) && slices.ContainsFunc(missing, func(st *store) bool { return st.live })) {
+	if len(doubtful) <= 1 && !((restarted || sc.commits.New) && slices.ContainsFunc(missing, func(st *store) bool { return st.live })) {
 		return nil
 	}
 	return missing
@@ -83,6 +79,3 @@ func (sc *staleCheck) note(st *store, word storeReport) {
 
 // passed forgets the reports.
 func (sc *staleCheck) passed() { sc.reports = map[int]storeReport{} }
-
-// noteUnknownRun records that a readout has reported a run that the ledger lacks, so the site is not new.
-func (sc *staleCheck) noteUnknownRun() { sc.used = true }
