@@ -10,29 +10,45 @@ import (
 	"valmont.example/kestrel/internal/readout/succession"
 )
 
-// buffers is the intake as a succession.Node sees it.
-type buffers struct{ intake *intake }
+// Buffers gives the buffer of a run, or nil if that is not open. It may be closed at any time.
+type Buffers func(run uint32) *buffer.Buffer
 
-func (b buffers) Progress(run uint32, fromBlock uint64, count int) (p succession.Progress) {
-	b.intake.with(run, func(h *buffer.Buffer) {
-		head, _ := h.Head()
-		p = succession.Progress{NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.Filled, Ended: head.Ended, FromBlock: fromBlock}
-		if count == 0 {
-			return
+func (in *intake) bufferOf(run uint32) *buffer.Buffer {
+	for _, t := range *in.taking.Load() {
+		if t.Number == run {
+			return t.buffer
 		}
-		p.Boundaries, p.Released = h.Boundaries(fromBlock), h.Released()
-		p.Boundaries = p.Boundaries[:min(count, len(p.Boundaries))]
-		p.Load = dispatch.Load{SpillFill: h.SpillFill()}
-		p.Load.Oldest, p.Load.Age, p.Load.MemoryFill = h.Oldest()
-		if h.Paced() {
-			p.Load.MemoryFill = 0
-		}
-	})
+	}
+	return nil
+}
+
+// Progress is part of succession.Buffers.
+func (b Buffers) Progress(run uint32, fromBlock uint64, count int) (p succession.Progress) {
+	h := b(run)
+	if h == nil {
+		return p
+	}
+	head, _ := h.Head()
+	p = succession.Progress{NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.Filled, Ended: head.Ended, FromBlock: fromBlock}
+	if count == 0 {
+		return p
+	}
+	p.Boundaries, p.Released = h.Boundaries(fromBlock), h.Released()
+	p.Boundaries = p.Boundaries[:min(count, len(p.Boundaries))]
+	p.Load = dispatch.Load{SpillFill: h.SpillFill()}
+	p.Load.Oldest, p.Load.Age, p.Load.MemoryFill = h.Oldest()
+	if h.Paced() {
+		p.Load.MemoryFill = 0
+	}
 	return p
 }
 
-func (b buffers) Free(run uint32, released, givenUp ids.Set) {
-	b.intake.release(run, released, givenUp)
+// Free is part of succession.Buffers.
+func (b Buffers) Free(run uint32, released, givenUp ids.Set) {
+	if h := b(run); h != nil {
+		h.GiveUp(givenUp)
+		h.Release(released)
+	}
 }
 
 // follow takes the runs that are open, until ctx ends.

@@ -3,6 +3,7 @@ package readout
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -10,6 +11,8 @@ import (
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/succession"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -27,10 +30,21 @@ const (
 
 var padding [wire.MaxExerciseBytes]byte
 
-// sender answers the grants of one builder, one at a time.
-type sender struct {
-	*readout
-	socket  *link.Socket
+// Socket is what a Sender uses of a link.Socket.
+type Socket interface {
+	Offer(parts [][]byte) (written int, err error)
+	Lend(parts [][]byte) (written int)
+	Path() link.Path
+}
+
+// Sender answers the grants of one builder, one at a time.
+type Sender struct {
+	Buffers  Buffers
+	Releases *succession.Releases
+	State    *atomic.Pointer[succession.State]
+	Socket   Socket
+	Clock    pace.Clock
+
 	scratch buffer.Scratch
 	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
@@ -40,7 +54,7 @@ type sender struct {
 }
 
 func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader) error {
-	s := &sender{readout: r, socket: conn}
+	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
 	for {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {
@@ -48,7 +62,7 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 		}
 		grant, err := wire.DecodeGrant(body)
 		if err == nil {
-			err = s.answer(ctx, &grant)
+			err = s.Answer(ctx, &grant)
 		}
 		if err == nil && len(s.unsent) > 0 {
 			err = wire.Send(conn, s.unsent, callTimeout)
@@ -60,19 +74,18 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 	}
 }
 
-func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
+// Answer takes the release that a grant carries, and sends its records or a refusal.
+func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 	if len(g.Events) == 0 {
 		bytes := min(g.MaxBytes, len(padding))
 		return s.send(&wire.Piece{Answer: wire.NotYet, Bytes: bytes}, [][]byte{padding[:bytes]}, false)
 	}
-	if err := s.intake.releases.Take(g, s.intake.release); err != nil {
+	if err := s.Releases.Take(g, s.Buffers.Free); err != nil {
 		return err
 	}
-	var h *buffer.Buffer
-	s.intake.with(g.Run, func(open *buffer.Buffer) { h = open })
-	span := g.Events.Span()
-	arrived := h != nil && s.await(h, span.End)
-	refusal := wire.Piece{Answer: s.duty.state.Load().Fence(g.Run, span, arrived)}
+	h, span := s.Buffers(g.Run), g.Events.Span()
+	arrived := h != nil && s.await(ctx, h, span.End)
+	refusal := wire.Piece{Answer: s.State.Load().Fence(g.Run, span, arrived)}
 	if refusal.Answer == wire.Sent {
 		switch err := s.read(ctx, h, g); {
 		case errors.Is(err, buffer.ErrGivenUp) || errors.Is(err, buffer.ErrReleased):
@@ -87,7 +100,7 @@ func (s *sender) answer(ctx context.Context, g *wire.Grant) error {
 }
 
 // read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.
-func (s *sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
+func (s *Sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
 	if len(g.Events) == 1 && g.Boards == 0 {
 		return h.Read(ctx, g.Events[0], &s.scratch, func(index []uint32, data [][]byte) error {
 			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
@@ -107,33 +120,26 @@ func (s *sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) erro
 }
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
-func (s *sender) await(h *buffer.Buffer, end uint64) bool {
-	var timeout <-chan time.Time
-	for {
-		head, moved := h.Head()
-		if head.NextID >= end {
-			return true
-		}
-		if head.Ended || time.Since(s.gaveUp) < queuedWithin {
+func (s *Sender) await(ctx context.Context, h *buffer.Buffer, end uint64) bool {
+	head, moved := h.Head()
+	for left := aheadWait; head.NextID < end; {
+		was, began := head, s.Clock.Now()
+		if head.Ended || began.Sub(s.gaveUp) < queuedWithin {
 			return false
 		}
-		if timeout == nil {
-			timeout = time.After(aheadWait)
-		}
-		select {
-		case <-moved:
-			if now, _ := h.Head(); now == head {
-				return false // the buffer is closed
-			}
-		case <-timeout:
-			s.gaveUp = time.Now()
+		s.Clock.Wait(ctx, left, moved)
+		head, moved = h.Head()
+		now := s.Clock.Now()
+		if left -= now.Sub(began); head == was { // the time is up, or the buffer is closed
+			s.gaveUp = now
 			return false
 		}
 	}
+	return true
 }
 
-func (s *sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {
-	piece := wire.Piece{LostPackets: s.socket.Path().Lost}
+func (s *Sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {
+	piece := wire.Piece{LostPackets: s.Socket.Path().Lost}
 	piece.Index, piece.Bytes = within(index, g.MaxBytes)
 	data = firstBytes(data, piece.Bytes)
 	if g.WantHash {
@@ -175,13 +181,13 @@ func firstBytes(data [][]byte, bytes int) [][]byte {
 
 // send never blocks. It copies to unsent what the socket cannot take at once,
 // so that a hung builder pins no readout memory.
-func (s *sender) send(piece *wire.Piece, data [][]byte, lend bool) (err error) {
+func (s *Sender) send(piece *wire.Piece, data [][]byte, lend bool) (err error) {
 	s.frame = piece.Append(s.frame[:0])
 	s.vectors = append(append(s.vectors[:0], s.frame), data...)
 	var written int
 	if lend {
-		written = s.socket.Lend(s.vectors)
-	} else if written, err = s.socket.Offer(s.vectors); err != nil {
+		written = s.Socket.Lend(s.vectors)
+	} else if written, err = s.Socket.Offer(s.vectors); err != nil {
 		return err
 	}
 	for _, v := range s.vectors {

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 func TestAPieceEndsWithinItsGrant(t *testing.T) {
@@ -36,16 +37,16 @@ func TestAReadoutThatIsBehindKeepsGrantsWaiting(t *testing.T) {
 		if err := h.Mark(0, 0, nil, nil); err != nil {
 			t.Fatal(err)
 		}
-		s := &sender{}
-		if s.await(h, 10) {
+		s := &Sender{Clock: pace.System}
+		if s.await(t.Context(), h, 10) {
 			t.Fatal("events that never came were said to be there")
 		}
-		if began := time.Now(); s.await(h, 20) || time.Since(began) > 0 {
+		if began := time.Now(); s.await(t.Context(), h, 20) || time.Since(began) > 0 {
 			t.Error("a grant that was queued behind a wait in vain waited again")
 		}
 		time.AfterFunc(time.Second, func() { _ = h.Mark(1, 10, nil, nil) })
 		refusals := 0
-		for time.Sleep(20 * time.Millisecond); !s.await(h, 10); time.Sleep(20 * time.Millisecond) {
+		for time.Sleep(20 * time.Millisecond); !s.await(t.Context(), h, 10); time.Sleep(20 * time.Millisecond) {
 			refusals++
 		}
 		if refusals > 4 {

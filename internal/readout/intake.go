@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/readout/buffer"
@@ -70,22 +69,6 @@ func (in *intake) serve(ctx context.Context) error {
 
 // ready reports whether the synthetic detector, if the site has one, could start a run.
 func (in *intake) ready() bool { return !in.Site.Synthetic() || in.boards.Attached() }
-
-// with calls use on the run's buffer, if there is one. It may be closed meanwhile.
-func (in *intake) with(run uint32, use func(*buffer.Buffer)) {
-	for _, t := range *in.taking.Load() {
-		if t.Number == run {
-			use(t.buffer)
-		}
-	}
-}
-
-func (in *intake) release(run uint32, durable, givenUp ids.Set) {
-	in.with(run, func(h *buffer.Buffer) {
-		h.GiveUp(givenUp)
-		h.Release(durable)
-	})
-}
 
 // take makes just these runs open, oldest first. The files of any that
 // leaves the list are deleted, and one whose head is wrong begins afresh. Calls must not overlap.

@@ -29,7 +29,7 @@ type readout struct {
 func Run(ctx context.Context, env node.Env) error {
 	r := &readout{Env: env, intake: newIntake(env)}
 	defer r.intake.close()
-	r.duty = newDuty(env, buffers{r.intake})
+	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
 	if err != nil {
 		return err

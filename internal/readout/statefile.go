@@ -23,7 +23,8 @@ const (
 
 var errStateDamaged = errors.New("the readout's state file is damaged")
 
-func decodeState(file []byte) (succession.State, error) {
+// DecodeState reads the bytes of a state file.
+func DecodeState(file []byte) (succession.State, error) {
 	var state succession.State
 	head, text, _ := bytes.Cut(file, []byte("\n"))
 	if string(head) != fmt.Sprintf(stateHead, xxh3.Hash(text)) {
@@ -40,14 +41,20 @@ func LoadState(dir string) (succession.State, error) {
 	} else if err != nil {
 		return succession.State{}, err
 	}
-	return decodeState(file)
+	return DecodeState(file)
+}
+
+// EncodeState gives the bytes of a state file.
+func EncodeState(state succession.State) ([]byte, error) {
+	text, err := json.Marshal(state)
+	return append(fmt.Appendf(nil, stateHead+"\n", xxh3.Hash(text)), text...), err
 }
 
 // saveState replaces the state file in one synced step.
 func saveState(dir string, state succession.State) error {
-	text, err := json.Marshal(state)
+	file, err := EncodeState(state)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, stateFile), append(fmt.Appendf(nil, stateHead+"\n", xxh3.Hash(text)), text...), 0o644)
+	return durable.WriteFile(filepath.Join(dir, stateFile), file, 0o644)
 }

@@ -50,7 +50,7 @@ func FuzzStateFile(f *testing.F) {
 	f.Add(file[:len(file)/2])
 	f.Add(bytes.Replace(file, []byte("6500"), []byte("6501"), 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := decodeState(data); !bytes.Equal(data, file) && !errors.Is(err, errStateDamaged) {
+		if _, err := DecodeState(data); !bytes.Equal(data, file) && !errors.Is(err, errStateDamaged) {
 			t.Errorf("a changed file gave %v", err)
 		}
 	})

@@ -81,6 +81,11 @@ func Private(size int64) (*Ring, error) {
 	return over(m, uint64(size)&^7), nil
 }
 
+// OnHeap makes a small ring that needs no Close.
+func OnHeap(size int) *Ring {
+	return over(&hugepage.Mapping{Bytes: make([]byte, headerBytes+size)}, uint64(size)&^7)
+}
+
 // Populate takes all of a private ring's pages, so that the beam waits for none. The ring may be in use.
 func (r *Ring) Populate() error { return r.mapping.Populate(0, len(r.mapping.Bytes)) }
 

@@ -85,8 +85,8 @@ func (w *work) grant(r fetch.Request) {
 		return
 	}
 	g, turn := r.Grant(), w.turn
-	serve := func(p *process, reply func(wire.Piece)) { reply(p.readout.answer(g)) }
-	call(w.process, w.readouts[r.Readout], time.Second, serve, func(piece wire.Piece, ok bool) {
+	serve := func(p *process, reply func(piece)) { p.readout.answer(g, reply) }
+	call(w.process, w.readouts[r.Readout], time.Second, serve, func(answer piece, ok bool) {
 		if !ok && !w.lost[r.Readout] {
 			w.lost[r.Readout] = true
 			w.reconnect(r.Readout)
@@ -95,26 +95,16 @@ func (w *work) grant(r fetch.Request) {
 		case w.turn != turn || w.socket.closed:
 		case !ok:
 			w.next(fetch.ErrSourceLost)
-		case piece.Answer == wire.NotYet:
+		case answer.Answer == wire.NotYet:
 			w.later(70*time.Millisecond, func() { w.grant(r) })
 		default:
-			w.land(r, &piece)
+			w.land(r, &answer.Piece, answer.data)
 			w.fetch()
 		}
 	})
 }
 
-func (w *work) land(r fetch.Request, piece *wire.Piece) {
-	var data []byte
-	index := piece.Index
-	for _, events := range r.Events {
-		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
-			if index[0] == fragmentBytes {
-				data = appendFragment(data, r.Readout, w.Job.Run, id)
-			}
-		}
-	}
-	piece.Bytes = len(data)
+func (w *work) land(r fetch.Request, piece *wire.Piece, data []byte) {
 	if at := w.Job.Place(&r, piece); at >= 0 {
 		copy(w.Job.Data[at:], data)
 		flaws, doubtful := w.Job.Verify(&r, piece, at)

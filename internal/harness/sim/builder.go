@@ -27,7 +27,7 @@ type connection struct {
 	*farmNode
 	readout, next int // the one that it works for, and the one to try afterwards
 	socket        *socket
-	link          *link // the other end, to which messages are addressed
+	link          *builderLink // the other end, to which messages are addressed
 	session       *builder.Session
 	setup         *wire.Setup
 	works         []*work
@@ -112,7 +112,7 @@ func (c *connection) obstacles() (o wire.Obstacles) {
 	return o
 }
 
-func (l *link) hinder(o wire.Obstacles) { l.readout.duty.Hinder(l.builder, o) }
+func (l *builderLink) hinder(o wire.Obstacles) { l.readout.duty.Hinder(l.builder, o) }
 
 func (c *connection) adopt(setup *wire.Setup) {
 	c.next, c.setup = c.readout, setup

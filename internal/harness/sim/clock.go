@@ -63,5 +63,6 @@ func (w *world) step() {
 	default:
 		w.digest = (w.digest ^ uint64(w.now) ^ uint64(p.number)<<56) * 0x100000001b3
 		s.do()
+		p.wakeListeners()
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/readout/succession"
 )
 
 const (
@@ -39,6 +38,7 @@ var farmFaults = []fault{
 
 var faults = append([]fault{
 	{"crash", func(w *world, lasts time.Duration) { w.anyNode().crash(lasts, w.oneIn(2)) }},
+	{"crash at a write", func(w *world, lasts time.Duration) { pick(w, pick(w, w.readouts, w.stores)...).crashAtWrite(lasts) }},
 	{"power loss to everything", powerLoss},
 	{"pause", func(w *world, lasts time.Duration) { w.anyNode().pause(lasts) }},
 	{"slow disk", func(w *world, lasts time.Duration) { w.anyNode().slowDiskUntil = w.now + lasts }},
@@ -146,6 +146,15 @@ func (m *machine) pause(lasts time.Duration) {
 	}
 }
 
+// crashAtWrite has the process end just before one of its next changes to the disk, if that comes soon.
+func (m *machine) crashAtWrite(lasts time.Duration) {
+	m.crashIn, m.crashAtChange = 1+m.random.IntN(12), func() {
+		m.seen["crash between two changes to a disk"]++
+		m.crash(lasts/2, m.oneIn(2))
+	}
+	m.after(lasts/2, func() { m.crashIn = 0 })
+}
+
 func crashAll(machines []*machine, lasts time.Duration) {
 	for _, m := range machines {
 		m.crash(m.between(lasts/4, lasts), true)
@@ -242,11 +251,16 @@ func absentReadout(w *world, lasts time.Duration) {
 	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
 }
 
+// failDisk has the disk refuse some changes, or nearly all.
+func (m *machine) failDisk(lasts time.Duration) {
+	m.badDiskUntil, m.writeWorksOneIn = max(m.badDiskUntil, m.now+lasts), pick(m.world, 2, 1000)
+}
+
 // failReadoutDisk has a readout's disk refuse all writes, often while events must be spilled.
 // The readout may then restart from what it wrote before.
 func failReadoutDisk(w *world, lasts time.Duration) {
 	m := pick(w, w.readouts[0], pick(w, w.readouts...))
-	m.badDiskUntil = max(m.badDiskUntil, w.now+lasts)
+	m.failDisk(lasts)
 	if w.oneIn(2) {
 		crashAll(w.farm, lasts/2)
 	}
@@ -268,7 +282,7 @@ func replaceAbsentReadout(w *world, lasts time.Duration) {
 
 func (m *machine) wipeReadout(down time.Duration) {
 	m.crash(down, true)
-	m.readoutState, m.readoutDisks = succession.State{}, nil
+	m.stateFile, m.readoutDisks = nil, nil
 }
 
 // loseOrders changes the menu, cuts the readouts off from control as soon as
@@ -276,9 +290,9 @@ func (m *machine) wipeReadout(down time.Duration) {
 func loseOrders(w *world, lasts time.Duration) {
 	switchMenu(w, 0)
 	var cutOff func()
-	until, before := w.now+time.Second, w.readouts[0].readoutState.Orders.Version
+	until, before := w.now+time.Second, w.readouts[0].savedState().Orders.Version
 	cutOff = func() {
-		if p := w.readouts[0].running; w.now < until && (p == nil || p.readout.state.Orders.Version <= before) {
+		if p := w.readouts[0].running; w.now < until && (p == nil || p.readout.state.Load().Orders.Version <= before) {
 			w.after(time.Millisecond, cutOff)
 			return
 		}

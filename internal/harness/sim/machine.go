@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/readout/succession"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/disk/disktest"
 )
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -20,14 +22,18 @@ type machine struct {
 
 	downUntil, darkUntil         time.Duration // no process runs; nor does the kernel answer
 	slowDiskUntil, slowLinkUntil time.Duration
-	badDiskUntil                 time.Duration   // a readout's disk takes no writes
+	badDiskUntil                 time.Duration   // the disk takes no writes
+	writeWorksOneIn              int             // even so
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
 	destroyed, writtenOff        bool
 
-	readoutState succession.State
-	readoutDisks map[uint32]*readoutDisk // by run
-	// A readout's ring outlasts its process, but not its power. It has what each run's last eventBuffer had not freed.
-	rings     map[uint32]*eventBuffer
+	crashIn       int // if not 0, the machine is to fail at that many changes to its disk from now
+	crashAtChange func()
+
+	stateFile    []byte
+	readoutDisks map[uint32]*disktest.Memory // by run
+	// A readout's ring outlasts its process, but not its power. It has what each run's last buffer had not freed.
+	rings     map[uint32]*boards
 	ringSince time.Duration
 	storeDisk storeDisk
 }
@@ -40,9 +46,10 @@ type process struct {
 	pausedUntil time.Duration
 	sockets     []*socket
 	leaderGuess int
+	threads
 
 	// What it is, by its machine's role.
-	readout *readout
+	readout *readoutNode
 	builder *farmNode
 	store   *store
 	leader  *leader
@@ -51,6 +58,7 @@ type process struct {
 func (m *machine) boot() {
 	if m.running == nil && !m.destroyed && m.now >= m.downUntil {
 		m.running = &process{machine: m, id: m.random.Uint64()}
+		m.processes = append(m.processes, m.running)
 		m.logf("starts")
 		m.program(m.running)
 	}
@@ -64,6 +72,9 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 	if powerLost {
 		m.darkUntil, m.rings, m.ringSince = m.downUntil, nil, m.downUntil
 		m.storeDisk.loseUnsynced(m.world)
+		for _, run := range slices.Sorted(maps.Keys(m.readoutDisks)) {
+			m.readoutDisks[run] = m.readoutDisks[run].PowerCut(m.random)
+		}
 	}
 	if p := m.running; p != nil {
 		for _, s := range p.sockets {
@@ -72,6 +83,7 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 			}
 		}
 		p.dead, m.running = true, nil
+		m.after(0, p.endThreads) // one of them may be the caller
 	}
 	m.after(down, m.boot)
 }

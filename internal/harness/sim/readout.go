@@ -1,14 +1,19 @@
 package sim
 
 import (
+	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/readout/succession"
 )
@@ -17,18 +22,18 @@ import (
 // keeps schedules short, but not so widely that the dispatcher feels held up.
 const leastPeriod = 3 * dispatch.TickEvery
 
-// readout puts a succession.Node on the simulated clock, disk and network.
-type readout struct {
+// readoutNode puts a succession.Node on the simulated clock, disk and network.
+type readoutNode struct {
 	*process
-	started  time.Time
 	duty     *succession.Node
-	state    succession.State
+	state    atomic.Pointer[succession.State]
 	edit     uint64
 	saving   bool
 	calls    []callState // by readout
-	links    map[*dispatch.Builder]*link
+	links    map[*dispatch.Builder]*builderLink
 	releases succession.Releases
-	buffers  []*eventBuffer // of state.Runs
+	buffers  watchedBuffers
+	runs     []*boards // of state.Runs
 }
 
 type callState struct {
@@ -36,9 +41,9 @@ type callState struct {
 	due         time.Duration
 }
 
-// link is the dispatcher's end of a builder's connection.
-type link struct {
-	readout *readout
+// builderLink is the dispatcher's end of a builder's connection.
+type builderLink struct {
+	readout *readoutNode
 	socket  *socket
 	builder *dispatch.Builder
 	far     *connection // the other end, to which messages are addressed
@@ -46,11 +51,13 @@ type link struct {
 
 func startReadout(p *process) {
 	n := len(p.readouts)
-	r := &readout{process: p, started: p.wallClock(), state: p.readoutState, calls: make([]callState, n), links: map[*dispatch.Builder]*link{}}
+	r := &readoutNode{process: p, calls: make([]callState, n), links: map[*dispatch.Builder]*builderLink{}}
+	r.state.Store(new(p.savedState()))
+	r.buffers = watchedBuffers{r.bufferOf, p.checker}
 	r.duty = succession.New(p.wallClock(), succession.Config{
-		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Farm: len(p.farm), Boot: p.id, Buffers: r,
+		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Farm: len(p.farm), Boot: p.id, Buffers: r.buffers,
 		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes},
-	}, r.state)
+	}, *r.state.Load())
 	p.readout = r
 	r.soon(r.takeRuns)
 	r.every(leastPeriod, func() bool { r.step(); return true })
@@ -58,7 +65,7 @@ func startReadout(p *process) {
 	r.reportBlocks()
 }
 
-func (r *readout) step() {
+func (r *readoutNode) step() {
 	was := r.duty.Dispatching()
 	if r.act((*succession.Node).Step); r.duty.Dispatching() && !was {
 		if r.logf("dispatches"); r.node.Index != 0 {
@@ -73,10 +80,11 @@ func (r *readout) step() {
 }
 
 // act calls change on the node, and then does all that has become due.
-func (r *readout) act(change func(*succession.Node, time.Time)) {
+func (r *readoutNode) act(change func(*succession.Node, time.Time)) {
 	change(r.duty, r.wallClock())
 	if state, edit := r.duty.State(); edit != r.edit {
-		r.state, r.edit = state, edit
+		r.edit = edit
+		r.state.Store(new(state))
 		for _, run := range state.Runs {
 			r.logf("takes run %d, to block %d; ended: %v; orders %+v", run.Number, run.StopBlock, run.End != nil, state.Orders.Epoch())
 		}
@@ -105,12 +113,12 @@ func (r *readout) act(change func(*succession.Node, time.Time)) {
 	}
 }
 
-func (r *readout) save() {
+func (r *readoutNode) save() {
 	if r.saving {
 		return
 	}
 	r.saving = true
-	state, edit := r.state, r.edit
+	state, edit := *r.state.Load(), r.edit
 	r.after(r.syncTime(), func() {
 		if r.saving = false; r.now < r.badDiskUntil {
 			r.seen["state file unsaved"]++
@@ -118,14 +126,25 @@ func (r *readout) save() {
 			r.after(time.Second, r.save)
 			return
 		}
-		r.readoutState = state
+		var err error
+		if r.stateFile, err = readout.EncodeState(state); err != nil {
+			r.failf("the state does not encode: %v", err)
+		}
 		if r.duty.Saved(state, nil); edit != r.edit {
 			r.save()
 		}
 	})
 }
 
-func (r *readout) heartbeat(seen uint64) {
+func (m *machine) savedState() succession.State {
+	state, err := readout.DecodeState(m.stateFile)
+	if err != nil && m.stateFile != nil {
+		m.failf("%s: %v", m.node.Name(), err)
+	}
+	return state
+}
+
+func (r *readoutNode) heartbeat(seen uint64) {
 	beat := func(l *ledger.Ledger, now time.Time) (*api.Orders, error) {
 		if !l.MayOrder() {
 			return nil, nil
@@ -144,7 +163,7 @@ func (r *readout) heartbeat(seen uint64) {
 	})
 }
 
-func (r *readout) call(peer int) {
+func (r *readoutNode) call(peer int) {
 	c := &r.calls[peer]
 	if peer == r.node.Index || c.open {
 		return
@@ -167,7 +186,7 @@ func (r *readout) call(peer int) {
 	})
 }
 
-func (r *readout) reportBlocks() {
+func (r *readoutNode) reportBlocks() {
 	r.after(succession.ReportEvery, func() {
 		report, due := r.duty.BlockReport(r.wallClock())
 		if !due {
@@ -195,7 +214,7 @@ func (r *readout) reportBlocks() {
 }
 
 // accept takes a builder's connection, or sends it to the dispatcher.
-func (r *readout) accept(far *socket, c *connection) {
+func (r *readoutNode) accept(far *socket, c *connection) {
 	r.act(func(n *succession.Node, now time.Time) {
 		builder := n.Join(now, c.node.Name(), c.limits.SliceBytes)
 		if builder == nil {
@@ -204,76 +223,107 @@ func (r *readout) accept(far *socket, c *connection) {
 			far.close()
 			return
 		}
-		c.link = &link{readout: r, socket: far, builder: builder, far: c}
+		c.link = &builderLink{readout: r, socket: far, builder: builder, far: c}
 		r.links[builder] = c.link
 		far.onClosed = func() { r.act(func(n *succession.Node, now time.Time) { n.Leave(now, builder) }) }
 	})
 }
 
-func (l *link) report(report wire.Report) {
+func (l *builderLink) report(report wire.Report) {
 	l.readout.act(func(n *succession.Node, now time.Time) { n.Report(now, l.builder, report) })
 }
 
 // takeRuns holds the runs that are open, and no others.
-func (r *readout) takeRuns() {
-	var open []*eventBuffer
-	for _, run := range r.state.Runs {
-		h := r.bufferOf(run.Number)
-		if h == nil {
-			h = r.openBuffer(run.Run)
+func (r *readoutNode) takeRuns() {
+	was, runs := r.runs, r.state.Load().Runs
+	r.runs = nil
+	for _, run := range runs {
+		i := slices.IndexFunc(was, func(b *boards) bool { return b.run.Number == run.Number && b.run.Start.Equal(run.Start) })
+		if i < 0 {
+			i, was = len(was), append(was, r.openRun(run.Run))
 		}
-		h.run.StopBlock, open = run.StopBlock, append(open, h)
+		was[i].run.StopBlock, r.runs = run.StopBlock, append(r.runs, was[i])
 	}
-	r.buffers = open
+	for _, b := range was {
+		if !slices.Contains(r.runs, b) {
+			r.spawn(func() { _ = b.buffer.Close() }) // its journal is of no more use
+			if r.bufferOf(b.run.Number) == nil {
+				delete(r.readoutDisks, b.run.Number)
+			}
+		}
+	}
 }
 
-// bufferOf is the run's eventBuffer, or nil.
-func (r *readout) bufferOf(run uint32) *eventBuffer {
-	if i := slices.IndexFunc(r.buffers, func(h *eventBuffer) bool { return h.run.Number == run }); i >= 0 {
-		return r.buffers[i]
+func (r *readoutNode) bufferOf(run uint32) *buffer.Buffer {
+	for _, b := range r.runs {
+		if b.run.Number == run {
+			return b.buffer
+		}
 	}
 	return nil
 }
 
-// Progress is part of succession.Buffers.
-func (r *readout) Progress(run uint32, fromBlock uint64, count int) succession.Progress {
-	h := r.bufferOf(run)
-	if h == nil {
-		return succession.Progress{}
-	}
-	head, boundaries := h.index.Head, h.boundaries(fromBlock)
-	return succession.Progress{
-		NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.NextID, Ended: head.Ended,
-		FromBlock: fromBlock, Boundaries: boundaries[:min(count, len(boundaries))], Released: h.index.Released.Clone(),
-		Load: h.load(),
+// watchedBuffers shows the checker what a readout frees.
+type watchedBuffers struct {
+	readout.Buffers
+	checker *checker
+}
+
+func (w watchedBuffers) Free(run uint32, released, givenUp ids.Set) {
+	w.show(run, released)
+	w.Buffers.Free(run, released, givenUp)
+}
+
+func (w watchedBuffers) show(run uint32, released ids.Set) {
+	if h := w.Buffers(run); h != nil {
+		w.checker.released(run, released.Minus(h.Released()))
 	}
 }
 
-// Free is part of succession.Buffers.
-func (r *readout) Free(run uint32, released, givenUp ids.Set) {
-	if h := r.bufferOf(run); h != nil {
-		h.index.GiveUp(givenUp, h.nowNs())
-		h.release(released)
+// answer gives a grant to the product's Sender, and passes on what that sends.
+func (r *readoutNode) answer(g wire.Grant, reply func(piece)) {
+	if released, _, err := g.Release.Decode(); err == nil {
+		r.buffers.show(g.Run, released)
 	}
-}
-
-func (r *readout) answer(g wire.Grant) (piece wire.Piece) {
-	if err := r.releases.Take(&g, r.Free); err != nil {
-		r.failf("a release does not decode: %v", err)
-	}
-	h, span := r.bufferOf(g.Run), g.Events.Span()
-	piece.Answer = r.state.Fence(g.Run, span, h != nil && h.index.Head.NextID >= span.End)
-	for i := 0; i < len(g.Events) && piece.Answer == wire.Sent; i++ {
-		if h.index.Refusal(g.Events[i]).Answer != wire.Sent {
-			piece = h.index.Refusal(span)
-		} else {
-			piece.Index = append(piece.Index, h.lengths(g.Events[i])...)
+	r.spawn(func() {
+		var out pieceSocket
+		sender := readout.Sender{Buffers: r.bufferOf, Releases: &r.releases, State: &r.state, Socket: &out, Clock: r.process}
+		if err := errors.Join(sender.Answer(r.ctx(), &g), out.err); err != nil {
+			r.failf("%s cannot answer a grant: %v", r.node.Name(), err)
 		}
-	}
-	if path, rare := rareAnswers[piece.Answer]; rare {
-		r.seen[path]++
-	}
-	return piece
+		if r.dead {
+			return
+		}
+		if path, rare := rareAnswers[out.Answer]; rare {
+			r.seen[path]++
+		}
+		for _, b := range r.runs {
+			b.checkLosses(&g, out.Index)
+		}
+		reply(out.piece)
+	})
 }
 
 var rareAnswers = map[wire.Answer]string{wire.Deposed: "deposed grant", wire.GivenUp: "grant of events given up", wire.Released: "grant of released events"}
+
+// piece is the answer to a grant, with its records.
+type piece struct {
+	wire.Piece
+	data []byte
+}
+
+// pieceSocket is a readout.Socket that takes one piece.
+type pieceSocket struct {
+	piece
+	err error
+}
+
+func (s *pieceSocket) Path() link.Path { return link.Path{} }
+
+func (s *pieceSocket) Offer(parts [][]byte) (int, error) { return s.Lend(parts), nil }
+
+func (s *pieceSocket) Lend(parts [][]byte) int {
+	const headBytes, sumBytes = 5, 4 // of a frame
+	s.data, s.err = slices.Concat(parts[1:]...), s.Decode(parts[0][headBytes:len(parts[0])-sumBytes])
+	return len(parts[0]) + len(s.data)
+}

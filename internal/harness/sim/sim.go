@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime/debug"
 	"time"
 
 	"valmont.example/kestrel/internal/readout/dispatch"
@@ -48,18 +47,21 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 func play(seed uint64, trace io.Writer, begin func(*world)) (outcome Outcome, err error) {
 	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}}
 	defer func() {
-		if cause := recover(); cause != nil {
-			w.failf("panic: %v\n%s", cause, debug.Stack())
-		}
 		outcome = Outcome{Digest: w.digest, Seen: w.seen}
 		if w.failure != nil {
 			err = fmt.Errorf("seed %d: %w", seed, w.failure)
 		}
 	}()
+	defer w.failOnPanic()
 	w.drawShape()
 	begin(w)
 	for !w.finished && w.failure == nil {
 		w.step()
+	}
+	for _, p := range w.processes {
+		if !w.panicked { // which may have left a lock held
+			p.endThreads()
+		}
 	}
 	return outcome, nil
 }
@@ -86,6 +88,7 @@ type world struct {
 
 	machines                         []*machine
 	readouts, farm, stores, controls []*machine
+	processes                        []*process // all that ever ran
 	quorum                           quorum
 	operator                         *operator
 	checker                          *checker
@@ -97,6 +100,7 @@ type world struct {
 	atGrant  func(*farmNode) // a fault that waits for the next slice to be fetched
 	scripted bool            // no fault is drawn after the drain
 	finished bool
+	panicked bool
 	failure  error
 	seen     map[string]int
 	trace    io.Writer

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"log/slog"
 	"maps"
 	"os"
 	"runtime"
@@ -29,7 +30,12 @@ var rarePaths = []string{
 	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "salvage", "spill",
 	"built in two steps", "given up", "grant of events given up", "hung stage one", "parked unjudged",
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "two open runs", "freed block",
-	"spill failed", "state file unsaved",
+	"failed write", "crash between two changes to a disk", "state file unsaved",
+}
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
 }
 
 func TestSchedules(t *testing.T) {

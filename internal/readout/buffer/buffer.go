@@ -8,6 +8,7 @@
 package buffer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -39,6 +41,7 @@ type Config struct {
 	Block, Depth time.Duration
 	SpillBytes   int64
 	Metrics      *telemetry.Set
+	Clock        pace.Clock // by default the system's
 }
 
 // Buffer is one run's fragments in one readout. It is safe for concurrent use.
@@ -57,7 +60,7 @@ type Buffer struct {
 
 	wakeSpill, wakeJournal chan struct{}
 	stop                   context.CancelFunc
-	workers                sync.WaitGroup
+	workers                pace.Group
 	journalErr             error // of the last save; read after workers have ended
 }
 
@@ -67,6 +70,7 @@ func Open(c Config) (*Buffer, error) {
 	if c.Disk == nil || c.Block <= 0 || c.Depth <= 0 {
 		return nil, errors.New("a buffer needs a disk, a block length and a buffer time")
 	}
+	c.Clock = cmp.Or(c.Clock, pace.System)
 	buf := &Buffer{
 		config: c,
 		// The start time keeps apart two runs that got one number from different ledgers.
@@ -80,7 +84,7 @@ func Open(c Config) (*Buffer, error) {
 		return nil, fmt.Errorf("recover run %d: %w", c.Run, err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	buf.stop = stop
+	buf.stop, buf.workers = stop, c.Clock.Group()
 	buf.workers.Go(func() { buf.spillLoop(ctx) })
 	buf.workers.Go(func() { buf.journalLoop(ctx) })
 	return buf, nil
@@ -107,7 +111,7 @@ func (buf *Buffer) recover() error {
 }
 
 // nowNs is the clock, as beam time.
-func (buf *Buffer) nowNs() int64 { return int64(time.Since(buf.config.Start)) }
+func (buf *Buffer) nowNs() int64 { return int64(buf.config.Clock.Now().Sub(buf.config.Start)) }
 
 // Depth is how long the memory is meant to last.
 func (buf *Buffer) Depth() time.Duration { return buf.config.Depth }

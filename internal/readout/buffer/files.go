@@ -3,6 +3,7 @@ package buffer
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -53,6 +54,7 @@ func (f *spillFiles) spent() []uint64 {
 			numbers = append(numbers, number)
 		}
 	}
+	slices.Sort(numbers)
 	return numbers
 }
 

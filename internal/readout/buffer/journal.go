@@ -33,15 +33,10 @@ type journal struct {
 func (buf *Buffer) journalLoop(ctx context.Context) {
 	j := journal{disk: buf.config.Disk, dir: buf.dir, run: buf.config.Run}
 	defer j.close()
-	ticker := time.NewTicker(journalPeriod)
-	defer ticker.Stop()
-	for last := false; !last; {
-		select {
-		case <-ctx.Done():
-			last = true
-		case <-ticker.C:
-		case <-buf.wakeJournal:
-		}
+	clock := buf.config.Clock
+	for began, open := clock.Now(), true; open; {
+		open = clock.Wait(ctx, journalPeriod-clock.Now().Sub(began), buf.wakeJournal)
+		began = clock.Now()
 		buf.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
 		c := checkpoint{buf.index.Furthest(), buf.index.Released.Clone()}

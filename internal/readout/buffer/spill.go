@@ -9,7 +9,6 @@ import (
 
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -40,18 +39,9 @@ type spiller struct {
 func (buf *Buffer) spillLoop(ctx context.Context) {
 	s := spiller{Buffer: buf}
 	defer s.closeFile()
-	period := max(buf.config.Depth/spillChecks, time.Millisecond)
-	check := time.NewTimer(pace.UntilBeat(period))
-	defer check.Stop()
-	for urgent := buf.wakeSpill; ctx.Err() == nil; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-check.C:
-			check.Reset(pace.UntilBeat(period))
-			s.updateGauges()
-		case <-urgent:
-		}
+	clock, period := buf.config.Clock, max(buf.config.Depth/spillChecks, time.Millisecond)
+	for urgent := buf.wakeSpill; clock.Wait(ctx, clock.UntilBeat(period), urgent); {
+		s.updateGauges()
 		more, err := s.spillGroup()
 		if s.noteBlocked(err); err != nil {
 			urgent = nil // try again at the next check, not at every mark
@@ -161,7 +151,7 @@ func (s *spiller) write(due []eventindex.Batch) (places []eventindex.Place, err 
 // prepare makes sure of a buffer, and of a file whose name is durable.
 func (s *spiller) prepare() (err error) {
 	if s.buffer == nil {
-		s.buffer = disk.Aligned(groupBytes)
+		s.buffer = disk.Aligned(int(min(s.config.SpillBytes, groupBytes)))
 	}
 	if s.out != nil {
 		return nil

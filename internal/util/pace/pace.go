@@ -7,13 +7,7 @@ import (
 )
 
 // Sleep waits for d, and reports whether ctx is still alive.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}
+func Sleep(ctx context.Context, d time.Duration) bool { return system{}.Wait(ctx, d, nil) }
 
 // epoch is where this process counts its beats from.
 var epoch = time.Now()

@@ -60,14 +60,16 @@ func (c change) apply(names map[string]*inode) {
 
 type inode struct {
 	data, stored []byte
-	dirty        map[int]bool    // sectors
+	dirty        []int           // sectors
 	bad          map[int64]error // by offset
 }
 
-// store returns the file as it is on disk if the dirty sectors that lands picks get there.
-func (n *inode) store(size int, lands func() bool) []byte {
-	stored := resize(slices.Clone(n.stored), size)
-	for _, sector := range slices.Sorted(maps.Keys(n.dirty)) {
+// store makes stored the file as it is on disk if the dirty sectors that lands picks get there.
+func (n *inode) store(stored []byte, size int, lands func() bool) []byte {
+	stored = resize(stored, size)
+	slices.Sort(n.dirty)
+	n.dirty = slices.Compact(n.dirty)
+	for _, sector := range n.dirty {
 		if at := sector * sectorBytes; at < min(size, len(n.data)) && lands() {
 			copy(stored[at:], n.data[at:min(at+sectorBytes, len(n.data))])
 		}
@@ -122,11 +124,22 @@ func (m *Memory) PowerCut(random *rand.Rand) *Memory {
 	after := New()
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		n, luck := names[name], [...]float64{0, 0.5, 0.99, 1}[random.IntN(4)]
-		stored := n.store([...]int{len(n.stored), len(n.data)}[random.IntN(2)], func() bool { return random.Float64() < luck })
+		stored := n.store(slices.Clone(n.stored), [...]int{len(n.stored), len(n.data)}[random.IntN(2)], func() bool { return random.Float64() < luck })
 		after.names[name] = &inode{data: slices.Clone(stored), stored: stored}
 	}
 	after.durable = maps.Clone(after.names)
 	return after
+}
+
+// Stored is the bytes of a file that a power cut would leave, until the next change. It
+// is nil unless the file's name is durable too.
+func (m *Memory) Stored(name string) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.durable[name]; n != nil {
+		return n.stored
+	}
+	return nil
 }
 
 // do asks the hook, and then runs step with the disk locked.
@@ -163,7 +176,7 @@ func (m *Memory) rename(op Op, c change) error {
 
 // Create makes a new file.
 func (m *Memory) Create(name string) (disk.File, error) {
-	n := &inode{dirty: make(map[int]bool)}
+	n := new(inode)
 	if err := m.rename(Create, change{to: name, file: n}); err != nil {
 		return nil, err
 	}
@@ -259,7 +272,7 @@ func (f file) WriteAt(p []byte, offset int64) (int, error) {
 		}
 		f.data = resize(f.data, max(len(f.data), int(offset)+len(p)))
 		for at := 0; at < len(p); at += sectorBytes {
-			f.dirty[(int(offset)+at)/sectorBytes] = true
+			f.dirty = append(f.dirty, (int(offset)+at)/sectorBytes)
 		}
 		copy(f.data[offset:], p)
 		return fault
@@ -279,9 +292,9 @@ func (f file) Truncate(size int64) error {
 func (f file) Sync() error {
 	return f.m.do(Sync, func(fault error) error {
 		if fault == nil {
-			f.stored = f.store(len(f.data), func() bool { return true })
+			f.stored = f.store(f.stored, len(f.data), func() bool { return true })
 		}
-		clear(f.dirty)
+		f.dirty = f.dirty[:0]
 		return fault
 	})
 }

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// boards feeds one run to the product's buffer in one readout process, through a ring.
+type boards struct {
+	*readoutNode
+	run      api.Run
+	buffer   *buffer.Buffer
+	schedule beam.Schedule
+	ring     *ring.Reader
+	missedNs int64   // what came before this is lost
+	taken    ids.Set // what this process has had, for the checker
+}
+
+func (r *readoutNode) openRun(run api.Run) *boards {
+	if r.readoutDisks == nil {
+		r.readoutDisks = map[uint32]*disktest.Memory{}
+	}
+	if r.readoutDisks[run.Number] == nil {
+		r.readoutDisks[run.Number] = disktest.New()
+	}
+	b := &boards{readoutNode: r, run: run, schedule: beam.NewSchedule(run.Rate, run.Beam)}
+	b.ring = ring.NewReader(ring.OnHeap(int(r.memoryEvents)*fragmentBytes), new(atomic.Bool))
+	// Each sync of the spill takes a whole block of the disk, for as little as one mark's events.
+	syncs := min(r.spillEvents, r.spillEvents/r.memoryEvents*uint64(readoutBuffer/r.markEvery))
+	metrics := telemetry.NewSet()
+	var err error
+	if b.buffer, err = buffer.Open(buffer.Config{
+		Disk: r.mount(r.readoutDisks[run.Number]), Run: run.Number, Start: run.Start, Block: run.Block,
+		Depth: readoutBuffer, SpillBytes: int64(min(syncs, mostSpillSyncs)) * disk.BlockBytes, Metrics: metrics, Clock: r.process,
+	}); err != nil {
+		panic(err)
+	}
+	b.missedNs = b.nowNs() - int64(r.now-r.ringSince)
+	if last := r.rings[run.Number]; last != nil {
+		oldest, _, _ := last.buffer.Oldest()
+		b.missedNs = max(last.missedNs, b.schedule.TimeOf(oldest))
+		r.seen["ring read again"]++
+	}
+	if r.rings == nil {
+		r.rings = map[uint32]*boards{}
+	}
+	r.rings[run.Number] = b
+	spilled := metrics.Counter("spilled_events")
+	r.every(r.markEvery, func() bool {
+		if spilled.Value() > 0 {
+			r.seen["spill"] = 1
+		}
+		open := slices.Contains(r.runs, b)
+		if open {
+			b.generate()
+		}
+		return open
+	})
+	return b
+}
+
+// mostSpillSyncs is more than a run has marks.
+const mostSpillSyncs = 256
+
+func (b *boards) nowNs() int64 { return int64(b.wallClock().Sub(b.run.Start)) }
+
+func (b *boards) generate() {
+	head, _ := b.buffer.Head()
+	switch {
+	case b.nowNs() < 0 || head.Ended:
+	case b.isDark(b.run.Number):
+		if b.run.StopBlock != 0 {
+			b.buffer.EndAt(b.run.StopBlock)
+			b.buffer.End()
+		}
+	default:
+		if !head.Started {
+			b.mark(0, nil, nil)
+		}
+		for ; head.BeamNs < b.nowNs() && !head.Ended && b.failure == nil; head, _ = b.buffer.Head() {
+			b.advance(head)
+		}
+	}
+}
+
+// advance ends the run at its stop, or moves the mark towards the present, but not past a block boundary.
+func (b *boards) advance(head buffer.Head) {
+	block := head.BeamNs / int64(b.run.Block)
+	if stop := b.run.StopBlock; stop != 0 && uint64(block) >= stop {
+		b.buffer.EndAt(stop)
+		b.logf("ends run %d at block %d", b.run.Number, stop)
+		b.checker.ended(b.run, stop)
+		return
+	}
+	toNs := min(b.nowNs(), (block+1)*int64(b.run.Block))
+	if head.BeamNs < b.missedNs {
+		b.mark(min(toNs, b.missedNs), nil, nil)
+		return
+	}
+	toNs = min(toNs, head.BeamNs+int64(b.markEvery))
+	events := ids.Range{First: head.NextID, End: b.schedule.IDAt(toNs)}
+	if events.Empty() {
+		b.mark(toNs, nil, nil)
+	} else if packet := b.packet(events, head.BeamNs); packet == nil {
+		b.seen["overflow"]++
+		b.mark(toNs, nil, ids.Of(events))
+	} else {
+		b.taken.Add(events)
+		b.mark(toNs, []*eventindex.Batch{packet}, nil)
+		packet.Unpin()
+	}
+}
+
+// packet writes events to the ring, if it has room.
+func (b *boards) packet(events ids.Range, atNs int64) *eventindex.Batch {
+	room, lease := b.ring.Reserve(int(events.Len()) * fragmentBytes)
+	if lease == nil {
+		return nil
+	}
+	lease.Reserved = false // boards do not wait for room
+	part := eventindex.Part{Offsets: make([]uint32, 1, events.Len()+1), Data: room[:0], Lease: lease}
+	for id := events.First; id < events.End; id++ {
+		part.Data = appendFragment(part.Data, b.node.Index, b.run.Number, id)
+		part.Offsets = append(part.Offsets, uint32(len(part.Data)))
+	}
+	return &eventindex.Batch{Range: events, FirstNs: atNs, LastNs: atNs, Parts: []eventindex.Part{part}}
+}
+
+func (b *boards) mark(beamNs int64, packets []*eventindex.Batch, overflow ids.Set) {
+	if err := b.buffer.Mark(beamNs, b.schedule.IDAt(beamNs), packets, overflow); err != nil {
+		b.failf("%s: %v", b.node.Name(), err)
+	}
+}
+
+// checkLosses fails if the answer to a grant lacks an event that the buffer was given.
+func (b *boards) checkLosses(g *wire.Grant, index []uint32) {
+	for _, events := range g.Events {
+		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
+			if g.Run == b.run.Number && wire.RecordBytes(index[0]) == 0 && b.taken.Has(id) {
+				b.failf("%s has dropped event %d without its release", b.node.Name(), id)
+			}
+		}
+	}
+}
