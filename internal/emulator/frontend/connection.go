@@ -51,18 +51,19 @@ type stream struct {
 // connect keeps a lane connected until ctx ends.
 func (f *frontend) connect(ctx context.Context, lane int) error {
 	var said string
-	for lost := time.Now(); ctx.Err() == nil; pace.Sleep(ctx, redialPause) {
+	// The readout's absence is counted in attempts, so that a pause of this process is no part of it.
+	for away := time.Duration(0); ctx.Err() == nil; away += redialPause {
 		f.mu.Lock()
 		inRun := len(f.runs) > 0
 		f.mu.Unlock()
-		if f.GiveUp != nil && f.GiveUp(time.Since(lost), inRun) {
+		if f.GiveUp != nil && f.GiveUp(away, inRun) {
 			return errReadoutGone
 		}
 		conn, err := f.Dial(ctx)
 		if err == nil {
 			slog.Info("connected", "lane", lane, "to", conn.RemoteAddr())
 			err = (&connection{frontend: f, conn: conn, lane: lane}).serve(ctx)
-			lost = time.Now()
+			away = 0
 		}
 		if r, refused := errors.AsType[*board.Refusal](err); refused && r.Code == board.CodeReplaced && f.Lanes == 0 {
 			return err
@@ -73,6 +74,7 @@ func (f *frontend) connect(ctx context.Context, lane int) error {
 			said = err.Error()
 			slog.Info("no connection to the readout", "lane", lane, "error", err)
 		}
+		pace.Sleep(ctx, redialPause)
 	}
 	return nil
 }

@@ -148,19 +148,25 @@ func TestAfterARestartAnEventThatOneRingHasFreedIsLostNotPartial(t *testing.T) {
 	f.want(0, 4, "-,-,45,45", 0)
 }
 
+// announceNext opens run 4, which begins after one block, and waits for the feeder's welcome to it.
+func (f *fed) announceNext(c *feeder) (api.Run, *buffer.Buffer) {
+	next := api.Run{Number: 4, Start: f.run.Start.Add(1000), Block: 1000, External: true}
+	h := f.open(next)
+	f.Cleanup(func() { must(f, h.Close()) })
+	f.run.StopBlock = 1
+	f.server.Take([]api.Run{f.run, next}, []*buffer.Buffer{f.Buffer, h})
+	for c.welcome.Run != 4 {
+		if r := c.receive(); r != nil {
+			f.Fatal(r)
+		}
+	}
+	return next, h
+}
+
 func TestTheNextRunBeginsOnTheSameRingWhileTheLastDrains(t *testing.T) {
 	f := startFed(t)
 	d := f.newDriver(0, 0)
-	next := api.Run{Number: 4, Start: f.run.Start.Add(1000), Block: 1000, External: true}
-	h := f.open(next)
-	defer func() { must(t, h.Close()) }()
-	f.run.StopBlock = 1
-	f.server.Take([]api.Run{f.run, next}, []*buffer.Buffer{f.Buffer, h})
-	for d.welcome.Run != 4 {
-		if r := d.receive(); r != nil {
-			t.Fatal(r)
-		}
-	}
+	next, h := f.announceNext(d.feeder)
 	d.write(f.packet(0, 2, 4, 5), packet(4, next.Start.UnixNano(), 0, 3, 4, 5))
 	d.send(mark2(3, 0, 0), mark2(3, 1000, 2), mark2(4, 0, 0), mark2(4, 500, 3))
 	d.await(board.Status{NextBlock: 1, TakenNs: 500, TakenID: 3})
@@ -214,16 +220,7 @@ func TestARunsPacketsWaitInTheRingForItsMarksWhenTheNextIsAnnounced(t *testing.T
 	f := startFed(t)
 	d := f.newDriver(0, 0)
 	d.write(f.packet(0, 2, 4, 5), f.packet(2, 3, 4, 5))
-	next := api.Run{Number: 4, Start: f.run.Start.Add(1000), Block: 1000, External: true}
-	h := f.open(next)
-	defer func() { must(t, h.Close()) }()
-	f.run.StopBlock = 1
-	f.server.Take([]api.Run{f.run, next}, []*buffer.Buffer{f.Buffer, h})
-	for d.welcome.Run != 4 {
-		if r := d.receive(); r != nil {
-			t.Fatal(r)
-		}
-	}
+	next, _ := f.announceNext(d.feeder)
 	d.write(packet(4, next.Start.UnixNano(), 0, 2, 4, 5))
 	d.send(mark2(4, 0, 0), mark2(3, 0, 0), mark2(3, 1000, 3), mark2(4, 500, 2))
 	d.await(board.Status{NextBlock: 1, TakenNs: 500, TakenID: 2})

@@ -28,8 +28,7 @@ type run struct {
 	merger    merger
 	feeders   map[*lane]*session
 	stopBlock uint64
-	// now is how long the process has been running with this run. It stands still in
-	// a pause, after which the feeders' messages are waiting to be read.
+	// now is how long the process has had this run, by the server's clock.
 	now      time.Duration
 	moved    time.Duration // when the head last did
 	stopping time.Duration // for how long the run has been due to end

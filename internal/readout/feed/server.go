@@ -32,6 +32,7 @@ type Config struct {
 type Server struct {
 	Config
 	began time.Time
+	clock clock
 	// frozen keeps the rings' contents for the next process.
 	frozen atomic.Bool
 	// attached counts the feeders of version 2 that could take a run.
@@ -50,6 +51,7 @@ type Server struct {
 // NewServer returns a server with no run.
 func NewServer(c Config) *Server {
 	s := &Server{Config: c, began: time.Now(), changed: make(chan struct{}), populated: make(chan struct{}), rings: map[fileID]*sharedRing{}}
+	s.clock.timers = map[*timer]struct{}{}
 	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {
 		memory, err := ring.Private(c.MemoryBytes)
 		if err != nil {
@@ -155,6 +157,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 }
 
 func (s *Server) tick(elapsed time.Duration) {
+	s.clock.tick(elapsed)
 	s.sweepRings()
 	var longest time.Duration
 	var boards int

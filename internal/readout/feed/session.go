@@ -40,14 +40,13 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	defer context.AfterFunc(serving, func() { _ = conn.Close() })()
 	f := &session{Server: s, conn: conn, serial: serial}
 	f.ctx, f.cancel = context.WithCancelCause(serving)
-	// A deadline that cannot be set means a closed connection, which the next use reports.
-	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	greeted := f.limit(helloTimeout, conn.SetReadDeadline)
 	err := f.greet()
-	_ = conn.SetReadDeadline(time.Time{})
+	greeted()
 	interrupted := make(chan struct{})
 	context.AfterFunc(f.ctx, func() {
-		_ = conn.SetReadDeadline(time.Now())
-		_ = conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
+		_ = conn.SetReadDeadline(time.Now()) // as in limit
+		f.limit(farewellTimeout, conn.SetWriteDeadline)
 		close(interrupted)
 	})
 
@@ -67,6 +66,12 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	helpers.Wait()
 	f.leave()
 	f.farewell(context.Cause(f.ctx))
+}
+
+// limit has a deadline of the connection pass after d, by the server's clock.
+func (f *session) limit(d time.Duration, setDeadline func(time.Time) error) (stop func()) {
+	// A deadline that cannot be set means a closed connection, which the next use reports.
+	return f.clock.after(d, func() { _ = setDeadline(time.Now()) })
 }
 
 // greet reads the hello, and maps the ring that comes with it.
@@ -166,6 +171,7 @@ func (f *session) farewell(why error) {
 	if half, ok := f.conn.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite()
 	}
-	_ = f.conn.SetReadDeadline(time.Now().Add(farewellTimeout))
+	_ = f.conn.SetReadDeadline(time.Time{})
+	defer f.limit(farewellTimeout, f.conn.SetReadDeadline)()
 	_, _ = io.Copy(io.Discard, f.conn)
 }

@@ -83,7 +83,7 @@ func (f *session) take(m message) error {
 	}
 	err := st.checker.mark(mark{beamNs: m.beamNs, id: m.id, end: m.kind == board.KindEnd})
 	if doubted := st.checker.doubted; doubted != nil {
-		time.AfterFunc(doubtPeriod, func() {
+		f.clock.after(doubtPeriod, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			if st.checker.doubted != doubted {
@@ -118,13 +118,22 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) error {
 	return nil
 }
 
+// check checks a packet's place in its run, and reports whether it has anything new.
+func (f *session) check(h *board.PacketHead) (st *stream, fresh bool, err error) {
+	if st = f.streamOfPacket(h); st != nil {
+		fresh, err = st.checker.events(h.First, h.End)
+	}
+	return st, fresh, err
+}
+
 // addPacket takes over the lease.
 func (f *session) addPacket(message []byte, lease *ring.Lease) error {
 	p, err := board.ParsePacket(message)
-	st, fresh := f.streamOfPacket(&p.PacketHead), false
-	if err == nil && st != nil {
-		fresh, err = st.checker.events(p.First, p.End)
+	if err != nil {
+		lease.Unpin()
+		return err
 	}
+	st, fresh, err := f.check(&p.PacketHead)
 	if fresh {
 		st.run.add(st.lane, f, batchOf(p, lease))
 	} else {
@@ -146,12 +155,16 @@ func (f *session) readPacket(m message) error {
 	if f.ring != nil {
 		return board.Refuse(board.CodeMalformed, "a feeder with a ring must put its packets there")
 	}
+	// The head settles a mark in doubt, however long the rest must wait for room.
 	f.mu.Lock()
-	st := f.streamOfPacket(&head)
+	st, fresh, err := f.check(&head)
 	f.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	var room []byte
 	var lease *ring.Lease
-	if st != nil && head.End > st.checker.resumed.NextID {
+	if fresh {
 		// A lane that catches up faster than the others must leave them room to.
 		for st.run.ahead(st.lane) && pace.Sleep(f.ctx, time.Millisecond) {
 		}
@@ -164,11 +177,11 @@ func (f *session) readPacket(m message) error {
 		return err
 	}
 	// Half a packet holds up the whole inbox.
-	stuck := time.AfterFunc(st.run.buffer.Depth()/2, func() {
+	arrived := f.clock.after(st.run.buffer.Depth()/2, func() {
 		f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", st.run.buffer.Depth()/2))
 	})
 	_, err = io.ReadFull(f.in.in, room[copy(room, m.data):])
-	if stuck.Stop(); err != nil {
+	if arrived(); err != nil {
 		lease.Unpin()
 		return err
 	}

@@ -1,0 +1,111 @@
+package feed
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// piped is a readout in a synctest bubble, with a buffer of 2 s, 64 KiB of memory and no spill.
+// Time passes without it unless it runs, as for a process that is paused.
+type piped struct {
+	*fed
+	sessions atomic.Int32 // that have not ended
+}
+
+func withPiped(t *testing.T, test func(p *piped)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fed{TB: t, run: api.Run{Number: 3, Start: time.Now(), Block: time.Hour, External: true}, metrics: telemetry.NewSet()}
+		var err error
+		f.Buffer, err = buffer.Open(buffer.Config{Disk: disktest.New(), Run: 3, Start: f.run.Start, Block: f.run.Block, Depth: 2 * time.Second, Metrics: f.metrics})
+		must(t, err)
+		defer func() { must(t, f.Close()) }()
+		f.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: f.metrics})
+		f.stopAt(0)
+		test(&piped{fed: f})
+	})
+}
+
+// connect returns a feeder that reads past all that it is told.
+func (p *piped) connect(messages ...[]byte) *feeder {
+	near, far := net.Pipe()
+	context.AfterFunc(p.Context(), func() { _ = near.Close() })
+	p.sessions.Add(1)
+	go func() { p.server.serve(p.Context(), far, 0); p.sessions.Add(-1) }()
+	go func() { _, _ = io.Copy(io.Discard, near) }()
+	c := &feeder{TB: p, conn: near}
+	c.send(messages...)
+	synctest.Wait()
+	return c
+}
+
+func (p *piped) runFor(d time.Duration) {
+	synctest.Wait()
+	for range d / tickPeriod {
+		time.Sleep(tickPeriod)
+		p.server.tick(tickPeriod)
+		synctest.Wait()
+	}
+}
+
+func (p *piped) wantHead(id uint64) {
+	p.Helper()
+	synctest.Wait()
+	if head, _ := p.Head(); head.NextID != id {
+		p.Fatalf("the head is %+v, and should be at ID %d", head, id)
+	}
+}
+
+func TestAPauseOfTheReadoutIsNotHeldAgainstItsFeeder(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		wrong := mark2(3, 10, 40000)
+		all := slices.Concat(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), wrong, p.packet(2, 4, 4, 5), mark2(3, 20, 4))
+		c := p.connect()
+		for part := range slices.Chunk(all, 8) {
+			time.Sleep(time.Minute)
+			c.send(part)
+		}
+		p.wantHead(4)
+		p.want(0, 4, "45,45,45,45", 0)
+	})
+}
+
+func TestAFeedersLimitsPassWhileTheReadoutRuns(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		p.connect()
+		if p.runFor(helloTimeout); p.sessions.Load() != 1 {
+			p.Error("a hello was not waited for")
+		}
+		if p.runFor(tickPeriod); p.sessions.Load() != 0 {
+			p.Error("a hello is still waited for")
+		}
+
+		c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), mark2(3, 10, 2))
+		p.runFor(doubtPeriod)
+		p.wantHead(0)
+		p.runFor(tickPeriod)
+		p.wantHead(2)
+
+		c.send(p.packet(2, 4, 4, 5)[:80])
+		refusals := p.metrics.Counter("feeder_errors")
+		if p.runFor(p.Depth() / 2); refusals.Value() != 0 {
+			p.Error("half a packet was not waited for")
+		}
+		if p.runFor(tickPeriod); refusals.Value() != 1 {
+			p.Error("half a packet is still waited for")
+		}
+		if p.runFor(farewellTimeout + tickPeriod); p.sessions.Load() != 0 {
+			p.Error("a feeder that was refused is still connected")
+		}
+	})
+}
