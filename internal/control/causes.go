@@ -71,11 +71,12 @@ func (o *observation) faultyFarm() []api.Party {
 	return nodeParties(late)
 }
 
-// causes is who has lately held events up.
+// causes is who has lately held events up, and how far.
 type causes struct {
 	building, stageTwo suspects // for each of the two places where events wait
 	slowReadouts       suspects
 	overload           overload
+	spillFill          peak
 	slowSince          map[string]time.Time // by farm node
 }
 
@@ -154,7 +155,7 @@ func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
 
 // buildingLags reports whether events are spilled, shed for the farm's sake or given up.
 func (o *observation) buildingLags() bool {
-	return o.Metrics.Gauges["spill_fill"]+o.Rates.Spilled+o.Rates.DeadTime > 0 || o.EarlyPrescales
+	return o.Metrics.Gauges["spill_fill"]+o.causes.spillFill.value+o.Rates.Spilled+o.Rates.DeadTime > 0 || o.EarlyPrescales
 }
 
 // slowFarm is the farm nodes that the dispatcher has found slow for longer than a hiccup lasts.

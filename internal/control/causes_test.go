@@ -99,6 +99,19 @@ func TestAReadoutThatLimpsIsNamedWhateverRoleSeemsSlow(t *testing.T) {
 	}
 }
 
+func TestASpillThatWasFullForAMomentShowsForSomeSeconds(t *testing.T) {
+	var c causes
+	for second, want := range []string{"[]", "[]", "[]", "[]", "[]", "not raised"} {
+		o := spillingSite(&c, second)
+		if second == 0 {
+			o.Metrics.Gauges["spill_fill"] = 0.9
+		}
+		if got := partiesOf(o, "spill_full"); got != want {
+			t.Errorf("after %d s: %s", second, got)
+		}
+	}
+}
+
 func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
 	o := spillingSite(&causes{}, 0)
 	o.Nodes[2].Standing, o.Nodes[3].Standing = api.Retired, api.Retired

@@ -90,11 +90,26 @@ func byStream(rates map[string]float64) string {
 	return someOf(parts)
 }
 
+// peak is the highest recent value of a gauge.
+type peak struct {
+	value float64
+	at    time.Time
+}
+
+// hold keeps a value for long enough that the crew can read it. A small spill fills and empties within a second.
+func (p *peak) hold(value float64, now time.Time) float64 {
+	const legible = 4 * time.Second
+	if value >= p.value || now.Sub(p.at) > legible {
+		p.value, p.at = value, now
+	}
+	return p.value
+}
+
 func readoutBufferAlarms(o *observation) {
 	const relief = "Bring back the nodes that are down, add to those that are too slow, or lower the rate."
-	spill, cause := o.Metrics.Gauges["spill_fill"], o.holdingUpBuilding
+	spill, cause := o.causes.spillFill.hold(o.Metrics.Gauges["spill_fill"], o.Time), o.holdingUpBuilding
 	o.raiseIf(spill > spillCritical, api.Critical, "spill_full",
-		fmt.Sprintf("A readout's spill is %s full; beyond it is dead time", view.Percent(spill)), relief, cause...)
+		fmt.Sprintf("A readout's spill has reached %s of its room; beyond it is dead time", view.Percent(spill)), relief, cause...)
 	o.raiseIf(o.Rates.Spilled > 0, api.Warning, "spilling",
 		fmt.Sprintf("Events wait too long, and the readouts spill them to disk at %s", view.Rate(o.Rates.Spilled)), relief, cause...)
 	o.raiseIf(o.running() && !o.Run.Stop && o.Time.Sub(o.Run.Start) > beamPatience && o.Rates.Known && o.Rates.Input+o.Rates.DeadTime == 0 && len(o.faultySources()) == 0,

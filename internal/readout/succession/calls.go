@@ -145,6 +145,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	}
 	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter()}
 	p := &l.peers[readout]
+	l.endCall(now, p) // one that had no answer
 	if p.called = now; !p.answered.IsZero() && call.Epoch.After(p.epoch) {
 		call.Orders = new(n.state.Orders)
 	}

@@ -23,8 +23,8 @@ func (d *delay) left(now time.Time) time.Duration {
 	return time.Duration(float64(d.sum) * math.Exp(-now.Sub(d.at).Seconds()/delayMemory.Seconds()))
 }
 
-// answered takes the end of a call. Only the wait up to the last step counts: since then this process may have stood still itself.
-func (l *lead) answered(now time.Time, p *peer) {
+// endCall counts the wait for a call. Only the part up to the last step counts: since then this process may have stood still itself.
+func (l *lead) endCall(now time.Time, p *peer) {
 	if waited := l.node.stepped.Sub(p.called); !p.called.IsZero() && waited > l.node.Dispatch.Timing.Patience {
 		p.delay.add(now, waited)
 	}

@@ -121,7 +121,7 @@ func (l *lead) hear(now time.Time, readout int, status Status) {
 		l.node.out.CallAll = true
 	}
 	p.answered, p.heard, p.epoch = now, now, status.Epoch
-	l.answered(now, p)
+	l.endCall(now, p)
 	for _, t := range l.runs {
 		s := RunStatus{RunID: t.id}
 		if i := slices.IndexFunc(status.Runs, func(s RunStatus) bool { return s.RunID == t.id }); i >= 0 {
