@@ -68,7 +68,7 @@ func newDuty(env node.Env, buffers succession.Buffers) *duty {
 		Self: env.Node.Index, Addr: env.Node.DataAddr(), Readouts: readouts, Farm: len(env.Site.Of(site.Farm)), Boot: env.Boot, Buffers: buffers,
 		Dispatch: dispatch.Config{
 			Timing: dispatch.TimingFor(len(readouts), env.Site.ReadoutBuffer), Readouts: len(readouts), EventBytes: env.Site.EventBytes(),
-			SpillBytes: env.Site.SpillBytes,
+			SpillBytes: env.Site.UsableSpillBytes(readouts),
 		},
 	}, state)
 	for range readouts {

@@ -39,5 +39,14 @@ func (c *Config) MemoryBytes(readout Node) int64 {
 	return 17<<20 + int64((c.RecordBytes(readout)+4)*c.PeakRate*c.ReadoutBuffer.Seconds())
 }
 
+// UsableSpillBytes is what these readouts' spills hold together when that of the one with the largest records is full.
+func (c *Config) UsableSpillBytes(readouts []Node) int64 {
+	largest := 1.0
+	for _, r := range readouts {
+		largest = max(largest, c.RecordBytes(r))
+	}
+	return int64(float64(c.SpillBytes) * float64(c.EventBytes()) / largest)
+}
+
 // Synthetic reports whether the boards are the synthetic detector's.
 func (c *Config) Synthetic() bool { return c.BoardProgram == nil }

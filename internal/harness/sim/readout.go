@@ -56,7 +56,7 @@ func startReadout(p *process) {
 	r.buffers = watchedBuffers{r.bufferOf, p.checker}
 	r.duty = succession.New(p.wallClock(), succession.Config{
 		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Farm: len(p.farm), Boot: p.id, Buffers: r.buffers,
-		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes},
+		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes * int64(n)},
 	}, *r.state.Load())
 	p.readout = r
 	r.soon(r.takeRuns)

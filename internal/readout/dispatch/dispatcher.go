@@ -4,7 +4,7 @@
 // cannot keep up it climbs the overload ladder, as far as naming dead time.
 //
 // It is a state machine with no I/O and no clock: times are passed in, counted
-// from the run's start. It keeps nothing durable, and a slice given out twice
+// from the run's start and negative before it. It keeps nothing durable, and a slice given out twice
 // costs only time, since the ledger lets one result win.
 //
 // Invariant: every marked ID is released, or is in a queue, or is in an attempt
@@ -30,7 +30,7 @@ type Config struct {
 	Readouts int
 	// EventBytes is a first guess, which results correct.
 	EventBytes int
-	// SpillBytes is each readout's room on disk.
+	// SpillBytes is what the readouts' disks hold together when the first of them is full.
 	SpillBytes int64
 	// Stamp says how the IDs of a block are to be judged, from first on.
 	Stamp func(block, first uint64) Stamp
@@ -107,7 +107,7 @@ func New(c Config) *Dispatcher {
 		config: c, timing: c.Timing,
 		sizer:    sizer{sliceBytes: SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
 		hedges:   hedges{budget: hedgeBurst},
-		memory:   memory{readouts: make([]readoutLoad, c.Readouts), stuckFrom: math.MaxUint64},
+		memory:   memory{readouts: make([]readoutLoad, c.Readouts), stuckFrom: math.MaxUint64, gaveUpUntil: math.MinInt64},
 		attempts: map[uint64]*attempt{},
 	}
 }

@@ -44,6 +44,8 @@ const (
 	// Age would not do for that: below its peak rate a memory lasts longer.
 	backlogHigh, memoryHigh = 0.45, 0.65
 	spillHigh, spillLow     = 0.75, 0.5
+	// Both count what the slices that builders already have will add, up to mostComing.
+	mostComing = 0.15
 	// leastGrowth of the backlog, while slices get through, tells a short farm from one that was away.
 	leastGrowth = 0.05
 	// queueBand is the stretch of queue over which the levels are spread.
@@ -86,7 +88,9 @@ type pressure struct {
 	// beam is what comes in Timing.Buffer, backlog what is neither durable nor given up, and queue what no builder has.
 	beam, backlog, queue float64
 	// behind is the backlog as it would be with nothing given up. It goes on growing when memory is full.
-	behind               float64
+	behind float64
+	// coming is what the backlog will gain while the builders finish the slices that they have.
+	coming               float64
 	spillRoom, spillFill float64
 	memoryFill           float64
 	stalled              bool // nothing gets through
@@ -96,7 +100,7 @@ func (d *Dispatcher) pressure(now time.Duration) pressure {
 	p := pressure{
 		beam: 4 * float64(d.beam.since(now-d.timing.Buffer/4)), queue: float64(d.fresh.Len() + d.again.Len()),
 		spillFill: d.memory.spillFill, memoryFill: d.memory.fill, stalled: d.stalled(now),
-		spillRoom: (1 - d.memory.spillFill) * float64(d.config.SpillBytes) * float64(d.config.Readouts) / max(d.sizer.eventBytes, 1),
+		spillRoom: (1 - d.memory.spillFill) * float64(d.config.SpillBytes) / max(d.sizer.eventBytes, 1),
 	}
 	if d.DeferBacklog { // no prescale would shorten that part of the queue
 		spilled := ids.Range{End: d.inMemoryFrom(now)}
@@ -104,6 +108,11 @@ func (d *Dispatcher) pressure(now time.Duration) pressure {
 	}
 	p.backlog = float64(d.released.Missing(d.beam.all()).Len()) - float64(d.givenUp.Len())
 	p.behind = p.backlog + float64(d.ladder.lost)
+	if !d.parkingSaves() || d.ladder.buffer.fill >= ParkAllBelow { // else parking will cut those slices short
+		withBuilders := max(0, p.backlog-float64(d.fresh.Len()+d.again.Len()))
+		excess := float64(d.beam.since(now-d.timing.Park))/max(d.flow.done, 1) - 1
+		p.coming = min(withBuilders*max(excess, 0), mostComing*p.beam)
+	}
 	return p
 }
 
@@ -217,13 +226,13 @@ func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
 	}
 	full := p.memoryFill > memoryHigh
 	if !c.active {
-		runningOut := full || p.backlog > backlogHigh*p.beam && (p.spillFill > spillHigh || p.spillRoom < spillLow*p.beam)
+		runningOut := full || p.backlog+p.coming > backlogHigh*p.beam && (p.spillFill > spillHigh || p.spillRoom-p.coming < spillLow*p.beam)
 		if !runningOut || p.beam == 0 || p.queue <= leastQueue*p.beam || p.behind-c.least <= leastGrowth*p.beam {
 			return
 		}
-		c.active, c.needed, c.from, c.floor = true, now, p.queue, max(p.queue-mostDrain*p.beam, leastQueue*p.beam)
+		c.active, c.needed, c.from, c.floor = true, now, p.queue, p.queue-mostDrain*p.beam
 	}
-	c.from = max(c.floor, c.from-drainRate*p.beam*float64(elapsed)/float64(t.Buffer))
+	c.from = max(c.floor, leastQueue*p.beam, c.from-drainRate*p.beam*float64(elapsed)/float64(t.Buffer))
 	if c.share = unit((p.queue - c.from) / max(queueBand*p.beam, 1)); full && p.queue > leastQueue*p.beam {
 		c.share = 1
 	}

@@ -58,6 +58,40 @@ func TestTheLevelDoesNotSwingWhereSlicesAreSlow(t *testing.T) {
 	}
 }
 
+// The builders hold so much that the backlog goes on growing for over a second after the first prescale.
+func TestTheLadderIsClimbedInTimeWhereSlicesAreSlow(t *testing.T) {
+	for builders, spill := range map[int]float64{12: 0, 16: 0.3, 24: 1} {
+		m := newModel(builders, len(charmPrescales), 2, spill)
+		m.lowLine = 0.88
+		m.run(3 * s)
+		m.farm = 0.2
+		if m.run(8 * s); m.dead > 0 {
+			t.Errorf("%d builders: %v", builders, m)
+		}
+	}
+}
+
+func TestALadderThatWasClimbedInAThinBeamIsLeftInAFullOne(t *testing.T) {
+	c, timing := farmControl{}, TimingFor(2, modelBuffer)
+	c.adjust(0, TickEvery, timing, pressure{beam: 10})
+	if c.adjust(TickEvery, TickEvery, timing, pressure{beam: 10, backlog: 9, behind: 9, queue: 9, memoryFill: 0.7}); c.share != 1 {
+		t.Fatalf("it has not climbed: %+v", c)
+	}
+	for now := 2 * TickEvery; now < 2*modelBuffer; now += TickEvery {
+		c.adjust(now, TickEvery, timing, pressure{beam: 10_000, backlog: 300, behind: 300, queue: 50})
+	}
+	if c.active || c.share > 0 {
+		t.Errorf("with only a slice being gathered: %+v", c)
+	}
+}
+
+func TestARunThatHasNotBegunHasNoOverload(t *testing.T) {
+	m := newModel(2, len(charmPrescales), 2, 0)
+	if m.Tick(-s, nil); m.Ladder() != (Rung{}) {
+		t.Error(m)
+	}
+}
+
 func TestNothingIsShedWhileTheSpillLasts(t *testing.T) {
 	if m := shrunk(2, len(charmPrescales), 0.5, 100); m.early+m.dead > 0 || m.overflow {
 		t.Error(m)
