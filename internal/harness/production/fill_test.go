@@ -175,8 +175,8 @@ func (f *fills) serve() api.Status {
 	f.work(f.now > f.length || status.Backlog.OldestOpenS > (f.length/3).Seconds())
 	if t := f.taking; t != nil && t.Now < t.Beam.Length {
 		level := t.Dispatcher.Ladder().Level
-		if level > 0 && t.BufferFill < 0.5 {
-			f.Errorf("at %v the level is %d, after a second with the buffer %.2f full", f.now, level, t.BufferFill)
+		if level > 0 && min(t.BufferFill, status.Buffer.Fill) < 0.5 {
+			f.Errorf("at %v the level is %d, with the buffer %.2f full and reported as %.2f", f.now, level, status.Buffer.Fill, t.BufferFill)
 		}
 		t.BufferFill, f.mostLevel = status.Buffer.Fill, max(f.mostLevel, level)
 	}
