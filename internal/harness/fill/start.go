@@ -37,10 +37,15 @@ func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, 
 
 // retryStart calls try until the cluster is ready for it.
 func (h *host) retryStart(ctx context.Context, screen *screen, wait time.Duration, try func(context.Context) error) error {
-	const tryFor = 5 * time.Second // so that a node that cannot start is noticed
+	// The first try is short so that a node that cannot start is noticed. One that runs out of
+	// time doubles the next, since a wide menu on a slow machine would never fit in it.
+	tryFor := 5 * time.Second
 	for deadline := time.Now().Add(wait); ; {
 		trying, cancel := context.WithTimeout(ctx, tryFor)
 		err := try(trying)
+		if trying.Err() != nil {
+			tryFor *= 2
+		}
 		cancel()
 		if !errors.Is(err, api.ErrUnavailable) && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrConflict) {
 			return err
