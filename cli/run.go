@@ -105,6 +105,10 @@ func newRunStopCommand(o *options) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			run, err := c.Control.StopRun(cmd.Context(), 0)
+			for errors.Is(err, api.ErrNotReady) && cmd.Context().Err() == nil { // the run's end needs the stores too
+				notice(cmd, "%v", err)
+				run, err = c.Control.StopRun(cmd.Context(), 0)
+			}
 			if err != nil {
 				return err
 			}

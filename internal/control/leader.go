@@ -232,14 +232,6 @@ func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.
 	return reply, err
 }
 
-// change is durably for an operator's change that can wait until the ledger is known to be current.
-func change[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (reply Reply, err error) {
-		lg.Change(func() { reply, err = fn(lg, now) })
-		return reply, err
-	})
-}
-
 // read is durably for a function that only looks.
 func read[Reply any](l *leader, c caller, fn func(*ledger.Ledger) Reply) (Reply, error) {
 	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (Reply, error) { return fn(lg), nil })

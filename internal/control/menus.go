@@ -151,7 +151,7 @@ func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
 	if err != nil {
 		return api.Menu{}, err
 	}
-	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
 		return lg.SwitchMenu(c.who, version, now)
 	})
 }

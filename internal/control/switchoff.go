@@ -119,7 +119,7 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 	if failing != "" {
 		changes = append(changes, "algorithm "+failing+" keeps failing")
 	}
-	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
 		return lg.SwitchLines(c.who, from.Version, toStore(to), failing, strings.Join(changes, "; "), now)
 	})
 }

@@ -85,28 +85,24 @@ func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
 }
 
 func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
-	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
 		lg.HoldStageTwo(c.who, hold.Held, now)
 		return api.None{}, nil
 	})
 }
 
 func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
-	apply := durably[api.None] // a store may have to be written off or taken back before the ledger can be checked
-	if request.Standing == api.Retired {
-		apply = change
-	}
-	return apply(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, lg.SetStanding(c.who, request, now)
 	})
 }
 
 func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
-	return change(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
 		return lg.MaskBoards(c.who, request, l.site.Boards(), now)
 	})
 }
 
 func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
-	return change(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
 }

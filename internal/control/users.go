@@ -13,7 +13,7 @@ func (l *leader) revoke(c caller, request api.Revocation) ([]string, error) {
 	if err := credentials.CheckUserName(request.User); err != nil {
 		return nil, api.ErrInvalid.With("%v", err)
 	}
-	return change(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.Revoke(c.who, request, now) })
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.Revoke(c.who, request, now) })
 }
 
 func (l *leader) revoked(peer credentials.Identity) bool {

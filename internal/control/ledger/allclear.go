@@ -36,6 +36,7 @@ type allClear struct {
 	runs        *runs
 	members     *members
 	staleCheck  *staleCheck
+	answers     *answers
 	history     *history
 	repairQueue *repairQueue
 	segments    *segments
@@ -51,6 +52,9 @@ type allClear struct {
 // this scrub.
 func (ac *allClear) Scrub(who string, now time.Time) uint64 {
 	ac.now = now
+	if ac.answers.refuseInDoubt() != nil {
+		return 0
+	}
 	ac.head.Scrub++
 	if ac.beginSweep(); ac.commits.current() {
 		ac.commits.sender.Renew()

@@ -1,12 +1,17 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-var errUnmirrored = api.ErrNotReady.With("the newest records are not on stores in two racks yet; `kestrel status` names the stores that do not answer")
+var (
+	errUnmirrored  = api.ErrNotReady.With("the newest records are not on stores in two racks yet; `kestrel status` names the stores that do not answer")
+	errUnconfirmed = api.ErrNotReady.With("the command is recorded, but not on stores in two racks yet, so a recovery could undo it; " +
+		"it holds only once a repeat succeeds")
+)
 
 // answers holds back what users and nodes are told until the commits behind it are safe.
 type answers struct {
@@ -28,14 +33,54 @@ func (an *answers) Answer(now time.Time, calls func()) (needed uint64, refusal e
 	return an.needed, an.refusal
 }
 
-// Change applies an operator's change, unless the ledger may be stale: a recovery would then undo
-// it. The answer waits until the change is safe, or the mirrors have stalled.
-func (an *answers) Change(apply func()) {
-	an.await(0, false)
-	if an.requireCurrent(); an.refusal == nil {
-		apply()
-		an.awaitAll()
+// confirm makes a command's answer wait until all changes so far are safe. It does so even if the command
+// changes nothing: that may be a repeat, whose first try is not safe yet, or changed a ledger that has since proved stale.
+func (an *answers) confirm() {
+	if an.await(an.commits.nextCommit(), false); an.commits.stalled(an.now) && an.refusal == nil {
+		an.refusal = errUnconfirmed
 	}
+}
+
+// refuseInDoubt refuses a change while the ledger may be stale, since a recovery would undo it.
+func (an *answers) refuseInDoubt() error {
+	err := cmp.Or(an.staleError(), an.uncheckedError())
+	an.refusal = cmp.Or(err, an.refusal)
+	return err
+}
+
+// beginChange comes before an operator's change, which must not be made if it fails.
+func (an *answers) beginChange() error {
+	an.confirm()
+	return an.refuseInDoubt()
+}
+
+// announce is for a change on which decisions will rest: a run, menu, mask or move. No orders go out
+// until it is safe, so it is refused while the mirrors have stalled. It would hold back a stop.
+func (an *answers) announce(run uint64) error {
+	if err := an.refuseInDoubt(); err != nil {
+		return err
+	} else if an.commits.stalled(an.now) {
+		an.refusal = errUnmirrored
+		return errUnmirrored
+	}
+	an.commits.announce(run)
+	return nil
+}
+
+func (an *answers) staleError() error {
+	if an.commits.Stale == "" {
+		return nil
+	}
+	return api.ErrConflict.With("control's ledger is older than the stores (%s); run `kestrel recover`", an.commits.Stale)
+}
+
+func (an *answers) uncheckedError() error {
+	unheard := an.staleCheck.unchecked()
+	if len(unheard) == 0 {
+		return nil
+	}
+	return api.ErrNotReady.With("control cannot tell whether its ledger is current until more stores answer; it waits for %v. "+
+		"Start them, or write off with `kestrel node absent` any that is gone", unheard)
 }
 
 // Mirrored reports whether an answer may be given now. If not, it is either worth
@@ -52,7 +97,7 @@ func (an *answers) Stale() string { return an.commits.Stale }
 func (an *answers) await(seq uint64, vital bool) {
 	switch {
 	case an.commits.Stale != "":
-		an.refusal = api.ErrConflict.With("control's ledger is older than the stores (%s); run `kestrel recover`", an.commits.Stale)
+		an.refusal = an.staleError()
 	case !an.commits.stalled(an.now) && !an.commits.current():
 		an.needed = max(an.needed, seq, an.commits.At.Seq+1)
 	case !an.commits.stalled(an.now):
@@ -62,22 +107,17 @@ func (an *answers) await(seq uint64, vital bool) {
 	}
 }
 
-// awaitAll makes the answer wait for all changes so far. A command needs it even if it changes
-// nothing: it may be a repeat, whose first try changed a ledger that has since proved stale.
+// awaitAll makes the answer wait for all changes so far, unless the mirrors have stalled.
 func (an *answers) awaitAll() { an.await(an.commits.nextCommit(), false) }
 
-// awaitAnnouncements makes the answer wait for any new run or menu.
+// awaitAnnouncements makes the answer wait for all that has been announced.
 func (an *answers) awaitAnnouncements(vital bool) {
 	seq, _ := an.commits.unsafe(0)
 	an.await(seq, vital)
 }
 
 // requireCurrent refuses an answer about runs for as long as the ledger may be stale.
-func (an *answers) requireCurrent() {
-	if unheard := an.staleCheck.unchecked(); len(unheard) > 0 {
-		an.refusal = api.ErrNotReady.With("control cannot tell whether its ledger is current until more stores answer; it waits for %v. Start them, or write off with `kestrel node absent` any that is gone", unheard)
-	}
-}
+func (an *answers) requireCurrent() { an.refusal = cmp.Or(an.uncheckedError(), an.refusal) }
 
 func (an *answers) findRun(number uint32) (*run, error) {
 	an.awaitAnnouncements(int(number) > len(an.runs.announced()))

@@ -17,10 +17,10 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.staleCheck = &staleCheck{txn: l.txn, commits: l.commits, members: l.members, reports: map[int]storeReport{}}
 	l.answers = &answers{txn: l.txn, commits: l.commits, runs: l.runs, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, runs: l.runs, answers: l.answers}
-	l.menus = &menus{txn: l.txn, commits: l.commits, answers: l.answers, history: l.history}
-	l.orders = &orders{txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, history: l.history, menus: l.menus}
+	l.menus = &menus{txn: l.txn, answers: l.answers, history: l.history}
+	l.orders = &orders{txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
-		txn: l.txn, commits: l.commits, history: l.history,
+		txn: l.txn, commits: l.commits, answers: l.answers, history: l.history,
 		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst}, later: newTimers[*task](),
 	}
 	l.repairQueue = &repairQueue{due: queue[repairEntry]{before: repairEntry.before}}
@@ -52,12 +52,12 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, history: l.history, segments: l.segments,
 	}
 	l.allClear = &allClear{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, history: l.history, repairQueue: l.repairQueue,
-		segments: l.segments, volumes: l.volumes, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
+		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
+		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
 	}
-	l.schedules = &schedules{txn: l.txn, runs: l.runs, members: l.members, history: l.history, menus: l.menus, orders: l.orders}
+	l.schedules = &schedules{txn: l.txn, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
 	l.runControl = &runControl{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
+		txn: l.txn, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
 		orders: l.orders, schedules: l.schedules,
 	}
 	l.endings = &endings{

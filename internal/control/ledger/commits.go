@@ -4,7 +4,7 @@ package ledger
 // also goes to the stores (package mirror), and three rules follow:
 //
 //   - A new leader does nothing with the stores until their marks show that it is not stale.
-//   - A decision, a run's number or a menu is told only once it is safe in the mirrors.
+//   - A decision, a run's number, a menu or a mask is told only once it is safe in the mirrors.
 //   - A segment is deleted only once the commit that replaced it is safe.
 
 import (
@@ -32,7 +32,7 @@ type mirrorRecord struct {
 }
 
 // unsafeChange is a commit that may not be told yet. It changed decisions of a run
-// from a block on, or if Run is 0 it added a menu, or the run whose number is in Block.
+// from a block on, or if Run is 0 it made an announcement: of the run whose number is in Block, or of none.
 type unsafeChange struct {
 	Seq   uint64 `json:"seq"`
 	Run   uint32 `json:"run,omitempty"`
@@ -86,7 +86,7 @@ func (cm *commits) noteDecision(k blockKey) {
 	cm.Unsafe = append(cm.Unsafe, change)
 }
 
-// announce holds back a new run, or with noRun a new menu, from users and nodes until it is safe.
+// announce holds back a new run, or with noRun a menu, mask or move, from users and nodes until it is safe.
 func (cm *commits) announce(run uint64) { cm.noteDecision(blockKey{0, run}) }
 
 // unsafe returns the last unsafe commit that changed a run, and the first block that any did.

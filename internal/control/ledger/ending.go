@@ -98,6 +98,7 @@ func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time)
 		en.blocks.giveUp(r, request.Block)
 		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d", r.Number, request.Block))
 	}
+	en.answers.confirm()
 	return nil
 }
 

@@ -290,15 +290,44 @@ func TestWhichStoresANewLeaderWaitsFor(t *testing.T) {
 	}
 }
 
-func TestWithTheMirrorsStalledOnlyVitalAnswersAreRefused(t *testing.T) {
-	r := newRig(t, 2)
-	r.silence(1, 2, 4, 5)
-	r.pass(2 * mirrorPatience)
-	if _, refusal := r.answer(func() { r.PutMenu("op", api.Menu{Version: "v2"}, r.clock) }); !errors.Is(refusal, api.ErrNotReady) {
-		t.Errorf("a new menu gets %v", refusal)
-	}
-	if given, refusal := r.answer(func() { _, _ = r.StopRun("op", 1, r.clock) }); !given || refusal != nil {
-		t.Errorf("a stop is answered: %v, %v", given, refusal)
+func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingReachTheNodes(t *testing.T) {
+	for name, c := range map[string]struct {
+		give    func(r *rig)
+		ordered bool
+	}{
+		"menu put":    {give: func(r *rig) { r.PutMenu("op", api.Menu{Version: "v3"}, r.clock) }},
+		"menu switch": {give: func(r *rig) { _, _ = r.SwitchMenu("op", "v2", r.clock) }},
+		"lines off":   {give: func(r *rig) { _, _ = r.SwitchLines("op", "v1", api.Menu{Version: "v2"}, "", "", r.clock) }},
+		"move":        {give: func(r *rig) { r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock) }},
+		"mask":        {give: func(r *rig) { _, _ = r.MaskBoards("op", api.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock) }},
+		"hold":        {give: func(r *rig) { r.HoldStageTwo("op", true, r.clock) }},
+		"block close": {give: func(r *rig) { r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock)) }},
+		"stop":        {give: func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) }, ordered: true},
+		"absent":      {give: func(r *rig) { r.stand("readout-1", api.Absent) }, ordered: true},
+		"revoke":      {give: func(r *rig) { _, _ = r.Revoke("op", api.Revocation{User: "ann", Revoked: true}, r.clock) }, ordered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+			r.cut(1, false)
+			r.pass(time.Second)
+			r.silence(1, 2, 4, 5)
+			r.pass(2 * mirrorPatience)
+			before := r.Orders().Version
+			for range 2 {
+				if _, refusal := r.answer(func() { c.give(r) }); !errors.Is(refusal, api.ErrNotReady) {
+					t.Errorf("it gets %v", refusal)
+				}
+			}
+			if ordered := r.Orders().Version != before; ordered != c.ordered || !r.MayOrder() {
+				t.Errorf("the orders have changed: %v; they may go out: %v", ordered, r.MayOrder())
+			}
+			r.disks[1].silent = false
+			r.pass(2 * time.Second)
+			if given, refusal := r.answer(func() { c.give(r) }); given || refusal != nil {
+				t.Errorf("with two racks back, a repeat is confirmed at once (%v), or gets %v", given, refusal)
+			}
+		})
 	}
 }
 

@@ -23,9 +23,12 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 	}
 	switch {
 	case masked == sd.head.Masked:
-		return sd.mask(), nil
+		return sd.mask(), sd.answers.beginChange()
 	case parcel.SetBelow(boards).Minus(masked).Empty():
 		return api.Mask{}, api.ErrConflict.With("that would mask every board of the detector")
+	}
+	if err := sd.answers.announce(noRun); err != nil {
+		return api.Mask{}, err
 	}
 	sd.head.Masked = masked
 	sd.saveHead()

@@ -77,14 +77,20 @@ func (mb *membership) SetStanding(who string, request api.SetStanding, now time.
 	if m == nil {
 		return api.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
 	}
-	if m.Standing == request.Standing {
-		if m.Standing != api.Absent { // a write-off must succeed on a stale ledger, since a recovery may need it
-			mb.answers.awaitAll()
-		}
-		return nil
-	}
 	if err := mb.checkStanding(m, request.Standing); err != nil {
 		return err
+	}
+	// The mirrors, or a recovery, may need a store to be written off or taken back first.
+	// A write-off is not confirmed: a ledger that forgets one only waits for the store again, and names it.
+	if m.store == nil || request.Standing == api.Retired {
+		if err := mb.answers.beginChange(); err != nil {
+			return err
+		}
+	} else if request.Standing == api.Present {
+		mb.answers.confirm()
+	}
+	if m.Standing == request.Standing {
+		return nil
 	}
 	if request.Standing == api.Absent && slices.Contains(mb.allClear.awaited(), request.Node) {
 		m.Overruled = uint32(len(mb.runs.list))
@@ -108,7 +114,7 @@ func (mb *membership) SetStanding(who string, request api.SetStanding, now time.
 func (mb *membership) checkStanding(m *member, to api.Standing) error {
 	name, role := m.Node.Name(), m.Node.Role
 	switch {
-	case to == api.Present:
+	case to == api.Present || to == m.Standing:
 		return nil
 	case to != api.Absent && to != api.Retired:
 		return api.ErrInvalid.With("a node is present, absent or retired, not %q", to)

@@ -11,7 +11,6 @@ import (
 // menus is the stored menus.
 type menus struct {
 	*txn
-	commits *commits
 	answers *answers
 	history *history
 
@@ -22,11 +21,10 @@ type menus struct {
 // as it is.
 func (me *menus) PutMenu(who string, menu api.Menu, now time.Time) api.Menu {
 	me.now = now
-	if me.get(menu.Version).Version == "" {
+	if me.get(menu.Version).Version == "" && me.answers.announce(noRun) == nil {
 		menu.Added, menu.AddedBy, menu.InForce = now.UTC(), who, false
 		me.dirty[numberedKey(menuPrefix, uint64(len(me.list)))] = menu
 		me.list = append(me.list, menu)
-		me.commits.announce(noRun)
 		me.history.record(who, "menu put", menu.Name+" "+menu.Version)
 	}
 	me.answers.awaitAnnouncements(true)

@@ -51,12 +51,11 @@ func (ls *leases) MoveBacklog(who string, number uint32, from []string, to strin
 			moves[version] = to
 		}
 	}
-	if delete(moves, to); maps.Equal(moves, r.Moves) {
+	if delete(moves, to); maps.Equal(moves, r.Moves) || ls.answers.announce(noRun) != nil {
 		return
 	}
 	r.Moves = moves
 	ls.runs.save(r)
-	ls.commits.announce(noRun)
 	ls.history.record(who, "stage2 move", fmt.Sprintf("run %d from %s to %s", number, strings.Join(from, ", "), to))
 	for id, held := range ls.byNumber {
 		if held.seg != nil && slices.ContainsFunc(held.seg.Blocks, func(k blockKey) bool { return k.run() == number }) {

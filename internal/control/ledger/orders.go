@@ -13,6 +13,7 @@ type orders struct {
 	commits *commits
 	runs    *runs
 	members *members
+	answers *answers
 	history *history
 	menus   *menus
 
@@ -24,8 +25,8 @@ type orders struct {
 func (od *orders) Orders() *api.Orders { return od.current }
 
 // MayOrder reports whether Orders may be given to the nodes: once they are safe, so that no recovery can
-// forget a mask, menu or stop that nodes have obeyed. If the mirrors have stalled, all but a new run or menu
-// are given anyway, so that the beam can still be stopped.
+// forget what nodes have obeyed. If the mirrors have stalled they are given anyway, so that the beam can
+// still be stopped, unless they have an announcement.
 func (od *orders) MayOrder() bool {
 	cm := od.commits
 	announced, _ := cm.unsafe(0)

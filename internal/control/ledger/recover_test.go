@@ -188,7 +188,7 @@ func TestANewRunIsKeptFromUsersAndNodesUntilItIsOnTwoRacks(t *testing.T) {
 
 func TestAnOperatorsChangeIsNotConfirmedByALedgerThatMayBeStale(t *testing.T) {
 	r, _ := archived(t)
-	hold := func() { r.Change(func() { r.HoldStageTwo("op", true, r.clock) }) }
+	hold := func() { r.HoldStageTwo("op", true, r.clock) }
 	for _, d := range r.disks {
 		d.silent = d.node.Rack != 0
 	}
@@ -479,9 +479,11 @@ func TestARecoveredLedgerTiesNoStoreBeforeItsFirstSafeCommit(t *testing.T) {
 
 func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
 	for name, command := range map[string]func(r *rig){
-		"retire": func(r *rig) { r.stand("store-3", api.Retired) },
-		"stop":   func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) },
-		"menu":   func(r *rig) { _, _ = r.SwitchMenu("op", "v1", r.clock) },
+		"retire": func(r *rig) {
+			_ = r.SetStanding("op", api.SetStanding{Node: "store-3", Standing: api.Retired}, r.clock)
+		},
+		"stop": func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) },
+		"menu": func(r *rig) { _, _ = r.SwitchMenu("op", "v1", r.clock) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
@@ -524,8 +526,8 @@ func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
 			if r.pass(time.Second); r.MayOrder() {
 				t.Fatal("the orders go out with the change on one rack")
 			}
-			if r.pass(mirrorPatience); !r.MayOrder() {
-				t.Fatal("the orders are held back though the mirrors have stalled")
+			if r.pass(mirrorPatience); r.MayOrder() != (name == "stop" || name == "absent") {
+				t.Fatalf("once the mirrors have stalled, the orders go out: %v", r.MayOrder())
 			}
 			r.elect()
 			for _, d := range r.disks {

@@ -12,7 +12,6 @@ import (
 // runControl starts and stops runs.
 type runControl struct {
 	*txn
-	commits   *commits
 	runs      *runs
 	members   *members
 	answers   *answers
@@ -42,8 +41,8 @@ func (rc *runControl) StartRun(who string, request api.StartRun, notReady error,
 	if notReady != nil {
 		return api.Run{}, notReady
 	}
-	if rc.commits.stalled(now) || rc.commits.Stale != "" {
-		return api.Run{}, errUnmirrored
+	if err := rc.answers.announce(uint64(len(rc.runs.list)) + 1); err != nil {
+		return api.Run{}, err
 	}
 	menu, err := rc.schedules.SwitchMenu(who, request.Menu, now)
 	if err != nil {
@@ -53,7 +52,6 @@ func (rc *runControl) StartRun(who string, request api.StartRun, notReady error,
 	started.Number, started.Menu = uint32(len(rc.runs.list))+1, menu.Version
 	r := rc.runs.add(runRecord{Token: request.Token, StartedBy: who, Run: started, Schedule: rc.schedules.first()})
 	rc.noteAbsent(r)
-	rc.commits.announce(uint64(r.Number))
 	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
 	rc.orders.revise()
 	return r.Run, nil
@@ -108,7 +106,7 @@ func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run
 	if err != nil {
 		return api.Run{}, err
 	}
-	if !r.Stop && !r.Ended {
+	if rc.answers.confirm(); !r.Stop && !r.Ended {
 		r.Stop = true
 		rc.runs.save(r)
 		rc.history.record(who, "run stop", fmt.Sprintf("run %d", number))

@@ -12,6 +12,7 @@ type schedules struct {
 	*txn
 	runs    *runs
 	members *members
+	answers *answers
 	history *history
 	menus   *menus
 	orders  *orders
@@ -21,8 +22,12 @@ type schedules struct {
 func (sd *schedules) SwitchMenu(who, version string, now time.Time) (api.Menu, error) {
 	sd.now = now
 	menu, err := sd.menus.Menu(version)
-	if err != nil || menu.InForce {
+	if err != nil {
 		return menu, err
+	} else if menu.InForce {
+		return menu, sd.answers.beginChange()
+	} else if err := sd.answers.announce(noRun); err != nil {
+		return api.Menu{}, err
 	}
 	sd.head.Menu = menu.Version
 	sd.saveHead()
@@ -38,10 +43,13 @@ func (sd *schedules) SwitchLines(who, from string, to api.Menu, failing, detail 
 	sd.now = now
 	switch sd.head.Menu {
 	case to.Version:
-		return sd.menus.get(to.Version), nil
+		return sd.menus.get(to.Version), sd.answers.beginChange()
 	case from:
 	default:
 		return api.Menu{}, api.ErrConflict.With("menu %s has been replaced meanwhile", from)
+	}
+	if err := sd.answers.announce(noRun); err != nil {
+		return api.Menu{}, err
 	}
 	if len(to.Off) > 0 {
 		to.Failing = sd.menus.get(from).Failing

@@ -26,6 +26,7 @@ func blockFirst(a, b *task) bool { return a.block.compare(b.block) < 0 }
 type tasks struct {
 	*txn
 	commits *commits
+	answers *answers
 	history *history
 
 	judges, suspects, archives queue[*task] // oldest first
@@ -75,7 +76,7 @@ func (ts *tasks) HasTasks() bool { return ts.nextQueue(false) != nil }
 // HoldStageTwo stops or resumes the leasing of judge tasks.
 func (ts *tasks) HoldStageTwo(who string, held bool, now time.Time) {
 	ts.now = now
-	if held == ts.head.Held {
+	if ts.answers.beginChange() != nil || held == ts.head.Held {
 		return
 	}
 	ts.head.Held = held

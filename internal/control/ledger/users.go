@@ -16,6 +16,9 @@ func (od *orders) Revoked(user string) bool { return slices.Contains(od.head.Rev
 // Revoke shuts a user out or lets one back in, and returns all who are shut out.
 func (od *orders) Revoke(who string, request api.Revocation, now time.Time) ([]string, error) {
 	od.now = now
+	if err := od.answers.beginChange(); err != nil {
+		return nil, err
+	}
 	switch {
 	case request.Revoked == od.Revoked(request.User):
 		return od.head.Revoked, nil

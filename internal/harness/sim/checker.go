@@ -29,8 +29,6 @@ type checker struct {
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
 	starts     map[uint32]time.Time   // of the runs that a reader was told of
 	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
-
-	orderedUnmirrored bool // orders went out while the mirrors were stalled, so a recovery may forget them
 }
 
 type blockRef struct {

@@ -18,7 +18,7 @@ import (
 type operator struct {
 	*process
 	commands  []command
-	wishes    []wish        // the last command on each subject
+	wishes    []wish        // the last command on each store
 	repeating bool          // those are to be given again
 	listed    []api.Block   // of a survey that is not over
 	givenUp   bool          // a recovery waits only for stores that are destroyed
@@ -33,6 +33,7 @@ type command func(l *ledger.Ledger, now time.Time) error
 
 type wish struct {
 	subject string
+	number  uint64
 	command command
 }
 
@@ -56,14 +57,18 @@ func startOperator(p *process) {
 }
 
 func (o *operator) command(what string, c command) {
-	if subject, _, lasting := strings.Cut(what, ": "); lasting {
-		o.wishes = append(slices.DeleteFunc(o.wishes, func(w wish) bool { return w.subject == subject }), wish{subject, c})
-	}
 	o.given++
 	number := o.given
+	subject, _, _ := strings.Cut(what, ": ")
+	if strings.HasPrefix(subject, "store-") {
+		o.wishes = append(slices.DeleteFunc(o.wishes, func(w wish) bool { return w.subject == subject }), wish{subject, number, c})
+	}
 	o.commands = append(o.commands, func(l *ledger.Ledger, now time.Time) error {
 		if number < o.done {
 			return nil // a repeat that was long on its way
+		}
+		if number == o.done && slices.ContainsFunc(o.wishes, func(w wish) bool { return w.subject == subject && w.number > number }) {
+			return nil // it was not confirmed, and the operator has thought again
 		}
 		o.done = number
 		o.logf("orders %s", what)
@@ -72,11 +77,11 @@ func (o *operator) command(what string, c command) {
 	})
 }
 
-// repeatWishes gives the lasting commands again, since a ledger that could not mirror them may have lost them.
+// repeatWishes gives those commands again, since a write-off is not confirmed. No other may ever need that.
 func (o *operator) repeatWishes() {
 	o.repeating = false
-	for _, w := range o.wishes {
-		o.command(w.subject+" again", w.command)
+	for _, w := range slices.Clone(o.wishes) {
+		o.command(w.subject+": again", w.command)
 	}
 }
 
@@ -172,7 +177,7 @@ func (o *operator) give(c command, given func()) {
 
 // takeBackStores gives the last word on each store ahead of its turn, since a refused command may need them.
 func (o *operator) takeBackStores() {
-	wishes := slices.DeleteFunc(slices.Clone(o.wishes), func(w wish) bool { return !strings.HasPrefix(w.subject, "store-") })
+	wishes := slices.Clone(o.wishes)
 	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ api.None, err error) {
 		for _, w := range wishes {
 			err = errors.Join(err, w.command(l, now))

@@ -70,11 +70,15 @@ var plantedBugs = []plantedBug{
 	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
 	{"what was never judged is called destroyed", "control/ledger/provisional.go", "*r.Released < b.End {", "false {"},
 	{"a mask is ordered before it is mirrored", "control/ledger/orders.go", " && od.changedIn <= cm.safe().Seq", ""},
+	{"a mask is ordered once the mirrors stall", "control/ledger/masks.go", "err := sd.answers.announce(noRun); err", "err := sd.answers.beginChange(); err"},
 	{"a block keeps the setting that was guessed", "control/ledger/results.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 
 // plantedWith names, for a bug that a second check would hide, the bug that takes that check away.
-var plantedWith = map[string]string{"a segment that is in no record is deleted": "a stale ledger goes on"}
+var plantedWith = map[string]string{
+	"a segment that is in no record is deleted": "a stale ledger goes on",
+	"a mask is ordered before it is mirrored":   "a mask is ordered once the mirrors stall",
+}
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plant {

@@ -145,12 +145,9 @@ func (m *machine) savedState() succession.State {
 }
 
 func (r *readoutNode) heartbeat(seen uint64) {
-	beat := func(l *ledger.Ledger, now time.Time) (*api.Orders, error) {
+	beat := func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) {
 		if !l.MayOrder() {
 			return nil, nil
-		}
-		if _, advancing := l.Mirrored(0, now); !advancing {
-			r.checker.orderedUnmirrored = true
 		}
 		return l.Orders(), nil
 	}

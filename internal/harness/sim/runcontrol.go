@@ -70,7 +70,7 @@ func (c *checker) masked(s *parcel.Sheet) {
 func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
 	boards := c.event(run.Number, id).setting.Masked
 	recorded := slices.ContainsFunc(run.Masks, func(m api.MaskChange) bool { return m.FromID <= id && m.Boards == boards })
-	if !boards.Empty() && !recorded && !c.orderedUnmirrored {
+	if !boards.Empty() && !recorded {
 		c.w.failf("early mask: event %d of run %d was decided with boards %v masked, and its run has %v", id, run.Number, boards, run.Masks)
 	}
 }

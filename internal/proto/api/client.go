@@ -72,6 +72,17 @@ func tell[Request any](ctx context.Context, c *Client, to Call[Request, None], r
 	return err
 }
 
+// command makes a call that is confirmed only once it is on the stores. It repeats it
+// for a while, so that stores which are slow or restarting do not fail it.
+func command[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Reply], request Request, wait time.Duration) (Reply, error) {
+	for giveUp := time.Now().Add(patience); ; {
+		reply, err := call(ctx, c, to, request, wait)
+		if !errors.Is(err, ErrNotReady) || time.Now().After(giveUp) || !pace.Sleep(ctx, 5*retryPause) {
+			return reply, err
+		}
+	}
+}
+
 // call makes a call, which the leader may hold for as long as wait.
 func call[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Reply], request Request, wait time.Duration) (Reply, error) {
 	var reply Reply

@@ -19,7 +19,7 @@ var (
 	ErrForbidden = &Error{"forbidden", "these credentials may not make this call", http.StatusForbidden}
 	ErrNotFound  = &Error{"not_found", "there is no such run, block, menu or node", http.StatusNotFound}
 	ErrConflict  = &Error{"conflict", "the cluster's state does not allow this", http.StatusConflict}
-	// ErrNotReady refuses a run while nodes are missing. Asking again may succeed.
+	// ErrNotReady refuses a run while nodes are missing, or a command while stores are. Asking again may succeed.
 	ErrNotReady = &Error{"not_ready", "some nodes are not ready", http.StatusConflict}
 	// ErrLeaseLost tells a farm node to drop a task. There is nothing to clean up.
 	ErrLeaseLost = &Error{"lease_lost", "the lease has ended", http.StatusConflict}

@@ -44,5 +44,5 @@ func AllMasked(n site.Node, masked parcel.Set) bool {
 
 // MaskBoards changes the mask, from an ID that the beam is about to reach. It holds in later runs too.
 func (c *Client) MaskBoards(ctx context.Context, request MaskBoards) (Mask, error) {
-	return call(ctx, c, CallMaskBoards, request, 0)
+	return command(ctx, c, CallMaskBoards, request, 0)
 }

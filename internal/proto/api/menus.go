@@ -37,5 +37,5 @@ type SwitchLines struct {
 
 // SwitchLines puts in force the version of the current menu that has these lines on, or off.
 func (c *Client) SwitchLines(ctx context.Context, request SwitchLines) (Menu, error) {
-	return call(ctx, c, CallSwitchLines, request, MenuWait)
+	return command(ctx, c, CallSwitchLines, request, MenuWait)
 }

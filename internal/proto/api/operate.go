@@ -50,7 +50,7 @@ type StopRun struct {
 
 // StopRun asks a run to end at a block boundary. Runs tells when it has.
 func (c *Client) StopRun(ctx context.Context, run uint32) (Run, error) {
-	return call(ctx, c, CallStopRun, StopRun{run}, 0)
+	return command(ctx, c, CallStopRun, StopRun{run}, 0)
 }
 
 // MenuFile is a menu as its author wrote it.
@@ -87,7 +87,7 @@ func (c *Client) PutMenu(ctx context.Context, name string, text []byte) (Menu, e
 
 // SwitchMenu puts a stored menu in force from a coming block boundary.
 func (c *Client) SwitchMenu(ctx context.Context, version string) (Menu, error) {
-	return call(ctx, c, CallSwitchMenu, MenuRef{version}, MenuWait)
+	return command(ctx, c, CallSwitchMenu, MenuRef{version}, MenuWait)
 }
 
 // Menu returns a stored menu with its text. See MenuRef for version.
@@ -108,7 +108,8 @@ type Hold struct {
 // HoldStageTwo stops, or resumes, the leasing of judge tasks. Archive tasks and
 // repair go on. The hold outlives leaders and restarts.
 func (c *Client) HoldStageTwo(ctx context.Context, held bool) error {
-	return tell(ctx, c, CallHoldStageTwo, Hold{held})
+	_, err := command(ctx, c, CallHoldStageTwo, Hold{held}, 0)
+	return err
 }
 
 // Standing is an operator's word on a node.
@@ -133,7 +134,8 @@ type SetStanding struct {
 
 // SetStanding records a node, named like "store-2", as present, absent or retired.
 func (c *Client) SetStanding(ctx context.Context, node string, standing Standing) error {
-	return tell(ctx, c, CallSetStanding, SetStanding{node, standing})
+	_, err := command(ctx, c, CallSetStanding, SetStanding{node, standing}, 0)
+	return err
 }
 
 // Scrub asks every store to read and verify all that it holds. It returns a

@@ -34,7 +34,8 @@ type CloseBlock struct {
 // CloseBlock has an open block end as damaged, once the stores have offered all that
 // they hold. A result that turns up later opens it again.
 func (c *Client) CloseBlock(ctx context.Context, request CloseBlock) error {
-	return tell(ctx, c, CallCloseBlock, request)
+	_, err := command(ctx, c, CallCloseBlock, request, 0)
+	return err
 }
 
 // AllClear reports whether a scrub has finished, and any one rack could now be lost.

@@ -14,5 +14,5 @@ type Revocation struct {
 // Revoke applies to every certificate in the user's name, and returns all the
 // revoked names. Control follows it at once, and other nodes with their next orders.
 func (c *Client) Revoke(ctx context.Context, request Revocation) ([]string, error) {
-	return call(ctx, c, CallRevoke, request, 0)
+	return command(ctx, c, CallRevoke, request, 0)
 }
