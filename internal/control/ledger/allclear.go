@@ -123,7 +123,7 @@ func (ac *allClear) unswept() (count int) {
 		return 0
 	}
 	for s := range ac.segments.offers {
-		if s.danger >= leaving && (ac.sweep.offered == 0 || s.Order < ac.sweep.offered) && ac.claims.canWin(s.offer.parts) {
+		if s.danger >= leaving && (ac.sweep.offered == 0 || s.Order < ac.sweep.offered) && ac.claims.canWin(s.offer) {
 			count++
 		}
 	}

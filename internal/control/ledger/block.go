@@ -32,7 +32,7 @@ type block struct {
 	Shares  []api.Share   `json:"shares,omitempty"`
 	Archive *segment.ID   `json:"archive,omitempty"`
 	Gone    packedSet     `json:"gone,omitzero"`
-	Dead    packedSet     `json:"provisional_dead,omitzero"` // those of Gone that are dead time
+	Dead    packedSet     `json:"provisional_dead,omitzero"` // those of Gone that are dead time; a reopened block keeps them
 	Freed   *api.Freed    `json:"freed,omitempty"`
 }
 

@@ -102,7 +102,7 @@ func (bl *blocks) makeWay(k blockKey, won ids.Set) {
 func (bl *blocks) reopen(r *run, b *block) {
 	archive, decided := b.Archive, b.decided()
 	r.Dead.AddSet(b.Dead.Set)
-	*b = block{BlockCut: b.BlockCut}
+	*b = block{BlockCut: b.BlockCut, Dead: b.Dead}
 	bl.runs.saveBlock(r, b)
 	bl.recount(r)
 	bl.giveUp(r, b.Block)

@@ -18,6 +18,7 @@ type offer struct {
 	parts       []api.Part
 	since       time.Time
 	provisional bool   // some part is
+	broughtBack bool   // a store that was written off had it on its return
 	firstRun    uint32 // the oldest that it has a part of; set if it is provisional
 }
 
@@ -62,11 +63,11 @@ type claims struct {
 }
 
 // undecided is the IDs of a part that no segment has claimed, less the dead time that readers
-// have been told of. That yields only once a store that was written off is back.
-func (cl *claims) undecided(p api.Part) ids.Set {
+// have been told of. That yields only to what a store that was written off brings back.
+func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
 	r := cl.runs.get(p.Run)
 	free := p.IDs.Minus(r.claimed)
-	if b := r.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !cl.members.hasReturned(p.Run) {
+	if b := r.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !o.broughtBack {
 		return free.Minus(b.Dead.Set)
 	}
 	return free
@@ -74,8 +75,8 @@ func (cl *claims) undecided(p api.Part) ids.Set {
 
 // winnable is the IDs of a part that it could still win. A block that closed whole takes no more,
 // since all stores had offered their results first, unless an operator wrote off one that was awaited.
-func (cl *claims) winnable(p api.Part) ids.Set {
-	r, free := cl.runs.get(p.Run), cl.undecided(p)
+func (cl *claims) winnable(o *offer, p api.Part) ids.Set {
+	r, free := cl.runs.get(p.Run), cl.undecided(o, p)
 	switch {
 	case len(free) == 0 || r.takes(p.Block):
 	case p.Grade == parcel.ProvisionalDead || r.isFreed(p.Block):
@@ -86,23 +87,23 @@ func (cl *claims) winnable(p api.Part) ids.Set {
 	return free
 }
 
-func (cl *claims) canWin(parts []api.Part) bool {
-	return slices.ContainsFunc(parts, func(p api.Part) bool { return len(cl.winnable(p)) > 0 })
+func (cl *claims) canWin(o *offer) bool {
+	return slices.ContainsFunc(o.parts, func(p api.Part) bool { return len(cl.winnable(o, p)) > 0 })
 }
 
 // canClaim reports whether none of the blocks in which an offer could win is filed.
 func (cl *claims) canClaim(s *seg) bool {
 	return !slices.ContainsFunc(s.offer.parts, func(p api.Part) bool {
-		return cl.runs.get(p.Run).volumeOf(p.Block) != nil && len(cl.winnable(p)) > 0 && !cl.volumes.unfiled(keyOf(p.Run, p.Block))
+		return cl.runs.get(p.Run).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Run, p.Block))
 	})
 }
 
 // pendingIn reports whether a readable offer could still win IDs in a run that has ended, or in a block that was given up.
 func (cl *claims) pendingIn(r *run) bool {
-	canStillWin := func(p api.Part) bool {
-		return p.Run == r.Number && (r.Ended || r.GivenUp.Has(p.Block)) && len(cl.winnable(p)) > 0
-	}
 	for s := range cl.segments.offers {
+		canStillWin := func(p api.Part) bool {
+			return p.Run == r.Number && (r.Ended || r.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
+		}
 		if slices.ContainsFunc(s.copies, replica.usable) && slices.ContainsFunc(s.offer.parts, canStillWin) {
 			return true
 		}
@@ -130,7 +131,7 @@ func (cl *claims) openOffer(o api.Offer) *seg {
 // wins anything, so by the time that a loser is deleted, its winners are safe.
 func (cl *claims) settle(s *seg) {
 	switch {
-	case !cl.canWin(s.offer.parts):
+	case !cl.canWin(s.offer):
 		cl.dismiss(s)
 	case !cl.canClaim(s):
 	case !s.offer.provisional && s.onTwoRacks(replica.usable):
@@ -147,7 +148,7 @@ func (cl *claims) claim(offers []*seg) {
 	}
 	for grade := range parcel.Grades {
 		for i, s := range offers {
-			cl.win(s.offer.parts, grade, won[i])
+			cl.win(s.offer, grade, won[i])
 		}
 	}
 	for i, s := range offers {
@@ -157,13 +158,13 @@ func (cl *claims) claim(offers []*seg) {
 
 // win claims the free IDs of an offer's parts of one grade, and adds them to won.
 // It changes each run's set once, since that can be large.
-func (cl *claims) win(parts []api.Part, grade parcel.Grade, won byBlock) {
+func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
 	byRun := map[uint32]ids.Set{}
-	for _, p := range parts {
+	for _, p := range o.parts {
 		if p.Grade != grade {
 			continue
 		}
-		free, all := cl.winnable(p), byRun[p.Run]
+		free, all := cl.winnable(o, p), byRun[p.Run]
 		if all.Overlaps(free.Span()) {
 			free = free.Minus(all)
 		}
@@ -209,7 +210,7 @@ func (cl *claims) dismiss(s *seg) {
 	needed := func(p api.Part) bool {
 		r := cl.runs.get(p.Run)
 		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
-		tooLate := r.isFreed(p.Block) && len(cl.undecided(p)) > 0
+		tooLate := r.isFreed(p.Block) && len(cl.undecided(s.offer, p)) > 0
 		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
 	}
 	if slices.ContainsFunc(s.offer.parts, needed) {

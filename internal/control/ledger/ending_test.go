@@ -336,3 +336,48 @@ func TestDeadTimeThatWasToldStandsOnceTheStoreThatReturnedIsWrittenOffAgain(t *t
 		t.Errorf("the run has %+v", r.Runs()[0].Totals)
 	}
 }
+
+func TestDeadTimeThatWasToldYieldsOnlyToWhatTheStoreBringsBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		after  time.Duration // the store's return
+		stores []int
+	}{
+		"on other stores, as it returns":     {0, []int{1, 3}},
+		"on other stores, in the open block": {time.Second, []int{1, 3}},
+		"on that store, later":               {time.Minute, []int{2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.withoutStore2(parcel.ProvisionalDead, true)
+			r.drain(1, 3)
+			r.stand("store-2", api.Present)
+			r.disks[2].restart()
+			r.pass(c.after)
+			late := r.park(span(60, 100), c.stores...)
+			r.drain(1, 3)
+			r.elect()
+			r.drain(1, 3)
+			if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
+				t.Errorf("the run has %+v", totals)
+			}
+			r.wantOn(late)
+		})
+	}
+}
+
+func TestWhatAStoreBringsBackWinsThoughTheLeaderChangesAtAnyMoment(t *testing.T) {
+	for step := range 15 {
+		r := newRig(t, 2)
+		r.withoutStore2(parcel.ProvisionalDead, true)
+		r.drain(1, 3)
+		r.stand("store-2", api.Present)
+		r.disks[2].restart()
+		r.pass(time.Duration(step) * TickPeriod)
+		r.elect()
+		r.drain(1, 3)
+		r.drain(1, 3)
+		if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
+			t.Errorf("after %d steps the run has %+v", step, totals)
+		}
+	}
+}

@@ -101,6 +101,7 @@ func (l *Ledger) Tick(now time.Time) {
 	}
 	l.commits.tick(now)
 	l.claims.settleProvisional()
+	l.claims.endReturns()
 	l.blocks.revive()
 	l.endings.settle()
 	l.leases.expire()

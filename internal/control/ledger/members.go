@@ -29,7 +29,7 @@ type memberRecord struct {
 	Unsettled uint32 `json:"unsettled,omitempty"`
 	// Overruled was the newest run when the store was last written off while verdicts waited for it.
 	Overruled uint32 `json:"overruled,omitempty"`
-	// Returned was the newest run when the store was last taken back after being written off.
+	// Returned was the newest run when the store was taken back after being written off, until what it brought back is decided.
 	Returned uint32 `json:"returned,omitempty"`
 	Silent   bool   `json:"silent,omitempty"`  // so it keeps no mirror
 	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
@@ -123,11 +123,6 @@ func (ms *members) startLead() time.Duration {
 // notice is how long orders take to be mirrored and reach the dispatcher, with some to spare.
 func (ms *members) notice() time.Duration {
 	return 600*time.Millisecond + api.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
-}
-
-// hasReturned reports whether a store that was written off has been back since a run began, and still is.
-func (ms *members) hasReturned(run uint32) bool {
-	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing != api.Absent && st.Returned >= run })
 }
 
 // lacksStore reports whether a store that may hold results of the run is written off.

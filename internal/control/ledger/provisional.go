@@ -1,8 +1,8 @@
 package ledger
 
 // A store that is written off may come back with released results. So while one is away, dead
-// time claims no IDs: it only lets their block close without them, and a result that turns up
-// on its return wins them and reopens it. An `incomplete` verdict is a decision, and must stand.
+// time claims no IDs: it only lets their block close without them, and a result that the store
+// brings back wins them and reopens it. An `incomplete` verdict is a decision, and must stand.
 
 import (
 	"slices"
@@ -59,7 +59,7 @@ func (cl *claims) settleProvisional() {
 	wait := func(s *seg) {
 		for _, p := range s.offer.parts {
 			for worse := p.Grade + 1; worse < parcel.Grades; worse++ {
-				waiting[worse].add(keyOf(p.Run, p.Block), cl.winnable(p))
+				waiting[worse].add(keyOf(p.Run, p.Block), cl.winnable(s.offer, p))
 			}
 		}
 	}
@@ -117,4 +117,24 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 	cl.commits.noteDecision(k)
 	cl.tasks.considerArchive(r, p.Block)
 	return true
+}
+
+// returning reports whether a store that was written off has yet to offer all that it came back with.
+func (st *store) returning() bool { return st.Returned > 0 && st.offered == 0 }
+
+// endReturns records that stores have offered all that they came back with, and that it is decided.
+// Until then a new leader must hear them out again.
+func (cl *claims) endReturns() {
+	for _, st := range cl.members.stores {
+		switch {
+		case st.Returned == 0:
+		case st.returning():
+			if cl.rounds.asked == 0 { // a new session begins a round if any was ever asked for
+				cl.rounds.ask()
+			}
+		case !slices.ContainsFunc(cl.segments.sortedOffers(), func(s *seg) bool { return s.offer.broughtBack }):
+			st.Returned = 0
+			cl.members.save(st.member)
+		}
+	}
 }

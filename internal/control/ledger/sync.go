@@ -189,6 +189,8 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 	if s.copier == st {
 		s.cancelCopy()
 		sy.repairQueue.review(s)
+	} else if s.offer != nil && st.returning() {
+		s.offer.broughtBack = true
 	}
 	sy.segments.setCopy(s, st, false)
 	if s.offer != nil {
