@@ -22,7 +22,7 @@ func (s *Store) Ready() bool { return !s.health.unwritable.Load() }
 
 // publishHealth sets the gauges from which control raises the disks' alarms.
 func (s *Store) publishHealth(context.Context) error {
-	now := time.Now()
+	now := s.Clock.Now()
 	h := s.files.Health(now)
 	s.health.unwritable.Store(h.Full || h.Failing)
 	if damaged := s.Metrics.Counter("damaged_segments").Value(); damaged != s.health.damaged {

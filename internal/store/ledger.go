@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/segfiles"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -32,11 +31,11 @@ func (s *Store) reportToLedger(ctx context.Context) {
 			s.Log.Warn("an exchange with the ledger failed; carrying on", "error", err)
 		}
 		if failing = err != nil; urgent && !failing {
-			pace.Sleep(ctx, mirrorGap)
+			s.Clock.Wait(ctx, mirrorGap, nil)
 			continue
 		}
 		for waited := time.Duration(0); waited == 0 || waited < api.SyncPeriod && (failing || !s.syncState.News()); waited += newsGap {
-			if !pace.Sleep(ctx, newsGap) {
+			if !s.Clock.Wait(ctx, newsGap, nil) {
 				return
 			}
 		}

@@ -11,7 +11,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 // scrubRest is the pause before each pass of the background scrub.
@@ -84,12 +83,14 @@ func (s *Store) scrub(ctx context.Context) error {
 // scrubInBackground reads every segment slowly, for ever. Its order is random, so that restarts do not
 // keep it from ever reaching some segments.
 func (s *Store) scrubInBackground(ctx context.Context) {
-	for pace.Sleep(ctx, scrubRest) {
+	for s.Clock.Wait(ctx, scrubRest, nil) {
 		list := s.files.List()
-		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		rand.New(s.Clock).Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		for _, id := range list {
-			if !s.verifyOrLog(ctx, id, s.throttle.scrubRead) {
+			if err := s.verify(ctx, id, s.throttle.scrubRead); ctx.Err() != nil {
 				return
+			} else if err != nil {
+				s.Log.Warn("cannot verify a segment", "segment", id, "error", err)
 			}
 		}
 	}
@@ -103,21 +104,9 @@ func (s *Store) suspect(id segment.ID) {
 	}
 }
 
-func (s *Store) checkSuspects(ctx context.Context) {
-	for {
-		select {
-		case id := <-s.suspects:
-			s.verifyOrLog(ctx, id, s.throttle.repairRead)
-		case <-ctx.Done():
-			return
-		}
+func (s *Store) checkSuspects(ctx context.Context) (err error) {
+	for range len(s.suspects) {
+		err = errors.Join(err, s.verify(ctx, <-s.suspects, s.throttle.repairRead))
 	}
-}
-
-// verifyOrLog reports whether the store is still running.
-func (s *Store) verifyOrLog(ctx context.Context, id segment.ID, wait pacer) bool {
-	if err := s.verify(ctx, id, wait); err != nil && ctx.Err() == nil {
-		s.Log.Warn("cannot verify a segment", "segment", id, "error", err)
-	}
-	return ctx.Err() == nil
+	return err
 }

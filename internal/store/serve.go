@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"net"
-	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -31,7 +30,7 @@ type session struct {
 }
 
 func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) {
-	var sessions sync.WaitGroup
+	sessions := s.Clock.Group()
 	defer sessions.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
@@ -55,7 +54,7 @@ func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) 
 // serve answers reads until the client leaves. A write takes the rest of the connection.
 func (c *session) serve(ctx context.Context) error {
 	for {
-		c.readUntil(time.Now().Add(idleTimeout))
+		c.readUntil(c.Clock.Now().Add(idleTimeout))
 		request, err := c.Request()
 		switch {
 		case err != nil:
@@ -80,7 +79,7 @@ func (c *session) serve(ctx context.Context) error {
 func (c *session) readUntil(t time.Time) { _ = c.socket.SetReadDeadline(t) }
 
 func (c *session) reply(status storewire.Status, bytes int64) error {
-	if err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+	if err := c.socket.SetWriteDeadline(c.Clock.Now().Add(sendTimeout)); err != nil {
 		return err
 	}
 	fill, room := c.files.Offer()

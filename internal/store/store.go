@@ -4,12 +4,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -45,7 +45,7 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return errors.Join(err, data.Close(), users.Close())
 	}
-	var beating sync.WaitGroup
+	beating := s.Clock.Group()
 	defer beating.Wait()
 	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil) })
 	s.Serve(ctx, data, env.Credentials.Admitting(users))
@@ -67,6 +67,7 @@ type Config struct {
 	Peers       *storeclient.Client // for copies
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
+	Clock       pace.Clock // by default the system's
 }
 
 // Store is one node's segments and the work on them.
@@ -86,13 +87,14 @@ type Store struct {
 
 // Open takes stock of the store's disk.
 func Open(c Config) (*Store, error) {
+	c.Clock = cmp.Or(c.Clock, pace.System)
 	s := &Store{
 		Config: c, syncState: syncstate.New(), throttle: newThrottle(), suspects: make(chan segment.ID, 256),
 		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
 	}
 	var err error
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
-	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log}); err != nil {
+	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {
 		return nil, err
 	}
 	s.caller = syncstate.Caller{Node: c.Node, Boot: c.Boot, State: s.syncState, Disk: ledgerDisk{s.files, s}}
@@ -125,14 +127,13 @@ const chorePeriod = 50 * time.Millisecond
 // Serve works until ctx ends, and closes the listeners. Nodes connect to data,
 // and users, who may only read, to users.
 func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
-	var running sync.WaitGroup
+	running := s.Clock.Group()
 	defer running.Wait()
 	running.Go(func() { s.accept(ctx, data, true) })
 	running.Go(func() { s.accept(ctx, users, false) })
 	running.Go(func() { s.reportToLedger(ctx) })
 	running.Go(func() { s.scrubInBackground(ctx) })
-	running.Go(func() { s.checkSuspects(ctx) })
-	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub}
+	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub, s.checkSuspects}
 	for range copiers {
 		chores = append(chores, s.copyOrdered)
 	}
@@ -152,7 +153,7 @@ func (s *Store) repeat(ctx context.Context, chore func(context.Context) error) {
 		if failing = err != nil; failing {
 			pause *= 5
 		}
-		if !pace.Sleep(ctx, pause) {
+		if !s.Clock.Wait(ctx, pause, nil) {
 			return
 		}
 	}

@@ -260,12 +260,12 @@ func TestWriterLeavesHungAndStoppedStores(t *testing.T) {
 func TestDialThatHangsIsJoinedByAnother(t *testing.T) {
 	c := storetest.Start(t, 2)
 	config, dials := c.Config(), new([2]atomic.Int32)
-	config.Dial = func(ctx context.Context, n site.Node) (net.Conn, error) {
+	config.Dial = storeclient.Dialer(func(ctx context.Context, n site.Node) (net.Conn, error) {
 		if dials[n.Index].Add(1) == 1 {
 			<-ctx.Done()
 		}
 		return c.Config().Dial(ctx, n)
-	}
+	}).Redial
 	w := storeclient.New(config).NewWriter(time.Hour)
 	defer w.Close()
 	write(t, w, 0, 1)

@@ -58,7 +58,7 @@ func (a *appender) run() error {
 	a.readUntil(deadline)
 	for {
 		n, lost := a.socket.Read(a.open.Space())
-		now := time.Now()
+		now := a.Clock.Now()
 		if lost != nil && !errors.Is(lost, os.ErrDeadlineExceeded) {
 			return storewire.Ended
 		}
@@ -117,7 +117,7 @@ func (a *appender) sync(now time.Time) error {
 	if err := a.open.Sync(); err != nil {
 		return err
 	}
-	a.throttle.liveSync(now, time.Since(now))
+	a.throttle.liveSync(now, a.Clock.Now().Sub(now))
 	a.acked, a.syncedAt = a.open.Taken(), now
 	return a.reply(storewire.OK, a.acked)
 }
@@ -149,7 +149,7 @@ func (c *session) receiveWhole(open *segfiles.OpenSegment) error {
 			err = open.Flush()
 			continue
 		}
-		c.readUntil(time.Now().Add(putTimeout))
+		c.readUntil(c.Clock.Now().Add(putTimeout))
 		var n int
 		if n, err = c.socket.Read(open.Space()); err == nil {
 			err = open.Advance(n)

@@ -166,7 +166,7 @@ func (c *checker) untidy(s survey) string {
 		var racks rackSet
 		var holders []string
 		for _, m := range c.w.stores {
-			if m.storeDisk.sealed[b.Archive.Segment] != nil && !m.destroyed {
+			if m.storeDisk.sealed[b.Archive.Segment] && !m.destroyed {
 				racks, holders = racks|1<<m.node.Rack, append(holders, m.node.Name())
 			}
 		}
@@ -180,7 +180,7 @@ func (c *checker) untidy(s survey) string {
 	// While a store that had last copies is written off, the ledger keeps whatever touches their blocks.
 	kept := slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.writtenOff })
 	for _, m := range c.w.stores {
-		if !m.destroyed && slices.ContainsFunc(m.storeDisk.unsealed, func(d *openSegment) bool { return len(d.parcels) > 0 }) {
+		if !m.destroyed && m.storeDisk.hasUnsealedParcels() {
 			return m.node.Name() + " has parcels that it has not offered"
 		}
 		for id := range m.storeDisk.sealed {

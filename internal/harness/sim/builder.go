@@ -7,12 +7,14 @@ import (
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/store/storeclient"
 )
 
 // farmNode is a farm node's process.
 type farmNode struct {
 	*process
 	writer  *writer
+	stores  *storeclient.Client
 	limits  *builder.Limits
 	lost    []bool // by readout: it has no connection to it
 	current *connection
@@ -35,7 +37,7 @@ type connection struct {
 
 func startFarm(p *process) {
 	f := &farmNode{
-		process: p, writer: newWriter(p), lost: make([]bool, len(p.readouts)),
+		process: p, writer: newWriter(p), stores: p.storeClient(), lost: make([]bool, len(p.readouts)),
 		limits: &builder.Limits{Timing: p.timing, SliceBytes: pick(p.world, 2, 5, 20) * fragmentBytes * len(p.readouts), MostBytes: p.bufferBytes / 2},
 	}
 	p.builder = f
@@ -49,7 +51,7 @@ func startFarm(p *process) {
 		f.troubleStageOne()
 		return f.now < f.calmAt
 	})
-	f.leaseTask()
+	f.spawn(f.doTasks)
 }
 
 // troubleStageOne now and then hangs stage one, or makes it too slow for the beam.
@@ -116,7 +118,10 @@ func (l *builderLink) hinder(o wire.Obstacles) { l.readout.duty.Hinder(l.builder
 
 func (c *connection) adopt(setup *wire.Setup) {
 	c.next, c.setup = c.readout, setup
-	c.writer.setStores(setup.Stores)
+	if len(setup.Stores) > 0 {
+		c.writer.setStores(setup.Stores)
+		c.stores.SetStores(setup.Stores)
+	}
 	c.session.Heard(c.now)
 	c.session.Report(c.now)
 }

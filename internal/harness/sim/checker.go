@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
+	"io"
 	"math/bits"
 	"slices"
 	"time"
@@ -22,7 +24,7 @@ type checker struct {
 	events     map[api.EventRef]*history
 	menus      map[sessionBlock]string
 	masks      map[uint32][]api.MaskChange // by run
-	parcels    map[*parcel.Parcel]rackSet
+	parcels    map[string]*parcelHistory   // by their records
 	segments   map[segment.ID]*segmentHistory
 	blocks     map[blockRef]api.Block // as last seen
 	stopAsked  map[uint32]time.Time   // by run
@@ -46,7 +48,13 @@ type rackSet uint
 
 func (r rackSet) two() bool { return bits.OnesCount(uint(r)) >= 2 }
 
+type parcelHistory struct {
+	sheet *parcel.Sheet
+	racks rackSet
+}
+
 type segmentHistory struct {
+	file    []byte
 	content content
 	racks   rackSet
 	judged  map[uint32]ids.Set // by run; dead time aside
@@ -88,7 +96,7 @@ type history struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
-		parcels: map[*parcel.Parcel]rackSet{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{}, stops: map[uint32]uint64{},
+		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{}, stops: map[uint32]uint64{},
 		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{},
 	}
 }
@@ -139,23 +147,39 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	}
 }
 
-// synced takes a store's fsync of parcels.
-func (c *checker) synced(parcels content, rack int) {
-	for _, p := range parcels {
-		before := c.parcels[p]
-		if c.parcels[p] |= 1 << rack; c.parcels[p].two() && !before.two() {
-			c.eachEvent(&p.Sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable = true })
+// written takes a parcel's records as they leave a builder.
+func (c *checker) written(records []byte, sheet *parcel.Sheet) {
+	if c.parcels[string(records)] == nil {
+		c.parcels[string(records)] = &parcelHistory{sheet: sheet}
+	}
+}
+
+// synced takes all of a buffer segment's file that a power cut would leave.
+func (c *checker) synced(name uint64, file []byte, rack int) {
+	for _, records := range segment.Salvage(name, slices.Clone(file)).Parcels {
+		p := c.parcels[string(records)]
+		if p == nil {
+			c.w.failf("invented: segment %x has a parcel that no builder wrote", name)
+			return
+		}
+		before := p.racks
+		if p.racks |= 1 << rack; p.racks.two() && !before.two() {
+			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable = true })
 		}
 	}
 }
 
-// sealed takes a store's sealing of a segment.
-func (c *checker) sealed(id segment.ID, parcels content, rack int) {
+// sealed takes a sealed segment's file, once a power cut would leave its name.
+func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 	if id.Kind == segment.Buffer {
-		c.synced(parcels, rack)
+		c.synced(id.Name, file, rack)
 	}
 	if c.segments[id] == nil {
-		s := &segmentHistory{content: parcels, judged: map[uint32]ids.Set{}}
+		parcels, err := contentOf(&segment.Reader{ID: id, Copies: []io.ReaderAt{bytes.NewReader(file)}})
+		if err != nil {
+			c.w.failf("not synced: %v has its name before its bytes: %v", id, err)
+		}
+		s := &segmentHistory{file: slices.Clone(file), content: parcels, judged: map[uint32]ids.Set{}}
 		for _, p := range parcels {
 			judged := s.judged[p.Sheet.Run]
 			judged.AddSet(p.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason != parcel.DeadTime }))
@@ -163,17 +187,19 @@ func (c *checker) sealed(id segment.ID, parcels content, rack int) {
 		}
 		c.segments[id] = s
 	}
-	c.segments[id].racks |= 1 << rack
+	if c.segments[id].racks |= 1 << rack; !bytes.Equal(file, c.segments[id].file) {
+		c.w.failf("two copies of %v differ", id)
+	}
 }
 
 // deleted takes a store's removal of a segment. Some other file must still have a verdict on
 // each of its events that was released or decided, and hold each that is saved.
 func (c *checker) deleted(id segment.ID) {
+	if c.segments[id] == nil || slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.storeDisk.sealed[id] }) {
+		return
+	}
 	var left []*segmentHistory
 	for _, m := range c.w.stores {
-		if m.storeDisk.sealed[id] != nil {
-			return
-		}
 		for other := range m.storeDisk.sealed {
 			left = append(left, c.segments[other])
 		}

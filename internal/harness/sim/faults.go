@@ -33,7 +33,7 @@ var readoutFaults = []fault{
 var farmFaults = []fault{
 	{"farm paused in a slice", func(w *world, lasts time.Duration) { w.pauseAtGrant(lasts, !w.oneIn(4)) }},
 	{"farm slow", slowFarm},
-	{"buffer filled up", func(w *world, lasts time.Duration) { w.takeRoom(100, lasts) }},
+	{"buffer filled up", func(w *world, lasts time.Duration) { w.shrinkBuffers(0, lasts) }},
 }
 
 var faults = append([]fault{
@@ -42,6 +42,7 @@ var faults = append([]fault{
 	{"power loss to everything", powerLoss},
 	{"pause", func(w *world, lasts time.Duration) { w.anyNode().pause(lasts) }},
 	{"slow disk", func(w *world, lasts time.Duration) { w.anyNode().slowDiskUntil = w.now + lasts }},
+	{"store's disk fails", func(w *world, lasts time.Duration) { pick(w, w.stores...).failDisk(lasts) }},
 	{"slow link", func(w *world, lasts time.Duration) { w.anyNode().slowLinkUntil = w.now + lasts }},
 	{"partition", partition},
 	{"rack down", rackDown},
@@ -201,7 +202,7 @@ func wipeRack(w *world, lasts time.Duration) {
 func rollBack(w *world, lasts time.Duration) {
 	var disks []storeDisk
 	for _, m := range w.stores {
-		disks = append(disks, m.storeDisk.snapshot())
+		disks = append(disks, m.storeDisk.afterPowerCut(w))
 	}
 	w.after(lasts*3/4, func() { replaceDisks(w, lasts/4, disks) })
 }
@@ -336,17 +337,14 @@ func holdStageTwo(w *world, lasts time.Duration) {
 	w.after(lasts, func() { hold(false) })
 }
 
-// fillBuffer takes most of every store's room, which makes the ledger raise the prescale level.
-func fillBuffer(w *world, lasts time.Duration) { w.takeRoom(pick[int64](w, 65, 80, 93, 100), lasts) }
+// fillBuffer has something else take nearly all of every store's disk, which makes the ledger raise the prescale level.
+func fillBuffer(w *world, lasts time.Duration) {
+	w.shrinkBuffers(pick[int64](w, 10_000, 4000, 2000, 0), lasts)
+}
 
-func (w *world) takeRoom(percent int64, lasts time.Duration) {
-	take := func(percent int64) {
-		for _, m := range w.stores {
-			m.storeDisk.foreign = w.bufferBytes / 100 * percent
-		}
-	}
-	take(percent)
-	w.after(lasts, func() { take(0) })
+// shrinkBuffers leaves each store's disk room for so many bytes of buffer segments.
+func (w *world) shrinkBuffers(bytes int64, lasts time.Duration) {
+	w.diskRoom, w.diskShortUntil = bytes, max(w.diskShortUntil, w.now+lasts)
 }
 
 // pauseAtGrant stops the next builder that has grants to send, and perhaps the whole farm with it.

@@ -49,10 +49,10 @@ type process struct {
 	threads
 
 	// What it is, by its machine's role.
-	readout *readoutNode
-	builder *farmNode
-	store   *store
-	leader  *leader
+	readout  *readoutNode
+	builder  *farmNode
+	listener *listener // a store's
+	leader   *leader
 }
 
 func (m *machine) boot() {
@@ -71,7 +71,7 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 	m.downUntil = max(m.downUntil, m.now+down)
 	if powerLost {
 		m.darkUntil, m.rings, m.ringSince = m.downUntil, nil, m.downUntil
-		m.storeDisk.loseUnsynced(m.world)
+		m.storeDisk = m.storeDisk.afterPowerCut(m.world)
 		for _, run := range slices.Sorted(maps.Keys(m.readoutDisks)) {
 			m.readoutDisks[run] = m.readoutDisks[run].PowerCut(m.random)
 		}

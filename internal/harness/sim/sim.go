@@ -93,10 +93,14 @@ type world struct {
 	operator                         *operator
 	checker                          *checker
 
-	lostRack int             // the one rack whose stores may lose what they have synced, until an all-clear
-	lostAt   time.Duration   // when they last did
-	dark     int             // the operator's run whose boards did not come back after a power cut
-	calmAt   time.Duration   // when the last fault so far is over
+	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
+	lostAt   time.Duration // when they last did
+	dark     int           // the operator's run whose boards did not come back after a power cut
+	calmAt   time.Duration // when the last fault so far is over
+	// Until diskShortUntil, each store's disk has only diskRoom bytes for its buffer.
+	diskShortUntil time.Duration
+	diskRoom       int64
+
 	atGrant  func(*farmNode) // a fault that waits for the next slice to be fetched
 	scripted bool            // no fault is drawn after the drain
 	finished bool

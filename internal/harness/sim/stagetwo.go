@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -19,34 +18,42 @@ import (
 // suspectOneIn is how many parked events there are to one that stage two sets aside.
 const suspectOneIn = 97
 
-// task gives the product's stagetwo.Worker its inputs from memory, and carries its output to the
-// stores. It goes on after its lease is lost, which the product's may too if it has not heard yet.
+// task gives the product's stagetwo.Worker its inputs from memory, since that reads in many goroutines.
+// It goes on after its lease is lost, which the product's may too if it has not heard yet.
 type task struct {
 	*farmNode
 	*api.Task
 	inputs map[segment.ID]content
-	output content
 	over   bool
 }
 
-func (f *farmNode) leaseTask() {
+// request is ask for a thread.
+func request[Reply any](p *process, do func(*ledger.Ledger, time.Time) (Reply, error)) (reply Reply, err error) {
+	if !p.await(func(done func()) { ask(p, do, func(r Reply, e error) { reply, err = r, e; done() }) }) {
+		err = context.Canceled
+	}
+	return reply, err
+}
+
+func (f *farmNode) doTasks() {
 	name := f.node.Name()
-	ask(f.process, func(l *ledger.Ledger, now time.Time) (*api.Task, error) {
-		if suspects := l.Lease(api.LeaseRequest{Node: name, Suspects: true}, now); suspects != nil {
-			return suspects, nil
-		}
-		return l.Lease(api.LeaseRequest{Node: name}, now), nil
-	}, func(leased *api.Task, _ error) {
+	for !f.dead {
+		leased, _ := request(f.process, func(l *ledger.Ledger, now time.Time) (*api.Task, error) {
+			if suspects := l.Lease(api.LeaseRequest{Node: name, Suspects: true}, now); suspects != nil {
+				return suspects, nil
+			}
+			return l.Lease(api.LeaseRequest{Node: name}, now), nil
+		})
 		if leased == nil {
-			f.after(f.between(100*time.Millisecond, 400*time.Millisecond), f.leaseTask)
-			return
+			f.Wait(f.ctx(), f.between(100*time.Millisecond, 400*time.Millisecond), nil)
+			continue
 		}
 		f.logf("leases %+v", *leased)
 		f.checker.counted(leased.Inputs)
 		t := &task{farmNode: f, Task: leased, inputs: map[segment.ID]content{}}
 		t.renew()
-		t.readFrom(0)
-	})
+		t.finish(t.do())
+	}
 }
 
 func (t *task) renew() {
@@ -59,19 +66,44 @@ func (t *task) renew() {
 	})
 }
 
-func (t *task) readFrom(input int) {
-	if input == len(t.Inputs) {
-		t.after(t.between(time.Millisecond, pick[time.Duration](t.world, 20, 20, 20, 400)*time.Millisecond), t.write)
-		return
-	}
-	t.read(t.Inputs[input].Segment, t.Inputs[input].Stores, func(c content, ok bool) {
-		if !ok {
-			t.giveBack()
-			return
+// errStores marks the failures that are no fault of the task's.
+var errStores = errors.New("the stores failed")
+
+func (t *task) do() (api.Commit, error) {
+	for _, input := range t.Inputs {
+		if err := t.stores.Read(t.ctx(), input.Segment, input.Stores, func(r *segment.Reader) (err error) {
+			t.inputs[input.Segment], err = contentOf(r)
+			return err
+		}); err != nil {
+			return api.Commit{}, errors.Join(errStores, err)
 		}
-		t.inputs[t.Inputs[input].Segment] = c
-		t.readFrom(input + 1)
+	}
+	t.Wait(t.ctx(), t.between(time.Millisecond, pick[time.Duration](t.world, 20, 20, 20, 400)*time.Millisecond), nil)
+	worker := stagetwo.Worker{
+		Name: t.node.Name(), Stores: t, Judge: t.judge, Menu: func(context.Context, string) (*menu.Menu, error) { return nil, nil },
+		Enter: func(api.Step) {}, Advance: func() {}, Judged: func(*menu.Menu, *parcel.Sheet, *parcel.Sheet, int) {},
+	}
+	return worker.Do(t.ctx(), t.Task)
+}
+
+// finish commits the task, or gives it back.
+func (t *task) finish(commit api.Commit, failure error) {
+	if failure != nil && !errors.Is(failure, errStores) && !t.dead {
+		t.failf("a task (%s) can never be done: %v", t.Kind, failure)
+	}
+	_, err := request(t.process, func(l *ledger.Ledger, now time.Time) (api.None, error) {
+		if failure != nil {
+			l.Fail(api.Failure{Lease: t.Lease}, now)
+			return api.None{}, nil
+		}
+		return api.None{}, l.Commit(commit, now)
 	})
+	t.logf("ends lease %x: %v, %v", t.Lease, failure, err)
+	if t.over = true; errors.Is(err, api.ErrLeaseLost) {
+		t.seen["stale commit"]++
+	} else if err != nil && !t.dead {
+		t.failf("the ledger refuses a task's output: %v", err)
+	}
 }
 
 // These three are stagetwo.Stores.
@@ -91,9 +123,21 @@ func (t *task) Scan(_ context.Context, id segment.ID, _ []string, want ids.Set, 
 	return err
 }
 
-func (t *task) Put(_ context.Context, kind segment.Kind, name uint64, write func(func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
-	err := write(func(p *parcel.Parcel) error { t.output = append(t.output, p); return nil })
-	return t.output.id(kind, name), nil, err
+func (t *task) Put(ctx context.Context, kind segment.Kind, name uint64, write func(func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
+	var output content
+	if err := write(func(p *parcel.Parcel) error { output = append(output, p); return nil }); err != nil {
+		return segment.ID{}, nil, err
+	}
+	id, stores, err := t.stores.Put(ctx, kind, name, func(add func(*parcel.Parcel) error) (err error) {
+		for _, p := range output {
+			err = errors.Join(err, add(p))
+		}
+		return err
+	})
+	if err != nil {
+		err = errors.Join(errStores, err)
+	}
+	return id, stores, err
 }
 
 func (t *task) judge(_ context.Context, produce func(func(judge.Case) error) error, consume func(judge.Judged)) error {
@@ -105,69 +149,5 @@ func (t *task) judge(_ context.Context, produce func(func(judge.Case) error) err
 		}
 		consume(judge.Judged{Verdict: v, Run: c.Run, Bytes: len(c.Data)})
 		return nil
-	})
-}
-
-func (t *task) write() {
-	worker := stagetwo.Worker{
-		Name: t.node.Name(), Stores: t, Judge: t.judge, Menu: func(context.Context, string) (*menu.Menu, error) { return nil, nil },
-		Enter: func(api.Step) {}, Advance: func() {}, Judged: func(*menu.Menu, *parcel.Sheet, *parcel.Sheet, int) {},
-	}
-	commit, err := worker.Do(context.Background(), t.Task)
-	if err != nil {
-		t.failf("a task (%s) can never be done: %v", t.Kind, err)
-		return
-	}
-	candidates := slices.Clone(t.stores)
-	t.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	t.put(commit.Segment, t.output, candidates, nil, func(stores []string) {
-		commit.Stores = stores
-		t.finish(func(l *ledger.Ledger, now time.Time) error { return l.Commit(commit, now) })
-	})
-}
-
-// put writes to one candidate after another, until two in different racks have sealed.
-func (t *task) put(id segment.ID, c content, candidates []*machine, sealed []string, done func(stores []string)) {
-	if len(sealed) == 2 {
-		done(sealed)
-		return
-	}
-	if len(candidates) == 0 {
-		t.giveBack()
-		return
-	}
-	to := candidates[0]
-	serve := func(p *process, reply func(struct{})) {
-		if p.store.syncState.Retired() {
-			return
-		}
-		p.after(p.syncTime(), func() { p.store.publish(id, c); reply(struct{}{}) })
-	}
-	call(t.process, to, 1500*time.Millisecond, serve, func(_ struct{}, ok bool) {
-		if candidates = candidates[1:]; ok {
-			sealed = append(sealed, to.node.Name())
-			candidates = slices.DeleteFunc(candidates, func(m *machine) bool { return m.node.Rack == to.node.Rack })
-		}
-		t.put(id, c, candidates, sealed, done)
-	})
-}
-
-func (t *task) giveBack() {
-	t.finish(func(l *ledger.Ledger, now time.Time) error {
-		l.Fail(api.Failure{Lease: t.Lease}, now)
-		return nil
-	})
-}
-
-func (t *task) finish(request func(*ledger.Ledger, time.Time) error) {
-	ask(t.process, func(l *ledger.Ledger, now time.Time) (api.None, error) { return api.None{}, request(l, now) }, func(_ api.None, err error) {
-		t.logf("ends lease %x: %v", t.Lease, err)
-		if errors.Is(err, api.ErrLeaseLost) {
-			t.seen["stale commit"]++
-		} else if err != nil {
-			t.failf("the ledger refuses a task's output: %v", err)
-		}
-		t.over = true
-		t.leaseTask()
 	})
 }

@@ -96,7 +96,19 @@ func (p *process) wakeListeners() {
 	})
 }
 
-// These four are pace.Clock.
+// await holds the current thread until start has called done, and reports whether the process is alive.
+func (p *process) await(start func(done func())) bool {
+	if p.dead {
+		return false
+	}
+	t, over := p.current, false
+	start(func() { over = true; t.wake() })
+	return p.until(func() bool { return over })
+}
+
+// These five are pace.Clock.
+
+func (p *process) Uint64() uint64 { return p.random.Uint64() }
 
 func (p *process) Now() time.Time { return p.wallClock() }
 

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
 )
@@ -13,31 +16,22 @@ import (
 type writer struct {
 	*process
 	machine *placement.Machine
-	legs    map[placement.Leg]*leg
+	legs    map[placement.Leg]*conn
 	queued  map[uint64]queued
 }
 
 type queued struct {
-	parcel    *parcel.Parcel
+	records   []byte
 	confirmed func()
-}
-
-// leg is one copy of one segment.
-type leg struct {
-	socket   *socket
-	appender *appender // the other end, to which messages are addressed
 }
 
 func newWriter(p *process) *writer {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], p.id)
-	return &writer{process: p, machine: placement.New(p.sealAfter, seed), legs: map[placement.Leg]*leg{}, queued: map[uint64]queued{}}
+	return &writer{process: p, machine: placement.New(p.sealAfter, seed), legs: map[placement.Leg]*conn{}, queued: map[uint64]queued{}}
 }
 
 func (w *writer) setStores(nodes []site.Node) {
-	if len(nodes) == 0 {
-		return
-	}
 	list := make([]placement.Store, len(nodes))
 	for i, n := range nodes {
 		list[i] = placement.Store{Index: n.Index, Rack: n.Rack}
@@ -52,7 +46,9 @@ func (w *writer) tick() {
 }
 
 func (w *writer) write(p *parcel.Parcel, confirmed func()) {
-	w.queued[w.machine.Add(w.now, bytesOf(p), len(p.Events) > 0)] = queued{p, confirmed}
+	records := segment.AppendParcel(nil, p)
+	w.checker.written(records, &p.Sheet)
+	w.queued[w.machine.Add(w.now, int64(len(records)), len(p.Events) > 0)] = queued{records, confirmed}
 	w.act()
 }
 
@@ -63,9 +59,9 @@ func (w *writer) act() {
 		case placement.Open:
 			w.legs[a.Leg] = w.open(a)
 		case placement.Send:
-			l.socket.send(func() { l.appender.take(q.parcel) })
+			_, _ = l.Write(q.records) // the reader of its replies sees the same end
 		case placement.Close:
-			l.socket.hangUp()
+			_ = l.Close()
 			delete(w.legs, a.Leg)
 		case placement.Confirm:
 			delete(w.queued, a.Parcel)
@@ -74,17 +70,28 @@ func (w *writer) act() {
 	}
 }
 
-func (w *writer) open(a placement.Action) *leg {
-	l := &leg{}
-	l.socket = w.connect(w.stores[a.Store], func(far *socket) {
-		l.appender = far.owner.store.append(far, a, w.machine.Life(), func(synced int64, room placement.Room) {
-			w.machine.Acked(w.now, a.Leg, synced, room)
-			w.act()
-		})
+// open starts one copy of one segment, and passes on the store's replies until it ends.
+func (w *writer) open(a placement.Action) *conn {
+	socket := w.dial(w.stores[a.Store])
+	store := &storewire.Conn{Stream: socket}
+	err := store.SendRequest(storewire.Request{
+		Op: storewire.Append, Segment: segment.ID{Kind: segment.Buffer, Name: a.Name}, Length: int(a.Need), Life: w.machine.Life(),
 	})
-	l.socket.onClosed = func() {
-		w.machine.Broke(w.now, a.Leg)
-		w.act()
-	}
-	return l
+	w.spawn(func() {
+		for err == nil {
+			var reply storewire.Reply
+			if reply, err = store.Reply(); err == nil {
+				w.machine.Acked(w.now, a.Leg, reply.Bytes, placement.Room{Fill: float64(reply.Fill), Bytes: reply.Room})
+				w.act()
+			}
+		}
+		if errors.Is(err, storewire.Full) {
+			w.seen["buffer full"]++
+		}
+		if !w.dead {
+			w.machine.Broke(w.now, a.Leg)
+			w.act()
+		}
+	})
+	return socket
 }

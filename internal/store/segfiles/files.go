@@ -16,13 +16,16 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -55,6 +58,7 @@ type Config struct {
 	Observer    Observer
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
+	Clock       pace.Clock // by default the system's
 }
 
 // Files is safe for concurrent use.
@@ -72,6 +76,7 @@ type Files struct {
 
 // Open takes stock of a folder. Files that a crash left open wait for Tend.
 func Open(c Config) (*Files, error) {
+	c.Clock = cmp.Or(c.Clock, pace.System)
 	s := &Files{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool)}
 	s.room.init(c.BufferBytes, c.Metrics)
 	for kind := segment.Buffer; kind.Valid(); kind++ {
@@ -135,14 +140,12 @@ func (s *Files) Has(id segment.ID) bool {
 	return s.sealed[id]
 }
 
-// List is all the sealed segments, in no order.
+// List is all the sealed segments, sorted.
 func (s *Files) List() []segment.ID {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	list := make([]segment.ID, 0, len(s.sealed))
-	for id := range s.sealed {
-		list = append(list, id)
-	}
+	list := slices.Collect(maps.Keys(s.sealed))
+	s.mu.Unlock()
+	slices.SortFunc(list, segment.ID.Compare)
 	return list
 }
 

@@ -320,7 +320,7 @@ func TestFullBufferKeepsRoomForWhatFreesIt(t *testing.T) {
 
 func TestSmallDiskShrinksTheBuffer(t *testing.T) {
 	memory := disktest.New()
-	memory.SetFree(diskReserveBytes + 1000)
+	memory.SetFree(DiskReserveBytes + 1000)
 	if room := open(t, memory, 1<<30).Room(); room.BufferBytes != 1000 {
 		t.Errorf("%+v", room)
 	}

@@ -58,7 +58,7 @@ func (s *Files) Health(now time.Time) Health {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	perS, watched := r.growth.observe(now, r.archived)
-	h := Health{Bytes: r.space.Bytes, FreeBytes: max(0, r.space.FreeBytes-diskReserveBytes), GrowthPerS: perS}
+	h := Health{Bytes: r.space.Bytes, FreeBytes: max(0, r.space.FreeBytes-DiskReserveBytes), GrowthPerS: perS}
 	if perS > 0 {
 		h.FullInS = float64(h.FreeBytes) / perS
 	}

@@ -3,7 +3,6 @@ package segfiles
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -68,7 +67,7 @@ func (s *Files) create(kind segment.Kind, name uint64, purpose Purpose) (*OpenSe
 		suffix = openSuffix
 	}
 	d := &OpenSegment{files: s, purpose: purpose, builder: segment.NewBuilder(kind, name)}
-	d.path = path.Join(kind.String(), fmt.Sprintf("%016x-%08x%s", name, rand.Uint32(), suffix))
+	d.path = path.Join(kind.String(), fmt.Sprintf("%016x-%08x%s", name, uint32(s.Clock.Uint64()), suffix))
 	var err error
 	if d.file, err = s.FS.Create(d.path); err != nil {
 		return nil, d.fail(err)
@@ -105,7 +104,7 @@ func (d *OpenSegment) admit(bytes int, event bool) error {
 func (d *OpenSegment) fail(err error) error {
 	if err != nil && d.poison == nil {
 		d.poison = err
-		if d.files.room.setFailing(err) {
+		if d.files.room.setFailing(err, d.files.Clock.Now()) {
 			d.files.Log.Error("the disk refused a write; taking none until it recovers", "error", err)
 		}
 	}

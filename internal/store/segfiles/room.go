@@ -11,8 +11,8 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// diskReserveBytes of the file system are never given to parking or copying.
-const diskReserveBytes = 256 << 20
+// DiskReserveBytes of the file system are never given to parking or copying.
+const DiskReserveBytes = 256 << 20
 
 // ErrFull means that the buffer has no room for this kind of write.
 var ErrFull = errors.New("the buffer is full")
@@ -76,12 +76,12 @@ func (r *room) take(purpose Purpose, event bool, bytes int64) error {
 
 // setFailing takes why the disk refused a write, or nil once it has taken one, and
 // reports whether that is news.
-func (r *room) setFailing(cause error) (changed bool) {
+func (r *room) setFailing(cause error, now time.Time) (changed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	changed, r.failing = r.failing != (cause != nil), cause != nil
 	if r.failing {
-		r.refusal, r.refusedAt = cause, time.Now()
+		r.refusal, r.refusedAt = cause, now
 	}
 	return changed
 }
@@ -102,7 +102,7 @@ func (s *Files) measureDisk() {
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.space, r.Disk = space, max(0, r.Used+space.FreeBytes-diskReserveBytes)
+	r.space, r.Disk = space, max(0, r.Used+space.FreeBytes-DiskReserveBytes)
 	r.change(0)
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/disk"
@@ -48,7 +47,7 @@ func (s *Files) Tend() error {
 		if err := s.probe(); err != nil {
 			return err
 		}
-		s.room.setFailing(nil)
+		s.room.setFailing(nil, s.Clock.Now())
 		s.Log.Info("the disk takes writes again")
 	}
 	s.mu.Lock()
@@ -149,7 +148,7 @@ func (s *Files) readAll(f abandoned) (data []byte, badBlocks int, err error) {
 func (s *Files) rewrite(f abandoned, found segment.Salvaged) (segment.ID, error) {
 	name, purpose := f.name, Replacement
 	if found.Gaps {
-		name = rand.Uint64()
+		name = s.Clock.Uint64()
 	}
 	if f.sealed {
 		purpose = Whole

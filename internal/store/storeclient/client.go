@@ -3,6 +3,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -33,7 +35,7 @@ const (
 
 // Config is what a Client needs.
 type Config struct {
-	Dial   func(ctx context.Context, store site.Node) (net.Conn, error)
+	Dial   Dialer
 	Stores []site.Node // that take writes
 	// Admit, if set, is called before each piece of a read is asked for, and done
 	// when it has arrived, so that reads stay inside a builder's window.
@@ -41,6 +43,7 @@ type Config struct {
 	// PieceBytes, if set, bounds a piece.
 	PieceBytes func() int
 	Metrics    *telemetry.Set
+	Clock      pace.Clock // of reads and Puts; by default the system's
 }
 
 // ForNode is the Config of a node of the cluster, which uses data links.
@@ -52,7 +55,7 @@ func ForNode(env node.Env) Config {
 		}
 		return link.NewSocket(conn), nil
 	}
-	return Config{Dial: dial, Stores: env.Site.Of(site.Store), Metrics: env.Metrics}
+	return Config{Dial: Dialer(dial).Redial, Stores: env.Site.Of(site.Store), Metrics: env.Metrics}
 }
 
 // ForCopies is ForNode for a store's own reads, which have no builder's window to
@@ -78,7 +81,7 @@ func ForReader(s *site.Site, creds *credentials.Set) *Client {
 	dial := func(ctx context.Context, store site.Node) (net.Conn, error) {
 		return link.DialTLS(ctx, site.Node{}, store.TLSAddr(), creds.ClientTLS())
 	}
-	return New(Config{Dial: dial, Stores: s.Of(site.Store)})
+	return New(Config{Dial: Dialer(dial).Redial, Stores: s.Of(site.Store)})
 }
 
 // Client is safe for concurrent use.
@@ -101,6 +104,7 @@ type peer struct {
 
 // New returns a client. It connects to nothing until it is used.
 func New(config Config) *Client {
+	config.Clock = cmp.Or(config.Clock, pace.System)
 	c := &Client{config: config, peers: make(map[string]*peer)}
 	c.SetStores(config.Stores)
 	return c
@@ -159,7 +163,7 @@ func (c *Client) doubt(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.peers[name]; p != nil {
-		p.failedAt = time.Now()
+		p.failedAt = c.config.Clock.Now()
 		p.dropIdle()
 	}
 }
@@ -170,7 +174,7 @@ func (c *Client) doubtedLast(names []string) []string {
 	defer c.mu.Unlock()
 	var sound, doubted []string
 	for _, name := range names {
-		if p := c.peers[name]; p == nil || time.Since(p.failedAt) < doubtFor {
+		if p := c.peers[name]; p == nil || c.config.Clock.Now().Sub(p.failedAt) < doubtFor {
 			doubted = append(doubted, name)
 		} else {
 			sound = append(sound, name)
@@ -184,13 +188,14 @@ type conn struct {
 	storewire.Conn
 	socket net.Conn
 	store  site.Node
+	clock  pace.Clock
 	usedAt time.Time // zero until it has been idle
 }
 
 func (c *conn) close() { _ = c.socket.Close() } // nothing is owed on it
 
 // allow bounds the next step. If that fails, so does the step.
-func (c *conn) allow(d time.Duration) { _ = c.socket.SetDeadline(time.Now().Add(d)) }
+func (c *conn) allow(d time.Duration) { _ = c.socket.SetDeadline(c.clock.Now().Add(d)) }
 
 // borrow returns an idle connection to a store, or a new one.
 func (c *Client) borrow(ctx context.Context, name string) (*conn, error) {
@@ -200,7 +205,7 @@ func (c *Client) borrow(ctx context.Context, name string) (*conn, error) {
 		c.mu.Unlock()
 		return nil, fmt.Errorf("the address of %q is not known", name)
 	}
-	if last := len(p.idle) - 1; last >= 0 && time.Since(p.idle[last].usedAt) < idleFor {
+	if last := len(p.idle) - 1; last >= 0 && c.config.Clock.Now().Sub(p.idle[last].usedAt) < idleFor {
 		idle := p.idle[last]
 		p.idle = p.idle[:last]
 		c.mu.Unlock()
@@ -218,15 +223,26 @@ func (c *Client) giveBack(idle *conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.peers[idle.store.Name()]; !c.closed && len(p.idle) < maxIdle && p.node == idle.store {
-		idle.usedAt = time.Now()
+		idle.usedAt = c.config.Clock.Now()
 		p.idle = append(p.idle, idle)
 	} else {
 		idle.close()
 	}
 }
 
-// dial starts another attempt after each redial, and returns the first outcome.
 func (c *Client) dial(ctx context.Context, store site.Node) (*conn, error) {
+	socket, err := c.config.Dial(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return &conn{Conn: storewire.Conn{Stream: socket}, socket: socket, store: store, clock: c.config.Clock}, nil
+}
+
+// Dialer connects to a store.
+type Dialer func(ctx context.Context, store site.Node) (net.Conn, error)
+
+// Redial starts another attempt whenever none has been answered for a while, and returns the first outcome.
+func (dial Dialer) Redial(ctx context.Context, store site.Node) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -235,7 +251,7 @@ func (c *Client) dial(ctx context.Context, store site.Node) (*conn, error) {
 	}
 	first := make(chan outcome)
 	attempt := func() {
-		socket, err := c.config.Dial(ctx, store)
+		socket, err := dial(ctx, store)
 		select {
 		case first <- outcome{socket, err}:
 		case <-ctx.Done():
@@ -253,10 +269,7 @@ func (c *Client) dial(ctx context.Context, store site.Node) (*conn, error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case o := <-first:
-			if o.err != nil {
-				return nil, o.err
-			}
-			return &conn{Conn: storewire.Conn{Stream: o.socket}, socket: o.socket, store: store}, nil
+			return o.socket, o.err
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -43,7 +42,7 @@ func (c *Client) Put(ctx context.Context, kind segment.Kind, name uint64, write 
 		case attempt == putAttempts:
 			return segment.ID{}, nil, fmt.Errorf("writing %s segment %x, %d times: %w", kind, name, attempt, p.failure)
 		}
-		pace.Sleep(ctx, time.Duration(attempt)*putPause)
+		c.config.Clock.Wait(ctx, time.Duration(attempt)*putPause, nil)
 	}
 }
 
@@ -52,13 +51,17 @@ type put struct {
 	client  *Client
 	id      segment.ID
 	stores  []*conn
+	hangUps []func()
 	batch   []byte
 	failure error // of the stores, as opposed to the caller's
 }
 
 func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add func(*parcel.Parcel) error) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel() // closes the connections
+	defer func() {
+		for _, hangUp := range p.hangUps {
+			hangUp()
+		}
+	}()
 	if p.failure = p.open(ctx, openTimeout); p.failure != nil {
 		return p.failure
 	}
@@ -90,7 +93,7 @@ func (p *put) open(ctx context.Context, timeout time.Duration) error {
 	writable, _ := p.client.stores()
 	byName := make(map[string]site.Node, len(writable))
 	names := make([]string, 0, len(writable))
-	for _, i := range rand.Perm(len(writable)) {
+	for _, i := range rand.New(p.client.config.Clock).Perm(len(writable)) {
 		byName[writable[i].Name()], names = writable[i], append(names, writable[i].Name())
 	}
 	failures := []error{errors.New("no two stores in different racks take writes")}
@@ -116,7 +119,8 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, store.close)
+	stop := context.AfterFunc(ctx, store.close)
+	p.hangUps = append(p.hangUps, func() { stop(); store.close() })
 	store.allow(timeout)
 	if err = store.SendRequest(storewire.Request{Op: storewire.Put, Segment: p.id}); err == nil {
 		_, err = store.Reply()

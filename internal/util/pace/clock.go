@@ -2,12 +2,14 @@ package pace
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
 
-// Clock is a node's time and goroutines. Code that waits in no other way can run in the simulation.
+// Clock is a node's time, goroutines and random numbers. Code that has them from nowhere else can run in the simulation.
 type Clock interface {
+	rand.Source
 	Now() time.Time
 	UntilBeat(period time.Duration) time.Duration
 	// Wait lasts for d, or until it receives from wake. It reports whether ctx is still alive.
@@ -26,6 +28,7 @@ var System Clock = system{}
 
 type system struct{}
 
+func (system) Uint64() uint64                               { return rand.Uint64() }
 func (system) Now() time.Time                               { return time.Now() }
 func (system) UntilBeat(period time.Duration) time.Duration { return UntilBeat(period) }
 func (system) Group() Group                                 { return new(sync.WaitGroup) }

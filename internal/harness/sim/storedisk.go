@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/store/segfiles"
+)
+
+// storeDisk is a store's files. The zero value is an empty disk.
+type storeDisk struct {
+	files   *disktest.Memory
+	sealed  map[segment.ID]bool // those whose names have been durable, and that are still there
+	renamed []segment.ID        // those whose names are not yet known to be durable
+}
+
+func sealedAs(file string) (segment.ID, bool) {
+	name, sealed := strings.CutSuffix(path.Base(file), ".seg")
+	if !sealed {
+		return segment.ID{}, false
+	}
+	id, err := segment.ParseID(name)
+	return id, err == nil
+}
+
+// openAs gives the name of the segment that a builder is writing to a file.
+func openAs(file string) (uint64, bool) {
+	digits, _, _ := strings.Cut(path.Base(file), "-")
+	name, err := strconv.ParseUint(digits, 16, 64)
+	return name, err == nil && path.Ext(file) == ".open"
+}
+
+func (d storeDisk) list(kind segment.Kind) []disk.Entry {
+	entries, _ := d.files.List(kind.String()) // never fails
+	return entries
+}
+
+// afterPowerCut is a copy of all that is synced, and of some of the rest.
+func (d storeDisk) afterPowerCut(w *world) storeDisk {
+	if d.files == nil {
+		return d
+	}
+	after := storeDisk{files: d.files.PowerCut(w.random), sealed: map[segment.ID]bool{}}
+	for kind := segment.Buffer; kind.Valid(); kind++ {
+		for _, e := range after.list(kind) {
+			if id, ok := sealedAs(e.Name); ok && d.sealed[id] {
+				after.sealed[id] = true
+			} else if ok {
+				after.renamed = append(after.renamed, id)
+			}
+		}
+	}
+	return after
+}
+
+func (d storeDisk) hasUnsealedParcels() bool {
+	return d.files != nil && slices.ContainsFunc(d.list(segment.Buffer), func(e disk.Entry) bool {
+		name, open := openAs(e.Name)
+		return open && len(segment.Salvage(name, slices.Clone(d.files.Stored(path.Join(segment.Buffer.String(), e.Name)))).Parcels) > 0
+	})
+}
+
+// watchedDisk shows the checker what a store makes durable, and what it deletes.
+type watchedDisk struct {
+	mounted
+	*machine
+}
+
+func (p *process) mountStoreDisk() disk.FS {
+	if p.storeDisk.files == nil {
+		p.storeDisk = storeDisk{files: disktest.New(), sealed: map[segment.ID]bool{}}
+	}
+	if p.storeDisk.hasUnsealedParcels() {
+		p.seen["salvage"]++
+	}
+	return watchedDisk{p.mount(p.storeDisk.files), p.machine}
+}
+
+func (d watchedDisk) Create(file string) (disk.File, error) {
+	f, err := d.mounted.Create(file)
+	if name, open := openAs(file); open && err == nil {
+		f = watchedFile{f, func() { d.checker.synced(name, d.Stored(file), d.node.Rack) }}
+	}
+	return f, err
+}
+
+func (d watchedDisk) Rename(from, to string) error {
+	err := d.mounted.Rename(from, to)
+	if id, ok := sealedAs(to); ok && err == nil {
+		d.storeDisk.renamed = append(d.storeDisk.renamed, id)
+	}
+	return err
+}
+
+func (d watchedDisk) SyncDir(dir string) error {
+	if err := d.mounted.SyncDir(dir); err != nil {
+		return err
+	}
+	d.storeDisk.renamed = slices.DeleteFunc(d.storeDisk.renamed, func(id segment.ID) bool {
+		if id.Kind.String() != dir {
+			return false
+		}
+		if file := d.Stored(segfiles.Path(id)); file != nil {
+			d.logf("seals %v", id)
+			if s := d.checker.segments[id]; s != nil && s.racks.two() {
+				d.seen["repair"]++
+			}
+			d.storeDisk.sealed[id] = true
+			d.checker.sealed(id, file, d.node.Rack)
+		}
+		return true
+	})
+	return nil
+}
+
+func (d watchedDisk) Remove(file string) error {
+	err := d.mounted.Remove(file)
+	if id, ok := sealedAs(file); ok && err == nil && d.storeDisk.sealed[id] {
+		d.logf("deletes %v", id)
+		delete(d.storeDisk.sealed, id)
+		d.checker.deleted(id)
+	}
+	return err
+}
+
+func (d watchedDisk) Space() (disk.Space, error) {
+	space, err := d.mounted.Space()
+	if d.now < d.diskShortUntil {
+		space.FreeBytes = segfiles.DiskReserveBytes + d.diskRoom
+		for id := range d.storeDisk.sealed {
+			if id.Kind == segment.Buffer {
+				space.FreeBytes -= id.Bytes
+			}
+		}
+	}
+	return space, err
+}
+
+type watchedFile struct {
+	disk.File
+	synced func()
+}
+
+func (f watchedFile) Sync() error {
+	err := f.File.Sync()
+	if err == nil {
+		f.synced()
+	}
+	return err
+}
