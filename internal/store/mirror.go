@@ -83,22 +83,25 @@ func (m *mirrorFiles) Read(offset int64, n int) ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = f.Close() }() // only read
-	piece := disk.Aligned(n)
-	got, err := f.ReadAt(piece, offset)
+	buffer, piece := disk.NewBuffer(), []byte(nil)
+	defer buffer.Free()
+	for got := 0; err == nil && len(piece) < n; piece = append(piece, buffer[:got]...) {
+		got, err = f.ReadAt(buffer[:min(disk.RoundUp(n-len(piece)), disk.BufferBytes)], offset+int64(len(piece)))
+	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return piece[:got&^(disk.BlockBytes-1)], err
+	return piece[:len(piece)&^(disk.BlockBytes-1)], err
 }
 
 func (m *mirrorFiles) SetMark(p mirror.Position, sync bool) error {
 	name := fmt.Sprintf(markFormat, p.Era, p.Seq, p.Term, p.Run)
 	if m.mark == "" {
-		f, err := m.fs.Create(name)
-		if err != nil {
+		if f, err := m.fs.Create(name); err == nil {
+			_ = f.Close() // it is empty
+		} else if !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		_ = f.Close() // it is empty
 	} else if err := m.fs.Rename(m.mark, name); err != nil {
 		m.mark = "" // it may be gone, so the next is made afresh
 		return err

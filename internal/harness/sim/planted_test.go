@@ -71,6 +71,8 @@ var plantedBugs = []plantedBug{
 	{"what was never judged is called destroyed", "control/ledger/provisional.go", "*r.Released < b.End {", "false {"},
 	{"a mask is ordered before it is mirrored", "control/ledger/orders.go", " && od.changedIn <= cm.safe().Seq", ""},
 	{"a mask is ordered once the mirrors stall", "control/ledger/masks.go", "err := sd.answers.announce(noRun); err", "err := sd.answers.beginChange(); err"},
+	{"a failed write keeps a store from its ledger", "store/segfiles/ledger.go", `err == nil && left != ""`, `false && left != ""`},
+	{"a file that could not be removed stays", "store/segfiles/files.go", "s.leftovers = append(s.leftovers, file)", "_ = file"},
 	{"a block keeps the setting that was guessed", "control/ledger/results.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 

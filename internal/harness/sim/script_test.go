@@ -41,9 +41,10 @@ const scriptSeeds = 40
 
 // nodeVerbs are done to each node that a step names.
 var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
-	"kill":  func(m *machine, lasts time.Duration) { m.crash(lasts, false) },
-	"power": func(m *machine, lasts time.Duration) { m.crash(lasts, true) },
-	"pause": (*machine).pause,
+	"kill":      func(m *machine, lasts time.Duration) { m.crash(lasts, false) },
+	"power":     func(m *machine, lasts time.Duration) { m.crash(lasts, true) },
+	"pause":     (*machine).pause,
+	"fail-disk": (*machine).failDisk,
 	"wipe": func(m *machine, lasts time.Duration) {
 		if m.wipeReadout(lasts); m.node.Role == site.Store {
 			m.storeDisk, m.lostRack, m.lostAt = storeDisk{}, m.node.Rack, m.now+lasts

@@ -121,7 +121,7 @@ func (p *process) Wait(ctx context.Context, d time.Duration, wake <-chan struct{
 		return false
 	}
 	t, due := p.current, p.now+d
-	if t.hears = wake; wake != nil {
+	if t.hears = wake; wake != nil && !slices.Contains(p.listeners, t) {
 		p.listeners = append(p.listeners, t)
 	}
 	p.after(d, t.wake)

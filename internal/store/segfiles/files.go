@@ -34,6 +34,11 @@ const sealedSuffix, openSuffix, scratchSuffix, damagedSuffix = ".seg", ".open", 
 // Path is where a sealed segment lies in a store's folder.
 func Path(id segment.ID) string { return path.Join(id.Kind.String(), id.String()+sealedSuffix) }
 
+func sealedAt(file string) (segment.ID, bool) {
+	id, err := segment.ParseID(strings.TrimSuffix(path.Base(file), sealedSuffix))
+	return id, err == nil && file == Path(id)
+}
+
 // Observer is told what the folder holds. Calls about one segment come in the
 // order in which its file changed.
 type Observer interface {
@@ -72,6 +77,7 @@ type Files struct {
 	mu        sync.Mutex
 	sealed    map[segment.ID]bool
 	abandoned []abandoned
+	leftovers []string // that could not be removed
 }
 
 // Open takes stock of a folder. Files that a crash left open wait for Tend.
@@ -99,10 +105,10 @@ func (s *Files) load(dir string) error {
 	entries, err := s.FS.List(dir)
 	for _, e := range entries {
 		file := path.Join(dir, e.Name)
-		id, notSealed := segment.ParseID(strings.TrimSuffix(e.Name, sealedSuffix))
+		id, isSealed := sealedAt(file)
 		name, isOpen := parseOpenName(file)
 		switch {
-		case notSealed == nil && file == Path(id):
+		case isSealed:
 			s.enter(id)
 			s.Observer.Found(id)
 			if e.Bytes < id.Bytes {
@@ -213,9 +219,18 @@ func (s *Files) Delete(id segment.ID, doomed func(segment.ID) bool) error {
 	return nil
 }
 
-// remove deletes a file that holds nothing of value. If it stays, the next start removes it.
+// remove deletes a file that holds nothing of value, unless a segment has been sealed in its place. If it stays, Tend tries again.
 func (s *Files) remove(file string) {
+	if id, ok := sealedAt(file); ok {
+		defer s.lock(id)()
+		if s.Has(id) {
+			return
+		}
+	}
 	if err := s.FS.Remove(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.Log.Warn("cannot remove a file", "file", file, "error", err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.leftovers = append(s.leftovers, file)
 	}
 }

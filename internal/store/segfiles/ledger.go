@@ -30,13 +30,17 @@ func (s *Files) Ledger() (string, error) {
 
 // SetLedger durably ties the store to a ledger.
 func (s *Files) SetLedger(id string) error {
+	left, err := s.Ledger() // by an attempt that failed
+	if err == nil && left != "" {
+		err = s.FS.Remove(ledgerPrefix + url.PathEscape(left))
+	}
+	if err != nil {
+		return err
+	}
 	name := ledgerPrefix + url.PathEscape(id)
 	f, err := s.FS.Create(name)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(f.Sync(), f.Close(), s.FS.SyncDir(".")); err != nil {
-		s.remove(name)
-	}
-	return err
+	return errors.Join(f.Sync(), f.Close(), s.FS.SyncDir("."))
 }

@@ -206,10 +206,10 @@ func (d *OpenSegment) Seal() (segment.ID, error) {
 	case d.poison == nil:
 		d.forget()
 		return id, nil
-	case d.purpose == Live:
+	case d.purpose == Live || id.Kind == segment.Buffer && at != d.path: // a copy may have replaced a Live one
 		d.files.abandon(abandoned{path: at, opened: d.path, name: id.Name, fileBytes: d.builder.Committed(), charged: d.charged})
 	default:
-		d.files.remove(d.path)
+		d.files.remove(at)
 		d.forget()
 	}
 	return segment.ID{}, d.poison
@@ -249,8 +249,6 @@ func (d *OpenSegment) publish(id segment.ID) string {
 		d.charged = 0
 		s.enter(id)
 		s.Observer.Sealed(id, d.parts)
-	} else if (d.purpose == Whole || d.purpose == Unblocking) && !s.Has(id) {
-		s.remove(Path(id))
 	}
 	return Path(id)
 }

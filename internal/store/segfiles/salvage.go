@@ -39,8 +39,8 @@ func (s *Files) abandon(files ...abandoned) {
 	s.abandoned = append(s.abandoned, files...)
 }
 
-// Tend measures the disk, tries it again if it has failed, and salvages
-// abandoned files. Call it a few times a second, from one goroutine.
+// Tend measures the disk, tries it again if it has failed, salvages abandoned
+// files and removes leftovers. Call it a few times a second, from one goroutine.
 func (s *Files) Tend() error {
 	s.measureDisk()
 	if s.room.isFailing() {
@@ -51,9 +51,12 @@ func (s *Files) Tend() error {
 		s.Log.Info("the disk takes writes again")
 	}
 	s.mu.Lock()
-	files := s.abandoned
-	s.abandoned = nil
+	files, leftovers := s.abandoned, s.leftovers
+	s.abandoned, s.leftovers = nil, nil
 	s.mu.Unlock()
+	for _, file := range leftovers {
+		s.remove(file)
+	}
 	var failures []error
 	for _, f := range files {
 		if err := s.salvage(f); err != nil {

@@ -78,6 +78,9 @@ func (n *inode) store(stored []byte, size int, lands func() bool) []byte {
 }
 
 func resize(b []byte, size int) []byte {
+	if size > cap(b) {
+		b = append(make([]byte, 0, max(size, 4*len(b))), b...)
+	}
 	return append(b, make([]byte, max(0, size-len(b)))...)[:size]
 }
 
