@@ -183,6 +183,9 @@ func (c *checker) untidy(s survey) string {
 		if !m.destroyed && m.storeDisk.hasUnsealedParcels() {
 			return m.node.Name() + " has parcels that it has not offered"
 		}
+		if m.storeDisk.hasScratchFiles() {
+			return m.node.Name() + " keeps a scratch file"
+		}
 		for id := range m.storeDisk.sealed {
 			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest {
 				return m.node.Name() + " keeps garbage"

@@ -65,6 +65,15 @@ func (d storeDisk) hasUnsealedParcels() bool {
 	})
 }
 
+func (d storeDisk) hasScratchFiles() bool {
+	for kind := segment.Buffer; kind.Valid() && d.files != nil; kind++ {
+		if slices.ContainsFunc(d.list(kind), func(e disk.Entry) bool { return path.Ext(e.Name) == ".tmp" }) {
+			return true
+		}
+	}
+	return false
+}
+
 // watchedDisk shows the checker what a store makes durable, and what it deletes.
 type watchedDisk struct {
 	mounted
