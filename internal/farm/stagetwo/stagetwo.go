@@ -29,10 +29,10 @@ import (
 )
 
 const (
-	// lanes is the number of ordinary tasks at once. While one waits for a disk or the
-	// ledger, the other keeps the workers busy. One more lane takes suspect events,
+	// tasksAtOnce counts the ordinary tasks. While one waits for a disk or the
+	// ledger, the other keeps the workers busy. One more runner takes suspect events,
 	// one at a time, so they never have more than a core.
-	lanes = 2
+	tasksAtOnce = 2
 	// troublePause keeps a node that cannot work from failing every task in turn.
 	troublePause = 200 * time.Millisecond
 )
@@ -63,38 +63,38 @@ type Config struct {
 	Metrics *telemetry.Set
 }
 
-// lane does one task after another.
-type lane struct {
+// runner does one task after another.
+type runner struct {
 	Config
 	menus    *menus
-	pipeline *judge.Pipeline // its Progress counts the lane's reading and writing too
+	pipeline *judge.Pipeline // its Progress counts the runner's reading and writing too
 	step     atomic.Value    // an api.Step
 }
 
 // Run does tasks until ctx ends, and then returns nil. It fails only if it
 // cannot start its judging processes.
 func Run(ctx context.Context, config Config) error {
-	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, lanes), 1)
+	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, tasksAtOnce), 1)
 	pipelines, err := judge.NewPipelines(judge.PoolConfig{Workers: config.Workers, Idle: true, Metrics: config.Metrics}, chunks...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)
 	}
-	pipelines.All[lanes].Isolate = true
+	pipelines.All[tasksAtOnce].Isolate = true
 	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: map[string]*menu.Menu{}, refusals: map[string]string{}}
 	var running sync.WaitGroup
 	running.Go(func() { ms.answerControl(ctx) })
 	for _, pipeline := range pipelines.All {
-		running.Go(func() { (&lane{Config: config, menus: ms, pipeline: pipeline}).run(ctx) })
+		running.Go(func() { (&runner{Config: config, menus: ms, pipeline: pipeline}).run(ctx) })
 	}
 	running.Wait()
 	return pipelines.Close()
 }
 
-func (l *lane) run(ctx context.Context) {
+func (r *runner) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		task, err := l.Control.Lease(ctx, api.LeaseRequest{Node: l.Node.Name(), Suspects: l.pipeline.Isolate, Refused: l.menus.refused()})
+		task, err := r.Control.Lease(ctx, api.LeaseRequest{Node: r.Node.Name(), Suspects: r.pipeline.Isolate, Refused: r.menus.refused()})
 		if task != nil && err == nil {
-			err = l.doLeased(ctx, task)
+			err = r.doLeased(ctx, task)
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("stage two will try again", "error", err)
@@ -104,17 +104,17 @@ func (l *lane) run(ctx context.Context) {
 }
 
 // doLeased does a task while renewing its lease, and commits it or gives it back.
-func (l *lane) doLeased(ctx context.Context, task *api.Task) error {
+func (r *runner) doLeased(ctx context.Context, task *api.Task) error {
 	leased, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	l.enter(api.Reading)
-	go func() { end(l.renew(leased, task.Lease)) }()
+	r.enter(api.Reading)
+	go func() { end(r.renew(leased, task.Lease)) }()
 
-	commit, err := l.worker().Do(leased, task)
+	commit, err := r.worker().Do(leased, task)
 	if err == nil {
-		l.enter(api.Committing)
+		r.enter(api.Committing)
 		// Not under leased: the commit itself ends the lease.
-		return l.Control.Commit(ctx, commit)
+		return r.Control.Commit(ctx, commit)
 	}
 	if leased.Err() != nil {
 		return fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, context.Cause(leased))
@@ -122,40 +122,40 @@ func (l *lane) doLeased(ctx context.Context, task *api.Task) error {
 	failure := api.Failure{Lease: task.Lease, Reason: err.Error()}
 	if crashes, ok := errors.AsType[crashesError](err); ok {
 		failure.Crashes = crashes
-		return l.Control.Fail(ctx, failure)
+		return r.Control.Fail(ctx, failure)
 	}
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		failure.Menu = refusal.version
 	}
-	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), l.Control.Fail(ctx, failure))
+	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), r.Control.Fail(ctx, failure))
 }
 
-func (l *lane) worker() *Worker {
+func (r *runner) worker() *Worker {
 	return &Worker{
-		Name: l.Node.Name(), Stores: l.Stores, Menu: l.menus.get, Judge: l.pipeline.Judge, Enter: l.enter, Advance: l.advance,
+		Name: r.Node.Name(), Stores: r.Stores, Menu: r.menus.get, Judge: r.pipeline.Judge, Enter: r.enter, Advance: r.advance,
 		Judged: func(m *menu.Menu, before, after *parcel.Sheet, events int) {
-			l.Metrics.Counter("stage2_events").Add(int64(events))
-			tally.StageTwo(l.Metrics, m, before, after)
+			r.Metrics.Counter("stage2_events").Add(int64(events))
+			tally.StageTwo(r.Metrics, m, before, after)
 		},
 	}
 }
 
-func (l *lane) enter(step api.Step) {
-	l.step.Store(step)
-	l.advance()
+func (r *runner) enter(step api.Step) {
+	r.step.Store(step)
+	r.advance()
 }
 
-func (l *lane) advance() { l.pipeline.Progress.Add(1) }
+func (r *runner) advance() { r.pipeline.Progress.Add(1) }
 
 // renew returns when the lease is lost or ctx ends. While control is out of
 // reach the work goes on, since only the commit needs a live lease.
-func (l *lane) renew(ctx context.Context, lease uint64) error {
+func (r *runner) renew(ctx context.Context, lease uint64) error {
 	for pace.Sleep(ctx, api.RenewPeriod) {
-		renewal := api.Renewal{Lease: lease, Progress: l.pipeline.Progress.Load(), Step: l.step.Load().(api.Step)}
-		if renewal.Step == api.Judging && !l.pipeline.Waiting() {
+		renewal := api.Renewal{Lease: lease, Progress: r.pipeline.Progress.Load(), Step: r.step.Load().(api.Step)}
+		if renewal.Step == api.Judging && !r.pipeline.Waiting() {
 			renewal.Step = api.Reading
 		}
-		if err := l.Control.Renew(ctx, renewal); errors.Is(err, api.ErrLeaseLost) {
+		if err := r.Control.Renew(ctx, renewal); errors.Is(err, api.ErrLeaseLost) {
 			return err
 		}
 	}

@@ -273,7 +273,7 @@ func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
 	n := start(t)
 	n.revoke.Store(true)
 	source := n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{3: {Fault: menutest.Sleep}}))
-	for range 2 { // the last is taken only when the lane has given up
+	for range 2 { // the last is taken only when the runner has given up
 		task := suspectsOf(api.Commit{Segment: source.Segment, Stores: source.Stores})
 		n.tasks[task.Suspects] <- &task
 	}
