@@ -50,7 +50,7 @@ func (od *orders) revise() {
 		orders.Run = new(r.Run)
 	}
 	for _, r := range od.runs.open() {
-		orders.Open = append(orders.Open, api.OpenRun{Run: r.Run, Schedule: r.schedule()})
+		orders.Open = append(orders.Open, api.OpenRun{Run: r.Run, Schedule: r.schedule(), BlocksAtStop: r.BlocksAtStop})
 	}
 	for _, st := range od.members.stores {
 		if st.Standing != api.Absent {

@@ -80,6 +80,8 @@ type runRecord struct {
 	StartedBy string       `json:"started_by"`
 	Absent    []int        `json:"absent,omitempty"`
 	Schedule  api.Schedule `json:"schedule,omitzero"`
+	// BlocksAtStop is as in [api.OpenRun].
+	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
 	// Moves has the menu that decides the events parked under another.
 	Moves map[string]string `json:"moves,omitempty"`
 	ending

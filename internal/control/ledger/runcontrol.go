@@ -107,7 +107,7 @@ func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run
 		return api.Run{}, err
 	}
 	if rc.answers.confirm(); !r.Stop && !r.Ended {
-		r.Stop = true
+		r.Stop, r.BlocksAtStop = true, r.count()
 		rc.runs.save(r)
 		rc.history.record(who, "run stop", fmt.Sprintf("run %d", number))
 		rc.orders.revise()

@@ -53,6 +53,8 @@ func (s *Schedule) LastMask() parcel.Set {
 type OpenRun struct {
 	Run
 	Schedule
+	// BlocksAtStop is how many blocks the ledger had when it was asked to stop the run. The readouts that marked them may be gone.
+	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
 }
 
 // MenuText is what a dispatcher and its builders need of a menu.

@@ -220,9 +220,9 @@ func (l *lead) chooseStop(now time.Time, t *tracker) {
 		return
 	}
 	balance, alone := l.balance(now, t), true
-	var reached time.Duration
+	reached := time.Duration(asked.BlocksAtStop) * asked.Block
 	if !asked.External {
-		reached = max(0, now.Sub(t.start))
+		reached = max(reached, now.Sub(t.start))
 	}
 	for i := range t.readouts {
 		silent := l.silent(now, i)

@@ -495,6 +495,21 @@ func TestARunIsStoppedWhenOneFeedersEndIsLost(t *testing.T) {
 	}
 }
 
+func TestAStopComesAfterTheBlocksThatALostReadoutClosed(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(100 * ms)
+	r.machines[1].stalled, r.machines[2].stalled = true, true
+	r.run(4 * time.Second)
+	r.kill(0)
+	r.stopRun()
+	r.run(3 * time.Second)
+	state, _ := r.machines[1].State()
+	if closed, stop := r.ledger.Runs()[0].Blocks, state.Runs[0].StopBlock; closed < 2 || stop < closed {
+		t.Errorf("the ledger has %d blocks, and the stop is at block %d", closed, stop)
+	}
+}
+
 func TestAReadoutThatMissesTheStopGoesBackToIt(t *testing.T) {
 	for away := range 3 {
 		r := newRig(t, 3)
