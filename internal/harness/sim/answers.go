@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 // counted takes segments that the ledger counts on.
@@ -167,6 +168,9 @@ func (c *checker) untidy(s survey) string {
 		var holders []string
 		for _, m := range c.w.stores {
 			if m.storeDisk.sealed[b.Archive.Segment] && !m.destroyed {
+				if m.damaged && !m.storeDisk.reads(segfiles.Path(b.Archive.Segment), c.segments[b.Archive.Segment].file) {
+					return fmt.Sprintf("%v is not mended on %s", b.Archive.Segment, m.node.Name())
+				}
 				racks, holders = racks|1<<m.node.Rack, append(holders, m.node.Name())
 			}
 		}
@@ -187,7 +191,8 @@ func (c *checker) untidy(s survey) string {
 			return m.node.Name() + " keeps a scratch file"
 		}
 		for id := range m.storeDisk.sealed {
-			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest {
+			// Nor may a segment be deleted that is in no record and cannot be read.
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) {
 				return m.node.Name() + " keeps garbage"
 			}
 		}

@@ -3,10 +3,12 @@ package sim
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
@@ -23,8 +25,11 @@ type boards struct {
 	buffer   *buffer.Buffer
 	schedule beam.Schedule
 	ring     *ring.Reader
-	missedNs int64   // what came before this is lost
-	taken    ids.Set // what this process has had, for the checker
+	missedNs int64 // what came before this is lost
+	openedAt time.Duration
+	// For the checker: the events that the buffer must have, unless they are excused since a process had no room for them or freed them.
+	taken, excused ids.Set
+	doubtful       ids.Set // a failed disk may have only seemed to spill these
 }
 
 func (r *readoutNode) openRun(run api.Run) *boards {
@@ -34,7 +39,7 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 	if r.readoutDisks[run.Number] == nil {
 		r.readoutDisks[run.Number] = disktest.New()
 	}
-	b := &boards{readoutNode: r, run: run, schedule: beam.NewSchedule(run.Rate, run.Beam)}
+	b := &boards{readoutNode: r, openedAt: r.now, run: run, schedule: beam.NewSchedule(run.Rate, run.Beam)}
 	b.ring = ring.NewReader(ring.OnHeap(int(r.memoryEvents)*fragmentBytes), new(atomic.Bool))
 	// Each sync of the spill takes a whole block of the disk, for as little as one mark's events.
 	syncs := min(r.spillEvents, r.spillEvents/r.memoryEvents*uint64(readoutBuffer/r.markEvery))
@@ -48,9 +53,7 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 	}
 	b.missedNs = b.nowNs() - int64(r.now-r.ringSince)
 	if last := r.rings[run.Number]; last != nil {
-		oldest, _, _ := last.buffer.Oldest()
-		b.missedNs = max(last.missedNs, b.schedule.TimeOf(oldest))
-		r.seen["ring read again"]++
+		b.resume(last)
 	}
 	if r.rings == nil {
 		r.rings = map[uint32]*boards{}
@@ -68,6 +71,23 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 		return open
 	})
 	return b
+}
+
+// resume takes over what the last process had spilled and, if the machine has had power since, its ring.
+func (b *boards) resume(last *boards) {
+	oldest, _, _ := last.buffer.Oldest()
+	b.taken, b.excused = last.taken.Within(ids.Range{End: oldest}), last.excused
+	b.excused.AddSet(last.buffer.Released())
+	b.excused.AddSet(last.buffer.Refusal(segment.Everything).Gone)
+	if last.openedAt >= b.ringSince {
+		b.missedNs = max(last.missedNs, b.schedule.TimeOf(oldest))
+		if b.seen["ring read again"]++; b.badDiskUntil > 0 {
+			b.doubtful = last.taken.Minus(b.taken)
+		}
+		b.doubtful.AddSet(last.doubtful)
+	} else {
+		b.excused.AddSet(last.doubtful)
+	}
 }
 
 // mostSpillSyncs is more than a run has marks.
@@ -114,6 +134,7 @@ func (b *boards) advance(head buffer.Head) {
 		b.mark(toNs, nil, nil)
 	} else if packet := b.packet(events, head.BeamNs); packet == nil {
 		b.seen["overflow"]++
+		b.excused.Add(events)
 		b.mark(toNs, nil, ids.Of(events))
 	} else {
 		b.taken.Add(events)
@@ -147,7 +168,7 @@ func (b *boards) mark(beamNs int64, packets []*eventindex.Batch, overflow ids.Se
 func (b *boards) checkLosses(g *wire.Grant, index []uint32) {
 	for _, events := range g.Events {
 		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
-			if g.Run == b.run.Number && wire.RecordBytes(index[0]) == 0 && b.taken.Has(id) {
+			if g.Run == b.run.Number && wire.RecordBytes(index[0]) == 0 && b.taken.Has(id) && !b.excused.Has(id) {
 				b.failf("%s has dropped event %d without its release", b.node.Name(), id)
 			}
 		}

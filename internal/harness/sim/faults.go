@@ -46,6 +46,7 @@ var faults = append([]fault{
 	{"slow link", func(w *world, lasts time.Duration) { w.anyNode().slowLinkUntil = w.now + lasts }},
 	{"partition", partition},
 	{"rack down", rackDown},
+	{"rack damaged", damageRack},
 	{"rack wiped", wipeRack},
 	{"rack rolled back", rollBack},
 	{"rack destroyed", destroyRack},
@@ -74,6 +75,7 @@ var archiveFaults = []fault{
 	{"transfer", transferAndFree},
 	{"store down", func(w *world, lasts time.Duration) { pick(w, w.stores...).crash(lasts, true) }},
 	{"rack down", rackDown},
+	{"rack damaged", damageRack},
 	{"rack wiped", wipeRack},
 	{"rack rolled back", rollBack},
 	{"rack destroyed", destroyRack},
@@ -199,10 +201,21 @@ func wipeRack(w *world, lasts time.Duration) {
 	replaceDisks(w, lasts, make([]storeDisk, len(w.stores)))
 }
 
+// damageRack spoils some of the segments in the lost rack, open ones too.
+func damageRack(w *world, lasts time.Duration) {
+	w.lostAt = max(w.lostAt+1, w.now)
+	for _, m := range w.rack(w.lostRack) {
+		if w.oneIn(2) {
+			m.crash(lasts/4, w.oneIn(2))
+		}
+		m.damage(pick(w, 1, 2, 8))
+	}
+}
+
 func rollBack(w *world, lasts time.Duration) {
 	var disks []storeDisk
 	for _, m := range w.stores {
-		disks = append(disks, m.storeDisk.afterPowerCut(w))
+		disks = append(disks, m.afterPowerCut())
 	}
 	w.after(lasts*3/4, func() { replaceDisks(w, lasts/4, disks) })
 }
@@ -283,7 +296,7 @@ func replaceAbsentReadout(w *world, lasts time.Duration) {
 
 func (m *machine) wipeReadout(down time.Duration) {
 	m.crash(down, true)
-	m.stateFile, m.readoutDisks = nil, nil
+	m.stateFile, m.readoutDisks, m.rings = nil, nil, nil
 }
 
 // loseOrders changes the menu, cuts the readouts off from control as soon as

@@ -11,6 +11,9 @@ import (
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// keepAlive is how long an idle connection takes to learn that its other end has lost power.
+const keepAlive = 30 * time.Second
+
 // machine is a node's hardware: what outlasts its processes.
 type machine struct {
 	*world
@@ -25,6 +28,7 @@ type machine struct {
 	badDiskUntil                 time.Duration   // the disk takes no writes
 	writeWorksOneIn              int             // even so
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
+	damaged                      bool            // its segments have been spoilt
 	destroyed, writtenOff        bool
 
 	crashIn       int // if not 0, the machine is to fail at that many changes to its disk from now
@@ -65,13 +69,13 @@ func (m *machine) boot() {
 }
 
 // crash ends the process, and starts another after a while. A loss of power also
-// takes unsynced writes, and closes no connection.
+// takes unsynced writes, and closes no connection until keepAlive is over.
 func (m *machine) crash(down time.Duration, powerLost bool) {
 	m.logf("is down for %v; power lost: %v", down, powerLost)
 	m.downUntil = max(m.downUntil, m.now+down)
 	if powerLost {
-		m.darkUntil, m.rings, m.ringSince = m.downUntil, nil, m.downUntil
-		m.storeDisk = m.storeDisk.afterPowerCut(m.world)
+		m.darkUntil, m.ringSince = m.downUntil, m.downUntil
+		m.storeDisk = m.afterPowerCut()
 		for _, run := range slices.Sorted(maps.Keys(m.readoutDisks)) {
 			m.readoutDisks[run] = m.readoutDisks[run].PowerCut(m.random)
 		}
@@ -80,6 +84,8 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 		for _, s := range p.sockets {
 			if !powerLost {
 				s.hangUp()
+			} else if far := s.peer; !s.closed && !far.closed {
+				m.schedule(m.now+keepAlive, far.owner, far.close)
 			}
 		}
 		p.dead, m.running = true, nil

@@ -46,6 +46,14 @@ func (m mounted) Create(path string) (f disk.File, err error) {
 	return mountedFile{f, m.process}, nil
 }
 
+func (m mounted) Open(path string, from disk.Source) (disk.File, error) {
+	f, err := m.Memory.Open(path, from)
+	if err != nil {
+		return nil, err
+	}
+	return mountedFile{f, m.process}, nil
+}
+
 func (m mounted) Rename(from, to string) error {
 	return m.process.change(func() error { return m.Memory.Rename(from, to) })
 }
@@ -73,6 +81,8 @@ func (f mountedFile) Truncate(size int64) error {
 }
 
 func (f mountedFile) Sync() error {
-	f.process.Wait(f.process.ctx(), f.process.syncTime(), nil)
+	if p := f.process; p.current != nil { // a readout opens its buffers in one step
+		p.Wait(p.ctx(), p.syncTime(), nil)
+	}
 	return f.process.change(f.File.Sync)
 }

@@ -40,6 +40,18 @@ var plantedBugs = []plantedBug{
 	{"a restarted readout's loss is not provisional", "farm/builder/slice.go", "s.sheet.Provisional || f.Entry == wire.Lost", "s.sheet.Provisional || false"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 
+	{"the spill is not synced", "readout/buffer/spill.go", "err = s.out.Sync()", ""},
+	{"a spill file's name is not synced", "readout/buffer/spill.go", "return s.config.Disk.SyncDir(s.dir)", "return nil"},
+	{"a spill file is deleted while it is needed", "readout/buffer/files.go", "file.batches == 0 &&", "file.batches <= 1 &&"},
+	{"a parcel is acknowledged before its sync", "store/write.go", "err := a.open.Sync(); err", "err := a.open.Flush(); err"},
+	{"a failed sync is acknowledged", "store/segfiles/open.go", "return d.fail(d.file.Sync())", "_ = d.file.Sync(); return nil"},
+	{"an open segment's name is not synced", "store/segfiles/open.go", "_ = d.fail(s.FS.SyncDir(kind.String()))", ""},
+	{"a segment is named before it is synced", "store/segfiles/open.go", " && d.fail(d.file.Sync()) == nil {", " {"},
+	{"a sealed segment's name is not synced", "store/segfiles/open.go", "if d.fail(s.FS.SyncDir(id.Kind.String())) == nil {", "if true {"},
+	{"open segments are not salvaged", "store/segfiles/salvage.go", "if len(found.Parcels) > 0 {", "if false {"},
+	{"a damaged copy is taken for a repair", "store/repair.go", "if err := r.Verify(); err != nil {", "if err := error(nil); err != nil {"},
+	{"a result goes to one rack", "store/storeclient/put.go", "c.store.Rack == byName[name].Rack", "c.store == byName[name]"},
+
 	// These are the losses that the releases had.
 	{"a segment that is in no record is deleted", "control/ledger/deletion.go", "id, verdict := o.Segment, proven\n", "id, verdict := o.Segment, proven\n\to.Parts, o.Described = nil, true\n"},
 	{"a stale ledger goes on", "control/ledger/mirrors.go", "&& !mr.staleCheck.knowsOf(word) {", "&& mr.commits.New && !mr.staleCheck.knowsOf(word) {"},
@@ -73,6 +85,7 @@ var plantedBugs = []plantedBug{
 	{"a mask is ordered once the mirrors stall", "control/ledger/masks.go", "err := sd.answers.announce(noRun); err", "err := sd.answers.beginChange(); err"},
 	{"a failed write keeps a store from its ledger", "store/segfiles/ledger.go", `err == nil && left != ""`, `false && left != ""`},
 	{"a file that could not be removed stays", "store/segfiles/files.go", "s.leftovers = append(s.leftovers, file)", "_ = file"},
+	{"a restart trusts a spill that is not synced", "readout/buffer/spillformat.go", "_ = f.Sync()", ""},
 	{"a block keeps the setting that was guessed", "control/ledger/results.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 

@@ -246,6 +246,7 @@ func (r *readoutNode) takeRuns() {
 			r.spawn(func() { _ = b.buffer.Close() }) // its journal is of no more use
 			if r.bufferOf(b.run.Number) == nil {
 				delete(r.readoutDisks, b.run.Number)
+				delete(r.rings, b.run.Number)
 			}
 		}
 	}

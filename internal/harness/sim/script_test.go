@@ -45,6 +45,7 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 	"power":     func(m *machine, lasts time.Duration) { m.crash(lasts, true) },
 	"pause":     (*machine).pause,
 	"fail-disk": (*machine).failDisk,
+	"slow-disk": func(m *machine, lasts time.Duration) { m.slowDiskUntil = m.now + lasts },
 	"wipe": func(m *machine, lasts time.Duration) {
 		if m.wipeReadout(lasts); m.node.Role == site.Store {
 			m.storeDisk, m.lostRack, m.lostAt = storeDisk{}, m.node.Rack, m.now+lasts

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/disk"
@@ -40,15 +42,16 @@ func (d storeDisk) list(kind segment.Kind) []disk.Entry {
 	return entries
 }
 
-// afterPowerCut is a copy of all that is synced, and of some of the rest.
-func (d storeDisk) afterPowerCut(w *world) storeDisk {
+// afterPowerCut is a copy of the store's disk, with all that is synced, and of some of the rest.
+func (m *machine) afterPowerCut() storeDisk {
+	d := m.storeDisk
 	if d.files == nil {
 		return d
 	}
-	after := storeDisk{files: d.files.PowerCut(w.random), sealed: map[segment.ID]bool{}}
+	after := storeDisk{files: d.files.PowerCut(m.random), sealed: map[segment.ID]bool{}}
 	for kind := segment.Buffer; kind.Valid(); kind++ {
 		for _, e := range after.list(kind) {
-			if id, ok := sealedAs(e.Name); ok && d.sealed[id] {
+			if id, ok := sealedAs(e.Name); ok && (d.sealed[id] || m.damaged && m.checker.segments[id] != nil) {
 				after.sealed[id] = true
 			} else if ok {
 				after.renamed = append(after.renamed, id)
@@ -58,10 +61,19 @@ func (d storeDisk) afterPowerCut(w *world) storeDisk {
 	return after
 }
 
+// unsealedParcels is those that are synced in a file, if it is a builder's open segment.
+func (d storeDisk) unsealedParcels(file string) [][]byte {
+	name, open := openAs(file)
+	if !open {
+		return nil
+	}
+	return segment.Salvage(name, slices.Clone(d.files.Stored(file))).Parcels
+}
+
 func (d storeDisk) hasUnsealedParcels() bool {
 	return d.files != nil && slices.ContainsFunc(d.list(segment.Buffer), func(e disk.Entry) bool {
-		name, open := openAs(e.Name)
-		return open && len(segment.Salvage(name, slices.Clone(d.files.Stored(path.Join(segment.Buffer.String(), e.Name)))).Parcels) > 0
+		file := path.Join(segment.Buffer.String(), e.Name)
+		return len(d.unsealedParcels(file)) > 0 && d.reads(file, d.files.Stored(file))
 	})
 }
 
@@ -72,6 +84,42 @@ func (d storeDisk) hasScratchFiles() bool {
 		}
 	}
 	return false
+}
+
+// damage changes a byte, or makes a block unreadable, in one of every few segments.
+func (m *machine) damage(oneIn int) {
+	d := m.storeDisk
+	m.damaged = true
+	for kind := segment.Buffer; kind.Valid() && d.files != nil; kind++ {
+		for _, e := range d.list(kind) {
+			file, bytes := path.Join(kind.String(), e.Name), int64(0)
+			if id, sealed := sealedAs(file); sealed && !slices.Contains(d.renamed, id) {
+				bytes = id.Bytes
+			}
+			if m.running == nil { // or the store would seal the damage in, before the checker has seen the segment whole
+				bytes += int64(len(slices.Concat(d.unsealedParcels(file)...)))
+			}
+			if bytes == 0 || !m.oneIn(oneIn) {
+				continue
+			}
+			at := m.random.Int64N(bytes)
+			if m.logf("has damage at byte %d of %s", at, file); m.oneIn(4) {
+				d.files.Spoil(file, at, syscall.EIO)
+			} else {
+				d.files.Flip(file, at)
+			}
+		}
+	}
+}
+
+// reads reports whether a file reads as the given bytes.
+func (d storeDisk) reads(file string, want []byte) bool {
+	f, err := d.files.Open(file, disk.Device)
+	got := make([]byte, len(want))
+	if err == nil {
+		_, err = disk.Unaligned{File: f}.ReadAt(got, 0)
+	}
+	return err == nil && bytes.Equal(got, want)
 }
 
 // watchedDisk shows the checker what a store makes durable, and what it deletes.

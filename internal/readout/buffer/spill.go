@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -139,13 +138,16 @@ func (s *spiller) write(due []eventindex.Batch) (places []eventindex.Place, err 
 	s.mu.Lock()
 	s.files.grow(s.file, int64(len(group)))
 	s.mu.Unlock()
-	for part := range slices.Chunk(group, writeBytes) {
-		if _, err := s.out.WriteAt(part, at); err != nil {
-			return nil, err
-		}
-		at += int64(len(part))
+	for done := 0; done < len(group) && err == nil; done += writeBytes {
+		_, err = s.out.WriteAt(group[done:min(done+writeBytes, len(group))], at+int64(done))
 	}
-	return places, s.out.Sync()
+	if err == nil {
+		err = s.out.Sync()
+	}
+	if err != nil {
+		_ = s.out.Truncate(at) // or a restart would prefer these records to the ring's, which are sound
+	}
+	return places, err
 }
 
 // prepare makes sure of a buffer, and of a file whose name is durable.

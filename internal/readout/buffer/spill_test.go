@@ -72,6 +72,21 @@ func TestAFailingDiskEndsInOverflowAndRecovers(t *testing.T) {
 	})
 }
 
+func TestARestartTakesAgainWhatTheSpillFailedToSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broken := disktest.New()
+		broken.SetHook(func(op disktest.Op) error { return map[disktest.Op]error{disktest.Sync: syscall.EIO}[op] })
+		old := newRig(t, 4<<20, func(c *Config) { c.Disk = broken })
+		old.beam(1200 * time.Millisecond)
+		_ = old.Close() // its journal fails too
+		broken.SetHook(nil)
+		r := openRig(t, old.config, 4<<20)
+		if r.index.Floor() != 0 {
+			t.Errorf("the events below %d count as spilled", r.index.Floor())
+		}
+	})
+}
+
 // Whatever fails, and whenever the power goes, an event that has left memory is on the disk.
 func TestWhatWasSpilledSurvivesAFailingDiskAndAPowerCut(t *testing.T) {
 	for seed := range uint64(20) {

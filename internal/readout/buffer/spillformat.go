@@ -207,6 +207,7 @@ func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) 
 		return nil, err
 	}
 	defer func() { _ = f.Close() }() // only read
+	_ = f.Sync() // the last process may have died before its own; if this fails, the bytes are still worth having
 	batches, err := scanSpill(f, size, run, file)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)

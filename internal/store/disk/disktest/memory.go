@@ -115,6 +115,17 @@ func (m *Memory) Spoil(name string, offset int64, cause error) {
 	n.bad[offset] = cause
 }
 
+// Flip changes a byte of a file on the disk itself, and in the cache.
+func (m *Memory) Flip(name string, offset int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, b := range [][]byte{m.names[name].data, m.names[name].stored} {
+		if offset < int64(len(b)) {
+			b[offset] ^= 0x10
+		}
+	}
+}
+
 // PowerCut returns a disk as this one could be found if power went now: it has
 // all that was synced, and a random part of the rest.
 func (m *Memory) PowerCut(random *rand.Rand) *Memory {
