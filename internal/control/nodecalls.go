@@ -12,15 +12,13 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 		if err = l.checkMove(lg, beat.Node, now); err == nil {
 			err = lg.Join(beat.Node, now)
 		}
-		if lg.MayOrder() {
-			orders = lg.Orders()
-		}
+		orders = lg.OrdersFor(beat.Seen)
 	})
 	if err != nil {
 		return nil, err
 	}
 	l.roster.hear(beat, time.Now())
-	if orders == nil || orders.Version == beat.Seen {
+	if orders == nil {
 		return nil, nil
 	}
 	return orders, l.await(c.ctx, committed)

@@ -6,14 +6,12 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/stagetwo"
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/storeclient"
 )
@@ -40,7 +38,7 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, b.Ready, func(o api.Orders) { b.Retire(slices.Contains(o.Retired, env.Node.Index)) })
+		env.Heartbeats(ctx, b.Ready, b.Obey)
 		return nil
 	})
 	return group.Wait()

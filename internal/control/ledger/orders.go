@@ -24,6 +24,14 @@ type orders struct {
 // Orders is what the nodes are to follow now.
 func (od *orders) Orders() *api.Orders { return od.current }
 
+// OrdersFor is what to send a node that has seen a version, or nil.
+func (od *orders) OrdersFor(seen uint64) *api.Orders {
+	if od.current.Version == seen || !od.MayOrder() {
+		return nil
+	}
+	return od.current
+}
+
 // MayOrder reports whether Orders may be given to the nodes: once they are safe, so that no recovery can
 // forget what nodes have obeyed. If the mirrors have stalled they are given anyway, so that the beam can
 // still be stopped, unless they have an announcement.

@@ -8,12 +8,14 @@ package builder
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
@@ -35,7 +37,8 @@ type Builder struct {
 	stores   *storeclient.Client
 	writer   *storeclient.Writer
 
-	ready, retired atomic.Bool
+	ready  atomic.Bool
+	orders atomic.Pointer[api.Orders]
 
 	events, bytes, parked, unjudged *telemetry.Counter
 	stageUs                         [wire.Stages]*telemetry.Histogram
@@ -73,8 +76,14 @@ func (b *Builder) now() time.Duration { return time.Since(b.start) }
 // Ready reports whether the builder is offering credit to a dispatcher.
 func (b *Builder) Ready() bool { return b.ready.Load() }
 
-// Retire makes the builder finish its slices and take no more, or undoes that.
-func (b *Builder) Retire(retired bool) { b.retired.Store(retired) }
+// Obey takes control's orders.
+func (b *Builder) Obey(orders api.Orders) { b.orders.Store(&orders) }
+
+// MayTake reports whether a farm node's last orders, if it has any, let it take more slices of a run. It takes none
+// once it is retired, and none of a run that has ended: a readout with an old disk would take that up again.
+func MayTake(orders *api.Orders, farmNode int, run uint32) bool {
+	return orders == nil || !slices.Contains(orders.Retired, farmNode) && !orders.Epoch().Over(run)
+}
 
 // Run builds until ctx ends, and then stops the builder's processes.
 func (b *Builder) Run(ctx context.Context) error {

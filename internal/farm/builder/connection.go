@@ -70,7 +70,7 @@ func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync
 }
 
 func (c *connection) able() bool {
-	return c.setup != nil && !c.retired.Load() && c.fetcher.Connected(c.setup.Skipped)
+	return c.setup != nil && MayTake(c.orders.Load(), c.Node.Index, c.setup.Run) && c.fetcher.Connected(c.setup.Skipped)
 }
 
 func (c *connection) locked(do func(now time.Duration)) {

@@ -84,6 +84,12 @@ func (c *checker) surveyed(s survey) {
 		if _, told := c.blocks[blockRef{run.Number, run.Blocks}]; told {
 			c.w.failf("not final: run %d had more than %d blocks", run.Number, run.Blocks)
 		}
+		// Drawn faults can leave a result past the end on a silent store, which then extends the run.
+		if end, done := c.doneAt[run.Number]; done && c.w.scripted && run.IDs.End != end {
+			c.w.failf("not final: run %d was done at ID %d, and now has %v", run.Number, end, run.IDs)
+		} else if run.Drained {
+			c.doneAt[run.Number] = run.IDs.End
+		}
 	}
 	for _, b := range s.blocks {
 		ref := blockRef{b.Run, b.Block}

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/store/storeclient"
 )
@@ -18,6 +19,7 @@ type farmNode struct {
 	limits  *builder.Limits
 	lost    []bool // by readout: it has no connection to it
 	current *connection
+	orders  *api.Orders
 
 	// Stage one is sometimes slow or hung.
 	workerFreeAt, hungUntil, slowUntil time.Duration
@@ -42,6 +44,7 @@ func startFarm(p *process) {
 	}
 	p.builder = f
 	f.workFor(0)
+	f.heartbeat(0, func(orders *api.Orders) { f.orders = orders })
 	f.every(30*time.Millisecond, func() bool {
 		f.writer.tick()
 		f.current.session.Tick(f.now)
@@ -102,7 +105,7 @@ func (c *connection) able() bool {
 			return false
 		}
 	}
-	return c.setup != nil
+	return c.setup != nil && builder.MayTake(c.orders, c.node.Index, c.setup.Run)
 }
 
 func (c *connection) obstacles() (o wire.Obstacles) {

@@ -29,6 +29,7 @@ type checker struct {
 	blocks     map[blockRef]api.Block // as last seen
 	stopAsked  map[uint32]time.Time   // by run
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
+	doneAt     map[uint32]uint64      // by run: its end when a reader was told that it had drained
 	starts     map[uint32]time.Time   // of the runs that a reader was told of
 	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
@@ -97,7 +98,7 @@ func newChecker(w *world) *checker {
 	return &checker{
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
 		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{}, stops: map[uint32]uint64{},
-		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{},
+		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{}, doneAt: map[uint32]uint64{},
 	}
 }
 

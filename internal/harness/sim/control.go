@@ -191,3 +191,14 @@ func askLeader[Reply any](from *process, mirrored bool, request func(*ledger.Led
 		from.after(from.between(0, 150*time.Millisecond), func() { askLeader(from, mirrored, request, done) })
 	})
 }
+
+// heartbeat passes on each new version of control's orders.
+func (p *process) heartbeat(seen uint64, obey func(*api.Orders)) {
+	ask(p, func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) { return l.OrdersFor(seen), nil }, func(orders *api.Orders, _ error) {
+		if orders != nil {
+			seen = orders.Version
+			obey(orders)
+		}
+		p.after(p.between(190*time.Millisecond, 250*time.Millisecond), func() { p.heartbeat(seen, obey) })
+	})
+}

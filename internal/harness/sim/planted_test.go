@@ -86,6 +86,7 @@ var plantedBugs = []plantedBug{
 	{"a failed write keeps a store from its ledger", "store/segfiles/ledger.go", `err == nil && left != ""`, `false && left != ""`},
 	{"a file that could not be removed stays", "store/segfiles/files.go", "s.leftovers = append(s.leftovers, file)", "_ = file"},
 	{"a restart trusts a spill that is not synced", "readout/buffer/spillformat.go", "_ = f.Sync()", ""},
+	{"a run that is done is taken up again", "farm/builder/builder.go", " && !orders.Epoch().Over(run)", ""},
 	{"a block keeps the setting that was guessed", "control/ledger/results.go", "if len(commit.Shares) > 0 {", "if false {"},
 }
 

@@ -61,7 +61,7 @@ func startReadout(p *process) {
 	p.readout = r
 	r.soon(r.takeRuns)
 	r.every(leastPeriod, func() bool { r.step(); return true })
-	r.heartbeat(0)
+	r.heartbeat(0, func(orders *api.Orders) { r.act(func(n *succession.Node, now time.Time) { n.Obey(now, *orders) }) })
 	r.reportBlocks()
 }
 
@@ -142,22 +142,6 @@ func (m *machine) savedState() succession.State {
 		m.failf("%s: %v", m.node.Name(), err)
 	}
 	return state
-}
-
-func (r *readoutNode) heartbeat(seen uint64) {
-	beat := func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) {
-		if !l.MayOrder() {
-			return nil, nil
-		}
-		return l.Orders(), nil
-	}
-	ask(r.process, beat, func(orders *api.Orders, _ error) {
-		if orders != nil && orders.Version != seen {
-			seen = orders.Version
-			r.act(func(n *succession.Node, now time.Time) { n.Obey(now, *orders) })
-		}
-		r.after(r.between(190*time.Millisecond, 250*time.Millisecond), func() { r.heartbeat(seen) })
-	})
 }
 
 func (r *readoutNode) call(peer int) {

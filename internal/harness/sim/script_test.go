@@ -61,6 +61,11 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 		m.operator.setStanding(m, api.Absent)
 		m.writtenOff, m.operator.awayUntil = true, time.Hour
 	},
+	// A readout comes back after a while with the state file that it has now, and no spill.
+	"roll-back": func(m *machine, lasts time.Duration) {
+		old := m.stateFile
+		m.after(lasts, func() { m.wipeReadout(100 * time.Millisecond); m.stateFile = old })
+	},
 	"mask": func(m *machine, _ time.Duration) { m.orderMask(true) },
 }
 

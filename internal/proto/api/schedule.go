@@ -85,6 +85,9 @@ func (o *Orders) Epoch() Epoch {
 	return e
 }
 
+// Over reports whether a run has ended.
+func (e Epoch) Over(run uint32) bool { return run != 0 && run <= e.Ended }
+
 // Lacks reports whether e comes from a ledger that does not know of a run's start or end that o knows of.
 func (e Epoch) Lacks(o Epoch) bool {
 	return e.Run < o.Run || e.Run == o.Run && (e.StartNs != o.StartNs || e.Ended < o.Ended)
