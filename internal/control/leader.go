@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
+	"valmont.example/kestrel/internal/control/term"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 // commitSpacing is the least time from one group commit to the next. It bounds
@@ -34,10 +33,9 @@ type leader struct {
 	commitWanted chan struct{}
 	tasksWaiting chan struct{} // wakes one caller of Lease, which wakes the next
 
-	mu        sync.Mutex
-	ledger    *ledger.Ledger
-	committed chan struct{} // closed when all done so far is durable
-	logged    uint64        // the last change of the history that is in the log
+	mu     sync.Mutex
+	term   term.Term
+	logged uint64 // the last change of the history that is in the log
 }
 
 // lead keeps the ledger for as long as this member leads.
@@ -56,30 +54,30 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
-	term := ctx
+	leading := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leader{
 		site: s.site, name: s.node.Name(), log: s.log, ended: ctx.Done(),
 		commitWanted: make(chan struct{}, 1), tasksWaiting: make(chan struct{}, 1),
-		ledger: lg, committed: make(chan struct{}), logged: lg.HistoryLen(),
+		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(),
 	}
 	l.watch.logbook, l.roster = log, newRoster(len(s.site.Nodes), l.watch.hear, time.Now())
-	if err := l.commitOnce(ctx, store); err != nil {
+	if _, err := l.commitOnce(ctx, store); err != nil {
 		return err
 	}
 	s.log.Info("leading", "records", len(stored), "took", time.Since(began).Round(time.Millisecond))
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
-	go l.tick()
-	go l.keepWatch()
+	go l.every(ledger.TickPeriod, func() { l.act(l.term.Tick) })
+	go l.every(watchPeriod, func() { l.look() })
 	go l.watchAlgorithms(ctx)
 	recovered, err := l.commitAll(ctx, store)
-	if recovered != nil { // the next term, on this member or another, opens them
+	if recovered != nil {
 		s.leader.Store(nil)
 		cancel()
 		s.log.Info("storing the ledger that was recovered", "records", len(recovered))
-		_, err = rewrite(term, store, func(stored map[string][]byte) ([]ledger.Batch, error) { return ledger.Replace(stored, recovered), nil })
+		_, err = rewrite(leading, store, func(stored map[string][]byte) ([]ledger.Batch, error) { return ledger.Replace(stored, recovered), nil })
 	}
 	return err
 }
@@ -107,129 +105,97 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (l *leader) tick() {
-	ticker := time.NewTicker(ledger.TickPeriod)
-	defer ticker.Stop()
-	for {
+// every repeats a step until the term ends.
+func (l *leader) every(period time.Duration, step func()) {
+	for ticks := time.Tick(period); ; {
 		select {
 		case <-l.ended:
 			return
-		case <-ticker.C:
-			l.apply(func(lg *ledger.Ledger, now time.Time) { lg.Tick(now) })
+		case <-ticks:
+			step()
 		}
 	}
 }
 
 // commitAll commits until the term ends, or a recovery has records to replace the ledger's.
-func (l *leader) commitAll(ctx context.Context, store quorum.Store) (recovered map[string][]byte, _ error) {
-	for recovered == nil {
+func (l *leader) commitAll(ctx context.Context, store quorum.Store) (recovered map[string][]byte, err error) {
+	for recovered == nil && err == nil {
 		select {
 		case <-ctx.Done():
 			return nil, nil
 		case <-l.commitWanted:
 		}
 		next := time.Now().Add(commitSpacing)
-		if err := l.commitOnce(ctx, store); err != nil {
-			return nil, err
-		}
+		recovered, err = l.commitOnce(ctx, store)
 		time.Sleep(time.Until(next))
-		l.mu.Lock()
-		recovered = l.ledger.Recovered()
-		l.mu.Unlock()
+	}
+	return recovered, err
+}
+
+func (l *leader) commitOnce(ctx context.Context, store quorum.Store) (recovered map[string][]byte, err error) {
+	var batch ledger.Batch
+	var news []api.Change
+	l.act(func(time.Time) {
+		batch, news = l.term.BeginCommit(), l.term.Ledger.History(l.logged)
+		l.watch.addChanges(batch.Puts)
+		l.logged += uint64(len(news))
+	})
+	err = store.Commit(ctx, batch.Puts, batch.Deletes)
+	if l.act(func(now time.Time) { recovered = l.term.EndCommit(now, err == nil) }); err != nil {
+		return nil, err
+	}
+	for _, change := range news {
+		l.log.Info(change.Action, "who", change.Who, "detail", change.Detail)
 	}
 	return recovered, nil
 }
 
-// commitOnce stores all that has changed, and wakes those who wait for that. An
-// empty commit still proves that no other leader has begun.
-func (l *leader) commitOnce(ctx context.Context, store quorum.Store) error {
-	l.mu.Lock()
-	puts, deletes := l.ledger.Changes()
-	l.watch.addChanges(puts)
-	done := l.committed
-	l.committed = make(chan struct{})
-	news := l.ledger.History(l.logged)
-	l.logged += uint64(len(news))
-	l.mu.Unlock()
-	if err := store.Commit(ctx, puts, deletes); err != nil {
-		return err
-	}
-	close(done)
-	for _, change := range news {
-		l.log.Info(change.Action, "who", change.Who, "detail", change.Detail)
-	}
-	return nil
-}
-
-// apply runs fn on the ledger. What fn learns may be told to others only once
-// the channel returned has closed.
-func (l *leader) apply(fn func(*ledger.Ledger, time.Time)) (committed <-chan struct{}) {
+// act runs fn under the lock, and wakes those for whom it has made work.
+func (l *leader) act(fn func(time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	fn(l.ledger, time.Now())
-	if l.ledger.Pending() > 0 {
+	if fn(time.Now()); l.term.CommitDue() {
 		signal(l.commitWanted)
 	}
-	if l.ledger.HasTasks() {
+	if l.term.Ledger.HasTasks() {
 		signal(l.tasksWaiting)
 	}
-	return l.committed
 }
 
-// await waits for a commit that apply promised.
-func (l *leader) await(ctx context.Context, committed <-chan struct{}) error {
-	signal(l.commitWanted)
+// apply runs fn on the ledger. What fn learns may be told to others only through a later call of tell.
+func (l *leader) apply(fn func(*ledger.Ledger, time.Time)) {
+	l.act(func(now time.Time) { fn(l.term.Ledger, now) })
+}
+
+// ask is term.Ask for a goroutine.
+func ask[Reply any](l *leader, c caller, wait term.Wait, fn func(*ledger.Ledger, time.Time) (Reply, error)) (none Reply, _ error) {
+	var withdraw func()
+	var reply Reply
+	done := make(chan error, 1)
+	l.act(func(now time.Time) {
+		withdraw = term.Ask(&l.term, now, wait, fn, func(r Reply, err error) { reply = r; done <- err })
+	})
 	select {
-	case <-committed:
-		return nil
+	case err := <-done:
+		return reply, err
 	case <-l.ended:
-		return api.ErrNotLeader
-	case <-ctx.Done():
-		return ctx.Err()
+	case <-c.ctx.Done():
 	}
+	l.act(func(time.Time) { withdraw() })
+	return none, cmp.Or[error](c.ctx.Err(), api.ErrNotLeader)
 }
 
-// mirrorPoll is how often a waiting answer checks whether its commits are on the stores.
-const mirrorPoll = 5 * time.Millisecond
-
-// durably runs fn on the ledger, and returns its result once that can never be taken
-// back, even by the loss of all control's disks. It may run fn more than once.
 func durably[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
-	for {
-		var needed uint64
-		reply, err := onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (reply Reply, err error) {
-			var refusal error
-			needed, refusal = lg.Answer(now, func() { reply, err = fn(lg, now) })
-			return reply, cmp.Or(refusal, err)
-		})
-		for give, wait := false, true; wait; pace.Sleep(c.ctx, mirrorPoll) {
-			l.mu.Lock()
-			give, wait = l.ledger.Mirrored(needed, time.Now())
-			l.mu.Unlock()
-			select {
-			case <-l.ended:
-				return reply, api.ErrNotLeader
-			case <-c.ctx.Done():
-				return reply, c.ctx.Err()
-			default:
-			}
-			if errors.Is(err, ledger.ErrFetching) {
-				wait = false
-			} else if give {
-				return reply, err
-			}
-		}
-	}
+	return ask(l, c, term.Mirrored, fn)
 }
 
-// onceCommitted runs fn on the ledger, and returns its result once no later leader can
-// contradict it. Refusals and reads wait too: they may rest on an uncommitted change.
-func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (reply Reply, err error) {
-	committed := l.apply(func(lg *ledger.Ledger, now time.Time) { reply, err = fn(lg, now) })
-	if lost := l.await(c.ctx, committed); lost != nil {
-		return reply, lost
-	}
-	return reply, err
+func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
+	return ask(l, c, term.Committed, fn)
+}
+
+// tell returns a reply once all that the ledger has done so far is committed.
+func tell[Reply any](l *leader, c caller, reply Reply) (Reply, error) {
+	return onceCommitted(l, c, func(*ledger.Ledger, time.Time) (Reply, error) { return reply, nil })
 }
 
 // read is durably for a function that only looks.

@@ -8,7 +8,7 @@ import (
 )
 
 func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
-	committed := l.apply(func(lg *ledger.Ledger, now time.Time) {
+	l.apply(func(lg *ledger.Ledger, now time.Time) {
 		if err = l.checkMove(lg, beat.Node, now); err == nil {
 			err = lg.Join(beat.Node, now)
 		}
@@ -21,7 +21,7 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 	if orders == nil {
 		return nil, nil
 	}
-	return orders, l.await(c.ctx, committed)
+	return tell(l, c, orders)
 }
 
 func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) {
@@ -33,18 +33,12 @@ func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) 
 const maxPending = 50_000
 
 func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error) {
-	for {
-		taken := false
-		orders, err := onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
-			if taken = lg.Pending() < maxPending; !taken {
-				return api.StoreOrders{}, nil
-			}
-			return lg.StoreSync(sync, now)
-		})
-		if taken || err != nil {
-			return orders, err
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
+		if lg.Pending() >= maxPending {
+			return api.StoreOrders{}, ledger.ErrAgain
 		}
-	}
+		return lg.StoreSync(sync, now)
+	})
 }
 
 // suspectsPoll is how often a waiting request for suspects looks again. They are rare, and in no hurry.
@@ -58,12 +52,12 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 	for {
 		var task *api.Task
 		var passedOver bool
-		committed := l.apply(func(lg *ledger.Ledger, now time.Time) {
+		l.apply(func(lg *ledger.Ledger, now time.Time) {
 			task = lg.Lease(request, now)
 			passedOver = lg.HasTasks()
 		})
 		if task != nil {
-			return task, l.await(c.ctx, committed)
+			return tell(l, c, task)
 		}
 		wake, retry := l.tasksWaiting, (<-chan time.Time)(nil)
 		if request.Suspects {

@@ -19,8 +19,7 @@ func (s *server) routeRoom(mux *http.ServeMux) {
 }
 
 func (l *leader) status(c caller, _ api.None) (api.Status, error) {
-	status, committed := l.look()
-	return status, l.await(c.ctx, committed)
+	return tell(l, c, l.look())
 }
 
 // watching is onceCommitted for a function that also needs the watch.

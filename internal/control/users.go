@@ -21,7 +21,7 @@ func (l *leader) revoked(peer credentials.Identity) bool {
 		return false
 	}
 	l.mu.Lock()
-	revoked, stale := l.ledger.Revoked(peer.Name), l.ledger.Stale() != ""
+	revoked, stale := l.term.Ledger.Revoked(peer.Name), l.term.Ledger.Stale() != ""
 	l.mu.Unlock()
 	return revoked || stale && l.roster.anyRevokes(peer.Name)
 }

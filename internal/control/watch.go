@@ -21,12 +21,11 @@ const watchPeriod = time.Second
 type watch struct {
 	// looking is held for a whole look, so that looks are in order of time. It is
 	// taken before the ledger's lock, and that before mu.
-	looking   sync.Mutex
-	last      api.Status
-	committed <-chan struct{} // of last
-	buffer    slope
-	stageTwo  progress
-	causes    causes
+	looking  sync.Mutex
+	last     api.Status
+	buffer   slope
+	stageTwo progress
+	causes   causes
 
 	mu      sync.Mutex
 	logbook *logbook.Logbook
@@ -58,19 +57,18 @@ func (w *watch) hear(beat api.Heartbeat) {
 	}
 }
 
-// look makes a status, and enters it in the logbook. It may be told to others
-// once the channel has closed.
-func (l *leader) look() (status api.Status, committed <-chan struct{}) {
+// look makes a status, and enters it in the logbook.
+func (l *leader) look() api.Status {
 	w, asked := &l.watch, time.Now()
 	w.looking.Lock()
 	defer w.looking.Unlock()
 	if !w.last.Time.After(asked) { // so all who wait for one look share the next
-		w.last, w.committed = l.lookAfresh()
+		w.last = l.lookAfresh()
 	}
-	return w.last, w.committed
+	return w.last
 }
 
-func (l *leader) lookAfresh() (status api.Status, committed <-chan struct{}) {
+func (l *leader) lookAfresh() (status api.Status) {
 	w := &l.watch
 	var members []ledger.Member
 	var inForce api.Menu
@@ -86,13 +84,13 @@ func (l *leader) lookAfresh() (status api.Status, committed <-chan struct{}) {
 	o.stageTwoIdle = w.stageTwo.idle(o)
 	w.followMenu(inForce)
 
-	committed = l.apply(func(lg *ledger.Ledger, _ time.Time) {
+	l.apply(func(lg *ledger.Ledger, _ time.Time) {
 		o.ledger = lg
 		if w.enter(o) {
 			signal(l.commitWanted)
 		}
 	})
-	return status, committed
+	return status
 }
 
 func (w *watch) followMenu(inForce api.Menu) {
@@ -121,17 +119,4 @@ func (w *watch) enter(o *observation) bool {
 	w.logbook.Alarms(o.Alarms, o.Time)
 	w.logbook.Sample(view.Trends(*o.Status), o.Time)
 	return w.logbook.Changed()
-}
-
-func (l *leader) keepWatch() {
-	ticker := time.NewTicker(watchPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-l.ended:
-			return
-		case <-ticker.C:
-			l.look()
-		}
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/logbook"
+	"valmont.example/kestrel/internal/control/term"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -27,7 +28,7 @@ func BenchmarkLook(b *testing.B) {
 			metrics.Histogram(fmt.Sprint("histogram_", i)).Record(value, 1)
 		}
 	}
-	l := &leader{site: s, ledger: must(ledger.Open(ledger.Config{Nodes: s.Nodes}, nil, time.Now()))}
+	l := &leader{site: s, term: term.Term{Ledger: must(ledger.Open(ledger.Config{Nodes: s.Nodes}, nil, time.Now()))}}
 	l.watch.logbook, l.roster = logbook.New(time.Now()), newRoster(len(s.Nodes), l.watch.hear, time.Now())
 	report := metrics.Report()
 	for b.Loop() {

@@ -33,7 +33,7 @@ func (r *rig) tryFree(request api.Free, d time.Duration) (done bool) {
 	r.Helper()
 	for range d / TickPeriod {
 		waiting, err := r.Free("op", request, r.clock)
-		if !errors.Is(err, ErrFetching) && !errors.Is(err, api.ErrNotReady) {
+		if !errors.Is(err, ErrAgain) && !errors.Is(err, api.ErrNotReady) {
 			r.must(err)
 		}
 		if r.pass(TickPeriod); waiting == 0 && err == nil {

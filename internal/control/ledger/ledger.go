@@ -4,7 +4,7 @@
 // A Ledger is a pure state machine. It does no I/O, reads no clock, and gives the same
 // results for the same calls. Its owner must keep two rules. Nothing that a call returns
 // may leave the process until the Changes that follow the call are durable, in a commit
-// that fails if another leader has begun. And what users are told goes through Answer.
+// that fails if another leader has begun. And what users are told goes through Answer. Package term keeps both.
 //
 // What is not stored is safe to forget. A new leader has no leases and no
 // offers, and asks every store for an inventory.

@@ -96,7 +96,7 @@ func (r *rig) wantEachIDOnce() {
 	r.Helper()
 	for number := range r.runs.list[0].count() {
 		b, err := r.queries.describe(r.runs.list[0], number, true) // whether or not it may be told yet
-		if errors.Is(err, ErrFetching) {
+		if errors.Is(err, ErrAgain) {
 			continue
 		}
 		if r.must(err); b.Archive != nil {

@@ -400,7 +400,7 @@ func (r *rig) drain(a, b int) {
 // page asks for blocks, and lets time pass if their manifest must be fetched.
 func (r *rig) page(query api.BlockQuery) (api.BlockPage, error) {
 	for range 50 {
-		if page, err := r.Blocks(query); !errors.Is(err, ErrFetching) {
+		if page, err := r.Blocks(query); !errors.Is(err, ErrAgain) {
 			return page, err
 		}
 		r.pass(TickPeriod)

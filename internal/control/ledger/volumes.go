@@ -30,8 +30,8 @@ type fetch struct {
 
 func volumeKey(v *volume) string { return runRecordKey(volumePrefix, v.run.Number, v.Blocks.First) }
 
-// ErrFetching means that a manifest is on its way from a store. Ask again soon.
-var ErrFetching = errors.New("a manifest is being fetched")
+// ErrAgain means that a call must be made again after the next commit, as when a manifest is on its way from a store.
+var ErrAgain = errors.New("the ledger cannot answer yet")
 
 // volumes looks after the blocks that are filed: it fetches their manifests for readers, and queues them to be unfiled.
 type volumes struct {
@@ -169,7 +169,7 @@ func (vs *volumes) filedBlocks(v *volume) ([]filedBlock, error) {
 				vs.manifestOf(next)
 			}
 		}
-		return nil, ErrFetching
+		return nil, ErrAgain
 	}
 	return v.manifest.Blocks, nil
 }

@@ -308,7 +308,7 @@ func (f *fills) checkLeftovers(blocks int) {
 	for _, run := range f.ledger.Runs() {
 		for from := uint64(0); from < run.Blocks; {
 			page, err := f.ledger.Blocks(api.BlockQuery{Run: run.Number, From: from})
-			if from += uint64(len(page.Blocks)); errors.Is(err, ledger.ErrFetching) {
+			if from += uint64(len(page.Blocks)); errors.Is(err, ledger.ErrAgain) {
 				f.serve()
 				f.now += time.Second
 				continue

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -9,11 +8,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/control/term"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// This file stands in for etcd, control/leader.go and the client in api. It keeps
-// what the ledger is promised: atomic commits, fenced by the leader's term.
+// This file puts the product's term.Term on the simulated clock and network. It stands in for
+// etcd, and keeps what the ledger is promised: atomic commits, fenced by the leader's term.
 
 type quorum struct {
 	records  map[string][]byte
@@ -24,10 +24,8 @@ type quorum struct {
 // leader is one term of leadership. It does not know when it has been replaced.
 type leader struct {
 	*process
-	ledger     *ledger.Ledger
-	serving    bool
-	committing bool
-	waiting    []func(committed bool) // for the next commit
+	term.Term
+	serving bool // from its first commit on
 }
 
 func (w *world) holdElections() {
@@ -59,66 +57,53 @@ func (w *world) elect() {
 		VolumeBlocks: w.volumeBlocks,
 	}
 	var err error
-	if l.ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {
+	if l.Ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {
 		w.failf("the ledger does not open: %v", err)
 		return
 	}
 	p.logf("leads")
 	p.leader, w.quorum.leader = l, l
-	l.await(func(committed bool) { l.serving = committed })
+	l.commitIfDue()
 	p.every(ledger.TickPeriod, func() bool {
 		if l.serving {
-			if l.ledger.Tick(l.wallClock()); l.ledger.Pending() > 0 {
-				l.await(func(bool) {})
-			}
+			l.Tick(l.wallClock())
+			l.commitIfDue()
 		}
 		return p.leader == l
 	})
 }
 
-// await calls done once all that the ledger has done is durable, or may never be.
-func (l *leader) await(done func(committed bool)) {
-	if l.waiting = append(l.waiting, done); !l.committing {
-		l.commit()
+// commitIfDue stores a batch. That can land after its leader has died, and be reported as failed after it has landed.
+func (l *leader) commitIfDue() {
+	if !l.CommitDue() {
+		return
 	}
-}
-
-// commit makes one group commit. It can land after its leader has died, and be
-// reported as failed after it has landed.
-func (l *leader) commit() {
-	puts, deletes := l.ledger.Changes()
-	waiting, took := l.waiting, l.between(time.Millisecond, 5*time.Millisecond)
-	if l.waiting, l.committing = nil, true; len(puts)+len(deletes) > 0 {
+	batch, took := l.BeginCommit(), l.between(time.Millisecond, 5*time.Millisecond)
+	if len(batch.Puts)+len(batch.Deletes) > 0 {
 		took += l.syncTime()
 	}
 	l.world.after(took, func() {
-		landed := l.quorum.leader == l && (len(puts) == 0 || 2*len(l.voters()) > len(l.controls))
+		landed := l.quorum.leader == l && (len(batch.Puts) == 0 || 2*len(l.voters()) > len(l.controls))
 		if landed {
-			ledger.Batch{Puts: puts, Deletes: deletes}.Apply(l.quorum.records)
+			batch.Apply(l.quorum.records)
 		}
-		if landed && len(puts) > 0 && l.now < l.calmAt && l.oneIn(100) {
+		if landed && len(batch.Puts) > 0 && l.now < l.calmAt && l.oneIn(100) {
 			landed = false
 			l.seen["commit of unknown outcome"]++
 		}
-		l.soon(func() { l.finishCommit(waiting, landed) })
+		l.soon(func() { l.endCommit(landed) })
 	})
 }
 
-func (l *leader) finishCommit(waiting []func(bool), committed bool) {
-	if !committed {
-		if l.serving, waiting = false, append(waiting, l.waiting...); l.leader == l {
-			l.leader = nil
-		}
-	}
-	for _, done := range waiting {
-		done(committed)
-	}
-	if recovered := l.ledger.Recovered(); committed && recovered != nil {
+func (l *leader) endCommit(landed bool) {
+	recovered := l.EndCommit(l.wallClock(), landed)
+	if recovered != nil {
 		l.replace(ledger.Replace(l.quorum.records, recovered))
-		l.finishCommit(nil, false)
-	} else if l.committing = !committed; committed && len(l.waiting) > 0 {
-		l.commit()
 	}
+	if l.serving = landed && recovered == nil; !l.serving && l.leader == l {
+		l.leader = nil
+	}
+	l.commitIfDue()
 }
 
 // replace stores a recovered ledger. The leader may lose its place between two batches.
@@ -140,55 +125,42 @@ func (w *world) mayRefuse(err error) bool {
 	return errors.Is(err, api.ErrNotReady) || w.quorum.tampered && errors.Is(err, api.ErrConflict) && strings.Contains(err.Error(), "kestrel recover")
 }
 
-// awaitMirrors calls done once an answer may be given, or must be made afresh.
-func (l *leader) awaitMirrors(needed uint64, done func(give bool)) {
-	if give, wait := l.ledger.Mirrored(needed, l.wallClock()); give || !wait || !l.serving {
-		done(give && l.serving)
-	} else {
-		l.after(20*time.Millisecond, func() { l.awaitMirrors(needed, done) })
-	}
-}
-
 // ask has the leader run a request, and gives the reply once that is durable. Like
 // the client, it repeats the same request until some leader answers.
 func ask[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
-	askLeader(from, false, request, done)
+	askLeader(from, term.Committed, request, done)
 }
 
 // askDurably is ask for an answer that must outlive control's disks.
 func askDurably[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
-	askLeader(from, true, request, done)
+	askLeader(from, term.Mirrored, request, done)
 }
 
-func askLeader[Reply any](from *process, mirrored bool, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
+func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
+	const timeout = 1500 * time.Millisecond
 	type answer struct {
-		reply   Reply
-		err     error
-		durable bool
+		reply Reply
+		err   error
 	}
 	serve := func(p *process, send func(answer)) {
-		if l := p.leader; l == nil || !l.serving {
-			send(answer{})
-		} else {
-			var a answer
-			needed, refusal := l.ledger.Answer(l.wallClock(), func() { a.reply, a.err = request(l.ledger, l.wallClock()) })
-			l.await(func(committed bool) {
-				if a.durable = committed; !mirrored || !committed {
-					send(a)
-					return
-				}
-				l.awaitMirrors(needed, func(give bool) { send(answer{a.reply, cmp.Or(refusal, a.err), give}) })
-			})
+		l := p.leader
+		if l == nil || !l.serving {
+			send(answer{err: api.ErrNotLeader})
+			return
+		}
+		withdraw := term.Ask(&l.Term, l.wallClock(), wait, request, func(reply Reply, err error) { send(answer{reply, err}) })
+		if l.commitIfDue(); wait == term.Mirrored {
+			l.after(timeout, withdraw)
 		}
 	}
 	at := from.leaderGuess
-	call(from, from.controls[at], 1500*time.Millisecond, serve, func(a answer, _ bool) {
-		if a.durable {
+	call(from, from.controls[at], timeout, serve, func(a answer, ok bool) {
+		if ok && !errors.Is(a.err, api.ErrNotLeader) {
 			done(a.reply, a.err)
 			return
 		}
 		from.leaderGuess = (at + 1) % len(from.controls)
-		from.after(from.between(0, 150*time.Millisecond), func() { askLeader(from, mirrored, request, done) })
+		from.after(from.between(0, 150*time.Millisecond), func() { askLeader(from, wait, request, done) })
 	})
 }
 

@@ -108,10 +108,40 @@ func (o *operator) startRun(length time.Duration, next bool) {
 	})
 }
 
+// nextRun has a run follow on from the one before, or start afresh if that has been stopped meanwhile.
+func nextRun(l *ledger.Ledger, request api.StartRun, now time.Time) (api.Run, error) {
+	run, err := l.StartRun("sim", api.StartRun{Token: request.Token, Next: true}, nil, now)
+	if errors.Is(err, api.ErrConflict) {
+		run, err = l.StartRun("sim", request, nil, now)
+	}
+	if errors.Is(err, api.ErrConflict) {
+		err = api.ErrNotReady.With("%v", err)
+	}
+	return run, err
+}
+
 func (o *operator) stopRun(number int) {
 	o.command(fmt.Sprintf("run %d: stop", number), func(l *ledger.Ledger, now time.Time) error {
 		_, err := l.StopRun("sim", o.numbers[number], now)
 		return err
+	})
+}
+
+// maskBoard masks a readout's one board, often when that readout is down, and unmasks it later.
+func maskBoard(w *world, lasts time.Duration) {
+	m := pick(w, w.readouts...)
+	if w.oneIn(2) {
+		m.crash(w.between(lasts/2, lasts), true)
+	}
+	m.orderMask(true)
+	w.after(lasts, func() { m.orderMask(false) })
+}
+
+func (m *machine) orderMask(masked bool) {
+	m.operator.command(fmt.Sprintf("board of %s: masked %v", m.node.Name(), masked), func(l *ledger.Ledger, now time.Time) error {
+		// The ledger refuses to mask the last board.
+		_, _ = l.MaskBoards("sim", api.MaskBoards{Boards: []int{m.node.Index}, Masked: masked}, len(m.readouts), now)
+		return nil
 	})
 }
 
@@ -217,7 +247,7 @@ func takeSurvey(l *ledger.Ledger, now time.Time, listed []api.Block) (survey, er
 		}
 		for query.From < run.Blocks {
 			page, err := l.Blocks(query)
-			if s.fetching = errors.Is(err, ledger.ErrFetching); s.fetching || errors.Is(err, api.ErrNotReady) {
+			if s.fetching = errors.Is(err, ledger.ErrAgain); s.fetching || errors.Is(err, api.ErrNotReady) {
 				s.whole = false
 				return s, nil
 			} else if err != nil {

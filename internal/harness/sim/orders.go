@@ -1,45 +1,14 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// maskBoard masks a readout's one board, often when that readout is down, and unmasks it later.
-func maskBoard(w *world, lasts time.Duration) {
-	m := pick(w, w.readouts...)
-	if w.oneIn(2) {
-		m.crash(w.between(lasts/2, lasts), true)
-	}
-	m.orderMask(true)
-	w.after(lasts, func() { m.orderMask(false) })
-}
-
-func (m *machine) orderMask(masked bool) {
-	m.operator.command(fmt.Sprintf("board of %s: masked %v", m.node.Name(), masked), func(l *ledger.Ledger, now time.Time) error {
-		// The ledger refuses to mask the last board.
-		_, _ = l.MaskBoards("sim", api.MaskBoards{Boards: []int{m.node.Index}, Masked: masked}, len(m.readouts), now)
-		return nil
-	})
-}
-
-// nextRun has a run follow on from the one before, or start afresh if that has been stopped meanwhile.
-func nextRun(l *ledger.Ledger, request api.StartRun, now time.Time) (api.Run, error) {
-	run, err := l.StartRun("sim", api.StartRun{Token: request.Token, Next: true}, nil, now)
-	if errors.Is(err, api.ErrConflict) {
-		run, err = l.StartRun("sim", request, nil, now)
-	}
-	if errors.Is(err, api.ErrConflict) {
-		err = api.ErrNotReady.With("%v", err)
-	}
-	return run, err
-}
+// This file has what the checker holds against control's orders.
 
 // ordered takes the masks that a leader has recorded, whether or not they will last.
 func (c *checker) ordered(orders *api.Orders) {
