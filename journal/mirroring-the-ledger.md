@@ -63,6 +63,35 @@ times out for an all-clear. Reading the code for it gave two real ways, both now
 
 An upgrade by hand showed that `kestrel up` gave up on a stale ledger after a minute, and so stopped the nodes that `recover` needs.
 
+## What a recovery could still forget
+
+**A first start.** An empty ledger went on once two racks of empty stores had answered. Seed 94007648 had a used site look just so: control and one rack wiped, a second rack
+silent, and a third that had not yet written its mirror. The ledger lost its menus, and shut the silent store out when it came back. DESIGN.md promises that what intact stores hold can be read again, so the product was wrong.
+
+| Option | Verdict |
+|---|---|
+| Wait for all stores once a readout reports a run | It was this. It misses menus, and runs that are over |
+| Also once any node has had orders | Not built. Nodes forget them in a power cut |
+| **Always wait for all stores** | Built, with less code. A new site with a dead store needs `node absent`; `fill --partial-after` gives that word itself |
+
+**Orders in a stall.** After 3 s without a mirror, orders went out and were confirmed, so that the beam could be stopped. In a script, events from ID 44 were decided under a mask that the recovered run had from ID 246.
+
+| Option | Verdict |
+|---|---|
+| Get masks back from the nodes or the results | Not built. The readouts may be wiped too, and the offers carry no setting |
+| Send the last safe masks with the newest stop | Not built. It needs two versions of the orders, and a new leader does not know the safe one |
+| **Refuse masks, menus and moves in a stall; send the rest, but do not confirm it** | Built. A mask from the 3 s before a stall holds back a stop until the mirrors are back |
+
+The client repeats an unconfirmed command for 15 s. A store's write-off is not held to this, since it may be what ends the stall, and forgetting it only makes the ledger wait again.
+The simulation's operator had repeated every command after a recovery, and its checker excused such masks. Now only those on stores are repeated, and nothing is excused.
+
+**Told dead time** yielded to any late result while a written-off store was back, and in any reopened block. It now yields only to what that store offers up to the end of its first round.
+A late attempt that reaches the store in those moments cannot be told from one that it had. Keeping writers off it for that time was not built: a site of two racks would stand still.
+
+**A finished run** was taken up again by a site's only readout, back on a disk from before the stop with control down. It grew from 64 IDs to 301, by whole events and the dead time before them.
+The ledger cannot refuse those results, which were released. Builders now take no slice of a run that control has told them is over. If the whole farm has restarted too, no
+running node knows of the end, and rule 5 extends the run.
+
 ## Weak verdicts
 
 Reporting lost IDs as unavailable, and closing the holes after a round of the stores, is how runs now end, and it keeps the rule that dead time is provisional.
