@@ -35,18 +35,18 @@ func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, 
 	return run, leading, err
 }
 
-// retryStart calls try until the cluster is ready for it.
+// retryStart calls try until the cluster is ready for it. Only a node that cannot start cuts a try
+// short: a slow one would be begun again in vain, or leave a run going that nobody knows of.
 func (h *host) retryStart(ctx context.Context, screen *screen, wait time.Duration, try func(context.Context) error) error {
-	// The first try is short so that a node that cannot start is noticed. One that runs out of
-	// time doubles the next, since a wide menu on a slow machine would never fit in it.
-	tryFor := 5 * time.Second
-	for deadline := time.Now().Add(wait); ; {
-		trying, cancel := context.WithTimeout(ctx, tryFor)
-		err := try(trying)
-		if trying.Err() != nil {
-			tryFor *= 2
+	trying, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() {
+		defer giveUp()
+		for h.checkStarts() == nil && pace.Sleep(trying, h.pollPeriod()) {
 		}
-		cancel()
+	}()
+	for deadline := time.Now().Add(wait); ; {
+		err := try(trying)
 		if !errors.Is(err, api.ErrUnavailable) && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrConflict) {
 			return err
 		}

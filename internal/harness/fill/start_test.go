@@ -12,10 +12,10 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-func TestAStartThatIsSlowEachTimeGetsThrough(t *testing.T) {
+func TestASlowStartIsNotCutShort(t *testing.T) {
 	h := &host{site: sitefile.Local(scenario.Default(), t.TempDir())}
 	synctest.Test(t, func(t *testing.T) {
-		err := h.retryStart(t.Context(), newScreen(nil), time.Minute, func(ctx context.Context) error {
+		err := h.retryStart(t.Context(), newScreen(nil), time.Second, func(ctx context.Context) error {
 			if !pace.Sleep(ctx, 30*time.Second) {
 				return api.ErrUnavailable
 			}
