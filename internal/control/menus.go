@@ -18,7 +18,7 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 	if len(file.Text) > menu.MaxTextBytes {
 		return api.Menu{}, api.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), menu.MaxTextBytes)
 	}
-	parsed, err := menu.Parse(cmp.Or(file.Name, "menu"), file.Text)
+	parsed, err := l.algorithms.uploaded.of(file.Name, file.Text, func() (*menu.Menu, error) { return menu.Parse(cmp.Or(file.Name, "menu"), file.Text) })
 	if err != nil {
 		return api.Menu{}, api.ErrInvalid.With("%v", err)
 	}
@@ -33,7 +33,7 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 	if err := l.checkUnchanged(c, parsed); err != nil {
 		return api.Menu{}, err
 	}
-	if parsed, err = withFingerprints(c.ctx, parsed); err != nil {
+	if parsed, err = l.withFingerprints(c.ctx, parsed); err != nil {
 		return api.Menu{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
@@ -41,15 +41,16 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 	})
 }
 
-func withFingerprints(ctx context.Context, m *menu.Menu) (*menu.Menu, error) {
+func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu) (*menu.Menu, error) {
 	if len(m.Algorithms) == 0 {
 		return m, nil
 	}
 	fingerprints, err := judge.Fingerprints(ctx, m)
-	if err == nil {
-		m, err = m.WithFingerprints(program.ID(), fingerprints)
+	if err != nil {
+		return nil, refusal(ctx, err)
 	}
-	return m, refusal(ctx, err)
+	marked, err := l.algorithms.fingerprinted.of(m.Version, m.Text, func() (*menu.Menu, error) { return m.WithFingerprints(program.ID(), fingerprints) })
+	return marked, refusal(ctx, err)
 }
 
 // refusal makes err one that the caller does not try again.

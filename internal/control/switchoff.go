@@ -22,6 +22,8 @@ type algorithms struct {
 	parsed  menu.Cache
 	farm    farmMenus
 	failing atomic.Pointer[[]failing]
+
+	uploaded, fingerprinted lastMenu
 }
 
 func (a *algorithms) nowFailing() []failing {
@@ -104,7 +106,7 @@ func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error
 func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing string) (api.Menu, error) {
 	to, err := from.WithOff(off)
 	if err == nil && len(to.Fingerprints) == 0 {
-		to, err = withFingerprints(c.ctx, to)
+		to, err = l.withFingerprints(c.ctx, to)
 	}
 	if err != nil {
 		return api.Menu{}, refusal(c.ctx, err)
