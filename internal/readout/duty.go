@@ -121,8 +121,8 @@ func (d *duty) ready() (ready bool) {
 	return ready
 }
 
-// step keeps the node's time until ctx ends, and makes its calls while it dispatches.
-func (d *duty) step(ctx context.Context) {
+// step keeps the node's time until ctx ends, and makes its calls while it dispatches. It tells heed the node's regard.
+func (d *duty) step(ctx context.Context, heed func(regard succession.Regard, recent bool)) {
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	var health healthGauges
@@ -140,11 +140,15 @@ func (d *duty) step(ctx context.Context) {
 			}
 		}
 		for was := dispatching; dispatching == was && pace.Sleep(ctx, pace.UntilBeat(period)); {
+			var regard succession.Regard
+			var recent bool
 			d.act(func(n *succession.Node, now time.Time) {
 				n.Step(now)
+				regard, recent = n.Regard(now)
 				dispatching = n.Dispatching()
 				health.update(d.Env, n, now)
 			})
+			heed(regard, recent)
 		}
 		stop()
 	}

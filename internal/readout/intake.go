@@ -67,6 +67,10 @@ func (in *intake) serve(ctx context.Context) error {
 	return nil
 }
 
+func (in *intake) heed(regard succession.Regard, recent bool) {
+	in.boards.Heed(feed.Regard{Hurried: regard.Hurried && recent, Outvoted: regard.Outvoted, Reached: recent})
+}
+
 // ready reports whether the synthetic detector, if the site has one, could start a run.
 func (in *intake) ready() bool { return !in.Site.Synthetic() || in.boards.Attached() }
 

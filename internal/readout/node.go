@@ -39,7 +39,7 @@ func Run(ctx context.Context, env node.Env) error {
 	context.AfterFunc(ctx, func() { _ = peers.Close() })
 	group.Go(func() error { return r.intake.serve(ctx) })
 	group.Go(func() error { return r.follow(ctx) })
-	group.Go(func() error { r.duty.step(ctx); return nil })
+	group.Go(func() error { r.duty.step(ctx, r.intake.heed); return nil })
 	group.Go(func() error { r.duty.hear(ctx); return nil })
 	group.Go(func() error { r.duty.save(ctx); return nil })
 	group.Go(func() error { env.Heartbeats(ctx, r.ready, r.duty.obey); return nil })

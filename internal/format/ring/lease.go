@@ -63,6 +63,13 @@ func (r *Reader) lend(next uint64) *Lease {
 	return l
 }
 
+// Fill is the share of the ring that the writer cannot use.
+func (r *Reader) Fill() float64 { return r.fillFrom(r.ring.Tail()) }
+
+func (r *Reader) fillFrom(position uint64) float64 {
+	return min(float64(r.ring.Head()-position)/float64(r.ring.Size()), 1)
+}
+
 // CloseIfIdle unmaps the ring, unless some of it is lent.
 func (r *Reader) CloseIfIdle() bool {
 	r.mu.Lock()
@@ -92,10 +99,7 @@ func (l *Lease) Unpin() {
 }
 
 // Fill is the share of its ring that the lease keeps from the writer: all from it to the head.
-func (l *Lease) Fill() float64 {
-	r := l.reader.ring
-	return min(float64(r.Head()-l.at)/float64(r.Size()), 1)
-}
+func (l *Lease) Fill() float64 { return l.reader.fillFrom(l.at) }
 
 // RingBytes is the size of the lease's ring.
 func (l *Lease) RingBytes() uint64 { return l.reader.ring.Size() }

@@ -214,6 +214,20 @@ func (buf *Buffer) overflowed(r ids.Range) {
 	buf.countDead(events)
 }
 
+// Drop enters events of the next mark that found no room, and are to be dead time in every readout.
+// Grants of them are refused as given up, which has the dispatcher name them.
+func (buf *Buffer) Drop(s ids.Set) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.closed || buf.index.Head.Ended {
+		return
+	}
+	for _, r := range s {
+		buf.overflowed(r)
+		buf.index.Drop(r, buf.nowNs())
+	}
+}
+
 func (buf *Buffer) countDead(events uint64) {
 	if events > 0 {
 		buf.config.Metrics.Counter("dead_time_events").Add(int64(events))

@@ -23,6 +23,7 @@ type mark struct {
 type lane struct {
 	board.Hello
 	packets []*eventindex.Batch // each of one part, pinned
+	dropped ids.Set             // the events that it sent, and that found no room
 	marks   []mark
 	last    *mark
 	nextID  uint64 // after the newest packet
@@ -48,10 +49,22 @@ func (l *lane) add(packet *eventindex.Batch) {
 		packet = packet.Cut(ids.Range{First: l.nextID, End: packet.End})
 	}
 	l.packets, l.nextID, l.from = append(l.packets, packet), packet.End, min(l.from, packet.First)
+	l.dropped.Remove(packet.Range)
+}
+
+// drop notes a packet that found no room.
+func (l *lane) drop(r ids.Range) {
+	l.dropped.Add(ids.Range{First: max(r.First, l.nextID), End: r.End})
+}
+
+// ahead reports whether the lane waits for the others with half of its ring. They need the rest to catch up.
+func (l *lane) ahead() bool {
+	return len(l.marks) > 0 && len(l.packets) > 0 && l.packets[0].Fill() > 0.5
 }
 
 // dropBelow unpins the packets that end at or before id.
 func (l *lane) dropBelow(id uint64) {
+	l.dropped.Remove(ids.Range{End: id})
 	for len(l.packets) > 0 && l.packets[0].End <= id {
 		l.packets[0].Unpin()
 		l.packets[0], l.packets = nil, l.packets[1:]
@@ -63,13 +76,16 @@ type step struct {
 	mark
 	batches  []*eventindex.Batch
 	overflow ids.Set
+	// dropped is the IDs of which something came, and found no room. They may be any of the three.
+	dropped ids.Set
 }
 
 // merger joins the lanes of a readout into one record for each event, and one row
 // of marks. It does no I/O and reads no clock.
 type merger struct {
 	boards int
-	// patience is how long one lane's mark waits for the others'.
+	// patience is how long one lane's mark waits for the others', however much that costs.
+	// While it costs nothing the mark waits on, up to silentPatience, so that blocks end at a trickle too.
 	patience time.Duration
 	// restarted means that the run began before this process.
 	restarted bool
@@ -139,9 +155,14 @@ func (m *merger) mark(l *lane, k mark) {
 }
 
 // advance gives take each step that can be made. Its batches stay pinned for the call.
-func (m *merger) advance(now time.Duration, take func(step)) {
+// Pressed means that waiting on would lose events.
+func (m *merger) advance(now time.Duration, pressed bool, take func(step)) {
+	patience := m.patience
+	if !pressed {
+		patience = max(patience, silentPatience)
+	}
 	for {
-		next, ok := m.next(now)
+		next, ok := m.next(now - patience)
 		if !ok {
 			break
 		}
@@ -158,8 +179,8 @@ func (m *merger) advance(now time.Duration, take func(step)) {
 }
 
 // next is the earliest mark that the head has not passed, if every lane has reached
-// it or has been waited for long enough.
-func (m *merger) next(now time.Duration) (next mark, ok bool) {
+// it or it had arrived by overdueAt.
+func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 	for _, l := range m.lanes {
 		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
 			l.marks = l.marks[1:]
@@ -171,7 +192,7 @@ func (m *merger) next(now time.Duration) (next mark, ok bool) {
 	if !ok {
 		return next, false
 	}
-	overdue := now-next.arrived >= m.patience
+	overdue := next.arrived <= overdueAt
 	if !m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards {
 		if m.short = overdue; !overdue {
 			return next, false
@@ -211,6 +232,9 @@ func (m *merger) ended() bool {
 
 // gather cuts the step's IDs wherever a lane's packet begins or ends.
 func (m *merger) gather(s *step) {
+	for _, l := range m.lanes {
+		s.dropped.AddSet(l.dropped.Within(ids.Range{First: m.head.NextID, End: s.id}))
+	}
 	var few [8]int
 	at := append(few[:0], make([]int, len(m.lanes))...) // each lane's first packet that is not passed
 	for first := m.head.NextID; first < s.id; {

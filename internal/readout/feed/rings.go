@@ -121,6 +121,16 @@ func (s *Server) detach(r *sharedRing) {
 	r.sessions--
 }
 
+// fullestRing is the highest share of a feeder's ring that is in use.
+func (s *Server) fullestRing() (fill float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.rings {
+		fill = max(fill, r.Fill())
+	}
+	return fill
+}
+
 // sweepRings unmaps the rings that have neither a feeder nor events.
 func (s *Server) sweepRings() {
 	s.mu.Lock()

@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/buffer"
@@ -28,6 +30,7 @@ type run struct {
 	merger    merger
 	feeders   map[*lane]*session
 	stopBlock uint64
+	standing  standing
 	// now is how long the process has had this run, by the server's clock.
 	now      time.Duration
 	moved    time.Duration // when the head last did
@@ -73,26 +76,39 @@ func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
 	l.add(packet)
 }
 
+func (r *run) drop(l *lane, f *session, events ids.Range) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.closed && r.feeders[l] == f {
+		l.drop(events)
+	}
+}
+
 func (r *run) mark(l *lane, f *session, m mark) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed && r.feeders[l] == f {
 		m.arrived = r.now
 		r.merger.mark(l, m)
-		r.advance()
+		r.advance(r.pressed())
 	}
 }
 
-// ahead reports whether a lane waits for the others with half of its ring.
 func (r *run) ahead(l *lane) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(l.marks) > 0 && len(l.packets) > 0 && l.packets[0].Fill() > 0.5
+	return l.ahead()
 }
 
-func (r *run) advance() {
-	r.merger.advance(r.now, func(s step) {
+// pressed reports whether to wait on for a late lane would lose events, in the other readouts or in the other lanes.
+func (r *run) pressed() bool {
+	return r.standing.Hurried || slices.ContainsFunc(r.merger.lanes, (*lane).ahead) && !r.buffer.Paced()
+}
+
+func (r *run) advance(pressed bool) {
+	r.merger.advance(r.now, pressed, func(s step) {
 		r.moved = r.now
+		r.giveUp(s)
 		// The marks have been checked, so the buffer refuses one only once it has ended.
 		_ = r.buffer.Mark(s.beamNs, s.id, s.batches, s.overflow)
 		r.stop(s.beamNs%int64(r.Block) == 0)
@@ -148,11 +164,13 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 	if len(r.feeders) > 0 {
 		patience = silentPatience
 	}
-	if min(r.stopping, r.now-r.moved) >= patience {
-		r.buffer.End()
-	}
+	abandoned := func() bool { return min(r.stopping, r.now-r.moved) >= patience }
 	r.stop(false)
-	r.advance()
+	r.advance(abandoned() || r.pressed()) // what the other lanes have sent is part of the run
+	if abandoned() {
+		r.buffer.End()
+		r.advance(true)
+	}
 	return r.now - r.moved, r.merger.silentBoards()
 }
 

@@ -170,6 +170,8 @@ func (f *session) readPacket(m message) error {
 		}
 		if room, lease, err = f.reserve(f.ctx, m.bytes); err != nil {
 			return err
+		} else if room == nil {
+			st.run.drop(st.lane, f, head.Range)
 		}
 	}
 	if room == nil {
@@ -190,7 +192,7 @@ func (f *session) readPacket(m message) error {
 	return f.addPacket(room, lease)
 }
 
-// packer puts the sorter's packets into the inbox. One that finds no room is skipped.
+// packer puts the sorter's packets into the inbox.
 func (f *session) packer(st *stream) packer {
 	return func(head board.PacketHead, ends []uint32, write func([]byte)) error {
 		room, lease, err := f.reserve(f.ctx, board.PacketBytes(len(ends), int(ends[len(ends)-1])))
@@ -198,6 +200,8 @@ func (f *session) packer(st *stream) packer {
 			data := head.Lay(room, ends)
 			write(data)
 			st.run.add(st.lane, f, batchOf(board.Packet{PacketHead: head, Offsets: append([]uint32{0}, ends...), Data: data}, lease))
+		} else if err == nil {
+			st.run.drop(st.lane, f, head.Range)
 		}
 		return err
 	}

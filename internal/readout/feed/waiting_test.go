@@ -109,3 +109,49 @@ func TestAFeedersLimitsPassWhileTheReadoutRuns(t *testing.T) {
 		}
 	})
 }
+
+// withLateLane has board 4's feeder send two events, of which board 5's has said nothing.
+func withLateLane(t *testing.T, test func(p *piped, live, late *feeder)) {
+	withPiped(t, func(p *piped) {
+		live := p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4), mark2(3, 10, 2))
+		test(p, live, p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0)))
+	})
+}
+
+func TestALateLaneIsWaitedForWhileThatLosesNothing(t *testing.T) {
+	withLateLane(t, func(p *piped, _, late *feeder) {
+		p.runFor(silentPatience - tickPeriod)
+		late.send(p.packet(0, 2, 5), mark2(3, 10, 2))
+		p.wantHead(2)
+		p.want(0, 2, "45,45", 0)
+	})
+}
+
+func TestALateLaneIsWaitedForNoLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		press func(p *piped, live *feeder)
+		wait  time.Duration
+	}{
+		"the other readouts are pressed": {func(p *piped, _ *feeder) { p.server.Heed(Regard{Hurried: true, Reached: true}) }, time.Second},
+		"the other lane has half of the memory": {func(p *piped, live *feeder) {
+			live.send(p.packet(2, 802, 4))
+		}, time.Second},
+		"the beam is a trickle": {func(*piped, *feeder) {}, silentPatience},
+		"the run is stopped, and no feeder is left": {func(p *piped, live *feeder) {
+			p.stopAt(1)
+			p.connect(hello2(5, 1, 0, 1), hello)
+			must(p, live.conn.Close())
+		}, absentPatience},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLateLane(t, func(p *piped, live, _ *feeder) {
+				c.press(p, live)
+				p.runFor(c.wait - tickPeriod)
+				p.wantHead(0)
+				p.runFor(tickPeriod)
+				p.wantHead(2)
+				p.want(0, 2, "4,4", 0)
+			})
+		})
+	}
+}

@@ -50,6 +50,7 @@ type Call struct {
 	Brief bool `json:"brief,omitempty"`
 	// Idle means that events wait, and that no builder has come to this dispatcher for them.
 	Idle bool `json:"idle,omitempty"`
+	Regard
 }
 
 // RunCall is the part of a Call that is about one run.
@@ -91,7 +92,7 @@ func (n *Node) Answer(now time.Time, call Call) Status {
 	n.adopt(now, call.Orders)
 	busyCaller := n.Dispatcher(now) == n.caller && !n.callerIdle
 	if n.place(call.From) >= 0 && (!busyCaller || call.From == n.caller || !call.Idle && n.before(call.From, n.caller)) {
-		n.caller, n.calledAt, n.callerIdle = call.From, now, call.Idle
+		n.caller, n.calledAt, n.callerIdle, n.regard = call.From, now, call.Idle, call.Regard
 	}
 	if n.before(call.From, n.Self) && (!call.Idle || n.place(n.Self) >= nextInLine) {
 		n.ledAt = now
@@ -143,9 +144,9 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	if l == nil {
 		return call, 0, false
 	}
-	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter()}
 	p := &l.peers[readout]
 	l.endCall(now, p) // one that had no answer
+	call = Call{From: n.Self, Epoch: n.state.Orders.Epoch(), Idle: now.Sub(l.staffed) > l.stuckAfter(), Regard: p.regard}
 	if p.called = now; !p.answered.IsZero() && call.Epoch.After(p.epoch) {
 		call.Orders = new(n.state.Orders)
 	}
@@ -153,7 +154,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call Call, next time.Duratio
 	switch {
 	case readout == l.witness(now):
 		count, next, call.Brief = manyBoundaries, min(n.Dispatch.Timing.Gather/2, dispatch.TickEvery), now.Sub(p.told) < callEvery && p.news == l.news
-	case n.place(readout) < nextInLine:
+	case n.place(readout) < nextInLine || p.regard.Hurried && !l.skipped(readout):
 		count, next = manyBoundaries, callEvery
 	}
 	if !call.Brief {

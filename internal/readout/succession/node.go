@@ -86,6 +86,7 @@ type Node struct {
 	caller     int
 	callerIdle bool
 	calledAt   time.Time
+	regard     Regard
 
 	lead     *lead // nil unless this readout dispatches
 	sessions uint64

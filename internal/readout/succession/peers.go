@@ -31,6 +31,7 @@ type peer struct {
 	news uint64
 	// givenUp means that it was stuck until waiting would have lost events, and has not caught up since.
 	givenUp bool
+	regard  Regard
 }
 
 // stuckAfter is how long a readout may stand still before it is said to hold up the rest.
@@ -132,6 +133,7 @@ func (l *lead) judgePeers(now time.Time) {
 			p.givenUp = l.masked(t, i) || sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
 		}
 	}
+	l.regardPeers(now, t, spillFill, memoryFill)
 }
 
 // hopeful reports whether spilled events should still wait for a readout that the live beam no longer does.

@@ -1,6 +1,10 @@
 package eventindex
 
-import "math"
+import (
+	"math"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
 
 // spillPeriods is how many buffer times pass between a resting spill's tries.
 const spillPeriods = 4
@@ -38,9 +42,14 @@ func (ix *Index) lately() int64 { return int64(ix.Depth / 4) }
 // dead time: its word only came too late. To build the rest of them would cost as many whole events.
 func (ix *Index) giveUpOverflow(nowNs int64) {
 	if d := &ix.deadTime; nowNs < d.givenUpUntil && nowNs < d.overflowUntil {
-		for _, r := range ix.Overflow.Clone() {
-			ix.GivenUp.Add(r)
-			ix.forget(r, nowNs)
-		}
+		ix.Drop(ids.Range{End: math.MaxUint64}, nowNs)
+	}
+}
+
+// Drop gives up those events of r that have overflowed.
+func (ix *Index) Drop(r ids.Range, nowNs int64) {
+	for _, dead := range ix.Overflow.Within(r) {
+		ix.GivenUp.Add(dead)
+		ix.forget(dead, nowNs)
 	}
 }

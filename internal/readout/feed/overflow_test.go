@@ -1,0 +1,100 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/board"
+)
+
+func (f *fed) wantGivenUp(want ids.Set) {
+	f.Helper()
+	if got := f.Refusal(ids.Range{End: board.MaxID}).Gone; !slices.Equal(got, want) || f.metrics.Counter("dead_time_events").Value() < int64(want.Len()) {
+		f.Errorf("%v is given up and %d events are counted, want %v", got, f.metrics.Counter("dead_time_events").Value(), want)
+	}
+}
+
+// No dispatcher names dead time here, as in a run that waits for the one before to drain.
+func TestWhatCameAndFoundNoRoomIsDeadTime(t *testing.T) {
+	const fit = 600 // events of two boards; as many again do not
+	wholes := func(first, end uint64) (messages []byte) {
+		for id := first; id < end; id++ {
+			messages = append(messages, whole(id)...)
+		}
+		return append(messages, markAt(end, end)...)
+	}
+	for name, send := range map[string]func(p *piped){
+		"version 1": func(p *piped) { p.connect(hello, markAt(0, 0), wholes(0, fit), wholes(fit, 2*fit)) },
+		"packets": func(p *piped) {
+			p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, fit, 4, 5), p.packet(fit, 2*fit, 4, 5), mark2(3, 10, 2*fit))
+		},
+		"first on a new connection": func(p *piped) {
+			p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, fit, 4, 5), mark2(3, 5, fit))
+			p.connect(hello2(0, 0, 0, 1), p.packet(0, 2*fit, 4, 5), mark2(3, 10, 2*fit))
+		},
+		"of one feeder of two": func(p *piped) {
+			p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2*fit, 4), mark2(3, 10, 2*fit))
+			p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0), p.packet(0, fit/4, 5), p.packet(fit, 2*fit, 5), mark2(3, 10, 2*fit))
+		},
+	} {
+		for _, outvoted := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				withPiped(t, func(p *piped) {
+					p.server.Heed(Regard{Outvoted: outvoted})
+					send(p)
+					p.runFor(time.Second)
+					p.wantHead(2 * fit)
+					if outvoted {
+						p.wantGivenUp(nil)
+					} else {
+						p.wantGivenUp(ids.Of(ids.Range{First: fit, End: 2 * fit}))
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestARingsOverflowIsDeadTimeOnlyIfTheSiteCausedIt(t *testing.T) {
+	skipped := ids.Of(ids.Range{First: 2, End: 4})
+	for name, c := range map[string]struct {
+		regard       Regard
+		fill         float64
+		paused, back time.Duration
+		want         ids.Set
+	}{
+		"nothing takes its events":   {regard: Regard{Reached: true}, fill: 0.9, want: skipped},
+		"long after a pause":         {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, back: 2 * time.Second, want: skipped},
+		"in a pause":                 {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second},
+		"just after a pause":         {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, back: time.Second / 2},
+		"cut off":                    {fill: 0.9},
+		"skipped":                    {regard: Regard{Reached: true, Hurried: true}, fill: 0.9},
+		"its driver skips with room": {regard: Regard{Reached: true}, fill: 0.1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPiped(t, func(p *piped) {
+				memory, err := ring.Private(1 << 20)
+				must(t, err)
+				defer func() { must(t, memory.Close()) }()
+				memory.Publish(uint64(c.fill * float64(memory.Size())))
+				p.server.rings[fileID{}] = &sharedRing{Reader: ring.NewReader(memory, &p.server.frozen), sessions: 1}
+				heedFor := func(d time.Duration) {
+					for range d / tickPeriod {
+						time.Sleep(tickPeriod)
+						p.server.Heed(c.regard)
+					}
+				}
+				heedFor(2 * time.Second)
+				time.Sleep(c.paused)
+				heedFor(c.back)
+				p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), p.packet(4, 5, 4, 5), mark2(3, 10, 5))
+				synctest.Wait()
+				p.wantGivenUp(c.want)
+			})
+		})
+	}
+}
