@@ -171,7 +171,9 @@ func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch
 	}
 	buf.index.Weigh(batches)
 	for _, b := range batches {
-		buf.add(b)
+		for _, r := range buf.index.Lacking(ids.Range{First: max(b.First, buf.index.Head.NextID), End: b.End}) {
+			buf.add(b, r)
+		}
 	}
 	if beamNs == buf.index.NextBoundaryNs() {
 		wake(buf.wakeJournal)
@@ -185,11 +187,11 @@ func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch
 	return nil
 }
 
-// add enters records in batches of the index's size, less those that the spill has.
-func (buf *Buffer) add(records *eventindex.Batch) {
-	for first := max(records.First, buf.index.Floor()); first < records.End; {
+// add enters the records of r in batches of the index's size.
+func (buf *Buffer) add(records *eventindex.Batch, r ids.Range) {
+	for first := r.First; first < r.End; {
 		limit := records.BytesBefore(first) + eventindex.BatchBytes
-		events := 1 + sort.Search(int(min(records.End-first, eventindex.MaxBatchEvents))-1, func(i int) bool {
+		events := 1 + sort.Search(int(min(r.End-first, eventindex.MaxBatchEvents))-1, func(i int) bool {
 			return records.BytesBefore(first+uint64(i)+1) >= limit
 		})
 		b := records.Cut(ids.Range{First: first, End: first + uint64(events)})

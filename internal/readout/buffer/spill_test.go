@@ -202,6 +202,26 @@ func TestDamageCostsOnlyItsSpillRecords(t *testing.T) {
 	}
 }
 
+func TestAHoleInTheSpillIsFilledByWhatIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := newRig(t, 4<<20)
+		old.beam(time.Second)
+		time.Sleep(2 * time.Second)
+		r := old.crash(func(dir string) { edit(t, spillPath(dir, 1), func(b []byte) []byte { b[17] ^= 1; return b }) })
+		if head, _ := r.Head(); head.NextID != 0 {
+			t.Fatalf("the head is %+v, past an event that the spill lacks", head)
+		}
+		must(t, r.write(1000))
+		must(t, r.write(100))
+		r.wantHeld(0, 1100)
+		time.Sleep(time.Second)
+		if r.wantHeld(0, 1100); r.usedBytes() > 0 {
+			t.Errorf("%d bytes were not spilled", r.usedBytes())
+		}
+		r.crash(func(string) {}).wantHeld(0, 1000)
+	})
+}
+
 func TestATornJournalGivesAnEarlierState(t *testing.T) {
 	dir := t.TempDir()
 	j := journal{disk: disk.Folder(dir), dir: ".", run: 9}

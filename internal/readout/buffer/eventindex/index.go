@@ -38,7 +38,7 @@ type Index struct {
 	hooks   Hooks
 	gone    ids.Set  // released or given up
 	batches []*Batch // sorted and disjoint; each has an unreleased event
-	// Batches spill in order, so all below this ID are spilled and none above.
+	// Batches spill in order, so all below this ID are spilled. Above it, only some that a restart found are.
 	spilledTo    uint64
 	memoryEvents uint64
 	largestMark  float64 // lately, as a share of its ring
@@ -51,29 +51,34 @@ func New(marks Marks, released ids.Set, hooks Hooks) *Index {
 	return &Index{Marks: marks, Released: released, gone: released.Clone(), hooks: hooks, deadTime: noDeadTime, catchUp: noCatchUp}
 }
 
-// Floor is the lowest ID that a new batch may have. After a restart it can lie
-// beyond the head, where the spill has events that are marked anew.
-func (ix *Index) Floor() uint64 { return max(ix.Head.NextID, ix.spilledTo) }
+// Lacking is the IDs of r that no batch has. After a restart the spill has events beyond
+// the head, which are marked anew, and it can have holes that a feeder fills.
+func (ix *Index) Lacking(r ids.Range) ids.Set {
+	lacking := ids.Of(r)
+	for _, b := range ix.Overlapping(r) {
+		lacking.Remove(b.Range)
+	}
+	return lacking
+}
 
 // MemoryEvents is the number of events in batches that are in memory.
 func (ix *Index) MemoryEvents() uint64 { return ix.memoryEvents }
 
-// Add enters a batch that comes after all others, and is to unpin it. Batches
-// found in the spill are entered first.
+// Add enters a batch that the index lacks, and is to unpin it. Batches found in
+// the spill are entered first, and the others in order.
 func (ix *Index) Add(b *Batch) {
-	if n := len(ix.batches); n > 0 && b.First < ix.batches[n-1].End {
-		panic("index: batch out of order")
+	at, to := ix.search(b.Range)
+	if at != to {
+		panic("index: batches overlap")
 	}
-	if b.Spilled() {
-		ix.spilledTo = b.End
-	} else {
-		ix.memoryEvents += b.Len()
+	if !b.Spilled() {
+		ix.memoryEvents, ix.spilledTo = ix.memoryEvents+b.Len(), min(ix.spilledTo, b.First)
 	}
 	if ix.gone.Covers(b.Range) {
 		ix.drop(b)
 		return
 	}
-	ix.batches = append(ix.batches, b)
+	ix.batches = slices.Insert(ix.batches, at, b)
 }
 
 // Overlapping lists the batches that share an ID with r, until the next change.
@@ -130,7 +135,7 @@ func (ix *Index) Refusal(r ids.Range) wire.Piece {
 
 // Overflowed notes events that found no room, and returns how many of them were still wanted.
 func (ix *Index) Overflowed(r ids.Range, nowNs int64) uint64 {
-	dead := ix.gone.Missing(ids.Range{First: max(r.First, ix.Floor()), End: r.End})
+	dead := ix.Lacking(ids.Range{First: max(r.First, ix.Head.NextID), End: r.End}).Minus(ix.gone)
 	ix.Overflow.AddSet(dead)
 	ix.deadTime.overflowUntil = nowNs + ix.lately()
 	ix.giveUpOverflow(nowNs)
@@ -186,8 +191,13 @@ func (ix *Index) drop(b *Batch) {
 	b.Unpin()
 }
 
+// inMemory lists the batches from the oldest that is in memory. Later ones may be spilled.
 func (ix *Index) inMemory() []*Batch {
-	return ix.Overlapping(ids.Range{First: ix.spilledTo, End: ^uint64(0)})
+	batches := ix.Overlapping(ids.Range{First: ix.spilledTo, End: ^uint64(0)})
+	for len(batches) > 0 && batches[0].Spilled() {
+		ix.spilledTo, batches = batches[0].End, batches[1:]
+	}
+	return batches
 }
 
 func (ix *Index) firstWanted(b *Batch) uint64 { return ix.gone.Missing(b.Range)[0].First }
@@ -230,6 +240,9 @@ func (ix *Index) Weigh(batches []*Batch) {
 func (ix *Index) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
 	var due []Batch
 	for _, b := range ix.inMemory() {
+		if b.Spilled() {
+			continue
+		}
 		if b.Fill() < ix.SpillAtFill() && b.timeOf(ix.firstWanted(b)) >= beforeNs || !fits(b) {
 			break
 		}

@@ -3,14 +3,14 @@ package eventindex
 import "valmont.example/kestrel/internal/format/ids"
 
 // Rewind moves a restarted readout's head back to the last boundary before the first
-// event that died with its process, so that its feeders send it again. The spill's
+// event that is neither released nor in the spill, so that its feeders send it again. The spill's
 // batches must have been added.
 func (ix *Index) Rewind() {
 	ix.Head.Filled = ix.Head.NextID
 	if ix.recalled = ix.Marks; !ix.Head.Started {
 		return
 	}
-	if missing := ix.Released.Missing(ids.Range{First: max(ix.Boundaries[0], ix.spilledTo), End: ix.Head.NextID}); len(missing) > 0 {
+	if missing := ix.Lacking(ids.Range{First: ix.Boundaries[0], End: ix.Head.NextID}).Minus(ix.Released); len(missing) > 0 {
 		ix.rewind(missing[0].First)
 	}
 }
