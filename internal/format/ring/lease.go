@@ -46,6 +46,10 @@ func (r *Reader) Next(want func(message []byte) bool) ([]byte, *Lease, error) {
 func (r *Reader) Reserve(n int) ([]byte, *Lease) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.reserve(n)
+}
+
+func (r *Reader) reserve(n int) ([]byte, *Lease) {
 	room, next := r.ring.Reserve(r.next, n)
 	if room == nil {
 		return nil, nil
@@ -62,6 +66,9 @@ func (r *Reader) lend(next uint64) *Lease {
 	r.leases, r.next = append(r.leases, l), next
 	return l
 }
+
+// Head is the position after the ring's newest message.
+func (r *Reader) Head() uint64 { return r.ring.Head() }
 
 // Fill is the share of the ring that the writer cannot use.
 func (r *Reader) Fill() float64 { return r.fillFrom(r.ring.Tail()) }
@@ -80,6 +87,10 @@ func (r *Reader) CloseIfIdle() bool {
 func (r *Reader) sweep() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.freeUnused()
+}
+
+func (r *Reader) freeUnused() {
 	for len(r.leases) > 0 && r.leases[0].users.Load() == 0 {
 		if !r.frozen.Load() {
 			r.ring.Free(r.leases[0].next)
@@ -96,6 +107,21 @@ func (l *Lease) Unpin() {
 	if l.users.Add(-1) == 0 {
 		l.reader.sweep()
 	}
+}
+
+// Renew trades a reserved lease that holds up the tail for one at the head, and moves data there from the
+// old one's room. That needs no spare room. It returns nothing if the lease is not the oldest, or has other users.
+func (l *Lease) Renew(data []byte) ([]byte, *Lease) {
+	r := l.reader
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !l.Reserved || r.leases[0] != l || !l.users.CompareAndSwap(1, 0) {
+		return nil, nil
+	}
+	r.freeUnused()
+	room, lease := r.reserve(len(data))
+	copy(room, data)
+	return room, lease
 }
 
 // Fill is the share of its ring that the lease keeps from the writer: all from it to the head.

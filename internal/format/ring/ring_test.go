@@ -161,3 +161,37 @@ func FuzzRing(f *testing.F) {
 		}
 	})
 }
+
+func TestAFullRingsOldestMessageCanAlwaysBeRenewed(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	r := NewReader(OnHeap(512), new(atomic.Bool))
+	type message struct {
+		data  []byte
+		lease *Lease
+		fill  byte
+	}
+	var lent []message
+	for round := range 10000 {
+		if room, lease := r.Reserve(8 * (2 + random.IntN(20))); lease != nil {
+			lent = append(lent, message{room[8*random.IntN(2):], lease, byte(round) | 1})
+			copy(room, bytes.Repeat([]byte{byte(round) | 1}, len(room)))
+			continue
+		}
+		if _, lease := lent[len(lent)-1].lease.Renew(nil); lease != nil {
+			t.Fatal("the newest message was renewed")
+		}
+		m := lent[0]
+		if lent = lent[1:]; random.IntN(3) == 0 {
+			m.lease.Unpin()
+		} else if m.data, m.lease = m.lease.Renew(m.data); m.lease == nil {
+			t.Fatalf("round %d: not renewed", round)
+		} else {
+			lent = append(lent, m)
+		}
+		for _, m := range lent {
+			if bytes.Count(m.data, []byte{m.fill}) != len(m.data) {
+				t.Fatalf("round %d: a message of %x has become %x", round, m.fill, m.data)
+			}
+		}
+	}
+}

@@ -34,6 +34,8 @@ type lane struct {
 	// an earlier process, and so have a result.
 	served bool
 	late   bool // it is not waited for
+	// renewedTo is the end of the packets that have had to make way in the inbox.
+	renewedTo uint64
 }
 
 func (l *lane) overlaps(h board.Hello) bool {
@@ -57,9 +59,22 @@ func (l *lane) drop(r ids.Range) {
 	l.dropped.Add(ids.Range{First: max(r.First, l.nextID), End: r.End})
 }
 
-// ahead reports whether the lane waits for the others with half of its ring. They need the rest to catch up.
+// ahead reports whether the lane has waited for the others while half of its ring filled. They need the rest to catch up.
 func (l *lane) ahead() bool {
-	return len(l.marks) > 0 && len(l.packets) > 0 && l.packets[0].Fill() > 0.5
+	return len(l.marks) > 0 && len(l.packets) > 0 && (l.packets[0].Fill() > 0.5 || l.packets[0].First < l.renewedTo)
+}
+
+// makeWay moves packets that wait for other lanes from the inbox's tail to its head, and reports whether it did.
+// Else the backlog of those lanes would find no room, however much of it had been spilled.
+func (l *lane) makeWay() (moved bool) {
+	for i := 0; i < len(l.packets) && len(l.marks) > 0; i++ {
+		part := &l.packets[i].Parts[0]
+		if data, lease := part.Lease.Renew(part.Data); lease != nil {
+			part.Data, part.Lease, l.renewedTo = data, lease, max(l.renewedTo, l.packets[i].End)
+			moved = true
+		}
+	}
+	return moved
 }
 
 // dropBelow unpins the packets that end at or before id.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,12 +10,17 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 func (f *fed) wantGivenUp(want ids.Set) {
 	f.Helper()
-	if got := f.Refusal(ids.Range{End: board.MaxID}).Gone; !slices.Equal(got, want) || f.metrics.Counter("dead_time_events").Value() < int64(want.Len()) {
-		f.Errorf("%v is given up and %d events are counted, want %v", got, f.metrics.Counter("dead_time_events").Value(), want)
+	var got ids.Set
+	if refusal := f.Refusal(ids.Range{End: board.MaxID}); refusal.Answer == wire.GivenUp {
+		got = refusal.Gone
+	}
+	if counted := f.metrics.Counter("dead_time_events").Value(); !slices.Equal(got, want) || counted < int64(want.Len()) {
+		f.Fatalf("%v is given up and %d events are counted, want %v", got, counted, want)
 	}
 }
 
@@ -97,4 +103,28 @@ func TestARingsOverflowIsDeadTimeOnlyIfTheSiteCausedIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Board 4's feeder is far ahead of board 5's, whose backlog is several times the readout's memory.
+func TestPacketsThatWaitForALaneLeaveRoomForItsBacklog(t *testing.T) {
+	const events, skipped, each = 8000, 7400, 100
+	withPiped(t, func(p *piped) {
+		ahead := p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0))
+		for id := uint64(skipped); id < events; id += each {
+			ahead.send(p.packet(id, id+each, 4), mark2(3, int64(id+each), id+each))
+		}
+		behind := p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+		for id := uint64(0); id < events; id += each {
+			behind.send(p.packet(id, id+each, 5), mark2(3, int64(id+each), id+each))
+			p.runFor(tickPeriod)
+			p.wantHead(id + each)
+			want := ",5"
+			if id >= skipped {
+				want = ",45"
+			}
+			p.wantGivenUp(nil)
+			p.want(id, id+each, strings.Repeat(want, each)[1:], 0)
+			p.Release(ids.Of(ids.Range{End: id + each}))
+		}
+	})
 }

@@ -94,15 +94,25 @@ func (r *run) mark(l *lane, f *session, m mark) {
 	}
 }
 
+// ahead reports whether a lane is to take no more until the others have caught up.
 func (r *run) ahead(l *lane) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return l.ahead()
+	return len(l.marks) > 0 && slices.ContainsFunc(r.merger.lanes, (*lane).ahead)
+}
+
+func (r *run) makeWay() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.merger.lanes, (*lane).makeWay)
 }
 
 // pressed reports whether to wait on for a late lane would lose events, in the other readouts or in the other lanes.
+// A feeder on TCP can be held back for one that is catching up. A board that writes a ring cannot.
 func (r *run) pressed() bool {
-	return r.standing.Hurried || slices.ContainsFunc(r.merger.lanes, (*lane).ahead) && !r.buffer.Paced()
+	return r.standing.Hurried || slices.ContainsFunc(r.merger.lanes, func(l *lane) bool {
+		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || r.now-r.moved >= r.merger.patience)
+	})
 }
 
 func (r *run) advance(pressed bool) {

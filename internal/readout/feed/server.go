@@ -177,11 +177,15 @@ func (s *Server) reserve(ctx context.Context, n int) ([]byte, *ring.Lease, error
 	if err != nil {
 		return nil, nil, err
 	}
+	lapEnd := inbox.Head() + uint64(s.MemoryBytes) // by then every packet has had its turn to make way
 	for hopeful := true; ; {
 		if room, lease := inbox.Reserve(n); lease != nil || !hopeful {
 			return room, lease, nil
 		}
 		runs, _ := s.current()
+		if inbox.Head() < lapEnd && slices.ContainsFunc(runs, (*run).makeWay) {
+			continue
+		}
 		hopeful = slices.ContainsFunc(runs, func(r *run) bool { return r.buffer.Spill() })
 		if hopeful && !pace.Sleep(ctx, time.Millisecond) {
 			return nil, nil, ctx.Err()

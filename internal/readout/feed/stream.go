@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ring"
@@ -166,7 +167,7 @@ func (f *session) readPacket(m message) error {
 	var lease *ring.Lease
 	if fresh {
 		// A lane that catches up faster than the others must leave them room to.
-		for st.run.ahead(st.lane) && pace.Sleep(f.ctx, time.Millisecond) {
+		for f.ahead() && pace.Sleep(f.ctx, time.Millisecond) {
 		}
 		if room, lease, err = f.reserve(f.ctx, m.bytes); err != nil {
 			return err
@@ -190,6 +191,13 @@ func (f *session) readPacket(m message) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.addPacket(room, lease)
+}
+
+// ahead reports whether the feeder is to wait for other lanes, in any run.
+func (f *session) ahead() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.streams, func(st *stream) bool { return st.run.ahead(st.lane) })
 }
 
 // packer puts the sorter's packets into the inbox.
