@@ -34,7 +34,7 @@ func TestWhatCameAndFoundNoRoomIsDeadTime(t *testing.T) {
 		return append(messages, markAt(end, end)...)
 	}
 	for name, send := range map[string]func(p *piped){
-		"version 1": func(p *piped) { p.connect(hello, markAt(0, 0), wholes(0, fit), wholes(fit, 2*fit)) },
+		"version 1": func(p *piped) { p.connect(hello, markAt(0, 0), wholes(0, fit)).send(wholes(fit, 2*fit)) },
 		"packets": func(p *piped) {
 			p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, fit, 4, 5), p.packet(fit, 2*fit, 4, 5), mark2(3, 10, 2*fit))
 		},
