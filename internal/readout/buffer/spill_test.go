@@ -81,8 +81,8 @@ func TestARestartTakesAgainWhatTheSpillFailedToSync(t *testing.T) {
 		_ = old.Close() // its journal fails too
 		broken.SetHook(nil)
 		r := openRig(t, old.config, 4<<20)
-		if r.index.Floor() != 0 {
-			t.Errorf("the events below %d count as spilled", r.index.Floor())
+		if lacking := r.index.Lacking(span(0, 1200)); !slices.Equal(lacking, set(0, 1200)) {
+			t.Errorf("all but %v count as spilled", lacking)
 		}
 	})
 }
