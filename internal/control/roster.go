@@ -41,6 +41,7 @@ type pulse struct {
 	measured bool
 	// earlier is what the node's earlier processes had counted in recent runs.
 	earlier map[string]int64
+	skew    skew
 }
 
 type heard struct {
@@ -71,6 +72,7 @@ func (r *roster) hear(beat api.Heartbeat, now time.Time) {
 		p.base, p.recent = p.recent, news
 	}
 	p.last = news
+	p.skew.hear(beat, now)
 	r.nodes[name] = p
 }
 

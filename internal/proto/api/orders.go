@@ -87,6 +87,8 @@ type Heartbeat struct {
 	Ready   bool               `json:"ready"`   // a run may start
 	Metrics telemetry.Snapshot `json:"metrics"`
 	Seen    uint64             `json:"seen"` // Version of the last Orders received
+	// ClockNs is the node's clock, since 1970.
+	ClockNs int64 `json:"clock_ns,omitempty"`
 	// Revoked is a store's copy of Orders.Revoked, for a ledger that has lost it.
 	Revoked []string `json:"revoked,omitempty"`
 }

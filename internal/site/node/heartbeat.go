@@ -26,6 +26,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 	reached := true
 	for {
 		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen}
+		beat.ClockNs = time.Now().UnixNano()
 		if e.Node.Role == site.Store {
 			beat.Revoked = e.Credentials.Revoked()
 		}
