@@ -32,7 +32,7 @@ type session struct {
 func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) {
 	sessions := s.Clock.Group()
 	defer sessions.Wait()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	s.Clock.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
 		socket, err := listener.Accept()
 		if err != nil {
@@ -41,7 +41,7 @@ func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) 
 		sessions.Go(func() {
 			hangUp := func() { _ = socket.Close() }
 			defer hangUp()
-			defer context.AfterFunc(ctx, hangUp)()
+			defer s.Clock.AfterFunc(ctx, hangUp)()
 			direct := link.Direct(socket)
 			c := session{Store: s, Conn: storewire.Conn{Stream: direct}, socket: direct, isNode: isNode}
 			if err := c.serve(ctx); errors.Is(err, storewire.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {

@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -46,8 +45,27 @@ type input struct {
 	shadowed map[api.EventRef]int
 }
 
+// readEach calls read for each of so many inputs, readsAtOnce at a time, until one fails.
+func (r *Runner) readEach(ctx context.Context, inputs int, read func(ctx context.Context, input int) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var taken atomic.Int64
+	readers := r.Clock.Group()
+	for range min(inputs, readsAtOnce) {
+		readers.Go(func() {
+			for n := int(taken.Add(1)); n <= inputs && ctx.Err() == nil; n = int(taken.Add(1)) {
+				if err := read(ctx, n-1); err != nil {
+					fail(err)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	return context.Cause(ctx)
+}
+
 // scan calls fn once for each wanted event, with the record that counts.
-func (w *Worker) scan(ctx context.Context, in *input, want byRun, fn func(run uint32, e parcel.Stored) error) error {
+func (r *Runner) scan(ctx context.Context, in *input, want byRun, fn func(run uint32, e parcel.Stored) error) error {
 	var anyRun ids.Set
 	for _, set := range want {
 		anyRun.AddSet(set)
@@ -56,8 +74,8 @@ func (w *Worker) scan(ctx context.Context, in *input, want byRun, fn func(run ui
 		return nil
 	}
 	seen := map[api.EventRef]int{}
-	return w.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
-		w.Advance()
+	return r.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
+		r.advance()
 		event := api.EventRef{Run: run, ID: e.ID}
 		if seen[event]++; !want[run].Has(e.ID) || seen[event] != in.shadowed[event]+1 {
 			return nil
@@ -67,11 +85,11 @@ func (w *Worker) scan(ctx context.Context, in *input, want byRun, fn func(run ui
 }
 
 // write puts sheets, and the events that they hold, on two racks.
-func (w *Worker) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
-	w.Enter(api.Writing)
-	id, stores, err := w.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
+func (r *Runner) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
+	r.enter(api.Writing)
+	id, stores, err := r.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
 		for i := range sheets {
-			if err := w.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
+			if err := r.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
 				return err
 			}
 		}
@@ -82,7 +100,7 @@ func (w *Worker) write(ctx context.Context, task *api.Task, kind segment.Kind, s
 
 // writeSheet adds a sheet with its events in ID order. It makes one parcel,
 // unless the events are too many to hold: then one for each range of IDs.
-func (w *Worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
+func (r *Runner) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
 	var (
 		events []parcel.Stored
 		bytes  int
@@ -91,7 +109,7 @@ func (w *Worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 	cut := func(end uint64) error {
 		p := parcel.Parcel{Sheet: s.Restrict(ids.Set{{First: from, End: end}}), Events: events}
 		events, bytes, from = nil, 0, end
-		defer w.Advance()
+		defer r.advance()
 		return add(&p)
 	}
 	for window := range slices.Chunk(slices.Collect(each(s.Held())), windowEvents) {
@@ -100,7 +118,7 @@ func (w *Worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 				return err
 			}
 		}
-		fetched, err := w.fetch(ctx, inputs, s.Run, window)
+		fetched, err := r.fetch(ctx, inputs, s.Run, window)
 		if err != nil {
 			return err
 		}
@@ -112,25 +130,18 @@ func (w *Worker) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 }
 
 // fetch returns copies of the events with the given IDs, which are sorted.
-func (w *Worker) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
+func (r *Runner) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
 	var want ids.Set
 	for _, id := range window {
 		want.Add(ids.One(id))
 	}
 	found := make([][]parcel.Stored, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readsAtOnce)
-	for i := range inputs {
-		if share := inputs[i].held[run].Intersect(want); len(share) > 0 {
-			group.Go(func() error {
-				return w.scan(ctx, &inputs[i], byRun{run: share}, func(_ uint32, e parcel.Stored) error {
-					found[i] = append(found[i], parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
-					return nil
-				})
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
+	if err := r.readEach(ctx, len(inputs), func(ctx context.Context, i int) error {
+		return r.scan(ctx, &inputs[i], byRun{run: inputs[i].held[run].Intersect(want)}, func(_ uint32, e parcel.Stored) error {
+			found[i] = append(found[i], parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
+			return nil
+		})
+	}); err != nil {
 		return nil, err
 	}
 	events := slices.Concat(found...)

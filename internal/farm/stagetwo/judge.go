@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
@@ -23,7 +24,7 @@ func (c crashesError) Error() string {
 // judging is a judge task under way. It remembers verdicts and no event's
 // bytes: the few that are kept are read again to be written.
 type judging struct {
-	*Worker
+	*Runner
 	task     *api.Task
 	input    input
 	sheets   []parcel.Sheet
@@ -33,26 +34,27 @@ type judging struct {
 	crashes  crashesError
 }
 
-func (w *Worker) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
-	j := &judging{Worker: w, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
+func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
+	j := &judging{Runner: r, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
 	undecided, err := j.open(ctx)
 	if err != nil {
 		return api.Commit{}, err
 	}
-	w.Enter(api.Judging)
-	if err := w.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
+	r.enter(api.Judging)
+	if err := r.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
 		return api.Commit{}, err
 	}
-	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, w.Name) }) {
+	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, r.Node.Name()) }) {
 		return api.Commit{}, j.crashes
 	}
 	decided, err := j.decide()
 	if err != nil {
 		return api.Commit{}, err
 	}
-	commit, err := w.write(ctx, task, segment.Result, decided, []input{j.input})
+	commit, err := r.write(ctx, task, segment.Result, decided, []input{j.input})
 	for i := 0; i < len(decided) && err == nil; i++ {
-		w.Judged(j.menus[i], &j.sheets[i], new(decided[i].Final()), int(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
+		r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
+		tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], new(decided[i].Final()))
 	}
 	return commit, err
 }
@@ -74,7 +76,7 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 		if len(waiting) == 0 {
 			continue
 		}
-		if j.menus[i], err = j.Menu(ctx, s.Menu); err != nil {
+		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); err != nil {
 			return nil, err
 		}
 		if !j.task.Suspects { // they wait for a task of their own

@@ -31,7 +31,7 @@ type refusalError struct{ version, reason string }
 
 func (r refusalError) Error() string { return r.reason }
 
-func (ms *menus) get(ctx context.Context, version string) (*menu.Menu, error) {
+func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 	ms.mu.Lock()
 	m, refusal := ms.runnable[version], ms.refusals[version]
 	ms.mu.Unlock()
@@ -67,8 +67,8 @@ func (ms *menus) answers() map[string]string {
 	return maps.Clone(ms.refusals)
 }
 
-// refused lists the versions that this node cannot run.
-func (ms *menus) refused() (versions []string) {
+// Refused lists the versions that this node cannot run.
+func (ms *menus) Refused() (versions []string) {
 	for version, refusal := range ms.answers() {
 		if refusal != "" {
 			versions = append(versions, version)
@@ -82,7 +82,7 @@ func (ms *menus) answerControl(ctx context.Context) {
 	for ctx.Err() == nil {
 		asked, err := ms.control.TryMenus(ctx, api.MenuAnswers{Program: program.ID(), Refusals: ms.answers()})
 		for i := 0; i < len(asked) && err == nil; i++ {
-			if _, err = ms.get(ctx, asked[i]); errors.As(err, new(refusalError)) {
+			if _, err = ms.Get(ctx, asked[i]); errors.As(err, new(refusalError)) {
 				err = nil
 			}
 		}

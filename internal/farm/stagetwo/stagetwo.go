@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/judge"
-	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -63,12 +62,22 @@ type Config struct {
 	Metrics *telemetry.Set
 }
 
-// runner does one task after another.
-type runner struct {
+// Menus is those that a node can run, and those that it cannot.
+type Menus interface {
+	Get(ctx context.Context, version string) (*menu.Menu, error)
+	Refused() (versions []string)
+}
+
+// Runner does one task after another.
+type Runner struct {
 	Config
-	menus    *menus
-	pipeline *judge.Pipeline // its Progress counts the runner's reading and writing too
-	step     atomic.Value    // an api.Step
+	Clock    pace.Clock
+	Menus    Menus
+	Pipeline *judge.Pipeline // its Progress counts the runner's reading and writing too
+	// Judge is the pipeline's.
+	Judge func(ctx context.Context, produce func(add func(judge.Case) error) error, consume func(judge.Judged)) error
+
+	step atomic.Value // an api.Step
 }
 
 // Run does tasks until ctx ends, and then returns nil. It fails only if it
@@ -84,33 +93,35 @@ func Run(ctx context.Context, config Config) error {
 	var running sync.WaitGroup
 	running.Go(func() { ms.answerControl(ctx) })
 	for _, pipeline := range pipelines.All {
-		running.Go(func() { (&runner{Config: config, menus: ms, pipeline: pipeline}).run(ctx) })
+		r := &Runner{Config: config, Clock: pace.System, Menus: ms, Pipeline: pipeline, Judge: pipeline.Judge}
+		running.Go(func() { r.Run(ctx) })
 	}
 	running.Wait()
 	return pipelines.Close()
 }
 
-func (r *runner) run(ctx context.Context) {
+// Run takes leases until ctx ends.
+func (r *Runner) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		task, err := r.Control.Lease(ctx, api.LeaseRequest{Node: r.Node.Name(), Suspects: r.pipeline.Isolate, Refused: r.menus.refused()})
+		task, err := r.Control.Lease(ctx, api.LeaseRequest{Node: r.Node.Name(), Suspects: r.Pipeline.Isolate, Refused: r.Menus.Refused()})
 		if task != nil && err == nil {
 			err = r.doLeased(ctx, task)
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("stage two will try again", "error", err)
-			pace.Sleep(ctx, troublePause)
+			r.Clock.Wait(ctx, troublePause, nil)
 		}
 	}
 }
 
 // doLeased does a task while renewing its lease, and commits it or gives it back.
-func (r *runner) doLeased(ctx context.Context, task *api.Task) error {
+func (r *Runner) doLeased(ctx context.Context, task *api.Task) error {
 	leased, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	r.enter(api.Reading)
-	go func() { end(r.renew(leased, task.Lease)) }()
+	r.Clock.Group().Go(func() { end(r.renew(leased, task.Lease)) })
 
-	commit, err := r.worker().Do(leased, task)
+	commit, err := r.do(leased, task)
 	if err == nil {
 		r.enter(api.Committing)
 		// Not under leased: the commit itself ends the lease.
@@ -130,29 +141,30 @@ func (r *runner) doLeased(ctx context.Context, task *api.Task) error {
 	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), r.Control.Fail(ctx, failure))
 }
 
-func (r *runner) worker() *Worker {
-	return &Worker{
-		Name: r.Node.Name(), Stores: r.Stores, Menu: r.menus.get, Judge: r.pipeline.Judge, Enter: r.enter, Advance: r.advance,
-		Judged: func(m *menu.Menu, before, after *parcel.Sheet, events int) {
-			r.Metrics.Counter("stage2_events").Add(int64(events))
-			tally.StageTwo(r.Metrics, m, before, after)
-		},
+// do writes a task's output to two racks, and returns the commit that makes it count.
+func (r *Runner) do(ctx context.Context, task *api.Task) (api.Commit, error) {
+	switch {
+	case task.Kind == api.Judge && len(task.Inputs) == 1:
+		return r.judge(ctx, task)
+	case task.Kind == api.Archive:
+		return r.archive(ctx, task)
 	}
+	return api.Commit{}, fmt.Errorf("this binary cannot do a %q task with %d inputs", task.Kind, len(task.Inputs))
 }
 
-func (r *runner) enter(step api.Step) {
+func (r *Runner) enter(step api.Step) {
 	r.step.Store(step)
 	r.advance()
 }
 
-func (r *runner) advance() { r.pipeline.Progress.Add(1) }
+func (r *Runner) advance() { r.Pipeline.Progress.Add(1) }
 
 // renew returns when the lease is lost or ctx ends. While control is out of
 // reach the work goes on, since only the commit needs a live lease.
-func (r *runner) renew(ctx context.Context, lease uint64) error {
-	for pace.Sleep(ctx, api.RenewPeriod) {
-		renewal := api.Renewal{Lease: lease, Progress: r.pipeline.Progress.Load(), Step: r.step.Load().(api.Step)}
-		if renewal.Step == api.Judging && !r.pipeline.Waiting() {
+func (r *Runner) renew(ctx context.Context, lease uint64) error {
+	for r.Clock.Wait(ctx, api.RenewPeriod, nil) {
+		renewal := api.Renewal{Lease: lease, Progress: r.Pipeline.Progress.Load(), Step: r.step.Load().(api.Step)}
+		if renewal.Step == api.Judging && !r.Pipeline.Waiting() {
 			renewal.Step = api.Reading
 		}
 		if err := r.Control.Renew(ctx, renewal); errors.Is(err, api.ErrLeaseLost) {

@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -148,7 +149,9 @@ func (w *work) write() {
 		}
 	}
 	w.checker.built(p, w.Job.Term)
-	w.writer.write(p, func() { w.next(nil) })
+	w.checker.written(segment.AppendParcel(nil, p), &p.Sheet)
+	durable := w.writer.Write(p)
+	w.when(func() bool { return len(durable) > 0 }, func() { w.next(<-durable) })
 }
 
 // startBoards is what the lines start from.

@@ -14,7 +14,7 @@ import (
 // farmNode is a farm node's process.
 type farmNode struct {
 	*process
-	writer  *writer
+	writer  *storeclient.Writer
 	stores  *storeclient.Client
 	limits  *builder.Limits
 	lost    []bool // by readout: it has no connection to it
@@ -39,14 +39,13 @@ type connection struct {
 
 func startFarm(p *process) {
 	f := &farmNode{
-		process: p, writer: newWriter(p), stores: p.storeClient(), lost: make([]bool, len(p.readouts)),
+		process: p, stores: p.storeClient(), lost: make([]bool, len(p.readouts)),
 		limits: &builder.Limits{Timing: p.timing, SliceBytes: pick(p.world, 2, 5, 20) * fragmentBytes * len(p.readouts), MostBytes: p.bufferBytes / 2},
 	}
-	p.builder = f
+	p.builder, f.writer = f, f.stores.NewWriter(p.sealAfter)
 	f.workFor(0)
 	f.heartbeat(0, func(orders *api.Orders) { f.orders = orders })
 	f.every(30*time.Millisecond, func() bool {
-		f.writer.tick()
 		f.current.session.Tick(f.now)
 		return true
 	})
@@ -54,7 +53,8 @@ func startFarm(p *process) {
 		f.troubleStageOne()
 		return f.now < f.calmAt
 	})
-	f.spawn(f.doTasks)
+	f.startRunner(false)
+	f.startRunner(true)
 }
 
 // troubleStageOne now and then hangs stage one, or makes it too slow for the beam.
@@ -90,13 +90,21 @@ func (f *farmNode) workFor(readout int) {
 	c.socket = f.connect(f.readouts[readout], func(far *socket) { far.owner.readout.accept(far, c) })
 	c.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(c.next) }) }
 	c.session = builder.NewSession(f.now, f.timing, builder.Link{
-		Able: c.able, BufferFill: f.writer.machine.Fill,
+		Able: c.able, BufferFill: f.bufferFill,
 		Close:     func() { c.next = (readout + 1) % len(f.readouts); c.socket.close() },
 		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
 		Obstacles: c.obstacles,
 		Hinder:    func(o wire.Obstacles) { c.socket.send(func() { c.link.hinder(o) }) },
 		Ping:      func() { c.socket.send(func() { c.socket.peer.send(func() { c.session.Heard(c.now) }) }) },
 	})
+}
+
+func (f *farmNode) bufferFill() float64 {
+	fill := f.writer.Fill()
+	if fill == 1 {
+		f.seen["buffer full"]++
+	}
+	return fill
 }
 
 func (c *connection) able() bool {
@@ -122,7 +130,6 @@ func (l *builderLink) hinder(o wire.Obstacles) { l.readout.duty.Hinder(l.builder
 func (c *connection) adopt(setup *wire.Setup) {
 	c.next, c.setup = c.readout, setup
 	if len(setup.Stores) > 0 {
-		c.writer.setStores(setup.Stores)
 		c.stores.SetStores(setup.Stores)
 	}
 	c.session.Heard(c.now)

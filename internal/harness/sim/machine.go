@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -47,6 +48,8 @@ type process struct {
 	*machine
 	id          uint64
 	dead        bool
+	ctx         context.Context
+	endContext  func()
 	pausedUntil time.Duration
 	sockets     []*socket
 	leaderGuess int
@@ -62,6 +65,7 @@ type process struct {
 func (m *machine) boot() {
 	if m.running == nil && !m.destroyed && m.now >= m.downUntil {
 		m.running = &process{machine: m, id: m.random.Uint64()}
+		m.running.ctx, m.running.endContext = context.WithCancel(context.Background())
 		m.processes = append(m.processes, m.running)
 		m.logf("starts")
 		m.program(m.running)
@@ -89,6 +93,7 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 			}
 		}
 		p.dead, m.running = true, nil
+		p.endContext()
 		m.after(0, p.endThreads) // one of them may be the caller
 	}
 	m.after(down, m.boot)

@@ -82,7 +82,7 @@ func (f mountedFile) Truncate(size int64) error {
 
 func (f mountedFile) Sync() error {
 	if p := f.process; p.current != nil { // a readout opens its buffers in one step
-		p.Wait(p.ctx(), p.syncTime(), nil)
+		p.Wait(p.ctx, p.syncTime(), nil)
 	}
 	return f.process.change(f.File.Sync)
 }

@@ -270,7 +270,7 @@ func (r *readoutNode) answer(g wire.Grant, reply func(piece)) {
 	r.spawn(func() {
 		var out pieceSocket
 		sender := readout.Sender{Buffers: r.bufferOf, Releases: &r.releases, State: &r.state, Socket: &out, Clock: r.process}
-		if err := errors.Join(sender.Answer(r.ctx(), &g), out.err); err != nil {
+		if err := errors.Join(sender.Answer(r.ctx, &g), out.err); err != nil {
 			r.failf("%s cannot answer a grant: %v", r.node.Name(), err)
 		}
 		if r.dead {

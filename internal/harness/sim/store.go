@@ -15,20 +15,21 @@ import (
 type storeNode struct {
 	slog.Handler // that discards
 	*process
+	caller *thread // the one that calls the ledger
 }
 
 // startStore runs the product's whole store. One that cannot open its disk exits, and is started again.
 func startStore(p *process) {
 	p.listener = &listener{process: p}
 	p.spawn(func() {
-		n := storeNode{slog.DiscardHandler, p}
+		n := &storeNode{Handler: slog.DiscardHandler, process: p}
 		s, err := store.Open(store.Config{
 			Node: p.node, Boot: p.id, FS: p.mountStoreDisk(), BufferBytes: p.bufferBytes,
-			Ledger: n, Peers: p.storeClient(), Log: slog.New(n), Clock: p,
+			Ledger: n, Peers: p.storeClient(), Log: slog.New(n), Clock: n,
 		})
 		switch {
 		case err == nil:
-			s.Serve(p.ctx(), p.listener, &listener{process: p})
+			s.Serve(p.ctx, p.listener, &listener{process: p})
 		case p.dead:
 		case p.now < p.badDiskUntil:
 			p.crash(time.Second/4, false)
@@ -38,7 +39,16 @@ func startStore(p *process) {
 	})
 }
 
-func (n storeNode) StoreSync(_ context.Context, sent api.StoreSync) (api.StoreOrders, error) {
+// Wait lets the chores, which nearly always find nothing to do, oversleep.
+func (n *storeNode) Wait(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	if n.current != n.caller {
+		d += n.between(0, 300*time.Millisecond)
+	}
+	return n.process.Wait(ctx, d, wake)
+}
+
+func (n *storeNode) StoreSync(_ context.Context, sent api.StoreSync) (api.StoreOrders, error) {
+	n.caller = n.current
 	orders, err := request(n.process, func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) { return l.StoreSync(sent, now) })
 	if err != nil && !errors.Is(err, api.ErrConflict) && !n.dead {
 		n.failf("the ledger refuses %s: %v", n.node.Name(), err)
@@ -52,10 +62,10 @@ func (n storeNode) StoreSync(_ context.Context, sent api.StoreSync) (api.StoreOr
 	return orders, err
 }
 
-func (n storeNode) Enabled(context.Context, slog.Level) bool { return !n.dead }
+func (n *storeNode) Enabled(context.Context, slog.Level) bool { return !n.dead }
 
 // Handle fails the schedule if the store logs an error for which it has been given no cause.
-func (n storeNode) Handle(_ context.Context, r slog.Record) error {
+func (n *storeNode) Handle(_ context.Context, r slog.Record) error {
 	var attrs []slog.Attr
 	conflict, torn := false, false
 	r.Attrs(func(a slog.Attr) bool {

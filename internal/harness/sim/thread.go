@@ -25,6 +25,7 @@ type thread struct {
 type threads struct {
 	all, idle, listeners []*thread
 	current              *thread
+	watches              []*watch
 }
 
 // spawn runs work in a thread, from a later step on.
@@ -77,6 +78,7 @@ func (p *process) until(done func() bool) bool {
 // endThreads lets the threads of a dead process return. Every wait fails, and nothing that they do gets out.
 func (p *process) endThreads() {
 	p.dead = true
+	p.endContext()
 	for _, t := range p.all {
 		t.stop()
 	}
@@ -94,6 +96,26 @@ func (p *process) wakeListeners() {
 		}
 		return t.hears == nil
 	})
+	p.watches = slices.DeleteFunc(p.watches, func(w *watch) bool {
+		if !w.over && w.ready() {
+			w.over = true
+			p.soon(w.do)
+		}
+		return w.over
+	})
+}
+
+// watch is something to do once, soon after a step has made it ready.
+type watch struct {
+	ready func() bool
+	do    func()
+	over  bool
+}
+
+func (p *process) when(ready func() bool, do func()) (stop func() bool) {
+	w := &watch{ready: ready, do: do}
+	p.watches = append(p.watches, w)
+	return func() bool { stopped := !w.over; w.over = true; return stopped }
 }
 
 // await holds the current thread until start has called done, and reports whether the process is alive.
@@ -106,13 +128,14 @@ func (p *process) await(start func(done func())) bool {
 	return p.until(func() bool { return over })
 }
 
-// These five are pace.Clock.
+// These six are pace.Clock.
 
 func (p *process) Uint64() uint64 { return p.random.Uint64() }
 
 func (p *process) Now() time.Time { return p.wallClock() }
 
 func (p *process) UntilBeat(period time.Duration) time.Duration {
+	period = max(period, leastPeriod)
 	return period - (p.now+p.skew)%period
 }
 
@@ -124,10 +147,21 @@ func (p *process) Wait(ctx context.Context, d time.Duration, wake <-chan struct{
 	if t.hears = wake; wake != nil && !slices.Contains(p.listeners, t) {
 		p.listeners = append(p.listeners, t)
 	}
-	p.after(d, t.wake)
-	p.until(func() bool { return p.now >= due || t.hears != wake })
+	if d < healWithin {
+		p.after(d, t.wake)
+	} else { // a shorter wait may run its course though its context has ended
+		defer p.AfterFunc(ctx, t.wake)()
+	}
+	p.until(func() bool { return p.now >= due || t.hears != wake || ctx.Err() != nil })
 	t.hears = nil
 	return !p.dead && ctx.Err() == nil
+}
+
+func (p *process) AfterFunc(ctx context.Context, f func()) (stop func() bool) {
+	if ctx == p.ctx { // it ends only with the process
+		return func() bool { return true }
+	}
+	return p.when(func() bool { return ctx.Err() != nil }, f)
 }
 
 func (p *process) Group() pace.Group { return &group{process: p} }
@@ -151,19 +185,4 @@ func (g *group) Go(work func()) {
 func (g *group) Wait() {
 	g.waiter = g.current
 	g.until(func() bool { return g.count == 0 })
-}
-
-// lifetime is a context that ends with its process. It has no channel, so it starts no goroutine.
-type lifetime struct {
-	context.Context
-	*process
-}
-
-func (p *process) ctx() context.Context { return lifetime{context.Background(), p} }
-
-func (l lifetime) Err() error {
-	if l.dead {
-		return context.Canceled
-	}
-	return nil
 }

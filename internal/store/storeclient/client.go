@@ -43,7 +43,7 @@ type Config struct {
 	// PieceBytes, if set, bounds a piece.
 	PieceBytes func() int
 	Metrics    *telemetry.Set
-	Clock      pace.Clock // of reads and Puts; by default the system's
+	Clock      pace.Clock // by default the system's
 }
 
 // ForNode is the Config of a node of the cluster, which uses data links.

@@ -3,7 +3,6 @@ package storeclient
 import (
 	"context"
 	"math"
-	"net"
 	"sync"
 	"time"
 
@@ -47,7 +46,7 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request sto
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, store.close)
+	store.clock.AfterFunc(ctx, store.close)
 	if tcp, ok := store.socket.(*link.Socket); ok {
 		tcp.RetransmitSoon()
 		w.client.restrain(tcp)
@@ -55,7 +54,7 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request sto
 	if store.SendRequest(request) != nil {
 		return
 	}
-	w.running.Go(func() { l.send(ctx, store.socket) })
+	w.running.Go(func() { l.send(ctx, store) })
 	for {
 		reply, err := store.Reply()
 		if err != nil {
@@ -91,19 +90,14 @@ func (l *leg) push(r *records) {
 
 // send writes what is queued. Records that it never gets
 // to are left to the garbage collector.
-func (l *leg) send(ctx context.Context, socket net.Conn) {
+func (l *leg) send(ctx context.Context, store *conn) {
 	var batch []*records
-	for {
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return
-		}
+	for store.clock.Wait(ctx, time.Hour, l.wake) {
 		l.mu.Lock()
 		batch, l.queue = l.queue, batch[:0]
 		l.mu.Unlock()
 		for _, r := range batch {
-			if _, err := socket.Write(r.bytes); err != nil {
+			if _, err := store.socket.Write(r.bytes); err != nil {
 				return // listen sees the same end, after any last acknowledgement
 			}
 			r.release()

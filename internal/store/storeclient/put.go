@@ -51,17 +51,13 @@ type put struct {
 	client  *Client
 	id      segment.ID
 	stores  []*conn
-	hangUps []func()
 	batch   []byte
 	failure error // of the stores, as opposed to the caller's
 }
 
 func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add func(*parcel.Parcel) error) error) error {
-	defer func() {
-		for _, hangUp := range p.hangUps {
-			hangUp()
-		}
-	}()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // closes the connections
 	if p.failure = p.open(ctx, openTimeout); p.failure != nil {
 		return p.failure
 	}
@@ -119,8 +115,7 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	if err != nil {
 		return err
 	}
-	stop := context.AfterFunc(ctx, store.close)
-	p.hangUps = append(p.hangUps, func() { stop(); store.close() })
+	store.clock.AfterFunc(ctx, store.close)
 	store.allow(timeout)
 	if err = store.SendRequest(storewire.Request{Op: storewire.Put, Segment: p.id}); err == nil {
 		_, err = store.Reply()

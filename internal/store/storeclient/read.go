@@ -126,7 +126,7 @@ func (c *Client) exchange(ctx context.Context, name string, talk func(*conn) err
 	for ctx.Err() == nil {
 		store, err := c.borrow(ctx, name)
 		if err == nil {
-			stop := context.AfterFunc(ctx, store.close)
+			stop := store.clock.AfterFunc(ctx, store.close)
 			store.allow(answerTimeout)
 			err = talk(store)
 			if answered := err == nil || errors.Is(err, storewire.NotHere); stop() && answered {

@@ -2,7 +2,7 @@ package storeclient
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/storeclient/placement"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -31,7 +32,7 @@ type Writer struct {
 	start     time.Time
 	ctx       context.Context
 	cancel    context.CancelFunc
-	running   sync.WaitGroup
+	running   pace.Group
 	rewritten *telemetry.Counter
 	confirmUs *telemetry.Histogram
 
@@ -56,9 +57,11 @@ type queued struct {
 // It opens its first segment at once, so that the first parcel does not wait.
 func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // never fails
+	for at := 0; at < len(seed); at += 8 {
+		binary.LittleEndian.PutUint64(seed[at:], c.config.Clock.Uint64())
+	}
 	w := &Writer{
-		client: c, start: time.Now(),
+		client: c, start: c.config.Clock.Now(), running: c.config.Clock.Group(),
 		rewritten: c.config.Metrics.Counter("store_rewritten_bytes"),
 		confirmUs: c.config.Metrics.Histogram("store_confirm_us"),
 		machine:   placement.New(sealAfter, seed),
@@ -117,18 +120,12 @@ func (w *Writer) Close() {
 }
 
 func (w *Writer) keepTime() {
-	tick := time.NewTicker(placement.TickPeriod)
-	defer tick.Stop()
-	for {
+	clock := w.client.config.Clock
+	for open := true; open; open = clock.Wait(w.ctx, clock.UntilBeat(placement.TickPeriod), nil) {
 		w.report(func(now time.Duration) {
 			w.followStores(now)
 			w.machine.Tick(now)
 		})
-		select {
-		case <-tick.C:
-		case <-w.ctx.Done():
-			return
-		}
 	}
 }
 
@@ -156,7 +153,7 @@ func (w *Writer) report(event func(now time.Duration)) {
 
 // step runs an event and carries out the machine's actions, none of which blocks.
 func (w *Writer) step(event func(now time.Duration)) {
-	now, rewritten := time.Since(w.start), w.machine.RewrittenBytes
+	now, rewritten := w.client.config.Clock.Now().Sub(w.start), w.machine.RewrittenBytes
 	event(now)
 	for _, a := range w.machine.Take() {
 		switch a.Verb {

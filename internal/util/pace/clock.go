@@ -15,6 +15,8 @@ type Clock interface {
 	// Wait lasts for d, or until it receives from wake. It reports whether ctx is still alive.
 	Wait(ctx context.Context, d time.Duration, wake <-chan struct{}) bool
 	Group() Group
+	// AfterFunc is context.AfterFunc.
+	AfterFunc(ctx context.Context, f func()) (stop func() bool)
 }
 
 // Group is a sync.WaitGroup.
@@ -32,6 +34,8 @@ func (system) Uint64() uint64                               { return rand.Uint64
 func (system) Now() time.Time                               { return time.Now() }
 func (system) UntilBeat(period time.Duration) time.Duration { return UntilBeat(period) }
 func (system) Group() Group                                 { return new(sync.WaitGroup) }
+
+func (system) AfterFunc(ctx context.Context, f func()) func() bool { return context.AfterFunc(ctx, f) }
 
 func (system) Wait(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 	select {
