@@ -207,7 +207,8 @@ func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) 
 		return nil, err
 	}
 	defer func() { _ = f.Close() }() // only read
-	_ = f.Sync() // the last process may have died before its own; if this fails, the bytes are still worth having
+	// The last process may have died before its sync. If this one fails, the bytes are still worth having.
+	_ = f.Sync()
 	batches, err := scanSpill(f, size, run, file)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
