@@ -193,7 +193,7 @@ func (c *checker) untidy(s survey) string {
 		if !m.destroyed && m.storeDisk.hasUnsealedParcels() {
 			return m.node.Name() + " has parcels that it has not offered"
 		}
-		if m.storeDisk.hasScratchFiles() {
+		if !m.destroyed && m.storeDisk.hasScratchFiles() {
 			return m.node.Name() + " keeps a scratch file"
 		}
 		for id := range m.storeDisk.sealed {
