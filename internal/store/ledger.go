@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -44,15 +45,33 @@ func (s *Store) reportToLedger(ctx context.Context) {
 
 // syncOnce makes one call, and reports whether the ledger waits for the next.
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
-	request := s.caller.Request()
+	request := s.syncState.Request()
+	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledgerID, s.files.Room()
+	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
-	if err == nil {
-		err = s.caller.Accept(request, orders)
+	if err == nil && !orders.Held {
+		err = s.belongTo(orders.Ledger)
 	}
 	if err != nil {
 		return false, err
 	}
-	return s.caller.Write(orders)
+	s.syncState.Apply(request, orders)
+	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
+	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
+}
+
+// belongTo ties the store to the first ledger that answers, and refuses any other.
+func (s *Store) belongTo(ledger string) error {
+	switch {
+	case ledger == "" || s.ledgerID != "" && ledger != s.ledgerID:
+		return api.ErrConflict.With("ledger %q answered a store of ledger %q", ledger, s.ledgerID)
+	case s.ledgerID == "":
+		if err := s.files.SetLedger(ledger); err != nil {
+			return fmt.Errorf("recording the ledger's ID: %w", err)
+		}
+		s.ledgerID = ledger
+	}
+	return nil
 }
 
 // deleteDoomed removes one file at a time, since an unlink can stall the disk.

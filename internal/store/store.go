@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/disk"
@@ -73,16 +74,20 @@ type Config struct {
 // Store is one node's segments and the work on them.
 type Store struct {
 	Config
-	files       *segfiles.Files
-	syncState   *syncstate.State
-	caller      syncstate.Caller // used only by the goroutine that calls the ledger
-	mirrorFiles *mirrorFiles
-	throttle    *throttle
-	health      health
-	suspects    chan segment.ID // readers found these bad
+	files     *segfiles.Files
+	syncState *syncstate.State
+	throttle  *throttle
+	health    health
+	suspects  chan segment.ID // readers found these bad
 	// diskReads and userReads hold a token for each read in progress, which keeps
 	// the disk's queue short for the live writes.
 	diskReads, userReads chan struct{}
+
+	// These are used only by the goroutine that calls the ledger.
+	ledgerID    string // of the one that the disk belongs to, if any
+	mirror      *mirror.Replica
+	mirrorFiles *mirrorFiles
+	manifests   []api.Manifest // read for the next call
 }
 
 // Open takes stock of the store's disk.
@@ -97,11 +102,10 @@ func Open(c Config) (*Store, error) {
 	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {
 		return nil, err
 	}
-	s.caller = syncstate.Caller{Node: c.Node, Boot: c.Boot, State: s.syncState, Disk: ledgerDisk{s.files, s}}
-	if s.mirrorFiles, s.caller.Mirror, err = openMirror(c.FS); err != nil {
+	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
-	if s.caller.Ledger, err = s.files.Ledger(); err != nil {
+	if s.ledgerID, err = s.files.Ledger(); err != nil {
 		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)
 	}
 	return s, nil

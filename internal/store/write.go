@@ -7,7 +7,6 @@ import (
 
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/segfiles"
-	"valmont.example/kestrel/internal/store/syncstate"
 )
 
 const (
@@ -18,6 +17,9 @@ const (
 	// progressGap is the longest that part of a parcel goes unacknowledged, so that
 	// a large one on a slow link does not look like silence.
 	progressGap = 50 * time.Millisecond
+	// sealGrace is given when a segment's life is over. A store that was paused
+	// then acknowledges what had queued up, and the writer need not send it again.
+	sealGrace = 250 * time.Millisecond
 	// putTimeout bounds a pause in a Put, whose writer judges events as it goes.
 	putTimeout = 10 * time.Minute
 )
@@ -32,7 +34,7 @@ func (c *session) append(request storewire.Request) error {
 		return c.refuse(err)
 	}
 	if err = c.reply(storewire.OK, 0); err == nil {
-		a := appender{session: c, open: open, life: syncstate.Life{State: c.syncState, Length: request.Life}}
+		a := appender{session: c, open: open, life: request.Life}
 		err = c.refuse(a.run())
 	}
 	if _, err := open.Seal(); err != nil && !errors.Is(err, segfiles.ErrEmpty) {
@@ -44,8 +46,10 @@ func (c *session) append(request storewire.Request) error {
 // appender is the group commit of one segment.
 type appender struct {
 	*session
-	open *segfiles.OpenSegment
-	life syncstate.Life
+	open   *segfiles.OpenSegment
+	life   time.Duration // from the first byte
+	endsAt time.Time     // zero until that has come
+	graced bool
 
 	acked    int64
 	syncedAt time.Time // when the last sync began
@@ -76,7 +80,7 @@ func (a *appender) run() error {
 		}
 		next := a.syncDue()
 		if next.IsZero() {
-			next = a.life.Due
+			next = a.endsAt
 		}
 		if !next.Equal(deadline) {
 			deadline = next
@@ -87,7 +91,7 @@ func (a *appender) run() error {
 
 // take accounts for n new bytes, and returns an error if the segment must end.
 func (a *appender) take(now time.Time, n int) error {
-	if a.life.Refused() {
+	if a.endsAt.IsZero() && a.syncState.Retired() { // it may have told the ledger that it is empty
 		return storewire.Ended
 	}
 	if a.open.Taken() == a.acked {
@@ -96,8 +100,13 @@ func (a *appender) take(now time.Time, n int) error {
 	if err := a.open.Advance(n); err != nil {
 		return err
 	}
-	if a.open.Ended() || a.life.Over(now) {
+	switch over := !now.Before(a.endsAt); {
+	case a.open.Ended() || over && a.graced:
 		return storewire.Ended
+	case a.endsAt.IsZero():
+		a.endsAt = now.Add(a.life)
+	case over:
+		a.endsAt, a.graced = now.Add(sealGrace), true
 	}
 	return nil
 }

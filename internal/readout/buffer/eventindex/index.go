@@ -39,11 +39,10 @@ type Index struct {
 	gone    ids.Set  // released or given up
 	batches []*Batch // sorted and disjoint; each has an unreleased event
 	// Batches spill in order, so all below this ID are spilled. Above it, only some that a restart found are.
-	spilledTo    uint64
-	memoryEvents uint64
-	largestMark  float64 // lately, as a share of its ring
-	deadTime     deadTime
-	catchUp      catchUp
+	spilledTo   uint64
+	largestMark float64 // lately, as a share of its ring
+	deadTime    deadTime
+	catchUp     catchUp
 }
 
 // New starts an index from what a journal kept, or from nothing but a block length.
@@ -61,9 +60,6 @@ func (ix *Index) Lacking(r ids.Range) ids.Set {
 	return lacking
 }
 
-// MemoryEvents is the number of events in batches that are in memory.
-func (ix *Index) MemoryEvents() uint64 { return ix.memoryEvents }
-
 // Add enters a batch that the index lacks, and is to unpin it. Batches found in
 // the spill are entered first, and the others in order.
 func (ix *Index) Add(b *Batch) {
@@ -72,7 +68,7 @@ func (ix *Index) Add(b *Batch) {
 		panic("index: batches overlap")
 	}
 	if !b.Spilled() {
-		ix.memoryEvents, ix.spilledTo = ix.memoryEvents+b.Len(), min(ix.spilledTo, b.First)
+		ix.spilledTo = min(ix.spilledTo, b.First)
 	}
 	if ix.gone.Covers(b.Range) {
 		ix.drop(b)
@@ -187,7 +183,6 @@ func (ix *Index) drop(b *Batch) {
 		ix.hooks.Unspill(b.Place)
 		return
 	}
-	ix.memoryEvents -= b.Len()
 	b.Unpin()
 }
 

@@ -116,7 +116,7 @@ func TestAgainstAModel(t *testing.T) {
 			}
 		}
 		m.release(ids.Range{End: m.next})
-		if m.gotEvents != m.wantEvents || m.gotAge != m.wantAge || m.memory.Tail() != m.memory.Head() || len(m.onDisk) > 0 || m.index.MemoryEvents() != 0 {
+		if m.gotEvents != m.wantEvents || m.gotAge != m.wantAge || m.memory.Tail() != m.memory.Head() || len(m.onDisk) > 0 {
 			t.Fatalf("seed %d: residence of %d events sums to %v, want %d and %v", seed, m.gotEvents, m.gotAge, m.wantEvents, m.wantAge)
 		}
 	}
