@@ -85,6 +85,9 @@ silent, and a third that had not yet written its mirror. The ledger lost its men
 The client repeats an unconfirmed command for 15 s. A store's write-off is not held to this, since it may be what ends the stall, and forgetting it only makes the ledger wait again.
 The simulation's operator had repeated every command after a recovery, and its checker excused such masks. Now only those on stores are repeated, and nothing is excused.
 
+A drawn fault that stalls the mirrors then failed 1 of 6,000 schedules. A run's end had gone out in the stall, and control was restored from a backup that lacked no safe commit, and so was not stale.
+The dispatcher had heard of the end only from another readout, and never reminded control. It now does, and each new leader gives the orders a new version, so that they replace any such others.
+
 **Told dead time** yielded to any late result while a written-off store was back, and in any reopened block. It now yields only to what that store offers up to the end of its first round.
 A late attempt that reaches the store in those moments cannot be told from one that it had. Keeping writers off it for that time was not built: a site of two racks would stand still.
 

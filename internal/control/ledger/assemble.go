@@ -49,7 +49,8 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		unsaved: map[*run]struct{}{},
 	}
 	l.mirrors = &mirrors{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, history: l.history, segments: l.segments,
+		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
+		segments: l.segments,
 	}
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,

@@ -20,6 +20,7 @@ type mirrors struct {
 	members    *members
 	staleCheck *staleCheck
 	history    *history
+	orders     *orders
 	segments   *segments
 }
 
@@ -52,6 +53,7 @@ func (mr *mirrors) checkCurrent() {
 	}
 	mr.staleCheck.passed()
 	mr.commits.beginEra(mr.snapshot)
+	mr.orders.reissue()
 }
 
 // serve gives a store its frames, and takes note of what has become safe.

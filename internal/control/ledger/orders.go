@@ -41,9 +41,14 @@ func (od *orders) MayOrder() bool {
 	return cm.Stale == "" && announced == 0 && (cm.established() && od.changedIn <= cm.safe().Seq || cm.stalled(od.now))
 }
 
-// revise rebuilds the orders. Their version goes by their content, so it
-// also rises when a new leader has another site file, and not otherwise. It follows
-// the clock, so that a ledger that was restored does not use a version twice.
+// reissue gives the orders a new version. Nodes may have had later ones from a ledger that is lost.
+func (od *orders) reissue() {
+	od.head.OrdersSum = 0
+	od.revise()
+}
+
+// revise rebuilds the orders. Their version goes by their content, so it also rises when a new leader
+// has another site file. It follows the clock, so that a ledger that was restored does not use a version twice.
 func (od *orders) revise() {
 	orders := &api.Orders{
 		Menu:       od.head.Menu,

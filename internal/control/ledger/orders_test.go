@@ -98,3 +98,21 @@ func TestTheNextRunNeverStartsInThePast(t *testing.T) {
 		t.Errorf("at %v the next run starts at %v (%v)", r.clock, next.Start, err)
 	}
 }
+
+// The backup lacks no safe commit, so the ledger is not stale.
+func TestARestoredLedgerReplacesOrdersThatWentOutInAStall(t *testing.T) {
+	r := newRig(t, 1)
+	r.silence(0, 1, 2, 3, 4, 5)
+	backup := r.backup()
+	r.stand("readout-1", api.Absent)
+	if r.pass(mirrorPatience); !r.MayOrder() {
+		t.Fatal("the orders are held back")
+	}
+	obeyed := r.Orders().Epoch()
+	for _, d := range r.disks {
+		d.silent = false
+	}
+	if r.restore(backup); !r.MayOrder() || !r.Orders().Epoch().After(obeyed) {
+		t.Errorf("nodes that have orders %+v would ignore %+v; stale: %q", obeyed, r.Orders().Epoch(), r.Stale())
+	}
+}

@@ -129,7 +129,10 @@ func checkSample(t *testing.T, r *rig) {
 
 func TestANewLeaderSeesWhatTheOldOneDid(t *testing.T) {
 	r := everyKindOfRecord(t)
-	view := func() []any { return []any{r.Runs(), r.blocks(1), r.Menus(), r.History(0), r.Orders(), r.Members()} }
+	view := func() []any {
+		orders := *r.Orders() // before it is current, and gives them a new version
+		return []any{r.Runs(), r.blocks(1), r.Menus(), r.History(0), orders, r.Members()}
+	}
 	before := view()
 	r.elect()
 	if after := view(); !reflect.DeepEqual(before, after) {

@@ -211,6 +211,6 @@ func (r *recovery) goOnAfter(newest mirror.Position, tied, lossy bool) {
 		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(r.runs.list)))
 	}
 	r.commits.resumeAfter(newest, tied, lossy)
-	r.head.Term, r.head.OrdersSum = max(r.head.Term, newest.Term), 0 // nodes may have had later orders
-	r.orders.revise()
+	r.head.Term = max(r.head.Term, newest.Term)
+	r.orders.reissue()
 }

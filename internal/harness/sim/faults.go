@@ -60,6 +60,7 @@ var faults = append([]fault{
 	{"control down", func(w *world, lasts time.Duration) { crashAll(w.controls, lasts) }},
 	{"control wiped", wipeControl},
 	{"control restored", restoreControl},
+	{"mirrors stalled", stallMirrors},
 	{"stop after a power cut", stopAfterPowerCut},
 	{"second rack lost", loseSecondRack},
 	{"stage two held", holdStageTwo},

@@ -34,6 +34,22 @@ func restoreControl(w *world, lasts time.Duration) {
 	w.after(lasts*3/4, func() { replaceControl(w, lasts/4, backup) })
 }
 
+// stallMirrors cuts control off from the stores, which the builders still reach. The operator gives
+// a command meanwhile, and control then often loses its disks.
+func stallMirrors(w *world, lasts time.Duration) {
+	backup, cut := maps.Clone(w.quorum.records), 3*time.Second+lasts
+	for _, store := range w.stores {
+		for _, control := range w.controls {
+			store.cutUntil[control.number] = max(store.cutUntil[control.number], w.now+cut)
+		}
+	}
+	w.after(w.between(0, cut), func() { pick(w, maskBoard, switchMenu, holdStageTwo, absentReadout)(w, lasts) })
+	if !w.oneIn(4) {
+		w.after(cut-leastRestore, func() { w.restartControl(lasts/4, pick(w, backup, map[string][]byte{})) })
+	}
+	w.calmAt = max(w.calmAt, w.now+cut+lasts+time.Second)
+}
+
 // stopAfterPowerCut has the boards stay off, so that the readouts never learn how far the run got.
 func stopAfterPowerCut(w *world, lasts time.Duration) {
 	if w.dark != 0 {

@@ -54,7 +54,7 @@ func (r Run) StartOn(now time.Time) time.Time { return now.Add(r.Start.Sub(now.R
 
 // Orders is all that a node has to follow. Treat it as read-only.
 type Orders struct {
-	// Version is never 0. It rises when anything below changes, and only then. See also Epoch.
+	// Version is never 0. It rises when anything below changes, and under each new leader. See also Epoch.
 	Version uint64 `json:"version"`
 	Run     *Run   `json:"run,omitempty"` // the newest
 	// Open is the runs that have not ended, oldest first: two while one gives way to the next.

@@ -71,14 +71,13 @@ type Config struct {
 type Node struct {
 	Config
 	state   State
-	edits   uint64 // of state
-	synced  State  // as last written
-	unsaved bool   // the last write failed
-	refused bool   // control's last orders were for an older run
-	// forgotten is a run that control's last orders have open, though it has ended; or 0.
-	forgotten uint32
-	line      []int // the order of succession
-	stepped   time.Time
+	edits   uint64        // of state
+	synced  State         // as last written
+	unsaved bool          // the last write failed
+	refused bool          // control's last orders were for an older run
+	open    []api.OpenRun // in control's last orders
+	line    []int         // the order of succession
+	stepped time.Time
 
 	// ledAt is the last sign of a dispatcher earlier in line.
 	ledAt time.Time
@@ -122,10 +121,15 @@ func (n *Node) Ready(now time.Time) bool {
 func (n *Node) Obey(now time.Time, orders api.Orders) {
 	n.adopt(now, &orders)
 	n.refused = orders.Epoch().Lacks(n.state.Orders.Epoch())
-	n.forgotten = 0
-	if open := orders.Open; len(open) > 0 && n.state.over(open[0].Number) && !open[0].Start.After(n.state.Orders.Run.Start) {
-		n.forgotten = open[0].Number
+	n.open = orders.Open
+}
+
+// forgotten is a run that control's last orders have open, though it has ended; or 0.
+func (n *Node) forgotten() uint32 {
+	if len(n.open) > 0 && n.state.over(n.open[0].Number) && !n.open[0].Start.After(n.state.Orders.Run.Start) {
+		return n.open[0].Number
 	}
+	return 0
 }
 
 // Step does all that depends on time, or on the readout's own progress.

@@ -25,9 +25,9 @@ func (n *Node) BlockReport(now time.Time) (report api.BlockReport, due bool) {
 	if n.lead == nil {
 		return report, false
 	}
-	if n.forgotten != 0 && now.Sub(n.lead.reminded) >= frontEvery { // the stores will show how far it went
+	if run := n.forgotten(); run != 0 && now.Sub(n.lead.reminded) >= frontEvery { // the stores will show how far it went
 		n.lead.reminded = now
-		return api.BlockReport{Run: n.forgotten, Ended: true}, true
+		return api.BlockReport{Run: run, Ended: true}, true
 	}
 	var oldest *tracker
 	for _, t := range n.lead.runs {

@@ -678,3 +678,14 @@ func TestARunKeepsTheBlocksThatOneReadoutMarkedAfterTheOthersEnded(t *testing.T)
 		}
 	}
 }
+
+func TestControlIsRemindedOfAnEndThatOnlyAnotherReadoutHeardOf(t *testing.T) {
+	r := newRig(t, 1)
+	n, run := r.machines[0].Node, api.Run{Number: 1, Start: r.now, Block: time.Second}
+	n.Obey(r.now, api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
+	n.adopt(r.now, &api.Orders{Version: 2, Run: &run})
+	n.Step(r.now)
+	if report, due := n.BlockReport(r.now); !due || report.Run != 1 || !report.Ended {
+		t.Errorf("the report is %+v; due: %v", report, due)
+	}
+}
