@@ -185,14 +185,14 @@ func TestScripts(t *testing.T) {
 				return
 			}
 			missed := slices.Clone(s.expected)
-			for seed := range uint64(scriptSeeds) {
+			for seed := range shortened(scriptSeeds) {
 				outcome, err := play(seed+1, nil, s.begin)
 				if err != nil {
 					t.Fatalf("%v\nreplay: go test ./internal/harness/sim -run '%s$' -v -seed %d", err, t.Name(), seed+1)
 				}
 				missed = slices.DeleteFunc(missed, func(path string) bool { return outcome.Seen[path] > 0 })
 			}
-			if len(missed) > 0 {
+			if len(missed) > 0 && !testing.Short() {
 				t.Errorf("no seed had: %q", missed)
 			}
 		})

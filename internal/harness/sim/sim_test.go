@@ -38,12 +38,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// shortened is for the race detector's pass, in which a schedule costs fifteen times as much.
+func shortened(count uint64) uint64 {
+	if testing.Short() {
+		return count / 10
+	}
+	return count
+}
+
 func TestSchedules(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny, and all garbage
-	count := *schedules
-	if testing.Short() {
-		count /= 10
-	}
+	count := shortened(*schedules)
 	var (
 		next      atomic.Uint64
 		failed    atomic.Int64
@@ -90,7 +95,7 @@ func TestSchedules(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]bool{}
-	for seed := *firstSeed; seed < *firstSeed+*schedules/20; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+shortened(*schedules/20); seed++ {
 		first, _ := Run(seed, nil)
 		second, _ := Run(seed, nil)
 		if first.Digest != second.Digest || !maps.Equal(first.Seen, second.Seen) {
