@@ -51,9 +51,10 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 	}); err != nil {
 		panic(err)
 	}
-	b.missedNs = b.nowNs() - int64(r.now-r.ringSince)
-	if last := r.rings[run.Number]; last != nil {
-		b.resume(last)
+	if resumed, _ := b.buffer.Resumed(); !r.feedersResend {
+		b.resume(r.rings[run.Number])
+	} else if resumed {
+		r.seen["events sent again"]++
 	}
 	if r.rings == nil {
 		r.rings = map[uint32]*boards{}
@@ -75,6 +76,9 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 
 // resume takes over what the last process had spilled and, if the machine has had power since, its ring.
 func (b *boards) resume(last *boards) {
+	if b.missedNs = b.nowNs() - int64(b.now-b.ringSince); last == nil {
+		return
+	}
 	oldest, _, _ := last.buffer.Oldest()
 	b.taken, b.excused = last.taken.Within(ids.Range{End: oldest}), last.excused
 	b.excused.AddSet(last.buffer.Released())
@@ -108,31 +112,34 @@ func (b *boards) generate() {
 		if !head.Started {
 			b.mark(0, nil, nil)
 		}
-		for ; head.BeamNs < b.nowNs() && !head.Ended && b.failure == nil; head, _ = b.buffer.Head() {
-			b.advance(head)
+		for head.BeamNs < b.nowNs() && !head.Ended && b.failure == nil && b.advance(head) {
+			head, _ = b.buffer.Head()
 		}
 	}
 }
 
 // advance ends the run at its stop, or moves the mark towards the present, but not past a block boundary.
-func (b *boards) advance(head buffer.Head) {
+// It returns false if it has to wait for room.
+func (b *boards) advance(head buffer.Head) bool {
 	block := head.BeamNs / int64(b.run.Block)
 	if stop := b.run.StopBlock; stop != 0 && uint64(block) >= stop {
 		b.buffer.EndAt(stop)
 		b.logf("ends run %d at block %d", b.run.Number, stop)
 		b.checker.ended(b.run, stop)
-		return
+		return true
 	}
 	toNs := min(b.nowNs(), (block+1)*int64(b.run.Block))
 	if head.BeamNs < b.missedNs {
 		b.mark(min(toNs, b.missedNs), nil, nil)
-		return
+		return true
 	}
 	toNs = min(toNs, head.BeamNs+int64(b.markEvery))
 	events := ids.Range{First: head.NextID, End: b.schedule.IDAt(toNs)}
 	if events.Empty() {
 		b.mark(toNs, nil, nil)
-	} else if packet := b.packet(events, head.BeamNs); packet == nil {
+	} else if packet := b.packet(events, head.BeamNs); packet == nil && b.feedersResend && b.buffer.Spill() {
+		return false
+	} else if packet == nil {
 		b.seen["overflow"]++
 		b.excused.Add(events)
 		b.mark(toNs, nil, ids.Of(events))
@@ -141,6 +148,7 @@ func (b *boards) advance(head buffer.Head) {
 		b.mark(toNs, []*eventindex.Batch{packet}, nil)
 		packet.Unpin()
 	}
+	return true
 }
 
 // packet writes events to the ring, if it has room.
@@ -149,7 +157,7 @@ func (b *boards) packet(events ids.Range, atNs int64) *eventindex.Batch {
 	if lease == nil {
 		return nil
 	}
-	lease.Reserved = false // boards do not wait for room
+	lease.Reserved = b.feedersResend
 	part := eventindex.Part{Offsets: make([]uint32, 1, events.Len()+1), Data: room[:0], Lease: lease}
 	for id := events.First; id < events.End; id++ {
 		part.Data = appendFragment(part.Data, b.node.Index, b.run.Number, id)

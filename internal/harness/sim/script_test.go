@@ -130,6 +130,7 @@ func (s *script) add(words []string) (err error) {
 func (s *script) begin(w *world) {
 	w.readoutCount, w.farmCount, w.storeCount, w.racks = s.counts["readouts"], s.counts["farm"], s.counts["stores"], s.counts["racks"]
 	w.beam, w.rate, w.runs, w.bufferBytes, w.scripted = s.beam, 20, 1, 1_000_000, true
+	w.feedersResend = false
 	w.build()
 	verbs := siteVerbs()
 	for _, step := range s.steps {

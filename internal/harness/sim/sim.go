@@ -76,7 +76,8 @@ type shape struct {
 	memoryEvents, spillEvents           uint64
 	bufferBytes                         int64
 	timing                              dispatch.Timing
-	volumeBlocks                        int // so few that the ledger files during the faults; or 0, its default
+	feedersResend                       bool // they keep what is not released, and wait for room; or else boards write a ring
+	volumeBlocks                        int  // so few that the ledger files during the faults; or 0, its default
 }
 
 // world is everything in one schedule.
@@ -117,7 +118,7 @@ func (w *world) drawShape() {
 		markEvery: pick(w, 50*time.Millisecond, 100*time.Millisecond), sealAfter: pick(w, 400*time.Millisecond, time.Second),
 		bufferBytes: pick[int64](w, 30_000, 1_000_000),
 	}
-	w.volumeBlocks = w.random.IntN(4)
+	w.volumeBlocks, w.feedersResend = w.random.IntN(4), w.oneIn(4)
 	w.readoutCount, w.farmCount, w.storeCount = pick(w, 1, 2, 3, 3, 3, 4), pick(w, 1, 2, 3), w.racks+w.random.IntN(3)
 }
 

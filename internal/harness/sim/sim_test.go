@@ -27,7 +27,7 @@ const leastEvery = 400
 var rarePaths = []string{
 	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
 	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
-	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "salvage", "spill",
+	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "events sent again", "salvage", "spill",
 	"built in two steps", "given up", "grant of events given up", "hung stage one", "parked unjudged",
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "two open runs", "freed block",
 	"failed write", "crash between two changes to a disk", "state file unsaved",

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -85,6 +86,31 @@ func TestARestartTakesAgainWhatTheSpillFailedToSync(t *testing.T) {
 			t.Errorf("all but %v count as spilled", lacking)
 		}
 	})
+}
+
+func TestARestartTakesAgainWhatAPowerCutTore(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			memory, cut := disktest.New(), make(chan *disktest.Memory, 1)
+			memory.SetHook(func(op disktest.Op) error {
+				if _, err := memory.Open(spillPath(fmt.Sprintf("run-9-%d", start.UnixMilli()), 1), disk.Cache); op == disktest.Sync && err == nil && len(cut) == 0 {
+					cut <- memory.PowerCut(rand.New(rand.NewPCG(seed, 0)))
+				}
+				return nil
+			})
+			old := newRig(t, 4<<20, func(c *Config) { c.Disk, c.Start = memory, start })
+			old.beam(1300 * time.Millisecond)
+			c := old.config
+			c.Disk = <-cut
+			r := openRig(t, c, 4<<20)
+			head, _ := r.Head()
+			for r.next = head.NextID; r.next < 1000; {
+				must(t, r.write(10))
+			}
+			r.wantHeld(0, 1000)
+		})
+	}
 }
 
 // Whatever fails, and whenever the power goes, an event that has left memory is on the disk.

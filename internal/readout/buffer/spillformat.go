@@ -181,6 +181,14 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 		files.grow(file, entry.Bytes)
 		found = append(found, batches...)
 	}
+	// Only the last write can be torn. What it spoilt is left out, so that a feeder can send it again.
+	found = slices.DeleteFunc(found, func(b *eventindex.Batch) bool {
+		if b.Place.File != files.last || files.byNumber[files.last].bytes-b.Place.At > groupBytes {
+			return false
+		}
+		_, err := readSpillRecord(d, dir, run, b, disk.Aligned(spillReadBytes(b)))
+		return errors.Is(err, errDamaged)
+	})
 	// A batch is written again after a failed write, so its last copy is the good one.
 	slices.SortFunc(found, func(a, b *eventindex.Batch) int {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Place.File, a.Place.File))
