@@ -7,7 +7,7 @@ takeover, or a power cut inside an fsync. Fills found one such bug (two menus in
 
 ## Options
 
-Only the last was built, so the others have no figures.
+Only the last was built, so the others have no figures. Most of its shells have [since been replaced](#the-real-shells-as-coroutines).
 
 | Option | For | Against |
 |---|---|---|
@@ -170,6 +170,50 @@ Later every condition in nine of the ledger's files (claims, rounds, deletion, t
 
 The schedules alone cover 96% of the statements in `succession`, 94% in `dispatch`, 98% in `placement`, 88% in `syncstate` and in `mirror`, 83% in `ledger`,
 81% in `eventindex`, 62% in `stagetwo`, 47% in `builder` and 26% in `fetch`. The last three also have their sockets and goroutines.
+
+## The real shells, as coroutines
+
+The modelled store could not tear a write or fail a sync, and the modelled spill had no bytes. Nothing in `store`, `segfiles`, `storeclient` or `buffer` ran under a schedule.
+
+| Option | Verdict |
+|---|---|
+| Cut each shell into steps that a model calls | It had been done for `syncstate.Caller`, `Life` and `stagetwo.Worker`. The order of writes and syncs, where the bugs are, stays outside |
+| `testing/synctest` | One clock for all machines, and goroutines that wake together run in an order that no seed fixes |
+| Each goroutine as a coroutine, behind `pace.Clock`, on `disktest.Memory` | Built. The code keeps its blocking form, and those three types went |
+
+| A copy of | Now |
+|---|---|
+| The spill, the journal, recovery, a grant's answer, the readout's load | `buffer.Buffer`, `readout.Sender` and `readout.Buffers`, with real rings and records |
+| Group commit, sealing, salvage, room, deletion, repair, scrub, manifests and the mirror's files | `store.Serve`, on connections that carry the real bytes |
+| The builder's writer, and the choice of two stores for a result | `storeclient` |
+| Stage two's lease, renewal and commit | `stagetwo.Runner` |
+
+The checker is no longer told what is synced: it reads what a power cut would leave. A file's sync takes time, but a folder's does not, since a store
+holds a lock across it. A fault that kills the process before its Nth next change to the disk makes up for that. A dead process's waits and writes all fail, so its
+coroutines return as at a shutdown. Chores oversleep by up to 300 ms, and the mirror is no longer read into 8 MB at a time; a thousand schedules cost 45 s of CPU, from 24.
+
+| Bug found | Fix |
+|---|---|
+| A store whose disk failed as it recorded its ledger, and refused to remove that file, took no orders until it restarted (3 of the first 1,000 schedules) | The next attempt removes the file. The mirror's mark had the same flaw |
+| Other files that could not be removed stayed, uncounted (3 in 3,000) | They are tried again. A copy whose name cannot be synced is salvaged, since it may have replaced acknowledged parcels |
+| A readout was killed before it synced its spill. The next process took those records for durable, and lost them with the power (3 in 4,000) | A restart syncs them, and a failed write is cut off |
+| By reading: a record that a power cut tore kept a feeder from sending its events again | A restart checks the newest file's last 16 MB. Simulated records fit a sector, so a test of the buffer has this |
+
+A torn write can be reported as damage, if the synced bytes ended within 32 of a sector's end (1 in 4,000). That raises a false alarm and loses nothing; a shorter
+run of zeros would excuse real damage. The model had faults too: it lacked TCP's keep-alive, so a Put from a dead node stayed open, and it called unreadable files garbage.
+
+Eleven planted bugs in the order of writes and syncs, which the models could not have shown, each fail within 20 seeds.
+
+What is still a copy holds little but the passing of messages:
+
+| In | A copy of | Why |
+|---|---|---|
+| `readout.go` | `duty`'s loops for steps, calls, saves and reports, and `intake.take` | Their JSON on real connections would by estimate cost another 20 ms a schedule, and an interface in its place is as long as the copy |
+| `builder.go`, `attempt.go` | The dispatcher's connection, the stages' loop, and the fetcher's sources | They are bound to sockets' windows, shared memory and child processes |
+| `boards.go` | The end of a run at its stop, in `feed` | The way in has sessions, lanes and a clock of its own |
+
+800 schedules cover 99% of the statements in `placement`, 98% in `syncstate`, 97% in `term`, 95% in `succession` and `eventindex`, 94% in `dispatch`, 93% in `segfiles` and `mirror`,
+88% in `store`, 85% in `buffer`, 83% in `ledger`, 79% in `storeclient`, 74% in `stagetwo`, 46% in `builder`, 25% in `fetch`, 19% in `readout` and none in `feed`.
 
 ## Wrong turns
 

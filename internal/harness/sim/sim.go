@@ -1,9 +1,9 @@
-// Package sim runs a whole small site in one goroutine, on a simulated clock,
+// Package sim runs a whole small site one step at a time, on a simulated clock,
 // through faults that are drawn from a seed.
 //
-// Every decision is made by the product's own state machines: succession, dispatch,
-// eventindex, builder, placement, syncstate, stagetwo and ledger. This package has the
-// networks, disks, clocks, boards and etcd that they run on. A checker that takes
+// The product's state machines are called directly, and its goroutines run as
+// coroutines. This package has the networks, disks, clocks, boards and etcd that they
+// run on, and carries the messages between readouts and builders. A checker that takes
 // no part in the work watches the promises.
 //
 // One seed always gives the same schedule, so nothing here may read a real clock
