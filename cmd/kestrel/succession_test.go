@@ -48,6 +48,9 @@ scenario: scenario.yaml
 		for i := range 3 {
 			m.startNode(fmt.Sprint("detector-", i), "--tcp 1 --spare "+m.net+"9")
 		}
+		for i := range 3 { // boards have nothing of the time before they were on
+			m.await(m.nodes[fmt.Sprint("detector-", i)], "connected")
+		}
 	}
 	m.do("run start --wait 2m" + map[bool]string{true: " --boards"}[fed])
 	m.eventually("a block", func() bool { return m.runs()[0].Blocks > 0 })
@@ -145,7 +148,7 @@ func TestASpareTakesTheDispatchersPlaceUnderBeam(t *testing.T) {
 	m.awaitBlocks(1, 2)
 	m.do("run stop --drain")
 	if run := m.runs()[0]; run.Totals.Incomplete+run.Totals.DeadTime > 0 || run.Complete != run.Blocks {
-		t.Errorf("the run ended as %+v", run)
+		t.Errorf("the run ended as %+v\n%s", run, m.do("decisions"))
 	}
 	if history := m.do("history"); !strings.Contains(history, "readout-1 to "+m.net+"9") {
 		t.Errorf("the history lacks the move:\n%s", history)
