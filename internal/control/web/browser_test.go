@@ -52,7 +52,13 @@ func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
 	l := newLeader(production())
 	url, _ := startOwn(t, l, credentials.Operator)
 	b := browser.Open(t, url)
-	b.Await("operator", has("#alarms button", 1), has("#menus option", 2), has("#stop:enabled", 1), has("#start:disabled", 1))
+	// A slow machine must not make the page stale before its time: that disables the controls, which lose the focus.
+	b.Text(`import("./feed.js").then(({Feed}) => {
+		const current = Object.getOwnPropertyDescriptor(Feed.prototype, "current");
+		Object.defineProperty(Feed.prototype, "current", {get() { return this.view; }});
+		window.letAge = () => Object.defineProperty(Feed.prototype, "current", current);
+	})`)
+	b.Await("operator", "window.letAge !== undefined", has("#alarms button", 1), has("#menus option", 2), has("#stop:enabled", 1), has("#start:disabled", 1))
 	b.Text("window.confirm = (question) => { window.asked = question; return !window.refuse; }")
 	press := func(keys, want string) {
 		t.Helper()
@@ -86,5 +92,6 @@ func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
 	press(kb.Enter, "start old false")
 	b.Await("started", says("outcome", "Run 8 starts"))
 	l.Store(nil)
+	b.Text("letAge()")
 	b.Await("stale", has("#controls button:enabled", 0))
 }
