@@ -106,7 +106,7 @@ func playBuilders(n site.Node, _ int) error {
 				body, unread := in.Expect(wire.KindPiece)
 				err = errors.Join(failed, unread, piece.Decode(body), in.Fill(data[:piece.Bytes]))
 			}
-			if err == nil && wire.RecordBytes(piece.Index[0]) > 0 {
+			if err == nil && piece.Answer == wire.Sent && wire.RecordBytes(piece.Index[0]) > 0 {
 				if _, whole := event.Parse(data[:piece.Index[0]], 1, slice.First, 1); !whole {
 					err = fmt.Errorf("event %d is damaged", slice.First)
 				}
