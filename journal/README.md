@@ -6,6 +6,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 ## The data path
 
 - [the-way-in.md](the-way-in.md): How fragments reach a readout, and outlive it.
+- [late-lanes-and-overflow.md](late-lanes-and-overflow.md): How long a lane is waited for, and what becomes of events that find no room.
 - [readout-memory.md](readout-memory.md): How a readout keeps events.
 - [fragment-cost.md](fragment-cost.md): What a fragment costs to make and to verify.
 - [builder-assignment.md](builder-assignment.md): Who builds which events, and how a lost builder is noticed.

@@ -14,6 +14,10 @@ It was written from the design and the docs alone, and shares no code with the p
 | A mask was obeyed before it was mirrored, so a recovery forgot it | Orders wait for the mirrors |
 | A readout away for 8 s cost 13.6 s of beam | Spilled events wait while the spill has room |
 | `scrub` gave its all-clear half a second before a filed archive's damage was on record | It waits for the unfiling |
+| A lane that was 1 s late cost 232 and 148 events, with memory 2% full (`reconnect`, `lanes`; 61048043, 62080043) | It is [waited for while that loses nothing](late-lanes-and-overflow.md) |
+| 268 and 41 events overflowed one readout during a change of run, and were incomplete (`short-farm`; 60665027, 62080028) | The readout gives them up, as [dead time](late-lanes-and-overflow.md#overflow) |
+| A lane that had skipped ahead held up the inbox, and 666 events of the other's backlog overflowed | Its packets make way |
+| A readout that was paused for 1.45 s refused its feeder for being slow (`wipe`, `tcp`; 62080054) | Limits on feeders count only the readout's own ticks |
 
 On two dozen virtual machines at `79ca285`, with real losses of power, partitions and destroyed nodes, every promise held.
 
@@ -24,9 +28,6 @@ The causes below are read from logs, and not confirmed. A seed fixes the faults 
 
 | Seeds; drill and way | What happened | Likely cause |
 |---|---|---|
-| 61048043, 62080043; `reconnect`, `lanes` | 232 and 148 events were incomplete, though their fragments had been sent | A readout waits half its buffer for a lane, even when waiting on would lose nothing |
-| 60665027, 62080028; `short-farm`, `lanes` and `v1` | 268 and 41 events were incomplete | They overflowed one readout with the ladder used up, and were not named as dead time |
-| 62080054; `wipe`, `tcp` | A feeder was told that a packet had taken over 1 s | The readout was itself paused, for 1.45 s, and its own deadline passed |
 | 61048080; `stale-all-clear`, `v1` | Four blocks had an older menu than the block before | A second dispatcher with old orders, which is legal; the check may be too strict |
 
 A mask that is ordered while the mirrors have stalled for 3 s can still be forgotten, if control's disks are then lost.

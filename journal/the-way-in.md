@@ -30,14 +30,14 @@ a second channel. With marks on a Unix socket, the ring and TCP are one protocol
 ## Joining before the buffer
 
 Several rings or lanes are joined into one record for each event before the buffer sees them. The buffer's index, the spill's format and the grants stayed as they were. Keeping each
-feeder's data apart would let a waiting feeder's data spill, but the wait is at most half of the buffer's time, before any spill would start.
+feeder's data apart would let a waiting feeder's data spill, but [the wait ends](late-lanes-and-overflow.md) at half of its ring, before any spill must start.
 
 Two mistakes were found by reading, not by a run. Lateness was counted by the clock, so after a pause of the readout every lane but the first looked overdue; it is now counted in the readout's own ticks.
 And after a restart one ring may have freed an event that another still has. Such an event reads as lost, since half of it would be judged `incomplete`.
 
 ## Sending again
 
-A restarted readout could have kept its head, with a list of holes that feeders may fill. Instead the head goes back to the boundary before the first event that it lacks. Grants beyond the head
+A restarted readout could have kept its head, with a list of holes that feeders may fill. Instead the head goes back to the boundary before the first event that it lacks, be that a hole in its spill. Grants beyond the head
 are answered "not yet" anyway, and feeders of version 1 that go on from `taken_id` send the right events without knowing why.
 
 ## When the synthetic boards end

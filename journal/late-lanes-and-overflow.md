@@ -1,0 +1,46 @@
+# Late lanes, and events that find no room
+
+[The checker](checking-from-outside.md) found events `incomplete` whose fragments had all been sent. Each cause was confirmed by repeating its seed, four checks at a time on six cores, with a trace.
+
+## How long to wait for a lane
+
+A readout went on without a lane after half of its buffer's time. In the two failed runs of eight that were traced, it did so three times, with the waiting packets in 1.7% of its memory.
+
+| Option | Verdict |
+|---|---|
+| Wait until the other lanes have filled half of their ring | Needed, but not enough. Below the peak rate the other readouts run short first, and the dispatcher then skips all of this one's boards for the sake of one |
+| Wait while a dispatcher says that there is room | A readout that is cut off would give up on its lanes just when that gains nothing |
+| **Half of the ring, or the dispatcher's word to hurry** | Built. The word comes at four fifths of the fills at which a readout is skipped |
+| No other limit, as for a whole readout | The merger knows no masks, so at a trickle a dead driver would keep blocks open for ever. The limit is 30 s, as for a silent feeder at a stop |
+
+The wait is never shorter than before. The price: a dead lane holds up a slow beam for up to 30 s in each run, under the alarm `feeder_stalled`, and the other readouts spill meanwhile.
+
+## Overflow
+
+We first guessed that the dispatcher's word had come too late. It never came. All 2,779 packets that found no room, in two failed runs of four, did so with two runs open.
+The dispatcher was draining the run that had ended, in which it names no dead time, while the next one filled the same memory.
+
+| Option | Verdict |
+|---|---|
+| Name dead time in the run that has ended | Not enough: memory may hold only the next run, or there may be no dispatcher |
+| Builders take any overflow for dead time | A ring also overflows while its readout is away, and a driver can skip IDs. One readout would then cost all boards |
+| Never drop what comes over TCP | The feeder would be refused for the farm's trouble |
+| **The readout gives up what the site made it drop** | Built. The first grant of those events is refused, and the dispatcher names them to all |
+
+Over TCP that is every packet that found no room. For a ring it is the IDs in no packet, if the ring was three quarters full and the site could have taken its events for half of the buffer's time.
+A readout that is outvoted gives up nothing, since its IDs are of other collisions.
+
+Readouts that overflow at different IDs lose their union, which can exceed the shortfall. Where a readout has several rings and only some overflow, the events are still `incomplete`.
+
+## What the fixes uncovered
+
+**The inbox frees only its oldest packet.** After a wipe one lane skipped to the present, and the other sent the whole run again. The first lane's packets waited at the tail, and the second's overflowed with the spill empty.
+That had passed as `incomplete`, which the skip excused; as dead time it broke a promise, for 666 events in one run of 18. A longer wait would also have made it common.
+An inbox for each lane would multiply the memory, and holding back a lane that is far ahead cannot tell a skip from a gap in the beam. So a waiting packet is moved from the tail to the head, which needs no spare room.
+
+**A restarted readout took nothing below its spill's newest event.** The simulation met that once the calls' timing had changed. A damaged record stayed lost though the feeder had it. Holes are now filled.
+
+## A readout's own pauses
+
+Four limits on feeders ran by the wall clock: for a hello, a packet, the mark after a doubtful one, and a farewell. After a pause the third would have accepted a wrong mark. All now count the server's ticks.
+The synthetic boards likewise count their attempts to connect. The link's handshake keeps its 10 s by the wall clock, since the caller has given up by then too, and dials again.
