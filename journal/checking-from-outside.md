@@ -16,7 +16,7 @@ It was written from the design and the docs alone, and shares no code with the p
 | `scrub` gave its all-clear half a second before a filed archive's damage was on record | It waits for the unfiling |
 | A lane that was 1 s late cost 232 and 148 events, with memory 2% full (`reconnect`, `lanes`; 61048043, 62080043) | It is [waited for while that loses nothing](late-lanes-and-overflow.md) |
 | 268 and 41 events overflowed one readout during a change of run, and were incomplete (`short-farm`; 60665027, 62080028) | The readout gives them up, as [dead time](late-lanes-and-overflow.md#overflow) |
-| A lane that had skipped ahead held up the inbox, and 666 events of the other's backlog overflowed | Its packets make way |
+| A lane that had skipped ahead held up the inbox, and up to 879 events of the other's backlog overflowed | Its packets make way |
 | A readout that was paused for 1.45 s refused its feeder for being slow (`wipe`, `tcp`; 62080054) | Limits on feeders count only the readout's own ticks |
 
 On two dozen virtual machines at `79ca285`, with real losses of power, partitions and destroyed nodes, every promise held.

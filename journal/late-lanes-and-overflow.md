@@ -35,7 +35,7 @@ Readouts that overflow at different IDs lose their union, which can exceed the s
 ## What the fixes uncovered
 
 **The inbox frees only its oldest packet.** After a wipe one lane skipped to the present, and the other sent the whole run again. The first lane's packets waited at the tail, and the second's overflowed with the spill empty.
-That had passed as `incomplete`, which the skip excused; as dead time it broke a promise, for 666 events in one run of 18. A longer wait would also have made it common.
+That had passed as `incomplete`, which the skip excused; as dead time it broke a promise, for 666 and 879 events in two runs of 12. A longer wait would also have made it common.
 An inbox for each lane would multiply the memory, and holding back a lane that is far ahead cannot tell a skip from a gap in the beam. So a waiting packet is moved from the tail to the head, which needs no spare room.
 
 **A restarted readout took nothing below its spill's newest event.** The simulation met that once the calls' timing had changed. A damaged record stayed lost though the feeder had it. Holes are now filled.
