@@ -96,8 +96,8 @@ A failing seed, with seeds tried from 1 on eight cores:
 
 The models of the shells had drifted. Stage two's chose events by a rule of its own, and the readout's had its own fence on grants,
 so the product's could be deleted with no test failing. The store's call to the ledger, its rules for room and for a segment's life,
-stage two's reading and writing, and the answer to a grant are now the product's. Still modelled are the leader's loop of commit
-and wait, the choice of two stores for a result, and the readout's marks, spill and journal.
+stage two's reading and writing, and the answer to a grant are now the product's. The leader's loop of commit and wait followed, as `control/term`,
+for about 55 more lines in the product. Its copy had never made a stalled answer afresh, and its commands skipped the check for a stale ledger.
 
 Seeds change their meaning with every edit. A script names the faults, and lets 40 seeds draw the delays. Each of the 15 catches its planted bug.
 
@@ -117,7 +117,7 @@ Of seeds 1,000,001 to 1,100,000 at `60ab658`, six failed; they are the first fou
 | A command that a stale ledger had taken was confirmed when it was repeated | Commands that change nothing wait for the mirrors too |
 
 Two other fixes were weighed and not built. An empty ledger could always wait for every store, but then a new site with one dead
-store would not start; so with no readout reporting, that case is still open. Dead time could claim its IDs and be displaced
+store would not start; it [does now](mirroring-the-ledger.md#what-a-recovery-could-still-forget) all the same. Dead time could claim its IDs and be displaced
 later, but that needs a second way to win, while leaving the IDs free reuses the reopening of damaged blocks.
 At first any later attempt could win those IDs, which changed told dead time once in 30,000 schedules; now only a store's return allows it.
 An `incomplete` verdict that did not wait for a store is a decision, and stands. A segment that loses wholly to it is kept, and named in the history.
@@ -147,11 +147,11 @@ and forked the mirrors. It deleted nothing, but `recover` then needed `--lose-da
 A fifth 100,000 had one failure. Blocks past the readouts' end closed as dead time while a cut-off readout still built them, and one was freed before that result came.
 We first took the result that was then kept for an error of the checker's, and excused it; the next check failed. A block with such holes is no longer freed.
 
-A sixth, at `cdc1e30`, had none. A seventh, at `6c75d09`, had one, which is not fixed (seed 94007648): before its first run a site lost control's disks twice, with one rack wiped
+A sixth, at `cdc1e30`, had none. A seventh, at `6c75d09`, had one, [since fixed](mirroring-the-ledger.md#what-a-recovery-could-still-forget) (seed 94007648): before its first run a site lost control's disks twice, with one rack wiped
 and another down. It began afresh without a menu that it had stored, and refused to start a run under that.
 
 Two more were found from outside, and are now scripts. IDs past the readouts' end that never had a verdict were called destroyed, which the checker had
-excused; it now fails on any. And a mask reached the nodes before the mirrors, so a recovery forgot it; all orders now wait for them, unless they have stalled.
+excused; it now fails on any. And a mask reached the nodes before the mirrors, so a recovery forgot it; all orders now wait for them.
 
 ## Disabling each check
 
