@@ -197,6 +197,7 @@ coroutines return as at a shutdown. Chores oversleep by up to 300 ms, and the mi
 | A store whose disk failed as it recorded its ledger, and refused to remove that file, took no orders until it restarted (3 of the first 1,000 schedules) | The next attempt removes the file. The mirror's mark had the same flaw |
 | Other files that could not be removed stayed, uncounted (3 in 3,000) | They are tried again. A copy whose name cannot be synced is salvaged, since it may have replaced acknowledged parcels |
 | A readout was killed before it synced its spill. The next process took those records for durable, and lost them with the power (3 in 4,000) | A restart syncs them, and a failed write is cut off |
+| A damaged segment's salvage found no room in the buffer. It held up the store's round of offers, so the ledger freed none, and a block stayed open (1 in 55,000) | It may pass the buffer's limit, like the copy of an unclaimed segment. A test of `segfiles` has this |
 | By reading: a record that a power cut tore kept a feeder from sending its events again | A restart checks the newest file's last 16 MB. Simulated records fit a sector, so a test of the buffer has this |
 
 A torn write can be reported as damage, if the synced bytes ended within 32 of a sector's end (1 in 4,000). That raises a false alarm and loses nothing; a shorter

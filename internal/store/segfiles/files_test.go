@@ -343,3 +343,25 @@ func TestLargeSegmentOnARealDisk(t *testing.T) {
 	}
 	p.kept(t, s, "after sealing")
 }
+
+// unclaimed is an Observer to which no segment has been accepted.
+type unclaimed struct{ *news }
+
+func (unclaimed) Damaged(segment.ID) bool { return true }
+
+// Until it is salvaged the store finishes no round of offers, and so may never be told to delete anything.
+func TestADamagedSegmentIsSalvagedInAFullBuffer(t *testing.T) {
+	memory, p := disktest.New(), new(promised)
+	p.live(open(t, memory, 1<<30), 1)
+	id := p.segments[0]
+	memory.Flip(Path(id), id.Bytes-1)
+	s := open(t, memory, id.Bytes)
+	told := s.Observer.(*news)
+	s.Observer = unclaimed{told}
+	s.MarkDamaged(id, segment.ErrDamaged)
+	if err := s.Tend(); err != nil || len(told.open) > 0 {
+		t.Fatalf("%v are still open: %v", told.open, err)
+	}
+	s.Observer = told
+	p.kept(t, s, "after the salvage")
+}

@@ -20,7 +20,7 @@ const (
 	Whole
 	// Replacement is a Whole that takes the place, and the room, of another file.
 	Replacement
-	// Unblocking is a second copy without which the ledger cannot count some results. Only the disk bounds its room.
+	// Unblocking is a copy without which the ledger cannot count some results. Only the disk bounds its room.
 	Unblocking
 )
 

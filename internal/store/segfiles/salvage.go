@@ -154,7 +154,7 @@ func (s *Files) rewrite(f abandoned, found segment.Salvaged) (segment.ID, error)
 		name = s.Clock.Uint64()
 	}
 	if f.sealed {
-		purpose = Whole
+		purpose = Unblocking // the ledger frees no room while a round of offers waits for this
 	}
 	d, err := s.Create(segment.Buffer, name, purpose)
 	if err != nil {
