@@ -100,7 +100,7 @@ func (w *world) drawFaults() {
 		if at += w.between(0, time.Second); w.oneIn(2) || at > w.beam+4*time.Second {
 			at = w.between(time.Second, w.beam+4*time.Second)
 		}
-		w.plan(pick(w, kinds...), at, w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault)))
+		w.plan(pick(w, kinds...), max(at, time.Second/4), w.between(10*time.Millisecond, pick(w, longestFault/16, longestFault/4, longestFault)))
 	}
 	for _, f := range farmFaults {
 		if w.oneIn(5) {
@@ -125,7 +125,7 @@ func (w *world) drawAftermath() {
 // plan has a fault begin some time from now.
 func (w *world) plan(f fault, in, lasts time.Duration) {
 	w.calmAt = max(w.calmAt, w.now+in+lasts)
-	w.after(max(in, time.Second/4), func() {
+	w.after(in, func() {
 		w.logf("FAULT %s for %v", f.name, lasts)
 		w.seen[f.name]++
 		f.begin(w, lasts)
