@@ -110,7 +110,7 @@ func (s *session) nextMenu(ctx context.Context, moved uint32) (path string, err 
 		return "", err
 	}
 	s.note(func() {
-		s.site.Menus = append(s.site.Menus, record.Menu{Menu: menu, Version: checked[0].Version, Moved: moved})
+		s.site.Menus = append(s.site.Menus, record.Menu{Menu: menu, Version: checked[0].Version, Moved: moved, Given: time.Now()})
 	})
 	return path, nil
 }

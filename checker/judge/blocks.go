@@ -109,17 +109,30 @@ func (j *judge) checkBlocks() {
 	j.Tested["menu_switches"] = menu
 }
 
-// mayHaveMissed reports whether a readout was away during a switch of menus, and had not caught up when a block began.
-// It may have given out that block under its old orders, beside a dispatcher that had the new ones.
+// mayHaveMissed reports whether a readout was away during a switch of menus, and readouts had had no quiet time to catch up
+// when a block began. One may have given out that block under its old orders, beside a dispatcher that had the new ones.
 func (j *judge) mayHaveMissed(m record.Menu, b record.Block) bool {
 	const catchUp = 2 * time.Second
-	began := j.Start.Add(j.Beam.Block * time.Duration(b.Block))
-	return slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+	caughtUp := m.Done
+	for _, f := range j.Faults {
 		hitsReadout := slices.ContainsFunc(j.readouts, func(n record.Node) bool { return slices.Contains(f.Nodes, n.Name()) })
-		back := f.Until.Add(catchUp)
-		return hitsReadout && f.From.Before(m.Done) && m.Done.Before(back) && began.Before(back)
-	})
+		if back := f.Until.Add(catchUp); hitsReadout && f.From.Before(caughtUp) && back.After(caughtUp) {
+			caughtUp = back
+		}
+	}
+	return caughtUp.After(m.Done) && j.began(b.Block).Before(caughtUp)
 }
+
+// checkNoMenuIsEarly wants no decision under a menu that was switched to only after its block had ended.
+func (j *judge) checkNoMenuIsEarly() {
+	for _, d := range j.decisions {
+		if m, known := j.menus[d.Menu]; known && j.Menus[m.Number].Moved == 0 && j.began(d.Block+1).Before(j.Menus[m.Number].Given) {
+			j.broke(OneMenu, "%+v is in a block that ended before that menu was given, at %v", d, j.Menus[m.Number].Given)
+		}
+	}
+}
+
+func (j *judge) began(block int) time.Time { return j.Start.Add(j.Beam.Block * time.Duration(block)) }
 
 // firstMenu is the menu of a block's first decision. A block with none has a menu that no slice was given.
 func (j *judge) firstMenu(b record.Block) (version string, judged bool) {

@@ -105,6 +105,7 @@ func Judge(r *record.Record) Verdict {
 	}
 	j.findLosses()
 	j.checkBlocks()
+	j.checkNoMenuIsEarly()
 	j.checkBlockHistory()
 	j.checkDecisions()
 	j.checkDecisionHistory()

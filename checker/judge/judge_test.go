@@ -84,6 +84,7 @@ var doctorings = []struct {
 		blocks := poll(r, "blocks", settled).Blocks
 		blocks[len(blocks)-1].Menu = r.Menus[0].Version
 	}},
+	{"a menu begins early", OneMenu, func(r *record.Record) { r.Menus[1].Given = r.Start.Add(time.Hour) }},
 	{"a replay differs", Replays, func(r *record.Record) { poll(r, "replay", settled).Replays[0].Differing++ }},
 	{"a replay skips events", Replays, func(r *record.Record) { poll(r, "replay_files", settled).Replays[0].Events-- }},
 	{"a feeder is refused", NotRefused, func(r *record.Record) { r.Sessions[0].Refusal = 6 }},
@@ -161,5 +162,30 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 				t.Errorf("%s is not reported:\n%v", d.breaks, verdict)
 			}
 		})
+	}
+}
+
+func TestAnOldMenuIsExcusedOnlyUntilTheReadoutsHaveHadTimeToCatchUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		cuts    [][2]time.Duration // from and until, in seconds
+		block   int
+		excused bool
+	}{
+		"no cut":                        {block: 9},
+		"a cut that began afterwards":   {cuts: [][2]time.Duration{{11, 14}}, block: 12},
+		"a cut during the switch":       {cuts: [][2]time.Duration{{9, 11}}, block: 12, excused: true},
+		"long after that cut":           {cuts: [][2]time.Duration{{9, 11}}, block: 13},
+		"a second cut at once":          {cuts: [][2]time.Duration{{9, 11}, {12, 15}}, block: 16, excused: true},
+		"a second cut after some quiet": {cuts: [][2]time.Duration{{9, 11}, {13, 15}}, block: 16},
+	} {
+		j := judge{Record: &record.Record{}, readouts: []record.Node{{Role: "readout"}}}
+		j.Beam.Block = time.Second
+		at := func(seconds time.Duration) time.Time { return j.Start.Add(seconds * time.Second) }
+		for _, cut := range c.cuts {
+			j.Faults = append(j.Faults, record.Fault{Nodes: []string{"readout-0"}, From: at(cut[0]), Until: at(cut[1])})
+		}
+		if j.mayHaveMissed(record.Menu{Done: at(10)}, record.Block{Block: c.block}) != c.excused {
+			t.Errorf("%s: excused is not %v", name, c.excused)
+		}
 	}
 }

@@ -129,9 +129,10 @@ func (n Node) Served() beam.Boards { return beam.Boards{First: n.FirstBoard, Cou
 type Menu struct {
 	beam.Menu
 	Version string
-	// Moved, if not 0, is the run whose backlog was moved to it. Done is when the command had returned.
+	// Moved, if not 0, is the run whose backlog was moved to it.
 	Moved uint32
-	Done  time.Time
+	// Given is a time before the command was first given, and Done is when it had returned.
+	Given, Done time.Time
 }
 
 // An Action is a kind of fault.
