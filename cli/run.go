@@ -39,6 +39,10 @@ func newRunStartCommand(o *options) *cobra.Command {
 					run, err = c.Control.StartRun(cmd.Context(), request)
 				}
 				if errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp) {
+					if request.Partial {
+						_, err := c.Control.Recover(cmd.Context(), api.Recover{NewSite: true})
+						return false, err
+					}
 					return false, nil
 				}
 				return true, err

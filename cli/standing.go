@@ -54,7 +54,7 @@ func newStandingCommand(o *options) *cobra.Command {
 // which bringing it back would save.
 func checkWriteOff(status api.Status, name string) error {
 	if slices.Contains(status.Backlog.Awaited, name) {
-		return fmt.Errorf("%s may hold the only result on events that a readout no longer has; "+
+		return fmt.Errorf("%s is awaited, since it may hold the only copy of some results or of the ledger; "+
 			"bring it back, or add --lose-data if its disk is really gone", name)
 	}
 	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })

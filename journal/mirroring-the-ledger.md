@@ -72,7 +72,7 @@ silent, and a third that had not yet written its mirror. The ledger lost its men
 |---|---|
 | Wait for all stores once a readout reports a run | It was this. It misses menus, and runs that are over |
 | Also once any node has had orders | Not built. Nodes forget them in a power cut |
-| **Always wait for all stores** | Built, with less code. A new site with a dead store needs `node absent`; `fill --partial-after` gives that word itself |
+| **Always wait for all stores** | Built, with less code. A new site with a dead store needs the operator's word, which is `run start --partial`. At first that was `node absent`, whose guard then refused it |
 
 **Orders in a stall.** After 3 s without a mirror, orders went out and were confirmed, so that the beam could be stopped. In a script, events from ID 44 were decided under a mask that the recovered run had from ID 246.
 

@@ -73,11 +73,15 @@ func storageAlarms(o *observation) {
 	o.raiseIf(o.Storage.Unreachable > 0, api.Critical, "data_unreachable",
 		fmt.Sprintf("%d segments have no intact copy on a store that answers", o.Storage.Unreachable),
 		"Bring the silent stores back. Only if their disks are destroyed, write them off with `kestrel node absent`.", silentStores...)
-	o.raiseIf(len(o.Backlog.Awaited) > 0, api.Critical, "store_awaited",
-		"The only result on some events may be on a store that is silent or full, and their blocks wait for it: "+someOf(o.Backlog.Awaited),
-		"Bring those stores back, with room on their disks. Only if their disks are destroyed, write them off with `kestrel node absent`.",
-		api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
-	o.raiseIf(o.Storage.UnderReplicated > 0, api.Warning, "under_replicated",
+	message := "The only result on some events may be on a store that is silent or full, and their blocks wait for it: " + someOf(o.Backlog.Awaited)
+	action := "Bring those stores back, with room on their disks. Only if their disks are destroyed, write them off with `kestrel node absent`."
+	if len(o.Backlog.Awaited) > 0 && o.ledger != nil {
+		if unchecked, instead := o.ledger.Unchecked(); unchecked != "" {
+			message, action = "Nothing can be read or started: "+unchecked, instead
+		}
+	}
+	o.raiseIf(len(o.Backlog.Awaited) > 0, api.Critical, "store_awaited", message, action, api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
+	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil, api.Warning, "under_replicated",
 		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated),
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
@@ -74,13 +75,25 @@ func (an *answers) staleError() error {
 	return api.ErrConflict.With("control's ledger is older than the stores (%s); run `kestrel recover`", an.commits.Stale)
 }
 
-func (an *answers) uncheckedError() error {
-	unheard := an.staleCheck.unchecked()
-	if len(unheard) == 0 {
-		return nil
+// Unchecked says why the ledger cannot tell whether it is current, and what to do about that; or is empty.
+func (an *answers) Unchecked() (reason, action string) {
+	switch unheard := an.staleCheck.unchecked(); {
+	case len(unheard) == 0:
+		return "", ""
+	case an.commits.New:
+		return fmt.Sprintf("control's ledger is empty, and it cannot tell whether the site is new until %v answer", unheard),
+			"Start them. If the site is new, `kestrel run start --partial` begins without them, on two racks."
+	default:
+		return fmt.Sprintf("control cannot tell whether its ledger is current until more stores answer; it waits for %v", unheard),
+			"Start them. Only if their disks are destroyed, go on with `kestrel recover --lose-data`."
 	}
-	return api.ErrNotReady.With("control cannot tell whether its ledger is current until more stores answer; it waits for %v. "+
-		"Start them, or write off with `kestrel node absent` any that is gone", unheard)
+}
+
+func (an *answers) uncheckedError() error {
+	if reason, action := an.Unchecked(); reason != "" {
+		return api.ErrNotReady.With("%s. %s", reason, action)
+	}
+	return nil
 }
 
 // Mirrored reports whether an answer may be given now. If not, it is either worth

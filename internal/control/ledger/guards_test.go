@@ -418,6 +418,7 @@ func TestTheRiskIsOnRecordUntilTheAllClearAndNoLonger(t *testing.T) {
 func TestAnOperatorLetsANewSiteStartWithoutAStore(t *testing.T) {
 	for name, word := range map[string]func(r *rig){
 		"node absent": func(r *rig) { r.stand("store-5", api.Absent) },
+		"partial":     func(r *rig) { _, _ = r.Recover("op", api.Recover{NewSite: true}, r.clock) },
 		"recover":     func(r *rig) { _, _ = r.Recover("op", api.Recover{LoseData: true}, r.clock) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -433,6 +434,29 @@ func TestAnOperatorLetsANewSiteStartWithoutAStore(t *testing.T) {
 			word(r)
 			if r.pass(time.Second); !r.commits.established() {
 				t.Error("the site does not start")
+			}
+		})
+	}
+}
+
+func TestAPartialStartMovesNoLedgerButAnEmptyOneWithTwoRacks(t *testing.T) {
+	for name, prepare := range map[string]func(r *rig){
+		"used":  func(r *rig) { r.disks[0].wipe(); r.disks[2].silent = true; r.elect() },
+		"stale": func(r *rig) { r.restore(nil) },
+		"one rack": func(r *rig) {
+			for _, d := range r.disks {
+				d.wipe()
+				d.silent = d.node.Rack != 0
+			}
+			r.restore(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			prepare(r)
+			r.pass(2 * SilentAfter)
+			if state, err := r.tryRecover(api.Recover{NewSite: true}); state.Done || err != nil || r.commits.current() {
+				t.Errorf("it gives %+v, %v", state, err)
 			}
 		})
 	}

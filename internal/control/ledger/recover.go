@@ -41,20 +41,23 @@ type recovery struct {
 func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.Recovery, error) {
 	r.now = now
 	if r.commits.Stale == "" {
-		if request.LoseData { // a ledger that cannot tell whether it is stale is taken to be current
-			for _, name := range r.staleCheck.unchecked() {
-				r.members.byName[name].Silent = true
-				r.history.record(who, "recover", "goes on without a word from "+name)
-			}
-		}
 		racks := map[int]bool{}
 		for _, st := range r.members.stores {
 			if st.takesWrites() {
 				racks[st.Node.Rack] = true
 			}
 		}
+		if request.LoseData || request.NewSite && r.commits.New && len(racks) >= 2 { // a ledger that cannot tell whether it is stale is taken to be current
+			for _, name := range r.staleCheck.unchecked() {
+				r.members.byName[name].Silent = true
+				r.history.record(who, "recover", "goes on without a word from "+name)
+			}
+		}
 		done := r.commits.established() || r.commits.current() && len(racks) < r.members.mirrorRacks() // then there is no more to wait for
 		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.runs.list)}, nil
+	}
+	if request.NewSite {
+		return api.Recovery{Stale: true}, nil
 	}
 	r.who, r.loseData = who, request.LoseData
 	r.advance()

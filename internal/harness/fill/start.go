@@ -86,8 +86,8 @@ func (f *fill) startRun(ctx context.Context, status api.Status, request api.Star
 			return api.Run{}, err
 		}
 	}
-	if request.Partial && status.Run == nil && len(status.Backlog.Awaited) > 0 { // a new site waits for every store
-		if _, err := f.control.Recover(ctx, api.Recover{LoseData: true}); err != nil {
+	if request.Partial {
+		if _, err := f.control.Recover(ctx, api.Recover{NewSite: true}); err != nil {
 			return api.Run{}, err
 		}
 	}
