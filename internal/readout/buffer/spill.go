@@ -38,6 +38,7 @@ type spiller struct {
 func (buf *Buffer) spillLoop(ctx context.Context) {
 	s := spiller{Buffer: buf}
 	defer s.closeFile()
+	defer s.setGauges(0, 0, 0) // no other run may follow to do so
 	clock, period := buf.config.Clock, max(buf.config.Depth/spillChecks, time.Millisecond)
 	for urgent := buf.wakeSpill; clock.Wait(ctx, clock.UntilBeat(period), urgent); {
 		s.updateGauges()
@@ -204,7 +205,11 @@ func (s *spiller) updateGauges() {
 		return
 	}
 	s.gaugesAtRest = idle
-	s.config.Metrics.Gauge("oldest_age_ms").Set(float64(max(s.nowNs()-oldest.BeamNs, 0) / 1e6))
-	s.config.Metrics.Gauge("memory_fill").Set(oldest.Fill)
-	s.config.Metrics.Gauge("spill_fill").Set(s.SpillFill())
+	s.setGauges(max(s.nowNs()-oldest.BeamNs, 0), oldest.Fill, s.SpillFill())
+}
+
+func (s *spiller) setGauges(oldestAgeNs int64, memoryFill, spillFill float64) {
+	s.config.Metrics.Gauge("oldest_age_ms").Set(float64(oldestAgeNs / 1e6))
+	s.config.Metrics.Gauge("memory_fill").Set(memoryFill)
+	s.config.Metrics.Gauge("spill_fill").Set(spillFill)
 }

@@ -48,6 +48,23 @@ func TestAnOutageSpillsInTimeAndTheSpillIsDeleted(t *testing.T) {
 	})
 }
 
+func TestAClosedBufferLeavesNoFillInTheGauges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 4<<20)
+		r.beam(2 * time.Second)
+		for _, closed := range []bool{false, true} {
+			if closed {
+				must(t, r.Close())
+			}
+			for _, name := range []string{"oldest_age_ms", "memory_fill", "spill_fill"} {
+				if value := r.config.Metrics.Gauge(name).Value(); (value == 0) != closed {
+					t.Errorf("closed %v: %s is %v", closed, name, value)
+				}
+			}
+		}
+	})
+}
+
 func TestLowMemorySpillsEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 256<<10)
