@@ -88,6 +88,14 @@ func (h handSite) awaitMore() {
 	h.eventually("another complete block", func() bool { return complete() > before })
 }
 
+// awaitCaughtUp returns once the block that run 1 is now taking is complete, or a later one. A readout that
+// comes back only after a stop may be fed past it, and the others have no part of those events.
+func (h handSite) awaitCaughtUp() {
+	run := h.runs()[0]
+	now := uint64(time.Since(run.Start) / run.Block)
+	h.eventually("every readout caught up", func() bool { return h.runs()[0].Complete > now })
+}
+
 // The driver is written in C. It goes through a kill and an upgrade of each readout, and
 // a change of run. The site is then killed, and the scratch folder sees that it ends too.
 func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
@@ -97,7 +105,7 @@ func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
 		t.Fatalf("cc: %v\n%s", err, out)
 	}
 	h := s.startByHand("board_program: [./feeder]\nboards: 24\nevent_bytes: 8000\nrate: 1000\nreadout_buffer: 2m\nblock: 500ms\n")
-	h.run("run start --boards --site site.yaml", 0)
+	h.run("run start --boards --wait 2m --site site.yaml", 0)
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 		for _, n := range h.Of(site.Readout) {
 			h.awaitMore()
@@ -106,7 +114,7 @@ func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
 			h.startNode(n)
 		}
 	}
-	h.awaitMore()
+	h.awaitCaughtUp()
 	h.run("run next --site site.yaml", 0)
 	h.eventually("a block of the next run", func() bool { runs := h.runs(); return len(runs) == 2 && min(runs[0].Complete, runs[1].Complete) > 0 })
 	h.run("run stop --site site.yaml", 0)
@@ -133,7 +141,7 @@ func TestASpareIsSentAgainWhatWasNotReleased(t *testing.T) {
 		h.nodes[feeder] = h.start(feeder)
 		h.await(h.nodes[feeder], "connected")
 	}
-	h.run("run start --boards --site site.yaml", 0)
+	h.run("run start --boards --wait 2m --site site.yaml", 0)
 	h.awaitMore()
 	for _, n := range h.Of(site.Farm) {
 		h.signal(h.nodes[n.Name()], syscall.SIGSTOP)
@@ -144,11 +152,11 @@ func TestASpareIsSentAgainWhatWasNotReleased(t *testing.T) {
 	for _, n := range h.Of(site.Farm) {
 		h.signal(h.nodes[n.Name()], syscall.SIGCONT)
 	}
-	h.awaitMore()
+	h.awaitCaughtUp()
 	h.run("run stop --site site.yaml", 0)
 	h.eventually("the run drained", func() bool { return h.runs()[0].Drained })
 	if run := h.runs()[0]; run.IDs.Len() < 300 || run.IDs.Len() != 100*uint64(run.Complete) || run.Totals.Incomplete+run.Totals.DeadTime > 0 {
-		t.Errorf("%+v", run)
+		t.Errorf("%+v\n%s", run, h.run("decisions --site site.yaml", 0))
 	}
 	h.killAll()
 }
@@ -172,7 +180,7 @@ func smallScenario(t *testing.T) scenario.Scenario {
 func TestTheSyntheticDetectorEndsWhenItsWholeSiteIsKilled(t *testing.T) {
 	t.Parallel()
 	h := newScratch(t).startByHand("scenario: {rate: 200, detector: {boards: 24, event_bytes: 8000}, block: 500ms}\n")
-	h.run("run start --site site.yaml", 0)
+	h.run("run start --wait 2m --site site.yaml", 0)
 	h.awaitMore()
 	h.killAll()
 	if len(h.states()) == 0 {
