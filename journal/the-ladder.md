@@ -175,7 +175,32 @@ The model swings too, once the low-priority line costs whole events and the buil
 | The level falls over eight slices' time | 0.1, 0.2 | 0.3, 2.8 | 0.7, 3.6 |
 | **Large slices only in the upper half of the levels** | 0, 0 | 0.1, 0 | 0.5, 0 |
 
-Slowing the fall was our first guess, and only moves the swing. What is left is the first second, whose slices are whole events. **The cure has not been run at full size.**
+Slowing the fall was our first guess, and only moves the swing.
+
+### The first seconds
+
+What was left came at the start, and we had put it all down to the whole slices that builders already hold. The model had one readout, which hid a second cause. **The ladder took the spill's room to be that of the mean board**,
+five times the hottest's. So it waited until that board's spill was three quarters full, and a site with a spill lost more than one with none. Seconds of dead time in the model's first 8 s, with a fifth of the farm:
+
+| | 12 builders: no spill; a second for the hottest board | 16 | 24 |
+|---|---|---|---|
+| Before | 0.24; 0.48 | 0.31; 0.90 | 0.87; 1.00 |
+| The room is the hottest readout's | 0.24; 0 | 0.31; 0 | 0.87; 0.04 |
+| And count what the backlog will gain while builders finish their slices | 0; 0 | 0; 0 | 0.06; 0 |
+| **The same, up to 0.3 s** | 0; 0 | 0.09; 0 | 0.21; 0 |
+
+Without that bound the ladder was climbed in a run's first milliseconds, when nothing has finished yet. It then never came down, which was an older fault: the band stayed where a thin beam had put it.
+The gain is not counted while parking can cut the slices short, or shedding began with the buffer at 47%. With a third of the farm the model lost nothing in any of these.
+
+`bench/overload/slow-ports.sh` then ran real processes behind slow ports: 96 readouts at 5,600 events/s, with 10 of 12 farm nodes killed for 30 s. One run each, on the same seed in each row.
+
+| The farm that is left carries | `8541942`: dead time, spilled, worst residence | With both cures |
+|---|---|---|
+| 62% of the beam | 0; 27,815; 2,009 ms | 0; 2,274; 1,156 ms |
+| 41% | 0; 44,123; 1,800 ms | 0; 13,575; 1,193 ms |
+| 31% | **1,063**; 100,747; 2,345 ms. It saved 32 `jets` | **0**; 19,867; 1,195 ms. It saved 33 |
+
+The live count of dead time stood at 2,546 in the run that lost 1,063. It counts what is given up, and an attempt that already has those events may still win.
 
 ## What is left
 

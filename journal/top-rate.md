@@ -94,6 +94,14 @@ What is left, at 235,000 events/s with AVX-512, in per cent of the profile, of w
 The first two are what bare sockets do. Three quarters of unpacking hits is waiting for memory. Lending parked events to the socket would save about 1%, and was not built:
 a slow store could then be sent the bytes of a later parcel.
 
+## Hedges at the edge
+
+The one run that failed at the probe's rate had given out 3% of its events again, so we suspected that hedges tip a full site over. A slice was given four times the typical age, not two, while no builder had room.
+Old and new ran in turn, four times, at 88% of bare sockets (AVX2; 136,000–150,000 events/s), which is past that machine's limit. All eight failed. Events given out again were 179,000–341,000 before and 266,000–448,000 after, so it is not kept.
+
+A trace of every retry, on nine cores, showed why. At 84,000 events/s 0.1% were given out again, nearly all for the scenario's faults. At 100,000, past the limit, it was 0.4%, and three hedges in five were for slices that waited for their stores.
+Retries follow an overload, and do not cause it.
+
 ## Results before those
 
 Whole scenarios with their faults, by `bench/rate/rate.py`, each fill after its own probe. The rate rose after a pass and fell after a failure, so each entry is one run.
