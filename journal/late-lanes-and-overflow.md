@@ -44,3 +44,11 @@ An inbox for each lane would multiply the memory, and holding back a lane that i
 
 Four limits on feeders ran by the wall clock: for a hello, a packet, the mark after a doubtful one, and a farewell. After a pause the third would have accepted a wrong mark. All now count the server's ticks.
 The synthetic boards likewise count their attempts to connect. The link's handshake keeps its 10 s by the wall clock, since the caller has given up by then too, and dials again.
+
+## Results
+
+Five or six checks at a time on six cores, through all four ways: 116 of 116 passed on new seeds, and 19 of 20 on the seeds that had failed. In the other, stage two was still at work after 90 s,
+beside four more `short-farm` checks that took the cores. It also showed that a closed buffer left its last fill in the gauges, and so `spill_full` on; that is fixed.
+
+`BenchmarkOneBoard` on six cores, before and after in turn. Through the ring the readout took 1.12 to 1.16 cores before and 1.14 to 1.19 after, and missed nothing in three runs each.
+Six cores are too few for TCP: it took 2.30 to 2.46 before and 2.34 to 2.46 after, and missed up to 6% either way.
