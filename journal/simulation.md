@@ -190,7 +190,7 @@ The modelled store could not tear a write or fail a sync, and the modelled spill
 
 The checker is no longer told what is synced: it reads what a power cut would leave. A file's sync takes time, but a folder's does not, since a store
 holds a lock across it. A fault that kills the process before its Nth next change to the disk makes up for that. A dead process's waits and writes all fail, so its
-coroutines return as at a shutdown. Chores oversleep by up to 300 ms, and the mirror is no longer read into 8 MB at a time; a thousand schedules cost 45 s of CPU, from 24.
+coroutines return as at a shutdown. Chores oversleep by up to 300 ms, and the mirror is no longer read into 8 MB at a time; a thousand schedules cost 47 s of CPU, from 24.
 
 | Bug found | Fix |
 |---|---|
@@ -202,6 +202,8 @@ coroutines return as at a shutdown. Chores oversleep by up to 300 ms, and the mi
 
 A torn write can be reported as damage, if the synced bytes ended within 32 of a sector's end (1 in 4,000). That raises a false alarm and loses nothing; a shorter
 run of zeros would excuse real damage. The model had faults too: it lacked TCP's keep-alive, so a Put from a dead node stayed open, and it called unreadable files garbage.
+
+With the first three fixed, batches from seed 97,015,001 on had no failure in 15,000, that of the salvage in 40,000, and none in 30,000.
 
 Eleven planted bugs in the order of writes and syncs, which the models could not have shown, each fail within 20 seeds.
 
