@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/store/storeclient"
@@ -36,6 +37,8 @@ type Builder struct {
 	pool     *judge.Pool
 	stores   *storeclient.Client
 	writer   *storeclient.Writer
+	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
+	menus map[string]*menu.Menu
 
 	ready  atomic.Bool
 	orders atomic.Pointer[api.Orders]

@@ -49,8 +49,8 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 	}
 	c.fetcher.Move(s.Moved)
 	for version, text := range s.Menus {
-		if c.setup != nil && c.setup.menus[version] != nil {
-			s.menus[version] = c.setup.menus[version]
+		if m := c.menus[version]; m != nil {
+			s.menus[version] = m
 			continue
 		}
 		m, err := menu.ParseStored(version, text)
@@ -64,7 +64,8 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 		s.menus[version] = m
 	}
 	if slices.Sort(refused); len(refused) > 0 {
-		s = nil
+		return nil, refused, nil
 	}
-	return s, refused, nil
+	c.menus = s.menus
+	return s, nil, nil
 }

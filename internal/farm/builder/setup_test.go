@@ -1,19 +1,27 @@
 package builder
 
 import (
-	"slices"
+	"encoding/json"
 	"testing"
 
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
-func TestARunIsBuiltWithItsOwnCabling(t *testing.T) {
-	today := []site.Node{{Boards: 24}, {Index: 1, FirstBoard: 24, Boards: 24}}
-	got, err := cabled(today, []int{31, 29})
-	if err != nil || !slices.Equal(got, []site.Node{{Boards: 31}, {Index: 1, FirstBoard: 31, Boards: 29}}) || today[0].Boards != 24 {
-		t.Errorf("%v, %v", got, err)
+func TestANewConnectionDoesNotReadItsMenusAgain(t *testing.T) {
+	m, b := menutest.Parse(t, menutest.Text), &Builder{fetcher: new(fetch.Fetcher)}
+	body, err := json.Marshal(wire.Setup{Menus: map[string][]byte{m.Version: m.Text}})
+	if err != nil {
+		t.Fatal(err)
 	}
-	if _, err := cabled(today, []int{20, 20, 20}); err == nil {
-		t.Error("a run of three readouts was built from two")
+	var setups [2]*setup
+	for i := range setups {
+		if setups[i], _, err = (&connection{Builder: b}).prepare(t.Context(), body); err != nil || setups[i] == nil {
+			t.Fatalf("the setup is refused: %v", err)
+		}
+	}
+	if first := setups[0].menus[m.Version]; first == nil || first != setups[1].menus[m.Version] {
+		t.Error("the menu was read twice")
 	}
 }
