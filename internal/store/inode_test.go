@@ -31,7 +31,11 @@ func TestStoreStartsWithADamagedInodeAndRepairsIt(t *testing.T) {
 	})
 	id, _ := put(t, c, segment.Archive, 60)
 	c.Stop(0)
-	if run("umount", folder) != nil || run("debugfs", "-w", "-R", "set_inode_field "+segfiles.Path(id)+" extra_isize 999", image) != nil || mount() != nil {
+	// A mount namespace that was made meanwhile keeps the file system mounted, so the damage is done to a copy.
+	whole := image
+	image += "-damaged"
+	if run("mount", "-o", "remount,ro", folder) != nil || run("umount", folder) != nil || run("cp", whole, image) != nil ||
+		run("debugfs", "-w", "-R", "set_inode_field "+segfiles.Path(id)+" extra_isize 999", image) != nil || mount() != nil {
 		t.Fatal("cannot damage the inode")
 	}
 	if _, err := os.Lstat(filepath.Join(folder, segfiles.Path(id))); !disk.Damaged(err) {
