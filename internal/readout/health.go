@@ -23,7 +23,7 @@ func (g *healthGauges) update(env node.Env, n *succession.Node, now time.Time) {
 	}
 	h, ladder := n.Health(now), n.Ladder()
 	for name, value := range map[string]float64{
-		"dispatching": oneIf(h.Dispatching), "uncalled_s": h.Uncalled.Seconds(), "beam_rate": h.Rate,
+		"dispatching": oneIf(h.Dispatching), "uncalled_s": h.Uncalled.Seconds(), "beam_rate": h.Rate, "knows_no_run": oneIf(h.KnowsNoRun),
 		"state_unsaved": oneIf(h.Unsaved), "orders_refused": oneIf(h.OrdersRefused), "absent_readouts": float64(len(h.Skipped)),
 		"prescale_level": float64(ladder.Level), "early_prescales": oneIf(ladder.Early), "overload_cause": float64(ladder.Cause),
 	} {

@@ -191,6 +191,7 @@ func (ac *allClear) storage() api.Storage {
 	if s.Unchecked += unknown; ac.head.AtRisk && s.Unchecked > 0 {
 		s.UnderReplicated = max(s.UnderReplicated+unknown, 1)
 	}
+	s.Unchecked += len(ac.members.Foreign())
 	return s
 }
 

@@ -82,7 +82,7 @@ func (an *answers) Unchecked() (reason, action string) {
 		return "", ""
 	case an.commits.New:
 		return fmt.Sprintf("control's ledger is empty, and it cannot tell whether the site is new until %v answer", unheard),
-			"Start them. If the site is new, `kestrel run start --partial` begins without them, on two racks."
+			"Start them. If the site is new, and so no readout knows of a run, `kestrel run start --partial` begins without them, on two racks."
 	default:
 		return fmt.Sprintf("control cannot tell whether its ledger is current until more stores answer; it waits for %v", unheard),
 			"Start them. Only if their disks are destroyed, go on with `kestrel recover --lose-data`."

@@ -461,3 +461,45 @@ func TestAPartialStartMovesNoLedgerButAnEmptyOneWithTwoRacks(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreOfAnotherLedgerIsNamedAndHoldsBackTheAllClear(t *testing.T) {
+	r, _ := archived(t)
+	r.silence(5)
+	_, err := r.StoreSync(api.StoreSync{Node: r.disks[5].node, Ledger: "another"}, r.clock)
+	scrub := r.Scrub("op", r.clock)
+	if r.pass(time.Minute); !errors.Is(err, api.ErrConflict) || !slices.Equal(r.Foreign(), []string{"store-5"}) || r.Status(r.clock).Storage.AllClear(scrub) {
+		t.Fatalf("the store gets %v; %v are named; storage is %+v", err, r.Foreign(), r.Status(r.clock).Storage)
+	}
+	r.disks[5].wipe()
+	if r.pass(time.Minute); len(r.Foreign()) > 0 || !r.Status(r.clock).Storage.AllClear(scrub) {
+		t.Errorf("once it is emptied, %v are named, and storage is %+v", r.Foreign(), r.Status(r.clock).Storage)
+	}
+}
+
+func TestALedgerFromBeforeTheMirrorsWaitsForNoStoreThatHadLeft(t *testing.T) {
+	for _, standing := range []api.Standing{api.Retired, api.Absent} {
+		r := newRig(t, 2)
+		r.commits.mirrorRecord, r.commits.lineage, r.commits.sender = mirrorRecord{}, mirror.Lineage{}, nil
+		r.dirty[mirrorKey], r.dirty[lineageKey] = nil, nil
+		for i, d := range r.disks {
+			if d.wipe(); i == 3 || i == 4 {
+				d.silent, r.members.stores[i].Standing = true, standing
+				r.members.save(r.members.stores[i].member)
+			}
+		}
+		r.disks[5].silent = true // one more rack may be down, as ever
+		r.elect()
+		if r.pass(2 * SilentAfter); !r.commits.established() {
+			t.Errorf("with two stores %s, it waits for %v", standing, r.Status(r.clock).Backlog.Awaited)
+		}
+	}
+}
+
+func TestARunThatHasEndedIsStoppedAtOnceThoughTheMirrorsHaveStalled(t *testing.T) {
+	r, _ := archived(t)
+	r.silence(1, 2, 4, 5)
+	r.pass(2 * mirrorPatience)
+	if given, refusal := r.answer(func() { _, _ = r.StopRun("op", 0, r.clock) }); !given || refusal != nil {
+		t.Errorf("the stop is answered: %v, %v", given, refusal)
+	}
+}

@@ -84,6 +84,9 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	if err := l.load(stored); err != nil {
 		return nil, err
 	}
+	if l.commits.At.Era == 0 && !l.commits.New {
+		l.members.excuseDeparted()
+	}
 	l.head.Term++
 	l.serial = l.head.Term << termShift
 	l.saveHead()

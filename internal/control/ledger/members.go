@@ -130,6 +130,22 @@ func (ms *members) lacksStore(run uint32) bool {
 	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= run })
 }
 
+// Foreign names the stores that hold the data of another ledger, and are not written off.
+func (ms *members) Foreign() []string {
+	return namesOf(slices.DeleteFunc(slices.Clone(ms.stores), func(st *store) bool { return !st.foreign || st.Standing == api.Absent }))
+}
+
+// excuseDeparted is for a ledger from before there were mirrors, which did not record that stores were silent.
+// Those that it had retired or written off were given no mirror, and so need not answer.
+func (ms *members) excuseDeparted() {
+	for _, st := range ms.stores {
+		if st.Standing != api.Present && !st.Silent {
+			st.Silent = true
+			ms.save(st.member)
+		}
+	}
+}
+
 // allInventoried reports whether every live store has said what it holds.
 func (ms *members) allInventoried() bool {
 	return !slices.ContainsFunc(ms.stores, func(st *store) bool { return st.live && !st.inventoried })

@@ -106,7 +106,10 @@ func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run
 	if err != nil {
 		return api.Run{}, err
 	}
-	if rc.answers.confirm(); !r.Stop && !r.Ended {
+	if r.Ended {
+		return r.Run, nil
+	}
+	if rc.answers.confirm(); !r.Stop {
 		r.Stop, r.BlocksAtStop = true, r.count()
 		rc.runs.save(r)
 		rc.history.record(who, "run stop", fmt.Sprintf("run %d", number))

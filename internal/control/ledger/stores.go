@@ -25,6 +25,8 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  api.Room
+	// foreign means that its last call was refused, since it holds the data of another ledger.
+	foreign bool
 	// restarted is the serial at which this leader first heard of its present process, if that was news.
 	restarted uint64
 	session

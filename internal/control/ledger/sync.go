@@ -123,7 +123,11 @@ func (sy *storeSync) identify(sync api.StoreSync) (*store, error) {
 	if err := checkSync(sync); err != nil {
 		return nil, err
 	}
-	if sync.Ledger != "" && sync.Ledger != sy.head.ID && !sy.commits.New {
+	foreign := sync.Ledger != "" && sync.Ledger != sy.head.ID && !sy.commits.New
+	if m := sy.members.byName[name]; m != nil {
+		m.store.foreign = foreign
+	}
+	if foreign {
 		return nil, api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", name, sync.Ledger, sy.head.ID)
 	}
 	if err := sy.membership.Join(sync.Node, sy.now); err != nil {

@@ -210,6 +210,8 @@ type Health struct {
 	Uncalled time.Duration
 	// Unsaved means that its state cannot be written, and OrdersRefused that control's are of an older run.
 	Unsaved, OrdersRefused bool
+	// KnowsNoRun means that its orders, if it has any, are from before the site's first run.
+	KnowsNoRun bool
 
 	// The rest comes from a dispatcher. Events wait for the Awaited readouts, and are built without the Skipped.
 	Awaited, Skipped, OutOfStep, Slow []int
@@ -219,7 +221,7 @@ type Health struct {
 
 // Health tells how this readout and, if it dispatches, the others are doing.
 func (n *Node) Health(now time.Time) Health {
-	h := Health{Dispatching: n.lead != nil, Unsaved: n.unsaved, OrdersRefused: n.refused}
+	h := Health{Dispatching: n.lead != nil, Unsaved: n.unsaved, OrdersRefused: n.refused, KnowsNoRun: n.state.Orders.Run == nil}
 	l := n.lead
 	if l == nil {
 		h.Uncalled = now.Sub(n.calledAt)

@@ -1,0 +1,28 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+func TestASiteLooksNewOnlyIfEveryReadoutKnowsOfNoRun(t *testing.T) {
+	now := time.Now()
+	r := newRoster(2, func(api.Heartbeat) {}, now)
+	members := []ledger.Member{{Node: site.Node{Role: site.Readout}}, {Node: site.Node{Role: site.Readout, Index: 1}}}
+	for i, step := range []struct {
+		readout    int
+		knowsNoRun float64
+		want       bool
+	}{{0, 1, false}, {1, 0, false}, {1, 1, true}} {
+		now = now.Add(time.Millisecond)
+		r.hear(api.Heartbeat{Node: members[step.readout].Node, Metrics: telemetry.Snapshot{Gauges: map[string]float64{"knows_no_run": step.knowsNoRun}}}, now)
+		if got := r.looksNew(members, now); got != step.want {
+			t.Errorf("after heartbeat %d the site looks new: %v", i, got)
+		}
+	}
+}
