@@ -176,7 +176,7 @@ func TestTheWidestMenuWorksFromFilesToExport(t *testing.T) {
 	list, _ := json.Marshal(includes)
 	s.write("menu.yaml", "name: widest\ninclude: "+string(list))
 	s.write("run.yaml", small+"beam: [{for: 2s}]")
-	s.run("fill run.yaml --menu menu.yaml --dir data", 0)
+	s.run("fill run.yaml --menu menu.yaml --dir data --patience 3m", 0) // stage two reads the menu on spare processor time
 	defer s.up("up --dir data")()
 	for _, format := range []string{"parquet", "root"} {
 		s.run("export --file-size 1GB --out out --dir data --format "+format, 0)
