@@ -202,6 +202,13 @@ The gain is not counted while parking can cut the slices short, or shedding bega
 
 The live count of dead time stood at 2,546 in the run that lost 1,063. It counts what is given up, and an attempt that already has those events may still win.
 
+## A change of run while the farm is short
+
+Runs are given out in turn, so the next waits in the readouts while the last one's spill drains. The ladder measures its queue against the beam, and an ended run has none. So it came down to level 0 just when the farm had two runs to catch up with.
+We found that by reading, after a checker's drill had shown two runs in one memory. The two runs' spills now count as one, and when that or a memory is running out, the old run drains at the top level.
+
+With ports for 31% of 3,000 events/s and `run next` after 18 s, the second run lost 27,659 of its 72,000 events before, and none after. That is one run each, and the first run saved the same `muons` and `jets` in both.
+
 ## What is left
 
 Spilled events wait until a builder is idle, so their blocks stay open for as long as the farm is short. Dead time begins with up to a quarter of the memory unused.

@@ -86,6 +86,8 @@ type Dispatcher struct {
 
 	// DeferBacklog leaves spilled events where they are for now.
 	DeferBacklog bool
+	// NextRun has the highest fills of the run that waits in the readouts for this one to drain. It is nil if there is none.
+	NextRun *Load
 	// Counts rises until the caller resets it.
 	Counts
 }

@@ -94,6 +94,8 @@ type pressure struct {
 	spillRoom, spillFill float64
 	memoryFill           float64
 	stalled              bool // nothing gets through
+	// crowdsNext means that the run has ended, and that its backlog is using up the next run's room.
+	crowdsNext bool
 }
 
 func (d *Dispatcher) pressure(now time.Duration) pressure {
@@ -108,6 +110,9 @@ func (d *Dispatcher) pressure(now time.Duration) pressure {
 	}
 	p.backlog = float64(d.released.Missing(d.beam.all()).Len()) - float64(d.givenUp.Len())
 	p.behind = p.backlog + float64(d.ladder.lost)
+	if next := d.NextRun; next != nil && d.beam.ended {
+		p.crowdsNext = max(p.memoryFill, next.MemoryFill) > memoryHigh || next.SpillFill > 0 && p.spillFill+next.SpillFill > spillHigh
+	}
 	if !d.parkingSaves() || d.ladder.buffer.fill >= ParkAllBelow { // else parking will cut those slices short
 		withBuilders := max(0, p.backlog-float64(d.fresh.Len()+d.again.Len()))
 		excess := float64(d.beam.since(now-d.timing.Park))/max(d.flow.done, 1) - 1
@@ -223,6 +228,10 @@ type farmControl struct {
 func (c *farmControl) adjust(now, elapsed time.Duration, t Timing, p pressure) {
 	if c.least = min(c.least, p.behind); p.stalled {
 		c.least = p.behind
+	}
+	if p.crowdsNext { // this run has no beam by which to measure its queue
+		c.active, c.needed, c.from, c.floor, c.share = true, now, p.queue, p.queue, 1
+		return
 	}
 	full := p.memoryFill > memoryHigh
 	if !c.active {

@@ -92,6 +92,28 @@ func TestARunThatHasNotBegunHasNoOverload(t *testing.T) {
 	}
 }
 
+func TestARunThatHasEndedShedsOnlyIfItCrowdsTheNext(t *testing.T) {
+	for name, c := range map[string]struct {
+		next  *Load
+		level int
+	}{
+		"no next run":     {nil, 0},
+		"one with room":   {&Load{MemoryFill: 0.55, SpillFill: 0.1}, 0},
+		"its spill fills": {&Load{MemoryFill: 0.55, SpillFill: 0.5}, len(charmPrescales) - 1},
+		"its memory does": {&Load{MemoryFill: 0.7}, len(charmPrescales) - 1},
+	} {
+		m := newModel(2, len(charmPrescales), 2, 10)
+		m.run(3 * s)
+		m.farm = 0.33
+		m.run(8 * s)
+		m.Mark(m.now, idAt(m.now), nil, true)
+		m.NextRun = c.next
+		if m.Tick(m.now+TickEvery, nil); m.Ladder().Level != c.level || m.memory.spillFill < 0.3 {
+			t.Errorf("%s: %v", name, m)
+		}
+	}
+}
+
 func TestNothingIsShedWhileTheSpillLasts(t *testing.T) {
 	if m := shrunk(2, len(charmPrescales), 0.5, 100); m.early+m.dead > 0 || m.overflow {
 		t.Error(m)

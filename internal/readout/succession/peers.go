@@ -115,7 +115,7 @@ func (l *lead) judgePeers(now time.Time) {
 	if t != nil && l.outnumbered(now, t) {
 		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
 	}
-	spillFill, memoryFill := l.fills(now)
+	spillFill, memoryFill := l.fills(now, l.runs)
 	sure := now.Sub(l.outnumberedAt) > l.stuckAfter()
 	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
 	graceAgo := now.Add(min(l.stuckAfter()-l.node.Dispatch.Timing.Buffer*7/10, 0))
@@ -141,16 +141,16 @@ func (l *lead) judgePeers(now time.Time) {
 func (l *lead) hopeful(now time.Time, t *tracker) bool {
 	for i, p := range l.peers {
 		if p.givenUp && !l.masked(t, i) && !l.absent(i) {
-			spillFill, _ := l.fills(now)
+			spillFill, _ := l.fills(now, l.runs)
 			return spillFill < spillNeeded && !t.vote.ended
 		}
 	}
 	return false
 }
 
-// fills is the highest of the readouts that are waiting.
-func (l *lead) fills(now time.Time) (spill, memory float64) {
-	for _, t := range l.runs {
+// fills is the highest of the readouts that are waiting, in these runs.
+func (l *lead) fills(now time.Time, runs []*tracker) (spill, memory float64) {
+	for _, t := range runs {
 		for i := range t.readouts {
 			if load := t.readouts[i].Load; !l.stuck(now, t, i) && !t.readouts[i].outvoted {
 				spill, memory = max(spill, load.SpillFill), max(memory, load.MemoryFill)

@@ -151,6 +151,10 @@ func (s *session) tick(now time.Time) {
 		d.Load(at, i, load)
 	}
 	d.DeferBacklog = s.lead.hopeful(now, s.run)
+	if d.NextRun = nil; s.run != s.lead.runs[len(s.lead.runs)-1] {
+		spill, memory := s.lead.fills(now, s.lead.runs[len(s.lead.runs)-1:])
+		d.NextRun = &dispatch.Load{SpillFill: spill, MemoryFill: memory}
+	}
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll
 	s.assign(now)
