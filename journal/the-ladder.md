@@ -200,6 +200,9 @@ The gain is not counted while parking can cut the slices short, or shedding bega
 | 41% | 0; 44,123; 1,800 ms | 0; 13,575; 1,193 ms |
 | 31% | **1,063**; 100,747; 2,345 ms. It saved 32 `jets` | **0**; 19,867; 1,195 ms. It saved 33 |
 
+With 480 readouts and 31%, which took 18 cores, neither lost anything and both saved the same `muons` and `jets`. The worst residence was 1,975 ms before and 1,699 after.
+**The cures have not run on many machines.** We asked twice more, for 130 and for 24, and could have none.
+
 The live count of dead time stood at 2,546 in the run that lost 1,063. It counts what is given up, and an attempt that already has those events may still win.
 
 ## A change of run while the farm is short

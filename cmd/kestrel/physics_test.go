@@ -162,6 +162,9 @@ expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600, dea
 }
 
 func TestTheWidestMenuWorksFromFilesToExport(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each process reads 4,096 lines, which takes minutes under the race detector")
+	}
 	t.Parallel()
 	s := newScratch(t)
 	var includes []string
