@@ -45,6 +45,19 @@ An inbox for each lane would multiply the memory, and holding back a lane that i
 Four limits on feeders ran by the wall clock: for a hello, a packet, the mark after a doubtful one, and a farewell. After a pause the third would have accepted a wrong mark. All now count the server's ticks.
 The synthetic boards likewise count their attempts to connect. The link's handshake keeps its 10 s by the wall clock, since the caller has given up by then too, and dials again.
 
+## A readout that is fed past the stop
+
+`run next` while a readout restarted made 130 to 201 events `incomplete` in four changes of five, all past the stop. Its driver had had no second welcome, and fed the old run on.
+The readout took that backlog and its `end`, and the run was extended to every event that any readout had. A fed run could do the same after `run stop`.
+
+| Option | Verdict |
+|---|---|
+| The readout cuts an `end` to the stop | It may not know the stop yet. The dispatcher's may also be later than control's, at which the other drivers have ended |
+| A fed run goes back to its stop, as a synthetic one does | Too late once the `end` has been taken |
+| **Once a readout has ended at either stop, the vote ends there** | Built, for every way in. Nothing past it could be whole. It gives way to a release or a block in the ledger, and control still extends a run to any result |
+
+The same five changes then lost nothing.
+
 ## Results
 
 Five or six checks at a time on six cores, through all four ways: 116 of 116 passed on new seeds, and 19 of 20 on the seeds that had failed. In the other, stage two was still at work after 90 s,

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type tracker struct {
 	// proposed is the stop that this dispatcher has chosen. Until it is due, it holds here only once
 	// another readout has it, so that a successor cannot choose a later one than this readout will end at.
 	proposed uint64
+	recorded uint64 // how many blocks the ledger is known to have
 	readouts []follower
 	ballots  []*ballot // scratch
 	rate     meter
@@ -189,7 +191,7 @@ func (l *lead) advance(now time.Time) {
 func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	t.ballots = t.ballots[:0]
 	var furthestNs int64
-	awaited, ended, stop := false, false, t.run().StopBlock
+	awaited, ended, kept := false, false, t.keptStop()
 	for i := range t.readouts {
 		f := &t.readouts[i]
 		furthestNs, awaited, ended = max(furthestNs, f.BeamNs), awaited || !f.Ended && !l.skipped(i), ended || f.Ended
@@ -205,10 +207,24 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 		}
 	}
 	if ended && !awaited {
-		return t.vote.end(slices.DeleteFunc(t.ballots, func(b *ballot) bool { return !b.Ended }))
+		return t.vote.end(slices.DeleteFunc(t.ballots, func(b *ballot) bool { return !b.Ended }), kept)
 	}
+	stop := cmp.Or(kept, t.run().StopBlock)
 	t.vote.count(t.ballots, stop)
 	return t.vote.ended || stop == 0 || t.vote.beamNs <= int64(stop)*int64(t.vote.block)
+}
+
+// keptStop is the stop, control's or a dispatcher's, at which some readout has ended, or else 0. What the others
+// were fed past it can never be whole, so it is no part of the run, unless some is released or in the ledger's blocks.
+func (t *tracker) keptStop() uint64 {
+	for _, stop := range [...]uint64{t.node.ordered(t.id.Number).StopBlock, t.run().StopBlock} {
+		if stop != 0 && stop >= t.recorded && slices.ContainsFunc(t.readouts, func(f follower) bool {
+			return f.Ended && !f.outvoted && f.BeamNs == int64(stop)*int64(t.vote.block) && f.NextID >= t.released.Span().End
+		}) {
+			return stop
+		}
+	}
+	return 0
 }
 
 // chooseStop turns control's order to stop, or the feeders' end, into a block that no readout has reached.

@@ -47,7 +47,7 @@ func (n *Node) Reported(run uint32, lacking uint64) {
 	if r := n.state.run(run); r != nil && n.lead != nil {
 		n.lead.reported = n.stepped
 		if t := n.lead.tracker(r.id()); t != nil {
-			t.report.next = lacking
+			t.report.next, t.recorded = lacking, lacking
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/dispatch"
 )
 
 func TestTheNextInLineTakesOverWithControlDownAndGivesWayAgain(t *testing.T) {
@@ -531,6 +532,76 @@ func TestAReadoutThatMissesTheStopGoesBackToIt(t *testing.T) {
 			t.Errorf("with readout %d away, the run has %v", away, span)
 		}
 		r.wantAllWhole(1)
+	}
+}
+
+// overrun has a readout end a run where its feeder has got to, without having heard of the stop.
+func (r *rig) overrun(readout int, run api.Run) *Progress {
+	m := r.machines[readout]
+	m.mark(Run{Run: run}, r.now)
+	m.runs[run.Number].Ended = true
+	return m.runs[run.Number]
+}
+
+func TestWhatAnAbsentReadoutWasFedPastTheStopIsNoPartOfTheRun(t *testing.T) {
+	for _, next := range []bool{false, true} {
+		for _, at := range []struct{ readouts, away int }{{3, 0}, {3, 1}, {3, 2}, {2, 0}, {2, 1}} {
+			if !next && at.readouts == 2 && at.away == 0 {
+				continue // no stop is chosen until it is back
+			}
+			r := newRig(t, at.readouts)
+			run := r.startRun()
+			r.run(1200 * ms)
+			r.kill(at.away)
+			if next {
+				_, err := r.ledger.StartRun("op", api.StartRun{Next: true}, nil, r.now)
+				r.must(err)
+			} else {
+				r.stopRun()
+			}
+			told := run // feeders that get the next run's welcome end this one by themselves
+			told.StopBlock = r.ledger.Orders().Open[0].StopBlock
+			for range 4 * time.Second / dispatch.TickEvery {
+				for _, m := range r.machines {
+					if m.Node != nil && next {
+						m.mark(Run{Run: told}, r.now.Add(dispatch.TickEvery))
+					}
+				}
+				r.run(dispatch.TickEvery)
+			}
+			stop := r.machines[(at.away+1)%at.readouts].runs[1].NextID
+			fed := r.overrun(at.away, run).NextID
+			r.start(at.away)
+			r.run(3 * time.Second)
+			if span := r.finish(1); span.End != stop || fed <= stop {
+				t.Errorf("%+v, next %v: the run has %v, with the stop at %d and a readout fed to %d", at, next, span, stop, fed)
+			}
+			r.wantAllWhole(1)
+		}
+	}
+}
+
+func TestARunKeepsWhatWasReleasedOrRecordedPastItsStop(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		r := newRig(t, 3)
+		run := r.startRun()
+		r.run(1200 * ms)
+		r.kill(2)
+		r.stopRun()
+		r.run(4 * time.Second)
+		stop, fed := r.machines[0].runs[1].NextID, r.overrun(2, run)
+		if block := (stop - firstID) / 1000; released { // under another dispatcher
+			fed.Released.Add(ids.One(stop))
+		} else {
+			_, err := r.ledger.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: block, First: stop, End: stop + 1000, Menu: "a"}}}, r.now)
+			r.must(err)
+			r.run(time.Second)
+		}
+		r.start(2)
+		r.run(3 * time.Second)
+		if got := r.ledger.Runs()[0].IDs; got.End != fed.NextID || len(r.ledger.Orders().Open) > 0 {
+			t.Errorf("released %v: the run has %v, and a readout was fed to %d", released, got, fed.NextID)
+		}
 	}
 }
 

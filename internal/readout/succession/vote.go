@@ -146,10 +146,12 @@ func endOf(ballots []*ballot) (nextID uint64, beamNs int64) {
 	return nextID, beamNs
 }
 
-// end ends the vote, once the boundaries up to the end are known. It reports
-// false if the readouts' end contradicts what the vote has said so far.
-func (v *vote) end(ballots []*ballot) (consistent bool) {
-	nextID, beamNs := endOf(ballots)
+// end ends the vote, once the boundaries up to the end are known. If stopBlock is set, readouts that went past
+// it have no say in the end. It reports false if the readouts' end contradicts what the vote has said so far.
+func (v *vote) end(ballots []*ballot, stopBlock uint64) (consistent bool) {
+	nextID, beamNs := endOf(slices.DeleteFunc(slices.Clone(ballots), func(b *ballot) bool {
+		return stopBlock != 0 && b.BeamNs > int64(stopBlock)*int64(v.block)
+	}))
 	last := uint64(beamNs / int64(v.block))
 	for !v.ended && uint64(len(v.boundaries)) <= last {
 		if len(ballots) == 0 {
