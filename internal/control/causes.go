@@ -104,11 +104,13 @@ type overload struct {
 	role         site.Role
 	held         time.Duration // in all, since it was first found
 	seen, looked time.Time
+	named        suspects
 }
 
 var slowRoles = map[dispatch.Cause]site.Role{dispatch.FarmShort: site.Farm, dispatch.ReadoutSlow: site.Readout, dispatch.StoresSlow: site.Store}
 
 // blame names the role once the dispatcher has reported it for as long as it takes to notice a failed node.
+// A moment's report of another does not take the name away.
 func (v *overload) blame(o *observation, remembered time.Duration) []api.Party {
 	if o.Time.Sub(v.seen) > remembered {
 		v.held = 0
@@ -121,10 +123,11 @@ func (v *overload) blame(o *observation, remembered time.Duration) []api.Party {
 		}
 		v.seen = o.Time
 	}
-	if v.looked = o.Time; v.held <= o.lateAfter {
-		return nil
+	if v.looked = o.Time; v.held > o.lateAfter {
+		v.named = suspects{api.Parties(api.PartyRole, v.role)[0]: v.seen}
+		return v.named.blame(nil, o.Time, remembered)
 	}
-	return api.Parties(api.PartyRole, v.role)
+	return v.named.blame(nil, o.Time, justBefore)
 }
 
 // find returns why events stay in the readouts, and why in the buffer.

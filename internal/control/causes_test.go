@@ -112,6 +112,17 @@ func TestASpillThatWasFullForAMomentShowsForSomeSeconds(t *testing.T) {
 	}
 }
 
+func TestAMomentsReportOfAnotherRoleLeavesTheBlameWhereItIs(t *testing.T) {
+	var c causes
+	for second, cause := range []dispatch.Cause{dispatch.FarmShort, dispatch.FarmShort, dispatch.FarmShort, dispatch.StoresSlow, dispatch.FarmShort} {
+		o := spillingSite(&c, second)
+		o.Metrics.Gauges["overload_cause"] = float64(cause)
+		if got := partiesOf(o, "spilling"); second >= 2 && got != "[the farm nodes]" {
+			t.Errorf("at %d s the spill is laid on %s", second, got)
+		}
+	}
+}
+
 func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
 	o := spillingSite(&causes{}, 0)
 	o.Nodes[2].Standing, o.Nodes[3].Standing = api.Retired, api.Retired

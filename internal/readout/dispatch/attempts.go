@@ -38,8 +38,9 @@ type flow struct {
 	done    float64       // events made durable in about the last Timing.Park
 	// The attempts that the readouts are serving, and their events.
 	fetches, fetching int
-	// The seconds that attempts have spent, in all and waiting for the stores, in about the last Timing.Buffer.
-	spent, writing float64
+	// The seconds that attempts have spent in about the last Timing.Buffer: in all, with a builder
+	// whose note was overdue, and otherwise waiting for the stores.
+	spent, unheard, writing float64
 }
 
 func (f *flow) decay(elapsed time.Duration, t Timing) {
@@ -47,11 +48,13 @@ func (f *flow) decay(elapsed time.Duration, t Timing) {
 }
 
 // spend notes where the open attempts have been for the time elapsed.
-func (f *flow) spend(open []*attempt, elapsed time.Duration, t Timing) {
+func (f *flow) spend(open []*attempt, now, elapsed time.Duration, t Timing) {
 	kept := max(0, 1-float64(elapsed)/float64(t.Buffer))
-	f.spent, f.writing = kept*f.spent+float64(len(open))*elapsed.Seconds(), kept*f.writing
+	f.spent, f.unheard, f.writing = kept*f.spent+float64(len(open))*elapsed.Seconds(), kept*f.unheard, kept*f.writing
 	for _, a := range open {
-		if a.seen.Stage == wire.Writing {
+		if now-a.builder.heard > t.NoteEvery()*3/2 {
+			f.unheard += elapsed.Seconds()
+		} else if a.seen.Stage == wire.Writing {
 			f.writing += elapsed.Seconds()
 		}
 	}

@@ -123,7 +123,7 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 	d.beam.forget(now - marksKept*d.timing.Buffer)
 	d.builders.wake(now)
 	d.flow.decay(elapsed, d.timing)
-	d.flow.spend(d.order, elapsed, d.timing)
+	d.flow.spend(d.order, now, elapsed, d.timing)
 	// A dispatcher that was held up itself has reports waiting, and blames nobody.
 	if elapsed > d.timing.Patience/2 {
 		for _, a := range d.order {

@@ -144,6 +144,8 @@ func (d *Dispatcher) Ladder() Rung {
 	case !short && r.Level == 0:
 	case !short || d.ladder.buffer.fill >= bufferBlocked:
 		r.Cause = BufferFull
+	case d.flow.unheard > 0.25*d.flow.spent: // to a builder that limps, readouts and stores seem slow
+		r.Cause = FarmShort
 	case d.builders.first() != nil && d.readoutsBusy(d.ticked):
 		r.Cause = ReadoutSlow
 	case d.flow.writing > 0.75*d.flow.spent:

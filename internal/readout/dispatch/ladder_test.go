@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 const s = time.Second
@@ -110,6 +112,26 @@ func TestARunThatHasEndedShedsOnlyIfItCrowdsTheNext(t *testing.T) {
 		m.NextRun = c.next
 		if m.Tick(m.now+TickEvery, nil); m.Ladder().Level != c.level || m.memory.spillFill < 0.3 {
 			t.Errorf("%s: %v", name, m)
+		}
+	}
+}
+
+func TestStoresAreBlamedOnlyForTheWaitsOfBuildersThatSpeak(t *testing.T) {
+	for speaksEvery, want := range map[time.Duration]Cause{50 * ms: StoresSlow, 200 * ms: FarmShort} {
+		m := newModel(2, len(charmPrescales), 2, 0)
+		m.run(3 * s)
+		m.farm = 0
+		m.run(50 * ms)
+		for end := m.now + 3*s; m.now < end; m.now += TickEvery {
+			for _, j := range m.jobs {
+				if m.now%speaksEvery == 0 {
+					m.Report(m.now, j.To, wire.Report{Progress: []wire.Progress{{Attempt: j.Attempt, Stage: wire.Writing}}})
+				}
+			}
+			m.Tick(m.now, nil)
+		}
+		if m.memory.gaveUpUntil = m.now; m.Ladder().Cause != want {
+			t.Errorf("with a word every %v the cause is %d, want %d", speaksEvery, m.Ladder().Cause, want)
 		}
 	}
 }
