@@ -41,6 +41,7 @@ a running site found what reasoning had missed:
 | A readout that ran 1 ms in 400 was named only if it happened to miss half a second. On a quicker machine it never did, and its spill was laid on nobody | The dispatcher adds up how long each readout keeps its calls waiting |
 | With two readouts killed, the first spill was laid on the farm, in 1 of 7 runs | Before a run began the dispatcher's clock was negative, and so it took itself to be giving events up. It no longer does |
 | That had hidden another fault. With every farm node limping, the blame went back and forth and mostly named nobody | A builder that stands still finds its stores and readouts slow. Time in which its note is overdue now counts against the farm, and a role keeps the blame through a moment's report of another |
+| With three tables at once: one missed heartbeat laid a short farm on one node for 30 s, and `farm_slow` ended after 0.2 s | A farm that is still short outranks its nodes that are back. A slow node is cleared only after 1.5 s |
 | That readout's small spill filled and emptied within 0.2 s, so `spill_full` was gone before a page showed it | The alarm follows the peak of the last 4 s |
 | A farm node that had been slow to start was blamed for a spill 5 s later, in 1 of 6 runs on a busy machine | A fault that leaves no backlog is forgotten after 3 s |
 | The dispatcher's verdict came 0.6 s after a fault, before any node could be missed | It counts only once it has held that long; until then the alarm names nobody |

@@ -77,7 +77,7 @@ type causes struct {
 	slowReadouts       suspects
 	overload           overload
 	spillFill          peak
-	slowSince          map[string]time.Time // by farm node
+	slow               map[string]stretch // by farm node
 }
 
 // suspects is when each party was last found at fault.
@@ -148,11 +148,19 @@ func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
 	if o.buildingLags() {
 		remembered = aftermath
 	}
+	role := c.overload.blame(o, remembered)
+	if slices.Equal(role, api.Parties(api.PartyRole, site.Farm)) { // it is still short, so nodes that are back are not the reason
+		for _, node := range nodeParties(o.nodes(site.Farm, anyNode)) {
+			if o.Time.Sub(c.building[node]) > o.lateAfter {
+				delete(c.building, node)
+			}
+		}
+	}
 	slow, _ := o.dispatcherSays("readout_slow")
 	return first(
 		c.building.blame(first(sources, stores, buffer, farm), o.Time, remembered),
 		c.slowReadouts.blame(nodeParties(slow), o.Time, remembered),
-		c.overload.blame(o, remembered),
+		role,
 	), stageTwo
 }
 
@@ -161,17 +169,26 @@ func (o *observation) buildingLags() bool {
 	return o.Metrics.Gauges["spill_fill"]+o.causes.spillFill.value+o.Rates.Spilled+o.Rates.DeadTime > 0 || o.EarlyPrescales
 }
 
+// stretch is a time for which something was so, with no long break.
+type stretch struct{ from, to time.Time }
+
 // slowFarm is the farm nodes that the dispatcher has found slow for longer than a hiccup lasts.
+// One that limps is quick now and then, which does not clear it.
 func (c *causes) slowFarm(o *observation) (names []string) {
-	const hiccup = 3 * time.Second
+	const hiccup, longBreak = 3 * time.Second, 1500 * time.Millisecond
+	maps.DeleteFunc(c.slow, func(_ string, s stretch) bool { return o.Time.Sub(s.to) > longBreak })
+	if c.slow == nil {
+		c.slow = map[string]stretch{}
+	}
 	flagged, _ := o.dispatcherSays("builder_slow")
-	since := map[string]time.Time{}
 	for _, name := range flagged {
-		if since[name] = cmp.Or(c.slowSince[name], o.Time); o.Time.Sub(since[name]) >= hiccup {
+		c.slow[name] = stretch{cmp.Or(c.slow[name].from, o.Time), o.Time}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.slow)) {
+		if s := c.slow[name]; s.to.Sub(s.from) >= hiccup {
 			names = append(names, name)
 		}
 	}
-	c.slowSince = since
 	return names
 }
 

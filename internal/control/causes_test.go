@@ -123,6 +123,33 @@ func TestAMomentsReportOfAnotherRoleLeavesTheBlameWhereItIs(t *testing.T) {
 	}
 }
 
+func TestAShortFarmIsNotLaidOnANodeThatWasLateOnce(t *testing.T) {
+	const farm0 = 2
+	var c causes
+	for second, want := range []string{"[farm-0]", "[farm-0]", "[the farm nodes]"} {
+		o := spillingSite(&c, second)
+		if o.Metrics.Gauges["overload_cause"] = float64(dispatch.FarmShort); second == 0 {
+			o.Nodes[farm0].SilentS = 2
+		}
+		if got := partiesOf(o, "spilling"); got != want {
+			t.Errorf("at %d s the spill is laid on %s", second, got)
+		}
+	}
+}
+
+func TestASlowFarmNodeStaysNamedThroughAQuickMoment(t *testing.T) {
+	var c causes
+	var got []string
+	for second, slow := range []float64{1, 1, 1, 1, 0, 0} {
+		o := spillingSite(&c, second)
+		o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, "builder_slow/farm-1": slow}
+		got = append(got, partiesOf(o, "farm_slow"))
+	}
+	if got[4] != "[farm-1]" || got[5] != "not raised" {
+		t.Errorf("second by second: %q", got)
+	}
+}
+
 func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
 	o := spillingSite(&causes{}, 0)
 	o.Nodes[2].Standing, o.Nodes[3].Standing = api.Retired, api.Retired
