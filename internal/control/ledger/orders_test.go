@@ -116,3 +116,43 @@ func TestARestoredLedgerReplacesOrdersThatWentOutInAStall(t *testing.T) {
 		t.Errorf("nodes that have orders %+v would ignore %+v; stale: %q", obeyed, r.Orders().Epoch(), r.Stale())
 	}
 }
+
+func TestAMenuNeverBeginsInThePast(t *testing.T) {
+	for name, front := range map[string]*api.Front{"no report": nil, "no mark": {}, "old marks": {BeamNs: 3e9, NextID: 300, Rate: 100}} {
+		for _, external := range []bool{false, true} {
+			for _, number := range []uint32{1, 2} {
+				r := newRig(t, 1)
+				r.runs.get(1).External = external
+				if number == 2 {
+					_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+					r.must(err)
+				}
+				r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+				r.pass(20 * time.Second)
+				if front != nil {
+					_, err := r.ReportBlocks(api.BlockReport{Run: number, Front: *front}, r.clock)
+					r.must(err)
+				}
+				_, err := r.SwitchMenu("op", "v2", r.clock)
+				r.must(err)
+				run := r.Orders().Open[number-1]
+				change := run.Menus[len(run.Menus)-1]
+				wait := run.Start.Add(time.Duration(change.FromBlock) * run.Block).Sub(r.clock)
+				if notice := r.members.notice(); change.Menu != "v2" || wait < notice || wait > notice+run.Block {
+					t.Errorf("%s of run %d, external: %v: %+v begins in %v", name, number, external, change, wait)
+				}
+			}
+		}
+	}
+}
+
+// The events that wait for a lost readout are whole only if its mask covers them.
+func TestAMaskBeginsWhereTheMarksStandStill(t *testing.T) {
+	r := newRig(t, 1)
+	r.pass(20 * time.Second)
+	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock)
+	r.must(err)
+	if mask, err := r.MaskBoards("op", api.MaskBoards{Boards: []int{2}, Masked: true}, 4, r.clock); err != nil || mask.FromID < 300 || mask.FromID > 400 {
+		t.Errorf("the marks stand at ID 300, and the mask is %+v (%v)", mask, err)
+	}
+}

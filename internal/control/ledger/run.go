@@ -49,6 +49,7 @@ func (r *run) schedule() api.Schedule {
 
 type run struct {
 	runRecord
+	start time.Time // on the monotonic clock
 	front front
 	// claimed is every ID that some segment has won. It is kept forever, since a
 	// parcel can turn up at any time, and is one range once the run has drained.

@@ -18,7 +18,7 @@ type runs struct {
 }
 
 func (rs *runs) add(record runRecord) *run {
-	r := &run{runRecord: record, blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{}}
+	r := &run{runRecord: record, start: record.StartOn(rs.now), blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{}}
 	rs.list = append(rs.list, r)
 	return r
 }
@@ -68,17 +68,19 @@ func (rs *runs) volumes() iter.Seq[*volume] {
 	}
 }
 
-// ahead estimates a run's beam time and next ID some time from now. Feeders need not keep
-// to the clock, so it starts from the dispatcher's last report if there is one.
+// ahead estimates a run's beam time and next ID some time from now, from the dispatcher's last report.
+// If that gives no time, or one that is past, it takes the clock's: the boards keep to it while marks or reports
+// stand still. The ID never goes by the clock, so a mask covers the events that wait for a lost readout.
 func (rs *runs) ahead(r *run, after time.Duration) (beamTime time.Duration, nextID uint64) {
+	clock := rs.now.Sub(r.start)
 	if r.front.BeamNs == 0 {
-		if beamTime = rs.now.Sub(r.Start) + after; r.External && !r.front.heard.IsZero() {
-			beamTime = min(beamTime, after) // its feeders have yet to begin
-		}
-		return max(beamTime, time.Duration(r.count())*r.Block), max(r.span().End, r.claimed.Span().End)
+		return max(clock+after, time.Duration(r.count())*r.Block), max(r.span().End, r.claimed.Span().End)
 	}
-	after += min(rs.now.Sub(r.front.heard), time.Second)
-	return time.Duration(r.front.BeamNs) + after, r.front.NextID + uint64(r.front.Rate*after.Seconds())
+	sinceReport := min(rs.now.Sub(r.front.heard), time.Second) + after
+	if beamTime = time.Duration(r.front.BeamNs) + sinceReport; beamTime < clock {
+		beamTime = clock + after
+	}
+	return beamTime, r.front.NextID + uint64(r.front.Rate*sinceReport.Seconds())
 }
 
 // movesFor is those of the runs in a segment.
