@@ -50,6 +50,16 @@ A status made the readout's kernel delay its acknowledgements, so the feeder's l
 The readout now asks for prompt acknowledgements after each status, and reads on after a status fails to be sent. With four feeders that close at once, 7 of 11 runs lost an end before, and none of 28 after.
 A starved readout can still lose one. The dispatcher then stops the run by itself, if half of the readouts have ended it and the rest stand still.
 
+## Orders that began in the past
+
+The checker found a menu in a block that had ended before the switch, in 3 of 9 runs of seed 77104. Control took a fed run with no reported mark for one whose
+feeders had yet to begin, and chose block 1 when the run was 2.8 s old. The same logs showed a second way, in any run: a report 4.3 s old counted as 1 s old, which gave
+block 7 at 9.4 s. The dispatcher likewise chose a fed run's stop from the marks alone, so in a test feeders that were 4 s behind lost 3.2 s of beam from before the order.
+
+Menus and `run stop` now never lie behind the clock, as `run next` already did not. The price is that they wait for a feeder whose beam time lags.
+Taking always the later of clock and report was set aside, since it moves the boundary on a healthy site too.
+Masks still go by the marks. Control cannot know the ID of a time that has no mark, and events that wait for a lost readout are whole only if its mask covers them.
+
 ## What a dispatcher may believe
 
 | Loss | Rule | Set aside |
