@@ -56,7 +56,8 @@ The checker found a menu in a block that had ended before the switch, in 3 of 9 
 feeders had yet to begin, and chose block 1 when the run was 2.8 s old. The same logs showed a second way, in any run: a report 4.3 s old counted as 1 s old, which gave
 block 7 at 9.4 s. The dispatcher likewise chose a fed run's stop from the marks alone, so in a test feeders that were 4 s behind lost 3.2 s of beam from before the order.
 
-Menus and `run stop` now never lie behind the clock, as `run next` already did not. The price is that they wait for a feeder whose beam time lags.
+Menus now never lie behind the clock, as `run next` already did not. The price is that they wait for a feeder whose beam time lags.
+The same was built for `run stop` (`8e8c0de`), and taken out. What a feeder has yet to send has not entered readout, and one that replays a file slowly could have kept a stopped run open for as long as it lagged.
 Taking always the later of clock and report was set aside, since it moves the boundary on a healthy site too.
 Masks still go by the marks. Control cannot know the ID of a time that has no mark, and events that wait for a lost readout are whole only if its mask covers them.
 

@@ -237,7 +237,7 @@ func (l *lead) chooseStop(now time.Time, t *tracker) {
 	}
 	balance, alone := l.balance(now, t), true
 	reached := time.Duration(asked.BlocksAtStop) * asked.Block
-	if !asked.External || asked.StopBlock == 0 { // feeders may have a backlog; those of a run that is followed end it at control's stop
+	if !asked.External {
 		reached = max(reached, now.Sub(t.start))
 	}
 	for i := range t.readouts {

@@ -760,24 +760,3 @@ func TestControlIsRemindedOfAnEndThatOnlyAnotherReadoutHeardOf(t *testing.T) {
 		t.Errorf("the report is %+v; due: %v", report, due)
 	}
 }
-
-func TestAStopSparesTheBacklogOfFeedersThatAreBehind(t *testing.T) {
-	r := newRig(t, 3)
-	run := r.startRun()
-	r.run(1200 * ms)
-	for _, m := range r.machines {
-		m.stalled = true
-	}
-	r.run(4 * time.Second)
-	r.stopRun()
-	collided := firstID + uint64(r.now.Sub(run.Start)/ms)
-	r.run(500 * ms)
-	for _, m := range r.machines {
-		m.stalled = false
-	}
-	r.run(3 * time.Second)
-	if span := r.finish(1); span.End < collided {
-		t.Errorf("the run has %v, and was stopped at ID %d", span, collided)
-	}
-	r.wantAllWhole(1)
-}
