@@ -54,9 +54,11 @@ The readout took that backlog and its `end`, and the run was extended to every e
 |---|---|
 | The readout cuts an `end` to the stop | It may not know the stop yet. The dispatcher's may also be later than control's, at which the other drivers have ended |
 | A fed run goes back to its stop, as a synthetic one does | Too late once the `end` has been taken |
-| **Once a readout has ended at either stop, the vote ends there** | Built, for every way in. Nothing past it could be whole. It gives way to a release or a block in the ledger, and control still extends a run to any result |
+| **Once a readout has ended at either stop, the vote ends there** | Built. Nothing past it could be whole. It gives way to a release or a block in the ledger, and control still extends a run to any result |
 
-The same five changes then lost nothing.
+The same five changes then lost nothing. But 9 of the checker's 110 drills now failed: real boards' fragments had entered a readout, and got no decision.
+We could have taught the checker the new rule. The first promise is the older one, and a selected event among those fragments belongs in quarantine, so **the rule now holds for generated runs only**.
+A fed run ends where its furthest readout does, as in the last release. Nothing before the stop is lost either way.
 
 ## Results
 

@@ -88,6 +88,14 @@ func (h handSite) awaitMore() {
 	h.eventually("another complete block", func() bool { return complete() > before })
 }
 
+// awaitCaughtUp returns once the block that run 1 is now taking is complete, or a later one. A readout that
+// comes back only after a stop may be fed past it, and the others have no part of those events.
+func (h handSite) awaitCaughtUp() {
+	run := h.runs()[0]
+	now := uint64(time.Since(run.Start) / run.Block)
+	h.eventually("every readout caught up", func() bool { return h.runs()[0].Complete > now })
+}
+
 // The driver is written in C. It goes through a kill and an upgrade of each readout, and
 // a change of run. The site is then killed, and the scratch folder sees that it ends too.
 func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
@@ -106,7 +114,7 @@ func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
 			h.startNode(n)
 		}
 	}
-	h.awaitMore()
+	h.awaitCaughtUp()
 	h.run("run next --site site.yaml", 0)
 	h.eventually("a block of the next run", func() bool { runs := h.runs(); return len(runs) == 2 && min(runs[0].Complete, runs[1].Complete) > 0 })
 	h.run("run stop --site site.yaml", 0)
@@ -144,7 +152,7 @@ func TestASpareIsSentAgainWhatWasNotReleased(t *testing.T) {
 	for _, n := range h.Of(site.Farm) {
 		h.signal(h.nodes[n.Name()], syscall.SIGCONT)
 	}
-	h.awaitMore()
+	h.awaitCaughtUp()
 	h.run("run stop --site site.yaml", 0)
 	h.eventually("the run drained", func() bool { return h.runs()[0].Drained })
 	if run := h.runs()[0]; run.IDs.Len() < 300 || run.IDs.Len() != 100*uint64(run.Complete) || run.Totals.Incomplete+run.Totals.DeadTime > 0 {

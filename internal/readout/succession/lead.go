@@ -214,9 +214,12 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	return t.vote.ended || stop == 0 || t.vote.beamNs <= int64(stop)*int64(t.vote.block)
 }
 
-// keptStop is the stop, control's or a dispatcher's, at which some readout has ended, or else 0. What the others
-// were fed past it can never be whole, so it is no part of the run, unless some is released or in the ledger's blocks.
+// keptStop is the stop of a generated run, control's or a dispatcher's, at which some readout has ended, or else 0. What was
+// generated past it is no part of the run, unless some is released or in the ledger's blocks. Real boards' events always are.
 func (t *tracker) keptStop() uint64 {
+	if t.run().External {
+		return 0
+	}
 	for _, stop := range [...]uint64{t.node.ordered(t.id.Number).StopBlock, t.run().StopBlock} {
 		if stop != 0 && stop >= t.recorded && slices.ContainsFunc(t.readouts, func(f follower) bool {
 			return f.Ended && !f.outvoted && f.BeamNs == int64(stop)*int64(t.vote.block) && f.NextID >= t.released.Span().End

@@ -34,6 +34,8 @@ type rig struct {
 	cut      map[[2]int]bool
 	builder  builder
 	built    []built
+	// generated means that its runs are the synthetic detector's.
+	generated bool
 }
 
 type built struct {
@@ -149,7 +151,7 @@ func (r *rig) part(a int, others ...int) {
 
 // startRun starts a run under menu a, and goes on to its beam time 0.
 func (r *rig) startRun() api.Run {
-	run, err := r.ledger.StartRun("op", api.StartRun{Menu: "a", Block: time.Second, External: true}, nil, r.now)
+	run, err := r.ledger.StartRun("op", api.StartRun{Menu: "a", Block: time.Second, External: !r.generated}, nil, r.now)
 	r.must(err)
 	r.run(run.Start.Sub(r.now))
 	return run

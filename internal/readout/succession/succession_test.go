@@ -543,13 +543,14 @@ func (r *rig) overrun(readout int, run api.Run) *Progress {
 	return m.runs[run.Number]
 }
 
-func TestWhatAnAbsentReadoutWasFedPastTheStopIsNoPartOfTheRun(t *testing.T) {
+func TestWhatWasGeneratedForAnAbsentReadoutPastTheStopIsNoPartOfTheRun(t *testing.T) {
 	for _, next := range []bool{false, true} {
 		for _, at := range []struct{ readouts, away int }{{3, 0}, {3, 1}, {3, 2}, {2, 0}, {2, 1}} {
 			if !next && at.readouts == 2 && at.away == 0 {
 				continue // no stop is chosen until it is back
 			}
 			r := newRig(t, at.readouts)
+			r.generated = true
 			run := r.startRun()
 			r.run(1200 * ms)
 			r.kill(at.away)
@@ -581,18 +582,19 @@ func TestWhatAnAbsentReadoutWasFedPastTheStopIsNoPartOfTheRun(t *testing.T) {
 	}
 }
 
-func TestARunKeepsWhatWasReleasedOrRecordedPastItsStop(t *testing.T) {
-	for _, released := range []bool{false, true} {
+func TestARunKeepsWhatWasFedReleasedOrRecordedPastItsStop(t *testing.T) {
+	for _, past := range []string{"fed", "released", "recorded"} {
 		r := newRig(t, 3)
+		r.generated = past != "fed"
 		run := r.startRun()
 		r.run(1200 * ms)
 		r.kill(2)
 		r.stopRun()
 		r.run(4 * time.Second)
 		stop, fed := r.machines[0].runs[1].NextID, r.overrun(2, run)
-		if block := (stop - firstID) / 1000; released { // under another dispatcher
+		if block := (stop - firstID) / 1000; past == "released" { // under another dispatcher
 			fed.Released.Add(ids.One(stop))
-		} else {
+		} else if past == "recorded" {
 			_, err := r.ledger.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: block, First: stop, End: stop + 1000, Menu: "a"}}}, r.now)
 			r.must(err)
 			r.run(time.Second)
@@ -600,7 +602,7 @@ func TestARunKeepsWhatWasReleasedOrRecordedPastItsStop(t *testing.T) {
 		r.start(2)
 		r.run(3 * time.Second)
 		if got := r.ledger.Runs()[0].IDs; got.End != fed.NextID || len(r.ledger.Orders().Open) > 0 {
-			t.Errorf("released %v: the run has %v, and a readout was fed to %d", released, got, fed.NextID)
+			t.Errorf("%s: the run has %v, and a readout was fed to %d", past, got, fed.NextID)
 		}
 	}
 }
