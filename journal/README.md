@@ -72,4 +72,4 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [capacity-runs.md](capacity-runs.md): The planner against real fills, and production's load on the dispatcher and control.
 - [incast-runs.md](incast-runs.md): Fills through a shallow switch port.
 - [offline-runs.md](offline-runs.md): The speed of readers, transfers and algorithms, and the mass peaks.
-- [checking-from-outside.md](checking-from-outside.md): What the checker found, and what it still finds.
+- [checking-from-outside.md](checking-from-outside.md): What the checker found.

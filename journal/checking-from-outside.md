@@ -21,13 +21,23 @@ It was written from the design and the docs alone, and shares no code with the p
 
 On two dozen virtual machines at `79ca285`, with real losses of power, partitions and destroyed nodes, every promise held.
 
-## What is left
+## The last passes
 
-Three passes of 123 checks, twenty at a time on 32 cores, passed 121 (`9fcb7a4`), 119 (`cdc1e30`) and 120 (`6c75d09`). No saved or released event was lost, and every loss was counted.
-The causes below are read from logs, and not confirmed. A seed fixes the faults but not their timing.
+Each has 123 checks, twenty at a time on 32 cores. A seed fixes the faults but not their timing. No pass lost a saved or released event.
 
-| Seeds; drill and way | What happened | Likely cause |
+| Commit | Passed | What failed |
 |---|---|---|
-| 61048080; `stale-all-clear`, `v1` | Four blocks had an older menu than the block before | A second dispatcher with old orders, which is legal; the check may be too strict |
+| `9fcb7a4`, `cdc1e30`, `6c75d09` | 121, 119, 120 | [A late lane, an overflow that ended `incomplete`, and a paused readout's deadline](late-lanes-and-overflow.md). Once an old menu came back, which two dispatchers may do; the check now allows that, and demands that none begins early |
+| `7aada70` | 114 | A fix of the hour before gave no decision to [events that were fed past a stop](late-lanes-and-overflow.md#a-readout-that-is-fed-past-the-stop) |
 
-A mask that is ordered while the mirrors have stalled for 3 s can still be forgotten, if control's disks are then lost.
+Between them, cases written for operators' commands with racks away found five faults, all in code of the same day or in the upgrade:
+
+| Fault | Fix |
+|---|---|
+| A new site with a rack away could not start by the advice that it gave | `run start --partial` begins it |
+| That then took a used site for a new one, and shut its intact stores out in silence | It is refused if a readout knows of a run, and `store_foreign` names such a store |
+| An upgraded site waited for stores that the last release had retired | They are excused |
+| `run stop` on a finished run waited for a second rack | It answers at once |
+| `run next` while a readout restarted made generated events `incomplete` | Such a run ends at its stop |
+
+The check that no menu begins early at once found [one that did](succession.md#orders-that-began-in-the-past). No machines could be had to repeat the drill with real losses of power.
