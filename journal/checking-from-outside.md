@@ -29,6 +29,7 @@ Each has 123 checks, twenty at a time on 32 cores. A seed fixes the faults but n
 |---|---|---|
 | `9fcb7a4`, `cdc1e30`, `6c75d09` | 121, 119, 120 | [A late lane, an overflow that ended `incomplete`, and a paused readout's deadline](late-lanes-and-overflow.md). Once an old menu came back, which two dispatchers may do; the check now allows that, and demands that none begins early |
 | `7aada70` | 114 | A fix of the hour before gave no decision to [events that were fed past a stop](late-lanes-and-overflow.md#a-readout-that-is-fed-past-the-stop) |
+| `dadac4e` | 122 | **Not fixed** (71317026; `short-farm`, `tcp`). A readout was cut off and skipped across a `run next`, and took two more blocks of the old run, which had ended without it. Those 1,000 IDs have no decision. To wait for it would hold up the next run, and to extend a finished run would undo its completion |
 
 Between them, cases written for operators' commands with racks away found five faults, all in code of the same day or in the upgrade:
 
