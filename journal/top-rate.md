@@ -99,8 +99,8 @@ a slow store could then be sent the bytes of a later parcel.
 The one run that failed at the probe's rate had given out 3% of its events again, so we suspected that hedges tip a full site over. A slice was given four times the typical age, not two, while no builder had room.
 Old and new ran in turn, four times, at 88% of bare sockets (AVX2; 136,000–150,000 events/s), which is past that machine's limit. All eight failed. Events given out again were 179,000–341,000 before and 266,000–448,000 after, so it is not kept.
 
-A trace of every retry, on nine cores, showed why. At 84,000 events/s 0.1% were given out again, nearly all for the scenario's faults. At 100,000, past the limit, it was 0.4%, and three hedges in five were for slices that waited for their stores.
-Retries follow an overload, and do not cause it.
+We then traced every retry, on nine cores with the stores in memory. At 84,000 events/s 0.1% were given out again, nearly all for the scenario's faults. At 100,000, past the limit, it was 0.4%, and three hedges in five were for slices that waited for their stores.
+There, retries followed the overload. On 32 cores with the stores on one disk they are 2 to 6% at the probe's rate, and were not traced; hedges of slices that wait for that disk are the next suspect.
 
 ## Results before those
 
