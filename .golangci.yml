@@ -5,19 +5,122 @@ linters:
   settings:
     depguard:
       rules:
-        # Nodes, and every package that they may import, know nothing of the synthetic detector or of fills.
+        # The six peers import none of each other, except where one runs inside another's process.
+        # A name matches every path that begins with it, unless it ends in $.
+        readout:
+          files: ["**/internal/readout/**", "!$test"]
+          list-mode: lax
+          allow: # a readout answers the dispatcher's calls, and can host it
+            - valmont.example/kestrel/internal/dispatch/host$
+          deny:
+            - {pkg: valmont.example/kestrel/internal/dispatch}
+            - {pkg: valmont.example/kestrel/internal/farm}
+            - {pkg: valmont.example/kestrel/internal/store$}
+            - {pkg: valmont.example/kestrel/internal/store/}
+            - {pkg: valmont.example/kestrel/internal/control}
+            - {pkg: valmont.example/kestrel/internal/monitor}
+        dispatch:
+          files: ["**/internal/dispatch/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/readout}
+            - {pkg: valmont.example/kestrel/internal/farm}
+            - {pkg: valmont.example/kestrel/internal/store$}
+            - {pkg: valmont.example/kestrel/internal/store/}
+            - {pkg: valmont.example/kestrel/internal/control}
+            - {pkg: valmont.example/kestrel/internal/monitor}
+        farm:
+          files: ["**/internal/farm/**", "!$test"]
+          list-mode: lax
+          allow: # a farm node hosts the dispatcher
+            - valmont.example/kestrel/internal/dispatch/host$
+          deny:
+            - {pkg: valmont.example/kestrel/internal/readout}
+            - {pkg: valmont.example/kestrel/internal/dispatch}
+            - {pkg: valmont.example/kestrel/internal/store$}
+            - {pkg: valmont.example/kestrel/internal/store/}
+            - {pkg: valmont.example/kestrel/internal/control}
+            - {pkg: valmont.example/kestrel/internal/monitor}
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/readout}
+            - {pkg: valmont.example/kestrel/internal/dispatch}
+            - {pkg: valmont.example/kestrel/internal/farm}
+            - {pkg: valmont.example/kestrel/internal/control}
+            - {pkg: valmont.example/kestrel/internal/monitor}
+        control:
+          files: ["**/internal/control/**", "!$test"]
+          list-mode: lax
+          allow: # the leader hosts monitoring, and every member serves the control room
+            - valmont.example/kestrel/internal/monitor$
+            - valmont.example/kestrel/internal/monitor/failures$
+            - valmont.example/kestrel/internal/monitor/view$
+            - valmont.example/kestrel/internal/monitor/web$
+          deny:
+            - {pkg: valmont.example/kestrel/internal/readout}
+            - {pkg: valmont.example/kestrel/internal/dispatch}
+            - {pkg: valmont.example/kestrel/internal/farm}
+            - {pkg: valmont.example/kestrel/internal/store$}
+            - {pkg: valmont.example/kestrel/internal/store/}
+            - {pkg: valmont.example/kestrel/internal/monitor}
+        monitor:
+          files: ["**/internal/monitor/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/readout}
+            - {pkg: valmont.example/kestrel/internal/dispatch}
+            - {pkg: valmont.example/kestrel/internal/farm}
+            - {pkg: valmont.example/kestrel/internal/store$}
+            - {pkg: valmont.example/kestrel/internal/store/}
+            - {pkg: valmont.example/kestrel/internal/control}
+        # What the peers share imports none of them.
+        shared:
+          files:
+            - "**/internal/{node,storeclient,mirror,selection,proto,transport,site,format,util}/**"
+            - "**/{event,feeder,detector,trigger}/*.go"
+            - "!$test"
+          deny:
+            - {pkg: valmont.example/kestrel/internal/readout}
+            - {pkg: valmont.example/kestrel/internal/dispatch}
+            - {pkg: valmont.example/kestrel/internal/farm}
+            - {pkg: valmont.example/kestrel/internal/store$}
+            - {pkg: valmont.example/kestrel/internal/store/}
+            - {pkg: valmont.example/kestrel/internal/control}
+            - {pkg: valmont.example/kestrel/internal/monitor}
+        # These lie below the messages.
+        base:
+          files: ["**/internal/{transport,site,format,util}/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/proto}
+            - {pkg: valmont.example/kestrel/internal/node}
+            - {pkg: valmont.example/kestrel/internal/storeclient}
+            - {pkg: valmont.example/kestrel/internal/mirror}
+            - {pkg: valmont.example/kestrel/internal/selection}
+        messages:
+          files: ["**/internal/proto/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/node}
+            - {pkg: valmont.example/kestrel/internal/storeclient}
+            - {pkg: valmont.example/kestrel/internal/mirror}
+            - {pkg: valmont.example/kestrel/internal/selection}
+        # Nodes, and every package that they may import, know nothing of the synthetic detector or of the users' tools.
         nodes:
           files:
-            - "**/internal/{readout,farm,store,control,proto,format,selection,util}/**"
+            - "**/internal/{readout,dispatch,farm,store,control,monitor}/**"
+            - "**/internal/{node,storeclient,mirror,selection,proto,transport,format,util}/**"
             - "**/internal/site/*.go"
-            - "**/internal/site/{node,yamlfile}/**"
-            - "**/{event,detector,trigger}/*.go"
+            - "**/internal/site/{profile,yamlfile}/**"
+            - "**/{event,feeder,detector,trigger}/*.go"
             - "!$test"
           deny:
             - {pkg: valmont.example/kestrel/internal/emulator, desc: boards are outside the nodes}
-            - {pkg: valmont.example/kestrel/internal/harness, desc: a node is not told that it is being tested}
+            - {pkg: valmont.example/kestrel/internal/site/scenario, desc: a node is not told that it is being tested}
             - {pkg: valmont.example/kestrel/internal/site/sitefile, desc: it knows scenarios; use site.Site}
             - {pkg: valmont.example/kestrel/internal/offline, desc: these are tools for users}
+            - {pkg: valmont.example/kestrel/internal/launch, desc: it starts nodes from outside}
+        harness:
+          files: ["**/internal/**", "**/{event,feeder,detector,trigger}/*.go", "!**/internal/harness/**", "!**/bench/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/harness, desc: nothing that a real site runs needs the harness}
   exclusions:
     rules:
       # Ledger embeds its parts only for their exported methods. Its own code names the part that it calls.

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"errors"
+	"flag"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,6 +17,23 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
+// coresPerSite is the processors that each check gets. A check uses two on average, and several times that
+// whenever its nodes restart. A site that is starved has a fault that the record does not list.
+const coresPerSite = 8
+
+func TestMain(m *testing.M) {
+	cores := runtime.GOMAXPROCS(0)
+	if err := errors.Join(
+		// This is only the default, since the command line is parsed later.
+		flag.Set("test.parallel", strconv.Itoa(max(1, cores/coresPerSite))),
+		// Each of a site's twenty processes would otherwise keep threads for every processor of the machine.
+		os.Setenv("GOMAXPROCS", strconv.Itoa(min(cores, 4))),
+	); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // TestSchedules takes a check for each drill.
 func TestSchedules(t *testing.T) {
 	if testing.Short() {
@@ -20,13 +41,16 @@ func TestSchedules(t *testing.T) {
 	}
 	binary := filepath.Join(t.TempDir(), "kestrel")
 	build := exec.Command("go", "build", "-o", binary, "./cmd/kestrel")
-	build.Dir = ".."
+	build.Dir, build.Env = "..", append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(runtime.GOMAXPROCS(0)))
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building the product: %v\n%s", err, out)
 	}
 	for seed, drill := range drive.Drills {
 		t.Run(string(drill), func(t *testing.T) {
-			t.Parallel()
+			// These two drills size the farm's load by what its processors can do, so they have the machine to themselves.
+			if drill != drive.ShortFarm && drill != drive.Recovery {
+				t.Parallel()
+			}
 			takeRun(t, binary, uint64(len(drive.Drills)+seed))
 		})
 	}
@@ -46,6 +70,15 @@ func takeRun(t *testing.T, binary string, seed uint64) {
 	})
 	c := drive.Defaults()
 	c.Binary, c.Dir, c.Seed, c.For = binary, dir, seed, 12*time.Second
+	// The site may be in memory, but the product frees a run only to a disk.
+	if c.Tape, err = os.MkdirTemp("/var/tmp", "kestrel-tape-"); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := os.RemoveAll(c.Tape); err != nil {
+			t.Error(err)
+		}
+	})
 	c.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
 	runs, err := drive.Run(t.Context(), c)
 	if err != nil {
@@ -65,7 +98,7 @@ func takeRun(t *testing.T, binary string, seed uint64) {
 			tested[what] = tested[what] || count > 0
 		}
 	}
-	for _, what := range []string{"faults", "events_read", "quarantine_read", "files"} {
+	for _, what := range []string{"faults", "events_read", "quarantine_read", "files", "commands", "good_lists"} {
 		if !tested[what] {
 			t.Errorf("the check had no %s, so it shows little", what)
 		}

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -34,6 +35,9 @@ func main() {
 	flag.Float64Var(&c.Failing, "failing", c.Failing, "share of events that make an algorithm panic or exit")
 	flag.StringVar((*string)(&c.Drill), "drill", "", fmt.Sprint("the rarest fault, one of ", drive.Drills, " (default: by the seed)"))
 	flag.StringVar((*string)(&c.Way), "way", "", "feed every readout by ring, tcp, lanes or v1 (default: by the seed)")
+	flag.Func("steps", "keep only the faults and commands with these `numbers` in the log, such as 2,7; 0 keeps none", func(list string) error {
+		return json.Unmarshal([]byte("["+list+"]"), &c.Steps)
+	})
 	flag.BoolVar(&c.Cuts, "cuts", false, "also cut the network, which needs nft and root")
 	flag.BoolVar(&c.Power, "power", false, "killed nodes lose what they have not synced, which needs mkfs.ext4, loop devices and root")
 	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
@@ -41,6 +45,7 @@ func main() {
 	flag.IntVar(&c.Farms, "farms", c.Farms, "farm nodes, 1 to 100, without --site")
 	flag.IntVar(&c.BufferBytes, "buffer-bytes", c.BufferBytes, "room for parked events on each store, without --site; a small one raises prescales")
 	flag.DurationVar(&c.Patience, "patience", c.Patience, "how long to wait for a command, the drain or a repair")
+	tapes := flag.String("tapes", "", "a `folder` on a disk for transferred runs, which is needed if --dir is in memory")
 	saved := flag.String("judge", "", "only judge the record in this `file`")
 	flag.Parse()
 	if c.Seed == 0 {
@@ -51,7 +56,7 @@ func main() {
 	if *saved != "" {
 		err = judgeFile(*saved)
 	} else {
-		err = check(c)
+		err = check(c, *tapes)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "checker:", err)
@@ -59,7 +64,7 @@ func main() {
 	}
 }
 
-func check(c drive.Config) (err error) {
+func check(c drive.Config, tapes string) (err error) {
 	switch {
 	case c.Rate < 1 || c.For < time.Second:
 		return errors.New("--rate must be at least 1, and --for at least 1s")
@@ -78,6 +83,12 @@ func check(c drive.Config) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if tapes != "" {
+		if c.Tape, err = os.MkdirTemp(tapes, "kestrel-tape-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(c.Tape)) }()
 	}
 	fmt.Printf("seed %d, in %s\n", c.Seed, c.Dir)
 
@@ -104,9 +115,9 @@ func judgeFile(path string) error {
 func report(runs []*record.Record) (err error) {
 	for _, r := range runs {
 		verdict := judge.Judge(r)
-		fmt.Printf("run %d: %v", r.Beam.Run, verdict)
+		fmt.Printf("fill %d: %v", r.Beam.Run, verdict)
 		if len(verdict.Broken) > 0 {
-			err = errors.Join(err, fmt.Errorf("run %d of seed %d broke %d promises", r.Beam.Run, runs[0].Beam.Seed, len(verdict.Broken)))
+			err = errors.Join(err, fmt.Errorf("fill %d of seed %d broke %d promises", r.Beam.Run, runs[0].Beam.Seed, len(verdict.Broken)))
 		}
 	}
 	return err

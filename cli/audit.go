@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/harness/fill"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func init() { commands = append(commands, newAuditCommand) }
@@ -42,9 +42,14 @@ checksums and their other copy, and the saved ones are judged again.`,
 			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run api.RunInfo, _ archive.Query) error {
 				c.Reader, c.Run = r, run.Number
+				for _, flag := range []string{"scenario", "sample"} {
+					if run.External && cmd.Flags().Changed(flag) {
+						return fmt.Errorf("--%s would have no effect: boards fed run %d, so its events cannot be made again", flag, run.Number)
+					}
+				}
 				if !run.External && !noSeed {
 					var err error
-					if c.Scenario, err = scenarioOf(r.Site, run.Run, scenarioPath); err != nil {
+					if c.Scenario, err = scenarioOf(r.Site, run, scenarioPath); err != nil {
 						return err
 					}
 					if c.Scenario == nil {
@@ -73,11 +78,12 @@ checksums and their other copy, and the saved ones are judged again.`,
 	return cmd
 }
 
-// scenarioOf is the one that made a run: the file at path, the run's own record, or what its
-// fill left beside the nodes. It is nil if there is none. The site file's may have changed since.
-func scenarioOf(s *site.Site, run api.Run, path string) (_ *scenario.Scenario, err error) {
+// scenarioOf returns the scenario that generated a run: the file at path, or else the run's own record, or else the
+// copy that its fill left beside the nodes. It returns nil if there is none. It never uses the site file's scenario,
+// which may have changed since.
+func scenarioOf(s *site.Site, run api.RunInfo, path string) (_ *scenario.Scenario, err error) {
 	var sc scenario.Scenario
-	switch kept := fill.KeptScenario(s, run.Number); {
+	switch kept := fill.KeptScenario(s, run.Fill); {
 	case path != "":
 		sc, err = scenario.Load(path)
 	case run.Scenario != "":

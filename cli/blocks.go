@@ -36,12 +36,13 @@ masked boards) is followed by a row for each, with its IDs.`,
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
+	chosen.addFrom(cmd)
 	cmd.Flags().BoolVar(&countOpen, "count-open", false, "count the decisions of open blocks too, from the stores")
 	cmd.Flags().BoolVar(&programs, "programs", false, "also read from the stores which programs judged each block")
 	return cmd
 }
 
-// listBlocks counts open blocks too if q asks for their sources.
+// listBlocks prints the blocks. It counts open blocks too if q asks for their sources.
 func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, programs bool) error {
 	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
 	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(),
@@ -73,7 +74,7 @@ func blockCells(s archive.Summary) []any {
 	return cells
 }
 
-// blockDetail has what most blocks lack.
+// blockDetail lists a block's unusual features, for the table's last column.
 func blockDetail(s archive.Summary) string {
 	var set ids.Set
 	for _, r := range s.IDs {

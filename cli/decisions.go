@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,34 +44,38 @@ lists them too.`,
 			if chosen.blocks != "" {
 				return errors.New("give an event ID or --block, not both")
 			}
-			return o.withReader(cmd, func(r *archive.Reader) error { return explainDecision(cmd, o, r, chosen.run, id, all) })
+			return o.withSource(cmd, &chosen, func(r *archive.Reader) error { return explainDecision(cmd, o, r, chosen.run, id, all) })
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
+	chosen.addFrom(cmd)
 	cmd.Flags().BoolVar(&all, "all", false, "include IDs that are undecided or dead time")
 	return cmd
 }
 
 func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, all bool) error {
-	list := o.newListing(cmd, "FIRST\tLAST\tDECISION\tREASON\tMENU\tDETAIL")
+	list := &spanListing{out: cmd.OutOrStdout(), json: o.json}
 	var undecided uint64
 	var dead ids.Set
-	read := func(ctx context.Context, b api.Block) (*archive.Contents, error) { return r.Read(ctx, b, b.Range()) }
-	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(c *archive.Contents) error {
-		for d := range c.Decisions(c.Block.Range()) {
+	fetch := func(ctx context.Context, b api.Block) (*archive.Encoded, error) { return r.Fetch(ctx, b, b.Range()) }
+	err := archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), fetch, func(block *archive.Encoded) error {
+		err := block.Decisions(cmd.Context(), func(s archive.Span) error {
 			switch {
-			case all || d.Final():
-				if err := list.add(d, func() []any { return []any{d.First, d.Last, d.Decision, d.Reason, d.Menu, decisionDetail(d)} }); err != nil {
-					return err
-				}
-			case d.Decision == parcel.DecisionDeadTime:
-				dead.Add(ids.Range{First: d.First, End: d.Last + 1})
+			case all || s.Outcome.Final():
+				return list.add(s)
+			case s.Outcome.Decision == parcel.DecisionDeadTime:
+				dead.Add(s.Range)
 			default:
-				undecided += d.Last - d.First + 1
+				undecided += s.Len()
 			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("run %d, block %d: %w", block.Block.Run, block.Block.Block, err)
 		}
 		return nil
-	}))
+	})
+	err = cmp.Or(err, list.flush()) // what came before a failure is printed too
 	if undecided > 0 {
 		notice(cmd, "%d events in open blocks are still undecided; --all lists them.", undecided)
 	}
@@ -109,7 +114,7 @@ var explanations = map[string]string{
 	parcel.NoMenu.String():     "the menu has no lines",
 	parcel.Saved.String():      "it passed both stages",
 	parcel.Debug.String():      "an algorithm panicked, crashed, hung or ran out of steps on it",
-	parcel.DeadTime.String():   "nothing of it survived at the readout",
+	parcel.DeadTime.String():   "nothing of it survived at the readout, or it was over the limit on an event's size",
 	parcel.Parked.String():     "it is parked, waiting for stage two",
 	parcel.Unjudged.String():   "it is parked, waiting for both stages",
 	parcel.Suspect.String():    "it killed or hung a process, and is waiting to be judged alone",

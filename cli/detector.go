@@ -2,24 +2,21 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	"reflect"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/feeder"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/emulator/frontend"
-	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func init() { commands = append(commands, newDetectorCommand) }
@@ -44,13 +41,23 @@ func newDetectorCommand(o *options) *cobra.Command {
 			if !listed || lanes < 0 || lanes > board.MaxLanes {
 				return fmt.Errorf("--index must be from 0 to %d, and --tcp from 0 to %d", len(s.Of(site.Readout))-1, board.MaxLanes)
 			}
-			c := frontend.Config{FirstBoard: n.FirstBoard, Boards: n.Boards, RingBytes: s.MemoryBytes(n), Buffer: s.ReadoutBuffer, Lanes: lanes, External: !s.Synthetic()}
-			if c.Dial = dialRing(s.NodeDir(n), owned); lanes > 0 {
+			c := frontend.Config{Buffer: s.ReadoutBuffer, Config: feeder.Config{
+				FirstBoard: n.FirstBoard, Boards: n.Boards, RingBytes: s.MemoryBytes(n), Lanes: lanes, Synthetic: s.Synthetic(),
+			}}
+			if lanes == 0 && !owned {
+				c.Dial = dialRing(s.NodeDir(n))
+			} else if lanes > 0 {
 				creds, err := credentials.Load(s.Credentials, credentials.Node)
 				if err != nil {
 					return err
 				}
-				c.Dial = dialFeed(n, spares, creds.BoardKey)
+				var addresses []string
+				for _, host := range append([]string{n.Host}, spares...) {
+					at := n
+					at.Host = host
+					addresses = append(addresses, at.ExtraAddr())
+				}
+				c.Dial = feeder.OverTCP(creds.BoardKey, addresses...)
 			}
 			if c.Source, err = beam.NewSource(s.Scenario, n.FirstBoard, n.Boards); err != nil {
 				return err
@@ -70,33 +77,11 @@ func newDetectorCommand(o *options) *cobra.Command {
 	return cmd
 }
 
-// dialFeed tries the readout's host, and then each spare.
-func dialFeed(readout site.Node, spares []string, key []byte) frontend.Dialer {
-	const patience = time.Second // a machine that is gone closes no connection
-	return func(ctx context.Context) (_ net.Conn, err error) {
-		for _, host := range append([]string{readout.Host}, spares...) {
-			at := readout
-			at.Host = host
-			dialing, cancel := context.WithTimeout(ctx, patience)
-			conn, failed := link.Dial(dialing, site.Node{}, at.ExtraAddr(), key)
-			if cancel(); failed == nil {
-				raw, _ := conn.SyscallConn() // fails only for a zero TCPConn
-				return conn, raw.Control(func(fd uintptr) {
-					_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(2*patience.Milliseconds())) // every Linux has it
-				})
-			}
-			err = errors.Join(err, failed)
-		}
-		return nil, err
-	}
-}
-
-func dialRing(folder string, there bool) frontend.Dialer {
+// dialRing is for a detector that was not started in its readout's folder.
+func dialRing(folder string) feeder.Dialer {
 	return func(ctx context.Context) (net.Conn, error) {
-		if !there { // a socket's path is short, and the folder's may not be
-			if err := os.Chdir(folder); err != nil {
-				return nil, err
-			}
+		if err := os.Chdir(folder); err != nil { // a socket's path is short, and the folder's may not be
+			return nil, err
 		}
 		return new(net.Dialer).DialContext(ctx, "unix", board.SocketName)
 	}

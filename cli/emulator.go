@@ -5,7 +5,7 @@ import (
 
 	"valmont.example/kestrel/internal/emulator/cost"
 	_ "valmont.example/kestrel/internal/emulator/trap" // for drills, and to replay them
-	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 )
 

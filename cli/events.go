@@ -31,6 +31,7 @@ that gave it. A copy that cannot be read is reported on standard error.`,
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
+	chosen.addFrom(cmd)
 	chosen.addStream(cmd)
 	cmd.Flags().BoolVar(&quarantine, "quarantine", false, "list the incomplete events that are kept instead")
 	cmd.MarkFlagsMutuallyExclusive("stream", "quarantine")

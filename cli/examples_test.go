@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func TestExampleScenariosLoad(t *testing.T) {

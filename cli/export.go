@@ -3,6 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -19,6 +22,7 @@ func newExportCommand(o *options) *cobra.Command {
 	var chosen selection
 	var c export.Config
 	var parked uint64
+	var payloads []string
 	cmd := &cobra.Command{
 		Use:   "export",
 		Short: "Write a run's saved events as ROOT, Parquet or raw files",
@@ -26,7 +30,8 @@ func newExportCommand(o *options) *cobra.Command {
 Parquet files have reconstructed objects, lines fired, menu version and weights. Raw files have the events'
 bytes, and can be replayed.
 
-A file appears only when it is whole. Run the command again to resume.`,
+A file appears only when it is whole. Run the command again to resume: it keeps the files that
+are current, and replaces those that are damaged or that a late result has outdated.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if c.Blocks, err = archive.ParseBlocks(chosen.blocks); err != nil {
@@ -35,9 +40,12 @@ A file appears only when it is whole. Run the command again to resume.`,
 			if c.Workers < 1 || c.Workers > maxWorkers {
 				return fmt.Errorf("--workers must be from 1 to %d", maxWorkers)
 			}
-			c.Run, c.Stream = chosen.run, chosen.stream
-			return o.withReader(cmd, func(r *archive.Reader) error {
-				c.Reader = r
+			if c.Payloads, err = boardList(payloads); err != nil {
+				return fmt.Errorf("--payloads: %w", err)
+			}
+			c.Notice = func(text string) { notice(cmd, "warning: %s", text) }
+			return o.withSource(cmd, &chosen, func(r *archive.Reader) error {
+				c.Reader, c.Run, c.Stream = r, chosen.run, chosen.stream
 				if parked == 0 {
 					return runExport(cmd, o, c)
 				}
@@ -45,11 +53,13 @@ A file appears only when it is whole. Run the command again to resume.`,
 				if err != nil {
 					return err
 				}
+				reportFailures(cmd, f.Failures)
 				return o.say(cmd, f, "Wrote %d parked events to %s.", f.Events, f.Path)
 			})
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
+	chosen.addFrom(cmd)
 	chosen.addStream(cmd)
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&c.Format), "format", string(export.ROOT), "root, parquet or raw")
@@ -59,6 +69,7 @@ A file appears only when it is whole. Run the command again to resume.`,
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to export at a time")
 	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")
 	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files")
+	flags.StringSliceVar(&payloads, "payloads", nil, "add the bytes of these `boards`, such as 7 or 0-11,40, as the columns payload_N")
 	flags.TextVar((*yamlfile.Bytes)(&c.FileBytes), "file-size", yamlfile.Bytes(0), "join blocks into files of about this `size` before compression, such as 2GB")
 	cobra.CheckErr(cmd.MarkFlagDirname("out"))
 	return cmd
@@ -69,7 +80,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	var printed error
 	c.Progress = func(f export.File) {
 		if f.State != api.Open {
-			done += f.Blocks
+			done = min(done+f.Blocks, f.Of) // a block that changes is exported twice
 		}
 		switch {
 		case o.json:
@@ -86,6 +97,13 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 		}
 	}
 	result, err := export.Run(cmd.Context(), c)
+	reportFailures(cmd, result.Failures)
+	if len(result.Outdated) > 0 {
+		notice(cmd, "OUTDATED: the earlier files of blocks %s were damaged, lacked columns or results, and are withdrawn. Read those blocks again.", archive.RangesText(result.Outdated))
+	}
+	for _, path := range result.SetAside {
+		notice(cmd, "%s is kept until all its blocks can be exported whole.", path)
+	}
 	if err = errors.Join(err, printed); err != nil {
 		return err
 	}
@@ -107,4 +125,26 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	}
 	notice(cmd, "The run is not finished. Export again later for the rest, or add --follow.")
 	return nil
+}
+
+func reportFailures(cmd *cobra.Command, failures export.Failures) {
+	for _, algorithm := range slices.Sorted(maps.Keys(failures)) {
+		f := failures[algorithm]
+		notice(cmd, "FAILED: %s on %s, which the column failed_%[1]s marks. On event %[3]d, %s.", algorithm, english.Plural(int(f.Events), "event", ""), f.First, f.Cause)
+	}
+}
+
+// boardList reads boards and ranges of them, and returns each board once, in order.
+func boardList(texts []string) (boards []int, _ error) {
+	for _, text := range texts {
+		first, last, ok := api.BoardRange(strings.TrimSpace(text))
+		if !ok {
+			return nil, fmt.Errorf("%q is not a board, such as 7, or a range, such as 0-11", text)
+		}
+		for board := first; board <= last; board++ {
+			boards = append(boards, board)
+		}
+	}
+	slices.Sort(boards)
+	return slices.Compact(boards), nil
 }

@@ -9,14 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/harness/fill"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func init() { commands = append(commands, newFillCommand) }
 
 func newFillCommand(o *options) *cobra.Command {
 	var host, reportFile string
-	var menus []string
+	var beam beamFlags
 	config := fill.Config{KeepFailed: true}
 	cmd := &cobra.Command{
 		Use:   "fill [SCENARIO]",
@@ -30,6 +31,7 @@ With no --dir it works in a temporary folder, which it keeps only if the fill fa
 On a site, run it on each machine, in any order, with --site and --host.`,
 		Example: `  kestrel fill
   kestrel fill reference.yaml --rate 50000 --dir data --report report.json
+  kestrel fill --play export/ --menu mine.yaml --rate 2000
   kestrel fill reference.yaml --site site.yaml --host farm07`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeScenario,
@@ -47,12 +49,8 @@ On a site, run it on each machine, in any order, with --site and --host.`,
 			if _, err := os.Stat(filepath.Dir(reportFile)); err != nil && filepath.Clean(filepath.Dir(reportFile)) != filepath.Clean(config.Dir) {
 				return fmt.Errorf("--report: %w", err)
 			}
-			for _, name := range menus {
-				m, err := o.loadMenu(cmd.Context(), name)
-				if err != nil {
-					return err
-				}
-				config.Menus = append(config.Menus, m.Text)
+			if err := beam.apply(cmd, o, &config, len(args) == 0); err != nil {
+				return err
 			}
 			config.Progress = cmd.ErrOrStderr()
 			result, err := fill.Run(cmd.Context(), config)
@@ -62,25 +60,26 @@ On a site, run it on each machine, in any order, with --site and --host.`,
 	flags := cmd.Flags()
 	flags.Float64("rate", 0, "events a second, in place of the scenario's")
 	flags.Uint64("seed", 0, "seed, in place of the scenario's")
-	flags.StringArrayVar(&menus, "menu", nil, "a menu `file` in place of the reference menu; repeat it for the scenario's switch_menu steps")
+	beam.add(cmd)
 	flags.StringVar(&reportFile, "report", "", "write the report to this `file`, as JSON")
 	flags.StringVar(&host, "host", "", "this machine's `name` in the site file")
 	flags.DurationVar(&config.StartWait, "start-wait", 0, "how long the nodes may take to be ready (default 1m, on a site 15m)")
 	flags.DurationVar(&config.PartialAfter, "partial-after", 0, "start without the farm nodes and stores that are not ready after this long")
+	flags.BoolVar(&config.NewSite, "new-site", false, "with --partial-after, on a site's first run: your word that the silent stores have never held data")
 	flags.DurationVar(&config.Patience, "patience", 0, "how long the drain or repair may make no progress (default 30s, on a site 2m)")
 	return cmd
 }
 
 // place is where --dir, --site and --host put this machine's nodes.
-func (o *options) place(host string) (fill.Place, error) {
+func (o *options) place(host string) (launch.Place, error) {
 	switch {
 	case o.siteFile == "" && host == "":
-		return fill.Place{Dir: o.dir}, nil
+		return launch.Place{Dir: o.dir}, nil
 	case o.siteFile == "" || host == "":
-		return fill.Place{}, errors.New("--site and --host go together: the file that lists the machines, and this one's name in it")
+		return launch.Place{}, errors.New("--site and --host go together: the file that lists the machines, and this one's name in it")
 	}
 	s, err := o.loadSite()
-	return fill.Place{Site: s, Host: host}, err
+	return launch.Place{Site: s, Host: host}, err
 }
 
 // readScenario reads the file in args, if any, and applies --rate and --seed.

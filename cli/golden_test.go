@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/farm/judge"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 

@@ -6,13 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/control/view"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
 func init() { commands = append(commands, newHistoryCommand, newAcknowledgeCommand) }
 
-// historyRow is a change, or the start or end of an alarm.
+// historyRow is a change, or the start, an acknowledgement or the end of an alarm.
 type historyRow struct {
 	api.Change
 	Alarm *api.AlarmRecord `json:"alarm,omitempty"`
@@ -21,7 +21,7 @@ type historyRow struct {
 func newHistoryCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "history",
-		Short: "List who changed what, any data destroyed, and the start and end of each alarm",
+		Short: "List who changed what, any data destroyed, and each alarm with its worst moment and its total",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			changes, err := c.Control.History(cmd.Context())
@@ -44,7 +44,10 @@ func historyRows(changes []api.Change, alarms []api.AlarmRecord) (rows []history
 		rows = append(rows, historyRow{Change: change})
 	}
 	for _, a := range alarms {
-		rows = append(rows, historyRow{api.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.Message(a.Alarm)}, &a})
+		rows = append(rows, historyRow{api.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.AtItsWorst(a)}, &a})
+		for _, seen := range a.Acknowledgements {
+			rows = append(rows, historyRow{api.Change{Time: seen.Time, Who: seen.Who, Action: "acknowledge", Detail: a.Name}, &a})
+		}
 		if !a.Ended.IsZero() {
 			rows = append(rows, historyRow{api.Change{Time: a.Ended, Who: "control", Action: "alarm end", Detail: a.Name}, &a})
 		}
@@ -62,7 +65,7 @@ func newAcknowledgeCommand(o *options) *cobra.Command {
 			if err := c.Control.Acknowledge(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			return o.say(cmd, api.AlarmRef{Name: args[0]}, "%s is acknowledged", args[0])
+			return o.sayDone(cmd, api.AlarmRef{Name: args[0]}, "you have acknowledged it", "%s is acknowledged", args[0])
 		}),
 	}
 }

@@ -17,7 +17,7 @@ func init() { commands = append(commands, newLumiCommand) }
 
 func newLumiCommand(o *options) *cobra.Command {
 	var chosen selection
-	var good, allRuns bool
+	var good, cms, allRuns bool
 	var allow, lines []string
 	cmd := &cobra.Command{
 		Use:   "lumi",
@@ -25,8 +25,9 @@ func newLumiCommand(o *options) *cobra.Command {
 		Long: `Give each block's live time and each line's effective prescale in it.
 
 --good prints the blocks with no dead time, incomplete event or masked board instead,
-as JSON from run numbers to inclusive ranges of blocks.`,
-		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --allow masked",
+as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
+leaves out the blocks in which that line was off at any time. For CMS's tools add --cms.`,
+		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --line d0 --allow masked",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			allowed, err := lumi.ParseFlaws(allow)
@@ -40,67 +41,91 @@ as JSON from run numbers to inclusive ranges of blocks.`,
 						return err
 					}
 				}
-				each := func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, emit) }
+				each := func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) }
 				if good {
-					return printGoodList(cmd, each, allowed)
+					return printGoodList(cmd, each, allowed, cms, len(lines) == 0)
 				}
 				return listExposures(cmd, o, each, lines)
 			})
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
+	chosen.addFrom(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&allRuns, "all-runs", false, "cover every run")
-	flags.StringSliceVar(&lines, "line", nil, "`names` of the lines to give prescales for (default: all)")
+	flags.StringSliceVar(&lines, "line", nil, "`names` of the lines to give prescales for, or that must be on in a good block")
+	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
-	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked")
+	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
-	cmd.MarkFlagsMutuallyExclusive("good", "line")
 	return cmd
 }
 
 // exposures calls emit for each chosen block.
 type exposures func(emit func(lumi.Block) error) error
 
-func eachExposure(ctx context.Context, r *archive.Reader, runs []api.RunInfo, q archive.Query, emit func(lumi.Block) error) error {
+// eachExposure fails at the end if one of the lines is in no menu of those blocks.
+func eachExposure(ctx context.Context, r *archive.Reader, runs []api.RunInfo, q archive.Query, lines []string, emit func(lumi.Block) error) error {
+	unknown := slices.Clone(lines)
 	for _, run := range runs {
 		q.Run, q.Sources = run.Number, false
 		err := archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b api.Block) (lumi.Block, error) {
 			s, err := r.Summary(ctx, b, false)
 			return lumi.Of(s), err
-		}, emit)
+		}, func(b lumi.Block) error {
+			if b.Require(lines); run.Late {
+				b.Flaws = append(b.Flaws, lumi.Late)
+			}
+			unknown = slices.DeleteFunc(unknown, func(line string) bool { return b.On(line) || slices.Contains(b.LinesOff, line) })
+			return emit(b)
+		})
 		if err != nil {
 			return err
 		}
 	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("the menus of these blocks have no line named %s", listCell(unknown))
+	}
 	return nil
 }
 
-func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw) error {
-	list := lumi.GoodList{}
+// printGoodList prints the list of good blocks. With warn, it names the lines that were off in some of them, whose
+// yields the list would make too low.
+func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms, warn bool) error {
+	list, seen, liveOn := lumi.GoodList{}, map[string]bool{}, map[string]uint64{}
 	var blocks, events, live, left uint64
 	err := each(func(b lumi.Block) error {
 		if !b.Good(allowed) {
 			left++
 			return nil
 		}
+		if cms {
+			b.Block = lumi.CMSNumber(b.Block)
+		}
 		list.Add(b)
 		blocks, events, live = blocks+1, events+b.Events, live+b.Live
+		for line := range b.Prescales { // those that saw events
+			if seen[line] = true; b.On(line) {
+				liveOn[line] += b.Live
+			}
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	notice(cmd, "%d good blocks have %d collisions, of which %d were live; %d blocks are left out.", blocks, events, live, left)
+	if partly := slices.DeleteFunc(slices.Sorted(maps.Keys(seen)), func(line string) bool { return liveOn[line] == live }); warn && len(partly) > 0 {
+		notice(cmd, "These lines were on in only some of them, so their yields need --line: %s.", listCell(partly))
+	}
 	return printJSON(cmd, list)
 }
 
 func listExposures(cmd *cobra.Command, o *options, each exposures, lines []string) error {
-	list, unseen := o.newListing(cmd, "RUN\tBLOCK\tEVENTS\tLIVE\tLIVE TIME\tFLAWS\tEFFECTIVE PRESCALES"), slices.Clone(lines)
+	list := o.newListing(cmd, "RUN\tBLOCK\tEVENTS\tLIVE\tLIVE TIME\tFLAWS\tEFFECTIVE PRESCALES")
 	err := each(func(b lumi.Block) error {
 		maps.DeleteFunc(b.Prescales, func(line string, _ float64) bool { return len(lines) > 0 && !slices.Contains(lines, line) })
-		unseen = slices.DeleteFunc(unseen, func(line string) bool { return b.Prescales[line] > 0 })
 		return list.add(b, func() []any {
 			var flaws, prescales []string
 			for _, flaw := range b.Flaws {
@@ -114,8 +139,5 @@ func listExposures(cmd *cobra.Command, o *options, each exposures, lines []strin
 			return []any{b.Run, b.Block, b.Events, b.Live, fmt.Sprintf("%.3f%%", 100*b.LiveTime), listCell(flaws), listCell(prescales)}
 		})
 	})
-	if err == nil && len(unseen) > 0 {
-		err = fmt.Errorf("no line named %s saw any event of these blocks", listCell(unseen))
-	}
 	return list.finish(err)
 }

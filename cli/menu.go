@@ -14,9 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/trigger"
@@ -30,13 +31,12 @@ const menuArgumentHelp = "\n\nMENU is a file, the version of a stored menu (or t
 func newMenuCommand(o *options) *cobra.Command {
 	return commandGroup("menu", "Check, try, compare and switch trigger menus",
 		newMenuCheckCommand(o), newMenuListCommand(o), newMenuShowCommand(o), newMenuSwitchCommand(o),
-		newMenuLinesCommand(o, "off"), newMenuLinesCommand(o, "on"), newMenuDiffCommand(o), newMenuTryCommand(o), newMenuAlgorithmsCommand(o))
+		newMenuLinesCommand(o, "off"), newMenuLinesCommand(o, "on"), newMenuDiffCommand(o), newMenuTryCommand(o), newMenuAlgorithmsCommand(o), newMenuVetCommand(o))
 }
 
 var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
 
-// menuText finds the menu that an argument stands for. Its version is set only
-// if it is a stored one.
+// menuText finds the menu that an argument stands for. The result's Version is set only for a stored menu.
 func (o *options) menuText(ctx context.Context, argument string) (api.Menu, error) {
 	_, fileErr := os.Stat(argument)
 	version := argument
@@ -56,7 +56,11 @@ func (o *options) menuText(ctx context.Context, argument string) (api.Menu, erro
 		return api.Menu{}, err
 	}
 	defer c.Control.Close()
-	return c.Control.Menu(ctx, version)
+	stored, err := c.Control.Menu(ctx, version)
+	if m, unknown := menu.ParseStored(stored.Version, stored.Text); unknown == nil && m.Warning() != "" {
+		fmt.Fprintln(os.Stderr, "Warning:", m.Warning())
+	}
+	return stored, err
 }
 
 // storeMenu stores the menu that an argument stands for, unless it is stored already.
@@ -66,6 +70,17 @@ func (o *options) storeMenu(ctx context.Context, c *connection, argument string)
 		return found, err
 	}
 	return c.Control.PutMenu(ctx, argument, found.Text)
+}
+
+// chooseMenu fills in the menu of a request to start a run, storing the menu first if need be.
+// No name means the menu in force, or else the one of the site's scenario.
+func (o *options) chooseMenu(ctx context.Context, c *connection, name string, request *api.StartRun) error {
+	if request.DefaultMenu = c.Site.GivesScenario; name == "" {
+		return launch.OfferMenu(ctx, c.Control, c.Site)
+	}
+	stored, err := o.storeMenu(ctx, c, name)
+	request.Menu = stored.Version
+	return err
 }
 
 func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, error) {
@@ -105,6 +120,15 @@ func newMenuCheckCommand(o *options) *cobra.Command {
 			m, err := o.loadMenu(cmd.Context(), args[0])
 			if err != nil {
 				return err
+			}
+			if namesSite(cmd) {
+				s, err := o.loadSite()
+				if err == nil {
+					err = m.Fits(s.Boards())
+				}
+				if err != nil {
+					return err
+				}
 			}
 			streams, lines := m.StreamNames(m.AllStreams()), m.LineNames(m.AllLines())
 			return o.say(cmd, map[string]any{"version": m.Version, "name": m.Name, "streams": streams, "lines": lines, "levels": m.Levels()},
@@ -175,7 +199,7 @@ func newMenuSwitchCommand(o *options) *cobra.Command {
 				return err
 			}
 			found.Text = nil
-			return o.say(cmd, found, "menu %s (%s) is in force for coming blocks", found.Version, found.Name)
+			return o.sayDone(cmd, found, "menu "+found.Version+" is in force", "menu %s (%s) is in force for coming blocks", found.Version, found.Name)
 		}),
 	}
 }
@@ -227,7 +251,7 @@ func newMenuAlgorithmsCommand(o *options) *cobra.Command {
 			for _, s := range slices.DeleteFunc(trigger.All(), func(s trigger.Spec) bool { return s.Drill }) {
 				value := map[string]any{
 					"name": s.Name, "version": s.Version, "stage": s.Stage, "doc": s.Doc,
-					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration, "by_board": s.ByBoard,
+					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration, "ranges": s.Ranges, "by_board": s.ByBoard,
 				}
 				if err := o.say(cmd, value, "%s", describeAlgorithm(s)); err != nil {
 					return err
@@ -245,6 +269,9 @@ func describeAlgorithm(s trigger.Spec) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Calibration)) {
 		text += fmt.Sprintf("  calibration: %s (default %g)", name, s.Calibration[name])
+		if r, limited := s.Ranges[name]; limited {
+			text += ", from " + r.String()
+		}
 		if slices.Contains(s.ByBoard, name) {
 			text += ", or a table by board"
 		}

@@ -23,7 +23,8 @@ func newMenuLinesCommand(o *options, state string) *cobra.Command {
 				return err
 			}
 			m.Text = nil
-			return o.say(cmd, m, "menu %s (%s) is in force for coming blocks; lines that are off: %s", m.Version, m.Name, cmp.Or(strings.Join(m.Off, ", "), "none"))
+			off := "lines that are off: " + cmp.Or(strings.Join(m.Off, ", "), "none")
+			return o.sayDone(cmd, m, off, "menu %s (%s) is in force for coming blocks; %s", m.Version, m.Name, off)
 		}),
 	}
 }

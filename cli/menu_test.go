@@ -29,7 +29,7 @@ func TestMenuCommands(t *testing.T) {
 		{"check reference", reference.Version, false},
 		{"check typo.yaml", `no column "mas"`, true},
 		{"check nowhere.yaml", "no such file", true},
-		{"algorithms", "columns: mass, pt", false},
+		{"algorithms", "--dir would have no effect", true},
 		{"show", "menu", true},
 		{"switch typo.yaml", "typo.yaml: line ", true},
 		{"switch reference", reference.Version, false},

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // trialSample says which events a menu is tried on.
@@ -46,7 +46,9 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if rate > 0 && report.Unbiased {
+			if rate > 0 && !report.Unbiased {
+				return errors.New("a menu chose this sample's events, so it gives no rates; leave out --rate, or take a stream of blind lines")
+			} else if rate > 0 {
 				report.Rate = rate
 			}
 			if err := o.say(cmd, report, "%s", report); err != nil || report.Panics == 0 {
@@ -86,7 +88,17 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (trial.Re
 		}
 		return trial.Generated(ctx, m, sc)
 	}
-	return trial.Generated(ctx, m, scenario.Default())
+	notice(cmd, "The sample is the toy detector's generated collisions. For your own events, give raw files or --run.")
+	if !namesSite(cmd) {
+		return trial.Generated(ctx, m, scenario.Default())
+	}
+	at, err := o.loadSite()
+	if err != nil {
+		return trial.Report{}, err
+	}
+	report, err := trial.Generated(ctx, m, at.Scenario)
+	report.Rate = at.Rate
+	return report, err
 }
 
 func (s trialSample) tryRun(cmd *cobra.Command, o *options, m *menu.Menu) (report trial.Report, err error) {
@@ -104,4 +116,9 @@ func (s trialSample) tryRun(cmd *cobra.Command, o *options, m *menu.Menu) (repor
 			"(the reference menu's `sample: 200000` gives few), name another --stream, or leave out --run to use generated collisions", s.stream)
 	}
 	return report, err
+}
+
+// namesSite reports whether the command line names a site. The environment does not count for a command that needs none.
+func namesSite(cmd *cobra.Command) bool {
+	return cmd.Flags().Changed("site") || cmd.Flags().Changed("dir")
 }

@@ -10,10 +10,10 @@ import (
 
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/farm"
-	"valmont.example/kestrel/internal/harness/fill/janitor"
+	"valmont.example/kestrel/internal/launch/janitor"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store"
 )
@@ -40,15 +40,10 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 				if err != nil {
 					return err
 				}
-				n, listed := s.Find(asked.Name())
-				if joins := cmd.Flags().Changed("host") || cmd.Flags().Changed("port") || cmd.Flags().Changed("rack"); !listed || joins {
-					join := s.Join
-					if role == site.Readout {
-						join = s.Spare
-					}
-					if n, err = join(asked); err != nil {
-						return err
-					}
+				placed := cmd.Flags().Changed("host") || cmd.Flags().Changed("port") || cmd.Flags().Changed("rack")
+				n, err := findNode(s.Site, asked, placed)
+				if err != nil {
+					return err
 				}
 				return runNode(cmd.Context(), s, n, run)
 			},
@@ -67,6 +62,26 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 	}
 }
 
+// findNode completes the node that the flags ask for. placed means that the flags also say where it runs.
+func findNode(s *site.Site, asked site.Node, placed bool) (site.Node, error) {
+	if asked.Role == site.Store {
+		if n, listed := s.At(asked); listed && asked.Index >= 0 {
+			n.Index = asked.Index
+			return n, nil
+		}
+		if n, ran := node.StoreThatRan(s, asked.Index); ran && !placed {
+			return n, nil
+		}
+	}
+	switch n, listed := s.Find(asked.Name()); {
+	case listed && !placed:
+		return n, nil
+	case asked.Role == site.Readout:
+		return s.Spare(asked)
+	}
+	return s.Join(asked)
+}
+
 func runNode(ctx context.Context, s *sitefile.File, n site.Node, run func(context.Context, node.Env) error) error {
 	env, err := node.Start(s.Site, n)
 	if err != nil {
@@ -76,7 +91,14 @@ func runNode(ctx context.Context, s *sitefile.File, n site.Node, run func(contex
 	if err = run(ctx, env); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil // being asked to stop is a node's normal end
 	}
-	return errors.Join(err, env.Close())
+	closing := env.Close()
+	if renumbered, ok := errors.AsType[node.RenumberedError](err); ok {
+		env.Log.Info("starting again under another number", "why", err)
+		if n, err = node.Renumber(s.Site, env.Node, renumbered.Index); err == nil {
+			return runNode(ctx, s, n, run)
+		}
+	}
+	return errors.Join(err, closing)
 }
 
 func newJanitorCommand(*options) *cobra.Command {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -25,15 +26,19 @@ func commandGroup(name, short string, members ...*cobra.Command) *cobra.Command 
 	return group
 }
 
-// connected makes a command's action of one that needs the cluster.
+// connected wraps the action of a command that needs the cluster. If the action fails after a call that may have taken
+// effect, the error says so.
 func (o *options) connected(action func(*cobra.Command, *connection, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
+		pace.WatchForSuspension()
 		c, err := o.connect()
 		if err != nil {
 			return err
 		}
 		defer c.Control.Close()
-		return action(cmd, c, args)
+		ctx, effect := api.WatchEffect(cmd.Context())
+		cmd.SetContext(ctx)
+		return effect.Explain(action(cmd, c, args))
 	}
 }
 
@@ -44,6 +49,23 @@ func (o *options) say(cmd *cobra.Command, value any, format string, args ...any)
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
 	return err
+}
+
+// sayDone is say for a command that changes the site. If the effect already held, it says so with the given state in place of format.
+func (o *options) sayDone(cmd *cobra.Command, value any, state, format string, args ...any) error {
+	if !api.EffectOf(cmd.Context()).NothingToDo() {
+		return o.say(cmd, value, format, args...)
+	}
+	return o.sayNothingToDo(cmd, value, state)
+}
+
+// sayNothingToDo prints "Nothing to do" with the state that already holds. With --json that goes to standard error, and
+// value to standard output.
+func (o *options) sayNothingToDo(cmd *cobra.Command, value any, state string) error {
+	if o.json {
+		notice(cmd, "Nothing to do: %s", state)
+	}
+	return o.say(cmd, value, "Nothing to do: %s", state)
 }
 
 // printRows prints a table or, with --json, each row's value.
@@ -71,10 +93,12 @@ func printRows[Row any](o *options, cmd *cobra.Command, rows []Row, heading stri
 
 // noticeIfSlow explains a wait, unless done is called within a few seconds.
 func noticeIfSlow(cmd *cobra.Command, format string, args ...any) (done func()) {
-	printed := make(chan struct{})
+	printed, began := make(chan struct{}), time.Now()
 	timer := time.AfterFunc(4*time.Second, func() {
 		defer close(printed)
-		notice(cmd, format, args...)
+		if !pace.SuspendedSince(began) {
+			notice(cmd, format, args...)
+		}
 	})
 	return func() {
 		if !timer.Stop() {

@@ -16,6 +16,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // selection holds the flags with which the reading commands choose their data.
@@ -23,6 +24,7 @@ type selection struct {
 	run    uint32
 	blocks string
 	stream string
+	from   string // a URL
 }
 
 func (s *selection) addRun(cmd *cobra.Command) {
@@ -40,19 +42,32 @@ func (s *selection) addStream(cmd *cobra.Command) {
 
 // withReader calls fn with a reader of the cluster.
 func (o *options) withReader(cmd *cobra.Command, fn func(*archive.Reader) error) error {
+	return o.withSource(cmd, &selection{}, fn)
+}
+
+// openReader returns a reader of the cluster, or of the transferred run that is chosen.
+func (o *options) openReader(cmd *cobra.Command, chosen *selection) (*archive.Reader, error) {
+	if cmd.Flags().Changed("from") {
+		return openCopy(cmd, chosen)
+	}
 	s, err := o.loadSite()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	answered := noticeIfSlow(cmd, "waiting for control to answer; if the cluster is not running, `kestrel up` starts it")
-	r, err := archive.Open(cmd.Context(), s.Site)
-	answered()
+	defer noticeIfSlow(cmd, "waiting for control to answer; if the cluster is not running, `kestrel up` starts it")()
+	return archive.Open(cmd.Context(), s.Site)
+}
+
+// withSource is withReader for a command that has --from.
+func (o *options) withSource(cmd *cobra.Command, chosen *selection, fn func(*archive.Reader) error) error {
+	pace.WatchForSuspension()
+	r, err := o.openReader(cmd, chosen)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	// Readers keep little and discard much, so the collector would run without pause.
-	// These bytes make it wait for more garbage. Never touched, they use no memory.
+	// Readers keep little and discard much, so the garbage collector would run constantly. This ballast makes it wait
+	// for more garbage. It is never touched, so it uses no memory.
 	defer runtime.KeepAlive(make([]byte, 128<<20))
 	return fn(r)
 }
@@ -63,7 +78,7 @@ func (o *options) withSelection(cmd *cobra.Command, s *selection, fn func(*archi
 	if err != nil {
 		return err
 	}
-	return o.withReader(cmd, func(r *archive.Reader) error {
+	return o.withSource(cmd, s, func(r *archive.Reader) error {
 		run, err := r.Run(cmd.Context(), s.run)
 		if err != nil {
 			return err

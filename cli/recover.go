@@ -40,7 +40,7 @@ It returns when runs can be read and started again, and does nothing on a health
 			case wasStale:
 				return o.say(cmd, state, "the ledger is recovered, with %d runs", state.Runs)
 			}
-			return o.say(cmd, state, "the ledger is current, with %d runs; nothing was to be recovered", state.Runs)
+			return o.say(cmd, state, "Nothing to do: the ledger is current, with %d runs; nothing was to be recovered", state.Runs)
 		}),
 	}
 	cmd.Flags().BoolVar(&request.LoseData, "lose-data", false, "go on from the newest mirror that can be read, even if a later one may exist")
@@ -64,7 +64,7 @@ up later opens the block again. Once a run has ended, its blocks close so by the
 			if err := c.Control.CloseBlock(cmd.Context(), request); err != nil {
 				return err
 			}
-			return o.say(cmd, request, "if block %d of run %d is open, it closes once the stores have answered and stage two has done its part", request.Block, request.Run)
+			return o.sayDone(cmd, request, "the block is closed, or closing", "block %d of run %d closes once the stores have answered and stage two has done its part", request.Block, request.Run)
 		}),
 	}
 	closing.Flags().Uint32Var(&request.Run, "run", 0, "the block's run")

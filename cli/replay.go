@@ -42,6 +42,7 @@ their menus, and need no cluster.`,
 		},
 	}
 	chosen.addRunAndBlocks(cmd)
+	chosen.addFrom(cmd)
 	chosen.addStream(cmd)
 	cmd.Flags().IntVar(&spread.Workers, "workers", 0, "processes that judge (default: one for each core)")
 	cmd.Flags().IntVar(&spread.Batch, "batch", replay.DefaultBatch, "events handed to the workers at a time")
@@ -57,7 +58,7 @@ func replayChosen(cmd *cobra.Command, o *options, chosen *selection, args []stri
 		return tally, err
 	}
 	if *chosen != (selection{}) {
-		return tally, errors.New("--run, --block and --stream choose from a cluster, so they do not go with files")
+		return tally, errors.New("--run, --block, --stream and --from choose from a run, so they do not go with files")
 	}
 	paths, err := rawFiles(args)
 	if err != nil {
@@ -89,6 +90,9 @@ func rawFiles(args []string) ([]string, error) {
 }
 
 func printReplay(cmd *cobra.Command, o *options, t replay.Tally) (err error) {
+	for _, warning := range t.Warnings {
+		notice(cmd, "Warning: %s", warning)
+	}
 	if o.json {
 		err = printJSON(cmd, t)
 	} else {

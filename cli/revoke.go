@@ -20,7 +20,8 @@ func newSiteRevokeCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return o.say(cmd, map[string][]string{"revoked": all}, "revoked: %s", cmp.Or(strings.Join(all, ", "), "nobody"))
+			state := "revoked: " + cmp.Or(strings.Join(all, ", "), "nobody")
+			return o.sayDone(cmd, map[string][]string{"revoked": all}, state, "%s", state)
 		}),
 	}
 	cmd.Flags().BoolVar(&undo, "undo", false, "let the user back in")

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/control/web"
+	"valmont.example/kestrel/internal/monitor/web"
 )
 
 func init() { commands = append(commands, newRoomCommand) }

@@ -16,11 +16,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/program"
 )
 
@@ -39,7 +39,9 @@ func Main() {
 		os.Exit(0)
 	}
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		fmt.Fprintln(os.Stderr, "kestrel: interrupted")
+		if fmt.Fprintln(os.Stderr, "kestrel: interrupted"); errors.Is(err, api.ErrOutcomeUnknown) {
+			fmt.Fprintln(os.Stderr, "kestrel:", api.ErrOutcomeUnknown)
+		}
 		os.Exit(130)
 	}
 	fmt.Fprintln(os.Stderr, "kestrel:", err)
@@ -56,10 +58,11 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		// Either flag overrides both variables.
-		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("dir") && !cmd.Flags().Changed("site") {
 				o.dir, o.siteFile = os.Getenv("KESTREL_DIR"), os.Getenv("KESTREL_SITE")
 			}
+			return o.refuseIdleFlags(cmd, args)
 		},
 	}
 	flags := root.PersistentFlags()

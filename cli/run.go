@@ -1,17 +1,16 @@
 package cli
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/profile"
-	"valmont.example/kestrel/internal/selection/menu"
-	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/profile"
 )
 
 func init() { commands = append(commands, newRunCommand) }
@@ -24,6 +23,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 	request := api.StartRun{Token: rand.Text()}
 	var menuName string
 	var length, wait time.Duration
+	var newSite bool
 	cmd := &cobra.Command{
 		Use:   "start",
 		Short: "Start a run, once the nodes are ready",
@@ -32,14 +32,15 @@ func newRunStartCommand(o *options) *cobra.Command {
 			if length != 0 {
 				request.Beam = []profile.Phase{{For: length, Rate: 1}}
 			}
+			request.Partial = request.Partial || newSite
 			var run api.Run
 			giveUp := time.Now().Add(wait)
 			err = pollUntil(cmd.Context(), func() (bool, error) {
-				if request.Menu, err = o.menuForRun(cmd.Context(), c, menuName); err == nil { // storing it needs the stores too
+				if err = o.chooseMenu(cmd.Context(), c, menuName, &request); err == nil { // storing it needs the stores too
 					run, err = c.Control.StartRun(cmd.Context(), request)
 				}
 				if errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp) {
-					if request.Partial {
+					if newSite {
 						_, err := c.Control.Recover(cmd.Context(), api.Recover{NewSite: true})
 						return false, err
 					}
@@ -54,12 +55,13 @@ func newRunStartCommand(o *options) *cobra.Command {
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&menuName, "menu", "", "a menu's `file or version` (default: the one in force, or else the reference menu)")
+	flags.StringVar(&menuName, "menu", "", "a menu's `file or version` (default: the one in force, or else, for the toy detector, the reference menu)")
 	flags.BoolVar(&request.External, "boards", false, "take fragments from outside feeders, not from the generator")
 	flags.Float64Var(&request.Rate, "rate", 0, "events a second from the generator (default: the site's)")
 	flags.DurationVar(&length, "for", 0, "end after this much beam (default: run until stopped)")
 	flags.DurationVar(&request.Block, "block", 0, "beam time in a block (default: the site's)")
 	flags.BoolVar(&request.Partial, "partial", false, "start without waiting for every farm node and store")
+	flags.BoolVar(&newSite, "new-site", false, "like --partial, for a site's first run: your word that the silent stores have never held data")
 	flags.DurationVar(&wait, "wait", 30*time.Second, "how long to wait for the nodes")
 	cmd.MarkFlagsMutuallyExclusive("boards", "rate")
 	cmd.MarkFlagsMutuallyExclusive("boards", "for")
@@ -70,10 +72,11 @@ func newRunNextCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "next",
 		Short: "Change to a new run, with no beam lost",
-		Long:  "End the run at a block boundary, and start one like it at that same moment.",
+		Long:  "Begin a new run at the next block boundary. The fill goes on as it is: boards and nodes notice nothing, and IDs go on counting.",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			run, err := c.Control.StartRun(cmd.Context(), api.StartRun{Next: true})
+			defer noticeIfSlow(cmd, "waiting for stores in two racks to record the new run")()
+			run, err := c.Control.NextRun(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -82,30 +85,12 @@ func newRunNextCommand(o *options) *cobra.Command {
 	}
 }
 
-// menuForRun returns the version of the menu that name stands for, storing the menu first if need be.
-// No name means the menu in force, or else the one of the site's scenario.
-func (o *options) menuForRun(ctx context.Context, c *connection, name string) (string, error) {
-	if name != "" {
-		stored, err := o.storeMenu(ctx, c, name)
-		return stored.Version, err
-	}
-	stored, err := c.Control.Menu(ctx, "")
-	switch sc := c.Site.Scenario; {
-	case !errors.Is(err, api.ErrNotFound):
-	case sc.Menu.None:
-		stored, err = c.Control.PutMenu(ctx, "none", menu.None)
-	default:
-		stored, err = c.Control.PutMenu(ctx, "reference", reco.ReferenceMenu(0, sc.Bad.Traps()))
-	}
-	return stored.Version, err
-}
-
 func newRunStopCommand(o *options) *cobra.Command {
 	var drain bool
 	cmd := &cobra.Command{
 		Use:   "stop",
-		Short: "End the run at a block boundary",
-		Long:  "End the run at a block boundary, and wait until it has ended. Stage two goes on with its backlog.",
+		Short: "End the run, and its fill, at a block boundary",
+		Long:  "End the fill at a block boundary, and wait until its last run has ended. Stage two goes on with its backlog.",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			run, err := c.Control.StopRun(cmd.Context(), 0)
@@ -113,7 +98,9 @@ func newRunStopCommand(o *options) *cobra.Command {
 				notice(cmd, "%v", err)
 				run, err = c.Control.StopRun(cmd.Context(), 0)
 			}
-			if err != nil {
+			if errors.Is(err, api.ErrNotFound) {
+				return o.sayNothingToDo(cmd, api.None{}, err.Error())
+			} else if err != nil {
 				return err
 			}
 			defer noticeIfSlow(cmd, "waiting for run %d; it stops even if you interrupt this, and `kestrel status` shows what is left", run.Number)()
@@ -126,16 +113,19 @@ func newRunStopCommand(o *options) *cobra.Command {
 					return true, err
 				}
 				info = runs[run.Number-1]
-				return info.Drained || info.Ended && !drain, nil
+				undrained := func(r api.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
+				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)), nil
 			})
 			if err != nil {
 				return err
+			} else if run.Ended && !drain {
+				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
 			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open",
 				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged)
 		}),
 	}
-	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until none of its blocks is open")
+	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until no block of the fill is open")
 	return cmd
 }
 
@@ -149,9 +139,9 @@ func newRunListCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tSTARTED BY", func(r api.RunInfo) []any {
+			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tSTARTED BY", func(r api.RunInfo) []any {
 				return []any{r.Number, runState(r), r.Start.Local().Format(time.DateTime), r.IDs.Len(),
-					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.StartedBy}
+					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.Fill, r.StartedBy}
 			})
 		}),
 	}
@@ -163,7 +153,7 @@ func runState(r api.RunInfo) string {
 		return "done"
 	case r.Ended:
 		return "draining"
-	case r.Stop:
+	case r.Stop || r.Late:
 		return "stopping"
 	}
 	return "running"

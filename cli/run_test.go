@@ -9,14 +9,14 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/control"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/store/syncstate"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // startControlAlone runs a real control node, among nodes that only report to it.
@@ -70,7 +70,7 @@ func TestRunControlCommands(t *testing.T) {
 		command, says string
 		fails         bool
 	}{
-		{"run stop", "no run yet", true},
+		{"run stop", "Nothing to do: there has been no run yet", false},
 		{"run start --menu nowhere.yaml", "no file either", true},
 		{"run start --rate -5", "rate", true},
 		{"run start --rate 1e9", "have memory for", true},

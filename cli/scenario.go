@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/harness/fill"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func init() { commands = append(commands, newScenarioCommand) }

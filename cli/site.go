@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/control/web"
-	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func init() { commands = append(commands, newSiteCommand) }

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 func init() { commands = append(commands, newStageTwoCommand) }
@@ -20,7 +25,7 @@ func newStageTwoCommand(o *options) *cobra.Command {
 				if err := c.Control.HoldStageTwo(cmd.Context(), held); err != nil {
 					return err
 				}
-				return o.say(cmd, api.Hold{Held: held}, "%s", done)
+				return o.sayDone(cmd, api.Hold{Held: held}, done, "%s", done)
 			}),
 		}
 	}
@@ -32,14 +37,20 @@ func newStageTwoCommand(o *options) *cobra.Command {
 
 func newStageTwoMoveCommand(o *options) *cobra.Command {
 	var run uint32
+	var force bool
 	cmd := &cobra.Command{
 		Use:   "move MENU",
 		Short: "Decide a run's backlog under a menu whose stage one is identical",
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
-			"Its stage one must be identical. Decisions already made keep their version, and the menu in force stays as it is." + menuArgumentHelp,
+			"Its stage one must be identical. Decisions already made keep their version, and the menu in force stays as it is.\n\n" +
+			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events. " +
+			"It is refused if it would halve or double what a line saves." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd.Context(), c, args[0])
+			if err == nil && !force {
+				err = o.tryMove(cmd, run, stored.Version)
+			}
 			if err != nil {
 				return err
 			}
@@ -50,9 +61,44 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			for version, why := range moved.Left {
 				notice(cmd, "Events parked under %s do NOT move to %s: %s", version, moved.To, why)
 			}
-			return o.say(cmd, moved, "the backlog of run %d under %s is decided under %s", moved.Run, strings.Join(moved.From, ", "), moved.To)
+			done := fmt.Sprintf("the backlog of run %d under %s is decided under %s", moved.Run, strings.Join(moved.From, ", "), moved.To)
+			return o.sayDone(cmd, moved, done, "%s", done)
 		}),
 	}
 	cmd.Flags().Uint32Var(&run, "run", 0, "the run's `number` (default: the newest)")
+	cmd.Flags().BoolVar(&force, "force", false, "move without trying the menu on a sample")
 	return cmd
+}
+
+// tryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own.
+func (o *options) tryMove(cmd *cobra.Command, number uint32, version string) error {
+	ctx := cmd.Context()
+	var shift trial.Shift
+	err := o.withReader(cmd, func(reader *archive.Reader) error {
+		run, err := reader.Run(ctx, number)
+		if err != nil || run.Drained { // control explains why such a run cannot move
+			return err
+		}
+		to, err := reader.Menu(ctx, version)
+		if err == nil {
+			to, err = menu.ParseStored(to.Version, to.Text)
+		}
+		if err == nil {
+			shift, err = trial.Move(ctx, to, reader, run.Number)
+		}
+		if err == nil && shift.Events == 0 {
+			notice(cmd, "Run %d has no event yet to try the move on.", run.Number)
+		}
+		return err
+	})
+	switch gross := shift.Gross(); {
+	case errors.Is(err, api.ErrNotFound):
+		return err
+	case err != nil:
+		return fmt.Errorf("nothing was moved, since the menu could not be tried on a sample (--force moves without that): %w", err)
+	case gross != "":
+		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
+			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force if this is meant", shift.Events, version, gross)
+	}
+	return nil
 }

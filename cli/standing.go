@@ -36,7 +36,8 @@ func newStandingCommand(o *options) *cobra.Command {
 						return err
 					}
 				}
-				return o.say(cmd, api.SetStanding{Node: args[0], Standing: standing}, "%s is %s", args[0], standing)
+				state := fmt.Sprintf("%s is %s", args[0], standing)
+				return o.sayDone(cmd, api.SetStanding{Node: args[0], Standing: standing}, state, "%s", state)
 			}),
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"valmont.example/kestrel/internal/control/view"
-	"valmont.example/kestrel/internal/control/web"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/pace"
 )

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/harness/fill"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func init() { commands = append(commands, newUpCommand) }
@@ -31,7 +31,7 @@ With --site and --host it starts only the nodes of that machine.`,
 				return err
 			}
 			place.Dir = o.localDir()
-			config := fill.UpConfig{Place: place, Progress: cmd.ErrOrStderr(), Ready: func(line string) {
+			config := launch.UpConfig{Place: place, Progress: cmd.ErrOrStderr(), Ready: func(line string) {
 				_, _ = fmt.Fprintln(cmd.OutOrStdout(), line) // the cluster runs on without a reader
 			}}
 			if len(args) > 0 {
@@ -41,7 +41,7 @@ With --site and --host it starts only the nodes of that machine.`,
 				}
 				config.Scenario = &sc
 			}
-			return fill.Up(cmd.Context(), config)
+			return launch.Up(cmd.Context(), config)
 		},
 	}
 	cmd.Flags().StringVar(&host, "host", "", "this machine's `name` in the site file")

@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "A fault has not cleared by itself: {{ $labels.name }}"
           description: Run `kestrel status` for what to do.
+      # Repair is so quick that the alarm store_damage ends before KestrelWarning would fire.
+      - alert: KestrelDiskDamage
+        expr: max without (instance) (increase(kestrel_store_damaged_segments_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has found damaged files within the last hour."
+          description: They are repaired from the other copy. If this recurs, `kestrel node retire` the store and replace its disk.
       - alert: KestrelLiveTimeLow
         expr: max without (instance) (kestrel_live_time_ratio) < 0.99
         labels: {severity: critical}

@@ -6,6 +6,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func TestNoticesCoverEveryModuleInTheProgram(t *testing.T) {
@@ -24,17 +27,43 @@ func TestNoticesCoverEveryModuleInTheProgram(t *testing.T) {
 	}
 }
 
-// time-sync.target by itself is reached as soon as the time service has started.
-func TestUnitsWaitUntilTheClockIsSet(t *testing.T) {
-	for _, unit := range []string{"kestrel.service", "kestrel-farm@.service"} {
-		text, err := os.ReadFile(unit)
-		if err != nil {
-			t.Fatal(err)
-		}
+// settings reads a unit's keys.
+func settings(t *testing.T, unit string) map[string]string {
+	text, err := os.ReadFile(unit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys := map[string]string{}
+	for _, setting := range regexp.MustCompile(`(?m)^(\w+)=(.*)$`).FindAllStringSubmatch(string(text), -1) {
+		keys[setting[1]] = setting[2]
+	}
+	return keys
+}
+
+// time-sync.target by itself is reached as soon as the time service has started, and with
+// systemd-time-wait-sync.service it is never reached while the time server is down.
+func TestUnitsWaitUntilTheClockIsSetButNotForEver(t *testing.T) {
+	for _, unit := range []string{"kestrel.service", "kestrel-farm@.service", "kestrel-readout@.service"} {
 		for _, key := range []string{"Wants", "After"} {
-			if !regexp.MustCompile(`(?m)^` + key + `=.*systemd-time-wait-sync.service`).Match(text) {
-				t.Errorf("%s has no %s on the service that waits for the clock", unit, key)
+			if units := settings(t, unit)[key]; !strings.Contains(units, "kestrel-clock.service") || strings.Contains(units, "time-") {
+				t.Errorf("%s has %s=%s", unit, key, units)
 			}
+		}
+	}
+	clock := settings(t, "kestrel-clock.service")
+	bounded := regexp.MustCompile(`^-\S*timeout \d+ \S*systemd-time-wait-sync$`).MatchString(clock["ExecStart"])
+	if !bounded || clock["Type"] != "oneshot" || clock["RemainAfterExit"] != "yes" {
+		t.Errorf("the wait for the clock is %v", clock)
+	}
+}
+
+// Any other KillMode ends the unit's whole control group, which setsid does not leave.
+func TestUnitsThatRunAReadoutLeaveItsBoardProgramAloneAndRestartItInTime(t *testing.T) {
+	for _, unit := range []string{"kestrel.service", "kestrel-readout@.service"} {
+		keys := settings(t, unit)
+		pause, err := time.ParseDuration(keys["RestartSec"])
+		if keys["KillMode"] != "process" || keys["PrivateTmp"] != "" || err != nil || pause > scenario.Default().ReadoutBuffer/10 {
+			t.Errorf("%s has %v", unit, keys)
 		}
 	}
 }

@@ -62,10 +62,10 @@ type Clock struct {
 	differs atomic.Bool
 }
 
-// Index is the function Index, and notes the beam times of the fragments that it finds.
+// Index works like the package's Index, and also records the beam times of the fragments that it finds.
 func (c *Clock) Index(data []byte, from, to int, run uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
-	if beamNs := lastBeamTime(data[from:to]); indexInOrder(data[:to], from, run, id, firstBoard, offsets, beamNs) {
-		c.note(beamNs)
+	if indexInOrder(data[:to], from, run, id, firstBoard, offsets) {
+		c.note(lastBeamTime(data[from:to]))
 		return true
 	}
 	whole = indexAnyOrder(data[:to], from, run, id, firstBoard, offsets)

@@ -1,5 +1,7 @@
 package event
 
+import "fmt"
+
 // Absent is the offset of a board that has no intact fragment.
 const Absent = ^uint32(0)
 
@@ -11,23 +13,37 @@ const Unfetched = Absent - 2
 // MaxEventBytes bounds the fragments of one event, taken together.
 const MaxEventBytes = 8 << 20
 
-// Event is a view of one collision's fragments. It owns none of its memory,
-// and Data may hold other events too.
+// TooLarge describes an event whose fragments come to more than MaxEventBytes.
+func TooLarge(id uint64, bytes int) error {
+	return fmt.Errorf("event %d has %d bytes and is dead time: an event may have %d (%d MiB)", id, bytes, MaxEventBytes, MaxEventBytes>>20)
+}
+
+// Event is a view of one collision's fragments. It owns none of its memory.
 type Event struct {
-	Run  uint32
-	ID   uint64
+	Run uint32
+	ID  uint64
+	// Data may hold other events too, so it is nil in the view that an algorithm gets.
 	Data []byte
 	// Offsets[board] is the place in Data of a fragment that Index verified, Absent or Unfetched.
 	Offsets []uint32
 
-	asked *bool
+	hidden []byte // takes the place of Data in an algorithm's view
+	asked  *bool
 }
 
-// Watching is a copy of the view that sets *asked if it is asked about an Unfetched board.
+// Watching returns the view of the event that an algorithm gets. The view shows only this event's fragments, and sets
+// *asked if it is asked about an Unfetched board.
 func (e *Event) Watching(asked *bool) Event {
-	watched := *e
-	watched.asked = asked
-	return watched
+	return Event{Run: e.Run, ID: e.ID, Offsets: e.Offsets, hidden: e.Memory(), asked: asked}
+}
+
+// Memory is what Offsets point into, for assembly that unpacks many boards in one call.
+// Whatever lies outside this event's fragments differs from one judgement to the next.
+func (e *Event) Memory() []byte {
+	if e.hidden != nil {
+		return e.hidden
+	}
+	return e.Data
 }
 
 // Fragment is the board's fragment with its head and tail, or nil if absent.
@@ -41,7 +57,7 @@ func (e *Event) Fragment(board int) []byte {
 		}
 		return nil
 	}
-	return fragmentAt(e.Data, e.Offsets[board])
+	return fragmentAt(e.Memory(), e.Offsets[board])
 }
 
 // Payload is what the board measured, or nil if its fragment is absent.
@@ -76,18 +92,18 @@ func (e *Event) Size() int {
 // AppendTo appends the event's bytes: its fragments in board order. They do not
 // depend on how the fragments arrived, so they are what is stored and hashed.
 func (e *Event) AppendTo(dst []byte) []byte {
-	from, to := 0, 0 // neighbours in Data are copied together
+	data, from, to := e.Memory(), 0, 0 // neighbours in Data are copied together
 	for board, at := range e.Offsets {
 		if at >= Unfetched && e.Fragment(board) == nil {
 			continue
 		}
 		if int(at) != to {
-			dst = append(dst, e.Data[from:to]...)
+			dst = append(dst, data[from:to]...)
 			from = int(at)
 		}
 		to = int(at) + len(e.Fragment(board))
 	}
-	return append(dst, e.Data[from:to]...)
+	return append(dst, data[from:to]...)
 }
 
 // Parse verifies the fragments of one event, given in any order, and returns a

@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"valmont.example/kestrel/internal/util/uncached"
 )
 
 const testRun, testID = 3, 1000
@@ -88,25 +90,37 @@ func TestIndexDoesNotAllocate(t *testing.T) {
 }
 
 // checkKernels requires that each kernel that this machine can run accepts the
-// regular records and no others, with the offsets of the portable code.
+// regular records and no others, with the offsets of the portable code, both in place and while they are copied.
 func checkKernels(t *testing.T, data []byte, from, firstBoard, boards int) {
 	t.Helper()
 	want := make([]uint32, boards)
 	e := Event{Data: data, Offsets: want}
 	regular := indexAnyOrder(data, from, testRun, testID, firstBoard, want) && bytes.Equal(e.AppendTo(nil), data[from:]) && e.Outvote() == nil
 	for name, kernel := range kernels() {
-		got := make([]uint32, boards)
-		if ok := kernel(data, from, testRun, testID, firstBoard, got, lastBeamTime(data[from:])); ok != regular || ok && !slices.Equal(got, want) {
-			t.Fatalf("%s on %d bytes: %v, %v; want %v, %v", name, len(data), ok, got, regular, want)
+		for _, copied := range []bool{false, true} {
+			got, memory := make([]uint32, boards), make([]byte, len(data)+300)
+			w := walk{
+				records: data[from:], lengths: []uint32{uint32(len(data) - from)}, place: from, run: testRun, id: testID,
+				offsets: got, firstBoard: firstBoard, boards: boards,
+			}
+			if copied {
+				w.copying = copying(uncached.Begin(memory[from:], w.records))
+			}
+			if kernel(&w); (w.regular == 1) != regular || regular && !slices.Equal(got, want) {
+				t.Fatalf("%s on %d bytes: %v, %v; want %v, %v", name, len(data), w.regular, got, regular, want)
+			}
+			if (*uncached.Copying)(&w.copying).Finish(); copied && !bytes.Equal(memory, slices.Concat(make([]byte, from), data[from:], make([]byte, 300))) {
+				t.Fatalf("%s copied %d bytes to %d wrongly", name, len(data)-from, from)
+			}
 		}
 	}
 }
 
-type kernel func(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool
+type kernel func(*walk)
 
 func TestKernelsAtEveryLength(t *testing.T) {
 	for n := 0; n <= MaxPayloadBytes; n += 8 {
-		if n > 2000 && n < MaxPayloadBytes-400 {
+		if n > 2000 && (n < 1<<16-440 || n > 1<<16) && n < MaxPayloadBytes-8 {
 			continue
 		}
 		record := slices.Concat(make([]byte, n%67), fragmentOf(9, n), fragmentOf(10, 16))

@@ -1,7 +1,7 @@
 // Package event defines the fragment, which is what one board records of one
 // collision, and the event, a view of one verified fragment from each board.
 //
-// A fragment is little endian, a multiple of 8 bytes long and at most 64 KiB:
+// A fragment is little endian, a multiple of 8 bytes long and at most as large as an event:
 //
 //	head     | 0x4B u8 | version u8 | board u16 | length of the whole fragment u32 |
 //	payload  | length-32 bytes                                                     |
@@ -23,7 +23,7 @@ const (
 	HeadBytes        = 8
 	TailBytes        = 24
 	MinFragmentBytes = HeadBytes + TailBytes
-	MaxFragmentBytes = 64 << 10
+	MaxFragmentBytes = MaxEventBytes
 	MaxPayloadBytes  = MaxFragmentBytes - MinFragmentBytes
 )
 

@@ -14,8 +14,7 @@ const disputed = Absent - 1
 // another run, event or board, are passed over. A board with two different
 // intact fragments is Absent, since nothing says which is true.
 func Index(data []byte, from, to int, run uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
-	return indexInOrder(data[:to], from, run, id, firstBoard, offsets, lastBeamTime(data[from:to])) ||
-		indexAnyOrder(data[:to], from, run, id, firstBoard, offsets)
+	return indexInOrder(data[:to], from, run, id, firstBoard, offsets) || indexAnyOrder(data[:to], from, run, id, firstBoard, offsets)
 }
 
 // indexAnyOrder defines the result of Index, and handles what is irregular.

@@ -8,36 +8,31 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// The kernels check the regular case alone: data[from:] is exactly one intact
-// fragment of each board, in order and with that beam time. Only if so have they
-// set offsets, as indexAnyOrder would.
-//
 //go:noescape
-func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64, c *constants) bool
+func walkAVX512(w *walk, c *constants)
 
 //go:noescape
-func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool
+func walkSSE42(w *walk)
 
 var (
 	hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasBMI2 && hasSSE42
 	hasSSE42  = cpu.X86.HasSSE42
 )
 
-func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool {
+func (w *walk) runKernel() {
 	switch {
-	case uint(from) > uint(len(data)) || firstBoard < 0 || firstBoard+len(offsets) > 1<<16:
-		return false
 	case hasAVX512:
-		return indexAVX512(data, from, run, id, firstBoard, offsets, beamNs, &clmul)
+		walkAVX512(w, &clmul)
+	case hasSSE42:
+		walkSSE42(w)
 	}
-	return hasSSE42 && indexSSE42(data, from, run, id, firstBoard, offsets, beamNs)
 }
 
-// unitWords is how many 8-byte words indexAVX512 takes at once, padding with zeros.
+// unitWords is how many 8-byte words walkAVX512 takes at once, padding with zeros.
 // Most fragments fit in one unit, so no branch depends on their lengths.
 const unitWords = 40
 
-// constants are indexAVX512's, and are polynomials modulo the CRC's.
+// constants are walkAVX512's, and are polynomials modulo the CRC's.
 // Each word is multiplied by x to the number of bits after it, and the sum is the
 // fragment's remainder. A carry-less product of reflected operands brings a
 // further x^33, and the CRC32 instructions that reduce the sum bring x^32.

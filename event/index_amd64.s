@@ -3,54 +3,107 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// Both kernels keep: R8 data, R9 the record's end, SI the place, DI the next offset,
-// R13 the end of offsets, R10 run, R11 id, R12 the magic, version and board that
-// must come next, and R14, which is not 0 once a CRC has been wrong.
+// Both kernels keep: R15 the walk, R8 the address that has offset 0, R9 the record's end,
+// SI the next fragment, DI its offset's address, R13 the end of the row, R10 run, R11 id, R12 the magic,
+// version and board that must come next, and R14, which is not 0 once a CRC has been wrong.
 #define BEGIN \
-	MOVQ data_base+0(FP), R8     \
-	MOVQ data_len+8(FP), R9      \
-	ADDQ R8, R9                  \
-	MOVQ from+24(FP), SI         \
-	ADDQ R8, SI                  \
-	MOVL run+32(FP), R10         \
-	MOVQ id+40(FP), R11          \
-	MOVQ firstBoard+48(FP), R12  \
-	SHLL $16, R12                \
-	ORL  $0x014B, R12            \
-	MOVQ offsets_base+56(FP), DI \
-	MOVQ offsets_len+64(FP), R13 \
-	LEAQ (DI)(R13*4), R13        \
+	MOVQ w+0(FP), R15          \
+	MOVQ walk_records(R15), SI \
+	MOVQ SI, R8                \
+	SUBQ walk_place(R15), R8   \
+	MOVL walk_run(R15), R10    \
+	MOVQ walk_id(R15), R11     \
 	XORL R14, R14
+
+// RECORD starts on the next record, if there is one and it lies within the bytes. Its last fragment gives the beam time.
+#define RECORD \
+	MOVQ  walk_regular(R15), AX     \
+	CMPQ  AX, (walk_lengths+8)(R15) \
+	JAE   stop                      \
+	MOVQ  walk_lengths(R15), BX     \
+	MOVL  (BX)(AX*4), CX            \
+	CMPL  CX, $32                   \
+	JB    stop                      \
+	LEAQ  (SI)(CX*1), R9            \
+	MOVQ  walk_records(R15), BX     \
+	ADDQ  (walk_records+8)(R15), BX \
+	CMPQ  R9, BX                    \
+	JA    stop                      \
+	MOVQ  -16(R9), BX               \
+	MOVQ  BX, walk_beamNs(R15)      \
+	IMULQ walk_stride(R15), AX      \
+	MOVQ  walk_offsets(R15), DI     \
+	LEAQ  (DI)(AX*4), DI            \
+	MOVQ  walk_boards(R15), R13     \
+	LEAQ  (DI)(R13*4), R13          \
+	MOVQ  walk_firstBoard(R15), R12 \
+	SHLL  $16, R12                  \
+	ORL   $0x014B, R12
+
+// NEXT follows a fragment. After the row's last one it counts the record, unless bytes are left over or a CRC was wrong.
+#define NEXT \
+	MOVQ DX, SI            \
+	CMPQ DI, R13           \
+	JB   fragment          \
+	SUBQ SI, R9            \
+	ORQ  R14, R9           \
+	JNZ  stop              \
+	INCQ walk_regular(R15) \
+	INCQ R11               \
+	JMP  record
 
 // FRAME checks all of the fragment at SI but its CRC, and notes its offset. It
 // leaves its length in CX and its end in DX, and reads nothing past R9.
 #define FRAME \
-	LEAQ  32(SI), DX        \
-	CMPQ  DX, R9            \
-	JA    irregular         \
-	MOVL  4(SI), CX         \
-	LEAQ  -32(CX), BX       \
-	TESTQ $~0xfff8, BX      \
-	JNZ   irregular         \
-	CMPQ  CX, $65536        \
-	JA    irregular         \
-	LEAQ  (SI)(CX*1), DX    \
-	CMPQ  DX, R9            \
-	JA    irregular         \
-	CMPL  (SI), R12         \
-	JNE   irregular         \
-	CMPQ  -24(DX), R11      \
-	JNE   irregular         \
-	MOVQ  -16(DX), AX       \
-	CMPQ  AX, beamNs+80(FP) \
-	JNE   irregular         \
-	CMPL  -8(DX), R10       \
-	JNE   irregular         \
-	MOVQ  SI, AX            \
-	SUBQ  R8, AX            \
-	MOVL  AX, (DI)          \
-	ADDQ  $4, DI            \
+	LEAQ  32(SI), DX           \
+	CMPQ  DX, R9               \
+	JA    stop                 \
+	MOVL  4(SI), CX            \
+	LEAQ  -32(CX), BX          \
+	TESTQ $~0x7ffff8, BX       \
+	JNZ   stop                 \
+	CMPQ  CX, $0x800000        \
+	JA    stop                 \
+	LEAQ  (SI)(CX*1), DX       \
+	CMPQ  DX, R9               \
+	JA    stop                 \
+	CMPL  (SI), R12            \
+	JNE   stop                 \
+	CMPQ  -24(DX), R11         \
+	JNE   stop                 \
+	MOVQ  -16(DX), AX          \
+	CMPQ  AX, walk_beamNs(R15) \
+	JNE   stop                 \
+	CMPL  -8(DX), R10          \
+	JNE   stop                 \
+	MOVQ  SI, AX               \
+	SUBQ  R8, AX               \
+	MOVL  AX, (DI)             \
+	ADDQ  $4, DI               \
 	ADDL  $0x10000, R12
+
+// CLAIM takes the next 256 bytes of the walk's copy, which is about a mean fragment. It leaves
+// their source in BX and their destination in AX, or jumps to NONE if fewer are left.
+#define CLAIM(NONE) \
+	MOVQ (walk_copying+copying_Done)(R15), AX  \
+	LEAQ 256(AX), BX                           \
+	CMPQ BX, (walk_copying+copying_Bytes)(R15) \
+	JA   NONE                                  \
+	MOVQ BX, (walk_copying+copying_Done)(R15)  \
+	MOVQ (walk_copying+copying_Src)(R15), BX   \
+	ADDQ AX, BX                                \
+	ADDQ (walk_copying+copying_Dst)(R15), AX
+
+// STREAM copies one cache line of what has been claimed, with SSE.
+#define STREAM(AT) \
+	MOVOU  (AT+0)(BX), X0  \
+	MOVOU  (AT+16)(BX), X1 \
+	MOVOU  (AT+32)(BX), X2 \
+	MOVOU  (AT+48)(BX), X3 \
+	MOVNTO X0, (AT+0)(AX)  \
+	MOVNTO X1, (AT+16)(AX) \
+	MOVNTO X2, (AT+32)(AX) \
+	MOVNTO X3, (AT+48)(AX)
 
 // WEIGH adds to the sum, Z0, the products of the 8 words in DATA and in WEIGHTS.
 #define WEIGH(DATA, WEIGHTS) \
@@ -58,19 +111,21 @@
 	VPCLMULQDQ $0x11, WEIGHTS, DATA, DATA \
 	VPTERNLOGQ $0x96, Z6, DATA, Z0
 
-// func indexAVX512(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64, c *constants) bool
-TEXT ·indexAVX512(SB), NOSPLIT, $0-97
+// func walkAVX512(w *walk, c *constants)
+TEXT ·walkAVX512(SB), NOSPLIT, $0-16
 	BEGIN
-	MOVQ            c+88(FP), R15
-	VMOVDQU64       constants_weights+0(R15), Z16
-	VMOVDQU64       constants_weights+64(R15), Z17
-	VMOVDQU64       constants_weights+128(R15), Z18
-	VMOVDQU64       constants_weights+192(R15), Z19
-	VMOVDQU64       constants_weights+256(R15), Z20
-	VBROADCASTI32X4 constants_fold(R15), Z21
+	MOVQ            c+8(FP), AX
+	VMOVDQU64       constants_weights+0(AX), Z16
+	VMOVDQU64       constants_weights+64(AX), Z17
+	VMOVDQU64       constants_weights+128(AX), Z18
+	VMOVDQU64       constants_weights+192(AX), Z19
+	VMOVDQU64       constants_weights+256(AX), Z20
+	VBROADCASTI32X4 constants_fold(AX), Z21
 	MOVL            $-1, AX
 	VMOVD           AX, X8              // the CRC's initial value, for a fragment's first 4 bytes
-	JMP             more
+
+record:
+	RECORD
 
 fragment:
 	FRAME
@@ -79,6 +134,17 @@ fragment:
 	SHRL      $3, CX
 
 unit:
+	CLAIM(nothingToCopy)
+	VMOVDQU64 (BX), Z1
+	VMOVDQU64 64(BX), Z2
+	VMOVDQU64 128(BX), Z3
+	VMOVDQU64 192(BX), Z4
+	VMOVNTDQ  Z1, (AX)
+	VMOVNTDQ  Z2, 64(AX)
+	VMOVNTDQ  Z3, 128(AX)
+	VMOVNTDQ  Z4, 192(AX)
+
+copied:
 	// K1 to K5 select the words that are left, of which there are CX.
 	MOVL        $40, BX
 	CMPL        CX, BX
@@ -96,13 +162,6 @@ unit:
 	VMOVDQU64.Z 192(SI), K4, Z4
 	VMOVDQU64.Z 256(SI), K5, Z5
 
-	// Each length leads to the next head, so a miss would stall the walk. Prefetches never fault.
-	PREFETCHT0 2048(SI)
-	PREFETCHT0 2112(SI)
-	PREFETCHT0 2176(SI)
-	PREFETCHT0 2240(SI)
-	PREFETCHT0 2304(SI)
-
 	WEIGH(Z1, Z16)
 	WEIGH(Z2, Z17)
 	WEIGH(Z3, Z18)
@@ -119,18 +178,20 @@ unit:
 	VPEXTRQ       $1, X0, SI
 	CRC32Q        AX, CX
 	CRC32Q        SI, CX
-	XORL          constants_want(R15)(BX*4), CX
+	MOVQ          c+8(FP), AX
+	XORL          constants_want(AX)(BX*4), CX
 	ORL           CX, R14
-	MOVQ          DX, SI
+	NEXT
 
-more:
-	CMPQ  DI, R13
-	JB    fragment
-	VZEROUPPER
-	SUBQ  SI, R9
-	ORQ   R14, R9
-	SETEQ ret+96(FP)
-	RET
+nothingToCopy:
+	// Each length leads to the next head, so a miss would stall the walk. Prefetches never fault. Records
+	// that are being copied are in the cache already.
+	PREFETCHT0 2048(SI)
+	PREFETCHT0 2112(SI)
+	PREFETCHT0 2176(SI)
+	PREFETCHT0 2240(SI)
+	PREFETCHT0 2304(SI)
+	JMP        copied
 
 longer:
 	VMOVDQA64 Z0, Z1
@@ -140,18 +201,26 @@ longer:
 	ADDQ      $320, SI
 	JMP       unit
 
-irregular:
+stop:
 	VZEROUPPER
-	MOVB $0, ret+96(FP)
 	RET
 
-// func indexSSE42(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32, beamNs int64) bool
-TEXT ·indexSSE42(SB), NOSPLIT, $0-89
+// func walkSSE42(w *walk)
+TEXT ·walkSSE42(SB), NOSPLIT, $0-8
 	BEGIN
-	JMP more
+
+record:
+	RECORD
 
 fragment:
 	FRAME
+	CLAIM(copied)
+	STREAM(0)
+	STREAM(64)
+	STREAM(128)
+	STREAM(192)
+
+copied:
 	MOVL $-1, AX
 	LEAQ -8(DX), BX
 
@@ -166,16 +235,7 @@ word:
 	NOTL   AX
 	XORL   4(SI), AX
 	ORL    AX, R14
-	MOVQ   DX, SI
+	NEXT
 
-more:
-	CMPQ  DI, R13
-	JB    fragment
-	SUBQ  SI, R9
-	ORQ   R14, R9
-	SETEQ ret+88(FP)
-	RET
-
-irregular:
-	MOVB $0, ret+88(FP)
+stop:
 	RET

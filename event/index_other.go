@@ -2,5 +2,5 @@
 
 package event
 
-// indexInOrder leaves every record to indexAnyOrder.
-func indexInOrder([]byte, int, uint32, uint64, int, []uint32, int64) bool { return false }
+// runKernel leaves every record to indexAnyOrder.
+func (*walk) runKernel() {}

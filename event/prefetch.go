@@ -21,7 +21,7 @@ func (e *Event) Prefetch(first, last int) {
 	if last+1 < len(e.Offsets) && e.Offsets[last+1]-to <= mostBytes {
 		end = int(e.Offsets[last+1])
 	}
-	if end = min(end, len(e.Data)); int(from) < end {
-		prefetch.Slice(e.Data[from:end])
+	if end = min(end, len(e.Memory())); int(from) < end {
+		prefetch.Slice(e.Memory()[from:end])
 	}
 }

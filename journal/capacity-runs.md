@@ -64,7 +64,7 @@ Production is 30 MHz on 480 readouts and 2,000 farm nodes; these tests give it 2
 real code. Builders and disks are models, and no event's bytes move. The machines had 32 cores, and ran nothing else.
 
 ```sh
-go test -run - -bench TwiceProduction -benchtime 1x -cpu 8 ./internal/readout/dispatch ./internal/readout
+go test -run - -bench TwiceProduction -benchtime 1x -cpu 8 ./internal/dispatch ./internal/dispatch/host
 GOMAXPROCS=8 go test -run - -bench Control -benchtime 1x -cpu 20 ./internal/harness/production
 ```
 

@@ -38,7 +38,7 @@ behind a journal commit could not be measured.
 
 Buffered writes with `fdatasync`, and no preallocation. In the real store, six processes taking 1 GB/s use 2.17 cores against
 1.63 with `O_DIRECT`. That half core buys twice the headroom, and stage two reads from memory without delaying a sync.
-Only the scrub uses `O_DIRECT`, since it must check the disk and not the cache.
+The scrub uses `O_DIRECT`, since it must check the disk and not the cache. So, [later](stores-processor-time.md), does the copy that stage two does not read.
 
 The first guess was wrong. The store was built on `O_DIRECT`, from the first table and one run of the second. Repeats and
 the saturation test showed that it had been running within a quarter of its ceiling. Huge pages lift that ceiling, which

@@ -28,9 +28,11 @@ The dispatcher was draining the run that had ended, in which it names no dead ti
 | **The readout gives up what the site made it drop** | Built. The first grant of those events is refused, and the dispatcher names them to all |
 
 Over TCP that is every packet that found no room. For a ring it is the IDs in no packet, if the ring was three quarters full and the site could have taken its events for half of the buffer's time.
+At first any break restarted that time. But each change of dispatcher makes a break of 50 to 100 ms, and a paused farm that returns makes one just when the rings are fullest.
+Overflow was then filed as `incomplete` in 1 run of 24, and in 4 of 18 on a busy machine. A break of up to a quarter of the buffer's time no longer counts, and 50 runs of 50 passed.
 A readout that is outvoted gives up nothing, since its IDs are of other collisions.
 
-Readouts that overflow at different IDs lose their union, which can exceed the shortfall. Where a readout has several rings and only some overflow, the events are still `incomplete`.
+Readouts that overflow at different IDs lose their union, which can exceed the shortfall. The rule has since been applied to [each ring by itself](bad-input-from-boards.md).
 
 ## What the fixes uncovered
 

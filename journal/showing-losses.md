@@ -8,6 +8,8 @@ dead time read 0 under a new leader in any run but the first. Alarms had one fix
 
 ## Where the counts come from
 
+[one-account-of-losses.md](one-account-of-losses.md) has since replaced these counters, and the scheduler's estimate the filters on blame.
+
 | Source | For | Against |
 |---|---|---|
 | The ledger | Exact, and outlives a leader | Knows a loss only when its block closes, which may be hours later |

@@ -200,8 +200,8 @@ coroutines return as at a shutdown. Chores oversleep by up to 300 ms, and the mi
 | A damaged segment's salvage found no room in the buffer. It held up the store's round of offers, so the ledger freed none, and a block stayed open (1 in 55,000) | It may pass the buffer's limit, like the copy of an unclaimed segment. A test of `segfiles` has this |
 | By reading: a record that a power cut tore kept a feeder from sending its events again | A restart checks the newest file's last 16 MB. Simulated records fit a sector, so a test of the buffer has this |
 
-A torn write can be reported as damage, if the synced bytes ended within 32 of a sector's end (1 in 4,000). That raises a false alarm and loses nothing; a shorter
-run of zeros would excuse real damage. The model had faults too: it lacked TCP's keep-alive, so a Put from a dead node stayed open, and it called unreadable files garbage.
+A torn write could be reported as damage, if the synced bytes ended within 32 of a sector's end (1 in 4,000), and the checker excused that. A shorter run of zeros would excuse real damage.
+So the store now holds back those few bytes of an unfinished parcel, and salvage also accepts a record that is zero from its start. A directed test then found a third form, an index torn in the file's last, short sector. The model had faults too: it lacked TCP's keep-alive, so a Put from a dead node stayed open, and it called unreadable files garbage.
 
 With the first three fixed, batches from seed 97,015,001 on had no failure in 15,000, that of the salvage in 40,000, and none in 30,000.
 
@@ -217,6 +217,49 @@ What is still a copy holds little but the passing of messages:
 
 800 schedules cover 99% of the statements in `placement`, 98% in `syncstate`, 97% in `term`, 95% in `succession` and `eventindex`, 94% in `dispatch`, 93% in `segfiles` and `mirror`,
 88% in `store`, 85% in `buffer`, 83% in `ledger`, 79% in `storeclient`, 74% in `stagetwo`, 46% in `builder`, 25% in `fetch`, 19% in `readout` and none in `feed`.
+
+## Two schedules that never finished
+
+Both replay at `04d1582`.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 106230 | A recovery forgot a result's lease and the late run that it belonged to. The result lay past the run's end, so the ledger kept it. A late run then archived the same IDs, but only a new leader would have looked at that result again | A kept segment carries the reason for keeping it, which is checked every 5 s (`ledger/kept.go`) |
+| 119943 | Stage two was held, so the buffer filled and a stopped fill could not end. The operator's `run start` was refused until it did, and the resume was queued behind that command | The model was at fault. Its operator now resumes stage two ahead of its turn |
+
+The first flaw had three more forms, found by reading: a result on record, a leftover and a late attempt all stayed after the destroyed archive of their block had come back.
+A lapsed reason deletes nothing by itself. It has the segment judged again by the usual rules, and only once the archive is on two racks.
+The first version lacked that condition for late attempts, and deleted one while the returned archive had one copy.
+Not accepting such segments was the other option. It was not built, since the stores would offer them in every call for ever.
+
+The second looked like a dispatcher that had stopped giving out its backlog, and the ladder and the bounds on work in flight were suspected.
+Its state showed the ladder at rest, no builder with credit, and a full buffer. Waiting is right there: the events are safe in the spill, and an alarm names the hold.
+
+## With commands and fed beam
+
+These schedules cost about 0.1 s of processor time each. Two batches of about 88,000 had three failures each, and a third of 174,000 had eight.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 600111766 | With one readout masked and a second down, the last no longer counted as outnumbered, and gave up on the second. Without the mask it waited, and the feeders sent again | A masked readout's silence counts, unless control is heard |
+| 600205417 | At 3 events a second the measured rate lacked a third, and a mask was put an event early | The count is rounded up |
+| 600001870 | A stop ended the wait of the operator's unmask, so its `node absent` came earlier and cost 8 events | The comparison leaves out what that order costs |
+| 611122707 | A dispatcher that had been paused took the readouts for heard, and chose a stop from marks that were 7 s old. The fill ended 0.8 s before the command | It needs a recent answer |
+| 611040315 | A result's first block was reopened while its second was open. Neither deleted it on closing, so it stayed until the next leader | It joins the reopened block |
+| 610812756 | The checker took the end of a leftover for the fill's end | It no longer does |
+| 621409865 | A readout that was cut off had told its own dispatcher of its marks. On its return a punctual mask and unmask were recorded as late, and the mask came back for two events | Only a dispatcher with builders counts, and a dispatcher reports only its own delays. The winning results show any other's |
+| 620608701 | A late run began with the empty rest of a block, which the previous fix no longer excused by accident | The checker allows it |
+| Six seeds | A sole readout lost its end with its disk, and took the fill up again. The stricter comparison blamed the stop for the dead time after it | Those IDs are left out again |
+| 630006177, in 12,000 more | With two of three readouts masked, the dispatcher named the oldest events as dead time. The twin overflowed and lost more, but past the IDs that were compared | The twin's losses count for as long as the beam went on |
+
+Seeds 700,000,000 to 700,099,999 at `7ca02f0` had one failure. In 700094537 a readout's machine was replaced in 177 ms, just after the stop was chosen. The dispatcher's call to the old machine took 750 ms to time out,
+and the new process waits only 500 ms for a call. So it took one block past the stop, and those 20 events were incomplete. A process with an empty disk now waits for 1 s. One that holds a fill still waits 500 ms, since its ring may be half full already.
+
+Seeds 810,000,000 to 810,099,999 at `aa12e9b` had five failures, which are not explained. All five also fail without that longer wait.
+In 810005709, 810026446, 810043107 and 810048760, a schedule lost 3 to 48 more events with its commands than without them. In 810009217, a readout that crashed twice at a write, under a mask, no longer had an event that was not released.
+
+The checker's seed 130017 found that a second dispatcher's report moved a mask's recorded beginning by three IDs, after the run had drained. The ledger now ignores such a report for blocks before the first open one. A block that closes ahead of an earlier one is not covered, and a change that is late in an empty or dead block may miss its entry in the history.
+Of 32,000 more schedules, seed 820114000 lost 30 more events with its commands, before that change and after it.
 
 ## Wrong turns
 

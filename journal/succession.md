@@ -1,5 +1,7 @@
 # Succession in place of consensus
 
+Who dispatches and how a fill stops have changed since: see [dispatch-hosts.md](dispatch-hosts.md).
+
 ## The problem
 
 The readouts ran a consensus of their own (terms, promises, a majority, a copy in control) so that every block had one menu and level.

@@ -86,7 +86,7 @@ To build the oldest first, at the beam's pace, would lose less still, but would 
 
 ## Short of stage one
 
-`short_farm.py cpu` leaves 60% of the farm, and lost 2 to 4%. Stage one's mean work, in medians, over 6,000 events of the default detector:
+The case `cpu`, which leaves 60% of the farm, lost 2 to 4%. Stage one's mean work, in medians, over 6,000 events of the default detector:
 
 | | Work |
 |---|---|
@@ -126,7 +126,7 @@ A farm that is short of bytes does not do it. On a detector whose sizes spread w
 
 On 16 of 32 cores of an AMD EPYC (10 for `cpu`), while other work ran on the rest. The runs are of `40ab0dc`, `6f5e5e9` and `afb91ab`, and every audit was clean.
 
-| `short_farm.py` | Farm left | Beam, events/s | Lost | Protected events saved |
+| Case | Farm left | Beam, events/s | Lost | Protected events saved |
 |---|---|---|---|---|
 | `cpu` | 60% | 1,138; 1,148; 1,102 | 0; 0; 0 | All |
 | `bytes` | 33% | 56,338; 62,506; 51,953 | 0; 0; 0 | All |

@@ -57,3 +57,24 @@ One profile of each, on a loaded machine, shows the same time in writing and sen
 
 One board reached only 24 to 27 MHz while one goroutine sized all packets before the others filled them. With that shared out too (`b1d383e`) it reaches 30. A whole fill of
 one board at 30 MHz lost half of its events either way, because the farm spends 1 µs on each; so `BenchmarkOneBoard` has builders that only fetch.
+
+## What TCP costs
+
+On 8-core virtual machines the whole job's top rate through TCP feeders was 76% to 81% of that through rings, each taken as a share of its machine's bare sockets
+([the fills](fills-and-runs.md#what-it-gains); the lower figure uses the first probes, and the higher the mean of both). The feeders ran on the same cores.
+
+A profile puts the difference in the kernel. `sendfile` and the loopback delivery under it are 52% of the synthetic detector's time. Reading the connections is 31% of the readout's, and half of that is the one copy into the inbox.
+Kestrel's own code on that path is a few percent. Five changes were tried, each in four fills of 24 GB with no menu, in turn on one machine. The farm does the same work in all, so its time shows the noise.
+
+| Mean CPU-s | Feeders | Readouts | Farm |
+|---|---|---|---|
+| Rings | 2.3 | 6.6 | 8.8 |
+| Two lanes and `sendfile`, as built | 6.6 | 10.8 | 8.4 |
+| One lane | 6.2 | 9.9 | 8.0 |
+| `vmsplice` of all of a mark's packets | 5.8 | 10.9 | 8.1 |
+| `TCP_CORK` around each mark's packets | 6.6 | 10.4 | 8.3 |
+| `SO_RCVLOWAT`, to wake the readout once for a packet | 6.9 | 11.3 | 8.9 |
+| A plain `write` | 10.2 | 10.6 | 8.5 |
+
+None gains more than the farm's time varies, so none was kept. The hop costs 0.36 CPU-s/GB, where bare sockets on such machines cost 0.54 to 0.94. What is left is a second pass through the kernel's TCP, with its one copy.
+Half of that is the sender's, which a real feeder pays on its own machine.

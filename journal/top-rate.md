@@ -122,3 +122,36 @@ The whole job missed its aim on both. Where memory is slow, the count above expl
 - Sorting by collision was taken out when the shared machine showed no gain. A machine whose memory is not saturated cannot judge a design that saves memory traffic.
 - Verifying in cache was expected to gain by itself. The verifier is bound by its multiplications.
 - The checks of beam times, tallies, progress reports and the ledger's mirror were suspected. Tallies, reports and the mirror take 0.001 CPU-s/GB each, and the beam times do not show. The rings' cost was the wake-ups for each mark.
+
+## All runs on one machine
+
+The scenarios are in `bench/rate`. Stage one and stage two took 22 and 380–407 µs on cold events at `6fac9ee`.
+
+### With AVX-512 (Zen 5), up to `6bf5b62`
+
+| | Bare sockets: thousand events/s; CPU-s/GB | Kestrel: the same | Passed | Worst residence, ms | Stage one |
+|---|---|---|---|---|---|
+| `reference.yaml` at 100% | 178, 171, 168; 1.14, 1.17, 1.19 | **178**, 171, 168; 1.19, 1.22, 1.25 | 1 of 3; no dead time, but the second prescaled | 729, 1,833, 1,051 | 12.0–13.1 µs |
+| `building.yaml` at 135% | The same | **241, 231, 227**; 0.84, 0.85, 0.83 | 3 of 3 | 200, 324, 158 | |
+| `reference.yaml` at 100%, with the machine faster | 195, 223, 181; 1.04, 0.91, 1.13 | **195**, 223, 181; 0.98, 0.95, 1.02 | 2 of 3; none lost anything | 558, 1,017, 302 | 10.5–12.5 µs |
+| `building.yaml` at 135%, likewise | 213, 208, 226; 0.92, 0.98, 0.90 | **287, 281, 305**; 0.61, 0.65, 0.58 | 3 of 3 | 105, 332, 112 | |
+| `reference.yaml` for ten minutes | 226; 0.90 | 185; 0.99 | 1 of 1 | 834 | 10.5 µs |
+| The same for 40 s, with 1,000 lines | 182–193; 1.05 | 190; 1.26 | 1 of 1 | 723 | 18.9 µs |
+| The same, fed over TCP (`KESTREL_DETECTOR_TCP=2`) | 229; 0.89 | 135; 1.32 | 1 of 1; 150,000 failed | 291 | 11.0 µs |
+| `readouts-killed.yaml`: one every 3 s | Not run; 185–192 within minutes | 190; 1.09 | 1 of 1, none incomplete | 964 | 11.5 µs |
+
+The first two rows ran at `dadac4e`, the next two at `8541942`, and the rest earlier. The 1,000 lines and the killed readouts had other work beside them. In the ten minutes, the largest readout stayed at 5.4 GB, farm node at 240–255 MB and control at 79–85 MB. The largest store went from 71 to 90 MB.
+
+The peer, CBM's flesnet, only builds. On this kind of machine it was clean at 70% of bare sockets, for 1.06–1.16 CPU-s/GB (`d144f470` over TCP, 16 × 16, no faults; not in the same sitting).
+
+### With slower memory
+
+The program with the changes above and `6bf5b62` ran in turn, three times each on new seeds, with the stores on the disk.
+
+| | Bare sockets, thousand events/s | `reference.yaml` at 80%: passed; CPU-s/GB; worst residence, ms | `building.yaml` at 120%: the same |
+|---|---|---|---|
+| With the changes | 131, 151, 149 | 3 of 3; 1.52, 1.58, 1.60; 690, 887, 694 | 2 of 3; 1.08, 1.16, 1.16; 242, 1,294, 507 |
+| `6bf5b62` | 139, 129, 137 | 3 of 3; 1.71, 1.60, 1.68; 474, 378, 955 | 3 of 3; 1.23, 1.19, 1.20; 926, 332, 681 |
+
+Bare sockets cost 1.2–1.4 CPU-s/GB, and stage one took 14–16 µs. The failed fill, at 181,000 events/s, lost, shed and spilled nothing.
+In an earlier sitting, `baseline` passed at 46% and 50%, for 3.3 and 2.6 CPU-s/GB. Here [memory is the limit](#memory-is-the-limit).

@@ -54,6 +54,11 @@ func (s Spec) check() error {
 			return fmt.Errorf("ByBoard names %q, which is not in Calibration", name)
 		}
 	}
+	for name, r := range s.Ranges {
+		if value, ok := s.Calibration[name]; !ok || !r.Has(value) {
+			return fmt.Errorf("%q needs a default in Calibration that is within its range, %v", name, r)
+		}
+	}
 	for i, column := range s.Columns {
 		if !identifier.MatchString(column) || slices.Contains(s.Columns[:i], column) {
 			return fmt.Errorf("column %q must be distinct, in lower-case letters, digits and underscores", column)

@@ -8,10 +8,12 @@
 // algorithm must not use the clock, random numbers, map order or anything it
 // remembers of earlier events. It must also round every product before adding
 // it, as in float64(x*y) + z, and avoid math functions that differ between
-// processors, such as Exp, Log and Pow.
+// processors, such as Exp, Log and Pow. It must turn a float into an integer with
+// [Int] or [Bin]. `kestrel menu vet` finds code that breaks these rules.
 package trigger
 
 import (
+	"fmt"
 	"slices"
 
 	"valmont.example/kestrel/event"
@@ -38,26 +40,42 @@ type Spec struct {
 	// defaults. Algorithms that use the same name share its value, and must
 	// agree on its default.
 	Calibration map[string]float64
+	// Ranges gives the allowed values of each constant, so that a menu with a faulty constant is refused. Give a range
+	// for every constant. Ranges are not part of the version.
+	Ranges map[string]Range
 	// ByBoard names those of the constants that a menu may give as a table by board.
 	ByBoard []string
-	// StartBoards, unless nil, returns a new list of the boards that the algorithm
-	// reads in every event, in a detector with that many. When the farm is short
-	// they are fetched first, and an event is built whole only if more is asked of it.
+	// StartBoards may return a new list of the boards that the algorithm reads in every event, given the number of
+	// boards in the detector. When the farm is short of capacity these boards are fetched first, and an event is built
+	// whole only if an algorithm asks for more.
 	StartBoards func(boards int) []int
 	// NeedsWhole says that the algorithm reads other boards than those in most events. When
 	// the farm is short, an event in which it begins a line is then built whole at once.
 	NeedsWhole bool
 	// Plot, if it has a name, is a histogram that the farm keeps of saved events.
 	Plot Plot
-	// Examples, unless nil, returns events for the algorithm's fingerprint, by which a change
-	// without a new Version is noticed. Some of the synthetic detector's are always
-	// used, so this is for other detectors. Other examples need a new Version too.
+	// Examples may return extra events for the algorithm's fingerprint, which detects a change that was made without a
+	// new Version. Some events of the synthetic detector are always used, so Examples is for other detectors. Changing
+	// the examples needs a new Version too.
 	Examples func() []event.Event
 	// Drill marks an algorithm that fails on purpose. Only a site with the synthetic detector accepts it.
 	Drill bool
-	// New makes an instance, which only one goroutine will use.
+	// New makes an instance, which only one goroutine will use. It may take up to a minute,
+	// and that time is charged to no event. Each judging process calls it when an event
+	// first needs the algorithm, and again after the instance has panicked.
 	New func(Setup) Algorithm
 }
+
+// Range is the numbers from Min to Max, both included.
+type Range struct {
+	Min float64 `json:"min"`
+	Max float64 `json:"max"`
+}
+
+// Has reports whether x is in the range.
+func (r Range) Has(x float64) bool { return r.Min <= x && x <= r.Max }
+
+func (r Range) String() string { return fmt.Sprintf("%g to %g", r.Min, r.Max) }
 
 // Plot is a histogram of one column, times Scale and rounded down to a positive
 // whole number. It takes the first few rows of events in which a line ran the algorithm.
@@ -87,8 +105,8 @@ func (s Setup) PerBoard(name string) []float64 {
 // Algorithm reconstructs candidates from events.
 type Algorithm interface {
 	// Run adds the event's candidates to out, which starts empty. The rows
-	// must be a pure function of in, and Run may change nothing of in but
-	// Work and Exhausted. It may keep scratch memory between calls, but no pointer into in.
+	// must be a pure function of in. Run may keep scratch memory between calls,
+	// but no pointer into in or out.
 	// If it panics, the lines that need it fail on that event, which is saved to the debug stream.
 	Run(in *Input, out *Table)
 }
@@ -101,9 +119,10 @@ func (f Func) Run(in *Input, out *Table) { f(in, out) }
 
 // Input is what an algorithm may read.
 type Input struct {
-	// Event is the raw event. A board's payload is nil if it is missing or masked.
+	// Event is the raw event, in read-only memory: a write to it ends the process. A board's
+	// payload is nil if it is missing or masked. Data is nil, since it would show other events.
 	Event *event.Event
-	// Needs holds the tables of the Spec's Needs, in that order.
+	// Needs holds the tables of the Spec's Needs, in that order. They are the algorithm's own copies.
 	Needs []*Table
 	// Work is zero when Run starts. The algorithm adds the steps it took, as
 	// a measure of the event's cost that is the same on every machine.
@@ -113,36 +132,3 @@ type Input struct {
 	// event, which is saved to the debug stream instead of being rejected unseen.
 	Exhausted bool
 }
-
-// Table holds one row of Width values for each candidate.
-type Table struct {
-	Width  int
-	Values []float64
-	// Columns is the Spec's, in any table that Kestrel passes to an algorithm.
-	Columns []string
-}
-
-// Column is the index in a row of the named column, or -1.
-func (t *Table) Column(name string) int { return slices.Index(t.Columns, name) }
-
-// Add appends a row. It panics unless the row has a value for each column.
-func (t *Table) Add(row ...float64) {
-	if len(row) != t.Width {
-		panic("trigger: a row must have one value for each of the algorithm's columns")
-	}
-	t.Values = append(t.Values, row...)
-}
-
-// Len is the number of rows.
-func (t *Table) Len() int {
-	if t.Width == 0 {
-		return 0
-	}
-	return len(t.Values) / t.Width
-}
-
-// Row is a view of row i.
-func (t *Table) Row(i int) []float64 { return t.Values[i*t.Width : (i+1)*t.Width] }
-
-// Reset empties the table and keeps its memory.
-func (t *Table) Reset() { t.Values = t.Values[:0] }

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/bench/internal/fabric"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -129,8 +129,8 @@ func (c *cluster) watch(ctx context.Context, r *result) error {
 // beamStart waits until the first readout's state file has a run.
 func (c *cluster) beamStart(ctx context.Context) (time.Time, error) {
 	for pace.Sleep(ctx, 50*time.Millisecond) {
-		if state, err := readout.LoadState(c.path("readout-0")); err == nil && len(state.Runs) > 0 {
-			return state.Runs[0].Start, nil
+		if state, err := readout.LoadState(c.path("readout-0")); err == nil && len(state.Fills) > 0 {
+			return state.Fills[0].Start, nil
 		}
 	}
 	return time.Time{}, errors.New("the run did not start")

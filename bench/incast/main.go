@@ -15,7 +15,7 @@ import (
 	"syscall"
 
 	"valmont.example/kestrel/bench/internal/fabric"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 type options struct {

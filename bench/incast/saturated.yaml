@@ -1,8 +1,8 @@
-# A little more beam than three ports can carry, so that they are always wanted.
+# A little more beam than three ports can carry once it is packed, so that they are always wanted.
 # A builder dies and returns, and a store loses its disk and is repaired.
 name: saturated
 seed: 4
-rate: 3000
+rate: 4300
 busy: {fraction: 0.005, factor: 50, burst: 8}
 cluster: {readout: 480, farm: 3, store: 3, control: 1, racks: 3}
 readout_buffer: 10s

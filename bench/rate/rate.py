@@ -4,10 +4,12 @@
 rate.py --probe 'loopback 16 1 16 1048576' --runs 3 KESTREL reference.yaml@100% building.yaml@300000
 
 A rate is events a second, or a share of what the probe has just reached. The probe is any
-command that prints `events_per_s N` and `cpu_s_per_gb X`. Name several programs to compare them.
+command that prints `events_per_s N` and `cpu_s_per_gb X`. Each run has a new seed.
+Name several programs to compare them. The stores are in TMPDIR.
 """
 import argparse
 import json
+import random
 import re
 import subprocess
 import tempfile
@@ -23,10 +25,10 @@ def probe(command: str) -> tuple[float, float]:
     return float(figures["events_per_s"]), float(figures["cpu_s_per_gb"])
 
 
-def fill(program: str, scenario: str, rate: int) -> str:
+def fill(program: str, scenario: str, rate: int, seed: int) -> str:
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "report.json")
-        command = [program, "fill", scenario, "--rate", str(rate), "--dir", f"{folder}/data", "--report", str(path)]
+        command = [program, "fill", scenario, "--rate", str(rate), "--seed", str(seed), "--dir", f"{folder}/data", "--report", str(path)]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if not path.exists():
             return "no report: " + done.stderr.strip()
@@ -49,11 +51,12 @@ def main() -> None:
     args = parser.parse_args()
     for _ in range(args.runs):
         ceiling, cost = probe(args.probe)
-        print(f"probe {ceiling:.0f}/s, {cost:.2f} CPU-s/GB", flush=True)
+        seed = random.randrange(1_000_000)
+        print(f"probe {ceiling:.0f}/s, {cost:.2f} CPU-s/GB; seed {seed}", flush=True)
         for scenario, wanted in (word.rsplit("@", 1) for word in args.words if "@" in word):
             rate = round(ceiling * float(wanted[:-1]) / 100) if wanted.endswith("%") else int(wanted)
             for program in (word for word in args.words if "@" not in word):
-                print(f"{program} {Path(scenario).name} {rate}/s ({rate / ceiling:.0%}): {fill(program, scenario, rate)}", flush=True)
+                print(f"{program} {Path(scenario).name} {rate}/s ({rate / ceiling:.0%}): {fill(program, scenario, rate, seed)}", flush=True)
 
 
 if __name__ == "__main__":

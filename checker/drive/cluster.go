@@ -57,9 +57,10 @@ func claimSubnet() (subnet string, claim net.Listener, err error) {
 
 func writeSite(path, subnet string, c Config) error {
 	text := fmt.Sprintf(siteTemplate, subnet, 9+c.Readouts, 99+c.Farms, c.Rate, c.Boards, c.EventBytes, c.BufferBytes)
-	if c.Drill == ShortFarm {
-		// The beam keeps half of the farm's workers busy, and the spill lasts two seconds.
-		cost := time.Duration(c.Farms) * time.Second / time.Duration(2*c.Rate)
+	if c.Drill.overloads() {
+		// The cost is set so that the beam, in which seven blocks of nine are full, keeps half of the farm's workers
+		// busy. The spill lasts two seconds.
+		cost := time.Duration(9*c.Farms) * time.Second / time.Duration(2*7*c.Rate)
 		text += fmt.Sprintf("  cost: {stage1: %v}\n  spill_bytes: %d\n", cost, 2*c.Rate*c.EventBytes/c.Readouts)
 	}
 	return os.WriteFile(path, []byte(text), 0o644)

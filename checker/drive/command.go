@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 )
@@ -16,7 +17,11 @@ func (s *session) kestrel(ctx context.Context, args ...string) (stdout []byte, s
 	ctx, cancel := context.WithTimeout(ctx, s.Patience)
 	defer cancel()
 	var messages strings.Builder
-	cmd := exec.CommandContext(ctx, s.Binary, append([]string{"--site", s.Site, "--json"}, args...)...)
+	flags := []string{"--json", "--site", s.Site}
+	if slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--from=") }) {
+		flags = flags[:1] // a copy is read with no site
+	}
+	cmd := exec.CommandContext(ctx, s.Binary, append(flags, args...)...)
 	cmd.Stderr, cmd.WaitDelay = &messages, 5*time.Second
 	stdout, err = cmd.Output()
 	if err != nil {

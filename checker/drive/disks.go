@@ -58,8 +58,11 @@ func (c *cluster) snapshot(nodes []record.Node) error {
 		if err := errors.Join(os.RemoveAll(old), os.MkdirAll(c.folder(n), 0o755)); err != nil {
 			return err
 		}
-		if err := execute("cp", "-a", c.folder(n), old); err != nil {
-			return err
+		// A node that was told to stop may still finish a rename, so the first copy can miss a file.
+		if err := execute("cp", "-aT", c.folder(n), old); err != nil {
+			if err := errors.Join(os.RemoveAll(old), execute("cp", "-aT", c.folder(n), old)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

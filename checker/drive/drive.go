@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel-checker/record"
@@ -24,6 +25,9 @@ import (
 type Config struct {
 	Binary string // the kestrel program
 	Dir    string // an empty folder, for the cluster and its logs
+	// Tape is an empty folder to which runs are transferred. The default lies in Dir, which is refused if Dir is in
+	// memory.
+	Tape string
 	// Site, if set, is the file of a running site. It is fed and recorded, and gets only operators' commands.
 	Site string
 	// BoardKey is the site's board.key. The default is in the folder credentials beside the site file.
@@ -38,6 +42,8 @@ type Config struct {
 	Failing    float64
 	// Drill is the rarest fault. If empty, the seed picks it.
 	Drill Drill
+	// Steps, unless nil, keeps only the steps of the plan that have these numbers.
+	Steps []int
 	// Cuts adds network cuts, which need nft and root.
 	Cuts bool
 	// Power makes a killed node lose what it has not synced, which needs loop devices and root.
@@ -79,8 +85,10 @@ type session struct {
 
 	drained   chan struct{}
 	switching sync.Mutex
-	running   sync.Mutex // held while a run is started or stopped
-	stopped   bool
+	listing   sync.Mutex
+	masking   sync.Mutex
+	labelling sync.Mutex // held by `run next`
+	stopped   atomic.Bool
 
 	mu   sync.Mutex
 	runs []*run
@@ -99,6 +107,9 @@ func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 	s := &session{Config: c, drained: make(chan struct{})}
 	if c.Site == "" {
 		s.Drill = cmp.Or(c.Drill, Drills[c.Seed%uint64(len(Drills))])
+		if s.Drill == Recovery {
+			s.BufferBytes = min(s.BufferBytes, c.Rate*c.EventBytes/2) // or else parking would absorb the whole shortfall
+		}
 		subnet, claim, err := claimSubnet()
 		if err != nil {
 			return nil, err
@@ -170,10 +181,15 @@ func (s *session) startRun(ctx context.Context) (err error) {
 	if s.cluster == nil {
 		s.steps = slices.DeleteFunc(s.steps, func(st step) bool { return len(st.nodes) > 0 })
 	}
+	if s.Steps != nil {
+		s.steps = slices.DeleteFunc(s.steps, func(st step) bool { return !slices.Contains(s.Steps, st.number) })
+	}
 	draw := rand.New(rand.NewPCG(s.Seed, 0))
 	s.block = []time.Duration{500 * time.Millisecond, time.Second}[draw.IntN(2)]
 	// A lone run ends at a boundary, in the middle of a block, or when it is stopped.
-	if !slices.ContainsFunc(s.steps, func(st step) bool { return st.do == record.NextRun || st.do == record.PowerCut }) {
+	if !slices.ContainsFunc(s.steps, func(st step) bool {
+		return slices.Contains([]record.Action{record.NextRun, record.PowerCut, record.StrandAbsent, record.StrandMasked}, st.do)
+	}) {
 		whole := (s.For + s.block - 1).Truncate(s.block)
 		s.end = []time.Duration{whole, whole + 37*markEvery, 0}[draw.IntN(3)]
 	}
@@ -191,9 +207,9 @@ func (s *session) makeFeeders() (err error) {
 	if s.cluster != nil {
 		ways = append(ways, record.Ring, record.Ring, record.Ring)
 	}
-	// A ring outlasts every fault, unless the ladder is to be climbed.
+	// A ring is large enough to outlast every fault, unless the drill is meant to overload the site.
 	lasts := 30
-	if s.Drill == ShortFarm {
+	if s.Drill.overloads() {
 		lasts = 2
 	}
 	for i, n := range s.nodes {
@@ -202,7 +218,7 @@ func (s *session) makeFeeders() (err error) {
 		}
 		onLane := func(lane, lanes int) *feeder {
 			draw := rand.New(rand.NewPCG(s.Seed, uint64(100+i+1000*lane)))
-			return &feeder{session: s, node: n, way: s.Way, lane: lane, lanes: lanes, draw: draw, unplug: make(chan struct{}, 1)}
+			return &feeder{session: s, node: n, way: s.Way, lane: lane, lanes: lanes, draw: draw, unplug: make(chan struct{}, 1), spoil: make(chan struct{}, 1)}
 		}
 		if s.Way == record.Lanes {
 			s.feeders = append(s.feeders, onLane(0, 2), onLane(1, 2))
@@ -255,24 +271,20 @@ func (s *session) take(ctx context.Context) error {
 	s.Log.Info("drain over", "at", time.Since(s.start).Round(time.Millisecond))
 	close(s.drained)
 	lasting.Wait()
+	s.await(ctx, func() error { return s.checkDrained(ctx) }) // a readout that has returned may have brought a late run
 	stop()
 	background.Wait()
 	return errors.Join(errs...)
 }
 
 func (s *session) checkDrained(ctx context.Context) error {
-	listed, err := ask[record.Run](ctx, s, "run", "list")
-	if err != nil {
+	if err := s.listRuns(ctx); err != nil {
 		return err
 	}
-	for _, line := range listed {
-		if r := s.runOf(line.Run, line.Start); r != nil {
-			s.note(func() { r.Listed = line })
-		}
-	}
 	for _, r := range s.allRuns() {
-		if !r.Listed.Drained {
-			return fmt.Errorf("run %d has not drained: %+v", r.Beam.Run, r.Listed)
+		var listed record.Run
+		if s.note(func() { listed = r.Listed }); !listed.Drained {
+			return fmt.Errorf("the fill of run %d has not drained: %+v", r.Beam.Run, listed)
 		}
 	}
 	return nil
@@ -284,6 +296,7 @@ func (s *session) inspect(ctx context.Context) error {
 	s.insist(ctx, "scrub")
 	for _, r := range s.runs {
 		s.readAll(ctx, r, record.Settled)
+		s.readCopy(ctx, r)
 	}
 	s.await(ctx, func() error { return errors.Join(s.readBanner(ctx), s.noteHistory(ctx)) })
 	if s.cluster == nil {

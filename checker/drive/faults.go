@@ -25,11 +25,14 @@ func (s *session) apply(ctx context.Context, st step) error {
 	if !sleep(ctx, time.Until(s.start.Add(st.at))) {
 		return nil
 	}
+	if st.dispatcher {
+		st.nodes = s.dispatcher(ctx, st.nodes)
+	}
 	fault := record.Fault{Do: st.do, From: time.Now()}
 	for _, n := range slices.Concat(st.nodes, st.then) {
 		fault.Nodes = append(fault.Nodes, n.Name())
 	}
-	s.Log.Info("fault", "at", st.at, "do", st.do, "nodes", fault.Nodes, "for", st.length, "old", st.old, "lasting", st.lasting)
+	s.Log.Info("fault", "step", st.number, "at", st.at, "do", st.do, "nodes", fault.Nodes, "for", st.length, "old", st.old, "lasting", st.lasting)
 	var index int
 	s.note(func() { index, s.site.Faults = len(s.site.Faults), append(s.site.Faults, fault) })
 	defer s.note(func() { s.site.Faults[index].Until = time.Now() })
@@ -53,7 +56,7 @@ func (s *session) apply(ctx context.Context, st step) error {
 		sleep(ctx, st.length)
 		s.cluster.limitFiles(st.nodes, math.MaxUint64)
 	case record.Cut, record.CutOneWay:
-		heal, err := cut(fmt.Sprintf("checker_%d_%d", os.Getpid(), index), st.nodes, s.nodes, st.do == record.CutOneWay)
+		heal, err := cut(cutName(index), st.nodes, s.nodes, st.do == record.CutOneWay)
 		if err != nil {
 			return err
 		}
@@ -67,6 +70,17 @@ func (s *session) apply(ctx context.Context, st step) error {
 		return s.without(ctx, st, "node", "absent", "present")
 	case record.MaskDead:
 		return s.without(ctx, st, "board", "mask", "unmask")
+	case record.StrandAbsent:
+		return s.strand(ctx, st, cutName(index), "node", "absent", "present")
+	case record.StrandMasked:
+		return s.strand(ctx, st, cutName(index), "board", "mask", "unmask")
+	case record.BadInput:
+		for end := time.Now().Add(st.length); time.Now().Before(end) && sleep(ctx, rand.N(time.Second)); {
+			select {
+			case s.feedersOf(st.nodes...)[0].spoil <- struct{}{}:
+			default:
+			}
+		}
 	case record.LoseLedger:
 		return s.loseLedger(ctx, st)
 	case record.ScrubAndWipe, record.RetireAndWipe:
@@ -77,6 +91,70 @@ func (s *session) apply(ctx context.Context, st step) error {
 		return s.operate(ctx, st)
 	}
 	return nil
+}
+
+func cutName(fault int) string { return fmt.Sprintf("checker_%d_%d", os.Getpid(), fault) }
+
+// dispatcher is the node that dispatches now, or the planned one if control does not say so at once.
+func (s *session) dispatcher(ctx context.Context, planned []record.Node) []record.Node {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	type nodeLine struct {
+		Name    string
+		Alive   bool
+		Metrics struct{ Dispatching float64 }
+	}
+	lines, _ := ask[nodeLine](ctx, s, "status", "--nodes") // control may be down
+	for _, n := range s.nodes {
+		if slices.ContainsFunc(lines, func(l nodeLine) bool { return l.Name == n.Name() && l.Alive && l.Metrics.Dispatching > 0 }) {
+			return []record.Node{n}
+		}
+	}
+	return planned
+}
+
+// strand isolates a readout whose boards go on, and has the operator end the fill without it. When the fill has
+// drained, the readout returns with IDs that no run has. Without cuts it is paused, and takes them as it wakes.
+func (s *session) strand(ctx context.Context, st step, name, command, do, undo string) (err error) {
+	heal := func() error { s.cluster.signal(st.nodes, syscall.SIGCONT); return nil }
+	if !s.Cuts {
+		s.cluster.signal(st.nodes, syscall.SIGSTOP)
+	} else if heal, err = cut(name, st.nodes, s.nodes, false); err != nil {
+		return err
+	}
+	readout, r := st.nodes[0].Name(), s.newestRun()
+	sleep(ctx, st.length)
+	s.order(ctx, command, do, readout)
+	select {
+	case <-s.drained:
+	case <-ctx.Done():
+	}
+	sleep(ctx, s.block) // so that the readout has a whole block of its own
+	err = heal()
+	// A feeder whose connection has ended meanwhile is not welcomed again, and so is never told of the end.
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end) && !s.lastStatus(r, readout).HasEnded(); {
+		sleep(ctx, pollEvery)
+	}
+	marked := time.Duration(s.lastStatus(r, readout).TakenNs).Truncate(s.block)
+	s.await(ctx, func() error {
+		if blocks := s.blocks(ctx, r, record.During); r.Beam.First(len(blocks)) < r.Beam.Next(marked) {
+			return fmt.Errorf("%s took marks up to %v, and the fill has %d blocks", readout, marked, len(blocks))
+		}
+		return nil
+	})
+	s.order(ctx, command, undo, readout)
+	return err
+}
+
+func (s *session) lastStatus(r *run, readout string) (last record.Status) {
+	s.note(func() {
+		for _, status := range r.Statuses {
+			if status.Readout == readout {
+				last = status
+			}
+		}
+	})
+	return last
 }
 
 // restart brings the nodes back one by one, in any order, in the last third of a time.
@@ -126,7 +204,7 @@ func (s *session) destroy(st step) error {
 func (s *session) without(ctx context.Context, st step, command, do, undo string) error {
 	s.cluster.kill(st.nodes)
 	sleep(ctx, st.length/2)
-	s.command(ctx, command, do, st.nodes[0].Name())
+	s.order(ctx, command, do, st.nodes[0].Name())
 	if st.lasting {
 		select {
 		case <-s.drained:
@@ -136,7 +214,7 @@ func (s *session) without(ctx context.Context, st step, command, do, undo string
 		sleep(ctx, st.length/2)
 	}
 	err := s.cluster.startAll(st.nodes)
-	s.command(ctx, command, undo, st.nodes[0].Name())
+	s.order(ctx, command, undo, st.nodes[0].Name())
 	return err
 }
 
@@ -148,7 +226,7 @@ func (s *session) loseLedger(ctx context.Context, st step) error {
 	return errors.Join(err, s.cluster.startAll(st.then))
 }
 
-// wipeAtAllClear takes the operator's all-clear at its word.
+// wipeAtAllClear wipes a second rack as soon as the operator's all-clear says that this is safe.
 func (s *session) wipeAtAllClear(ctx context.Context, st step) error {
 	var err error
 	first := st.nodes[0].Name()

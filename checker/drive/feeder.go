@@ -26,7 +26,8 @@ type feeder struct {
 	node        record.Node
 	way         record.Way
 	lane, lanes int
-	unplug      chan struct{}
+	// unplug asks for the connection to be broken, and spoil for one piece of bad input.
+	unplug, spoil chan struct{}
 
 	guard sync.Mutex
 	draw  *rand.Rand
@@ -45,7 +46,7 @@ type feed struct {
 	over  bool          // the boards have gone on to the next run
 }
 
-// A welcome is where a connection takes up a feed.
+// A welcome is the point at which a connection takes up a feed.
 type welcome struct {
 	*feed
 	from     time.Duration
@@ -214,6 +215,9 @@ func (f *feeder) send(ctx context.Context, conn net.Conn, w welcome) bool {
 			return true
 		}
 		out = w.appendMark(out, t, f.way)
+		if f.way != record.Ring && t > 0 && f.spoils(w.run) {
+			out = w.appendBadMessage(out, t, f.way)
+		}
 		select {
 		case <-f.unplug:
 			_, _ = conn.Write(out[:len(out)/2]) // in the middle of a message
@@ -230,6 +234,17 @@ func (f *feeder) send(ctx context.Context, conn net.Conn, w welcome) bool {
 		}
 	}
 	return false
+}
+
+// spoils reports whether bad input is due, and counts it.
+func (f *feeder) spoils(r *run) bool {
+	select {
+	case <-f.spoil:
+		f.note(func() { r.BadInputs[f.node.Name()]++ })
+		return true
+	default:
+		return false
+	}
 }
 
 // feedersOf gives the feeders of those nodes that are readouts.

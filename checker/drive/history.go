@@ -2,13 +2,14 @@ package drive
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
 	"valmont.example/kestrel-checker/record"
 )
 
-// noteHistory records the alarms of a site's history, and when others had a readout absent during the run.
+// noteHistory records the alarms and late menus of a site's history, and when others had a readout absent during the run.
 func (s *session) noteHistory(ctx context.Context) error {
 	const clockSkew = time.Second
 	type change struct {
@@ -31,6 +32,12 @@ func (s *session) noteHistory(ctx context.Context) error {
 	for _, c := range changes {
 		if c.Action == "alarm start" && c.Time.After(s.start) {
 			s.note(func() { s.site.Alarms = append(s.site.Alarms, c.Alarm) })
+		}
+		if c.Action == "menu late" {
+			var d record.Delay
+			if _, err := fmt.Sscanf(c.Detail, "menu %s began %d blocks late, at block %d of run %d", &d.Menu, &d.Blocks, &d.Block, &d.Run); err == nil {
+				s.note(func() { s.site.Delays = append(s.site.Delays, d) })
+			}
 		}
 		node, _, _ := strings.Cut(c.Detail, " ")
 		if _, absent := since[node]; c.Action == "node absent" && strings.HasPrefix(node, "readout-") && !absent {

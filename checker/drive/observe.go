@@ -2,8 +2,10 @@ package drive
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -64,7 +66,23 @@ func (s *session) readAll(ctx context.Context, r *run, phase record.Phase) {
 	s.exportAndReplay(ctx, sc)
 	if phase == record.Settled {
 		s.lookUp(ctx, sc, rand.New(rand.NewPCG(s.Seed, 3)))
-		s.poll(ctx, "audit", sc, nil, "audit", sc.flag())
+		s.poll(ctx, "good", sc, s.parts(sc), parseGood, func(p part) []string { return []string{"lumi", "--good", "--allow=incomplete", p.flag()} })
+		s.poll(ctx, "audit", sc, s.parts(sc), nil, func(p part) []string { return []string{"audit", p.flag()} })
+	}
+}
+
+// readCopy reads the run that was transferred from its copy.
+func (s *session) readCopy(ctx context.Context, r *run) {
+	tape, err := s.tape()
+	if r.Transfer == nil || err != nil {
+		return
+	}
+	for _, p := range s.parts(scope{r, record.FromCopy, 0, math.MaxInt32}) {
+		if p.run == r.Transfer.Run.Run {
+			sc, from := scope{r, record.FromCopy, p.shift, p.shift + p.last}, "--from=file://"+tape
+			s.poll(ctx, "decisions", sc, []part{p}, parseDecisions, onBlocks("decisions", "--all", from))
+			s.poll(ctx, "events", sc, []part{p}, parseEvents, onBlocks("events", from))
+		}
 	}
 }
 
@@ -81,77 +99,110 @@ func (s *session) readBanner(ctx context.Context) error {
 	return err
 }
 
-func (r *run) flag() string { return fmt.Sprintf("--run=%d", r.Beam.Run) }
+// A parser adds a command's output on one part to its poll.
+type parser func(p *record.Poll, stdout []byte, of part) error
 
-func (sc scope) blockFlag() string { return fmt.Sprintf("--block=%d-%d", sc.first, sc.last) }
-
-// A parser puts a command's output into its poll.
-type parser func(p *record.Poll, stdout []byte) error
-
-func (s *session) poll(ctx context.Context, command string, sc scope, parse parser, args ...string) record.Poll {
+// poll records one command on each of the parts as one reading. It ends at the first failure, so its output has no gap.
+func (s *session) poll(ctx context.Context, command string, sc scope, parts []part, parse parser, args func(part) []string) record.Poll {
 	p := record.Poll{Command: command, Phase: sc.phase, FirstBlock: sc.first, LastBlock: sc.last, From: time.Now()}
-	stdout, stderr, err := s.kestrel(ctx, args...)
-	p.Until, p.Stderr = time.Now(), stderr
-	if parse != nil {
-		err = errors.Join(err, parse(&p, stdout))
+	for _, part := range parts {
+		stdout, stderr, err := s.kestrel(ctx, args(part)...)
+		if p.Stderr += stderr; parse != nil {
+			err = errors.Join(err, parse(&p, stdout, part))
+		}
+		if err != nil {
+			p.Failed, p.Stderr = true, err.Error()
+			break
+		}
 	}
-	if err != nil {
-		p.Failed, p.Stderr = true, err.Error()
-	}
+	p.Until = time.Now()
 	s.note(func() { sc.Polls = append(sc.Polls, p) })
 	return p
 }
 
+// onBlocks gives the arguments of a command on a part's blocks.
+func onBlocks(args ...string) func(part) []string {
+	return func(p part) []string { return append(slices.Clip(args), p.flag(), p.blockFlag()) }
+}
+
 func (s *session) blocks(ctx context.Context, r *run, phase record.Phase) []record.Block {
-	parse := func(p *record.Poll, stdout []byte) (err error) {
-		p.Blocks, err = parseLines[record.Block](stdout)
+	_ = s.listRuns(ctx) // control may be down, and then the poll fails too
+	parse := func(p *record.Poll, stdout []byte, of part) error {
+		blocks, err := parseLines[record.Block](stdout)
+		if p.Shown == nil {
+			p.Shown = map[uint32]int{}
+		}
+		p.Shown[of.run] = len(blocks)
+		for _, b := range blocks {
+			b.Block += of.shift
+			p.Blocks = append(p.Blocks, b)
+		}
 		return err
 	}
-	return s.poll(ctx, "blocks", scope{run: r, phase: phase}, parse, "blocks", r.flag()).Blocks
+	sc := scope{r, phase, 0, math.MaxInt32}
+	return s.poll(ctx, "blocks", sc, s.parts(sc), parse, func(p part) []string { return []string{"blocks", p.flag()} }).Blocks
 }
 
-func parseDecisions(p *record.Poll, stdout []byte) (err error) {
-	p.Decisions, err = parseLines[record.Decision](stdout)
+func parseDecisions(p *record.Poll, stdout []byte, of part) error {
+	decisions, err := parseLines[record.Decision](stdout)
+	for _, d := range decisions {
+		d.Block += of.shift
+		p.Decisions = append(p.Decisions, d)
+	}
 	return err
 }
 
-func parseEvents(p *record.Poll, stdout []byte) (err error) {
-	p.Events, err = parseLines[record.Event](stdout)
+func parseEvents(p *record.Poll, stdout []byte, _ part) error {
+	events, err := parseLines[record.Event](stdout)
+	p.Events = append(p.Events, events...)
 	return err
 }
 
-func parseReplay(p *record.Poll, stdout []byte) (err error) {
-	p.Replays, err = parseLines[record.Replay](stdout)
+func parseGood(p *record.Poll, stdout []byte, of part) error {
+	var byRun map[uint32][][2]int
+	err := json.Unmarshal(stdout, &byRun)
+	for _, span := range byRun[of.run] {
+		for block := span[0]; block <= span[1]; block++ {
+			p.Good = append(p.Good, block+of.shift)
+		}
+	}
+	return err
+}
+
+func parseReplay(p *record.Poll, stdout []byte, _ part) error {
+	replays, err := parseLines[record.Replay](stdout)
+	p.Replays = append(p.Replays, replays...)
 	return err
 }
 
 func (s *session) read(ctx context.Context, sc scope) {
-	s.poll(ctx, "decisions", sc, parseDecisions, "decisions", "--all", sc.flag(), sc.blockFlag())
-	s.poll(ctx, "events", sc, parseEvents, "events", sc.flag(), sc.blockFlag())
-	s.poll(ctx, "quarantine", sc, parseEvents, "events", "--quarantine", sc.flag(), sc.blockFlag())
+	parts := s.parts(sc)
+	s.poll(ctx, "decisions", sc, parts, parseDecisions, onBlocks("decisions", "--all"))
+	s.poll(ctx, "events", sc, parts, parseEvents, onBlocks("events"))
+	s.poll(ctx, "quarantine", sc, parts, parseEvents, onBlocks("events", "--quarantine"))
 }
 
 // lookUp asks for the decision on one ID.
 func (s *session) lookUp(ctx context.Context, sc scope, draw *rand.Rand) {
-	first, end := sc.Beam.First(sc.first), sc.Beam.First(sc.last)
-	if first < end {
-		s.poll(ctx, "lookup", sc, parseDecisions, "decisions", "--all", sc.flag(), fmt.Sprint(first+draw.Uint64N(end-first)))
+	if first, end := sc.Beam.First(sc.first), sc.Beam.First(sc.last); first < end {
+		id := first + draw.Uint64N(end-first)
+		parts := s.parts(scope{sc.run, sc.phase, sc.Beam.BlockOf(id), sc.Beam.BlockOf(id)})
+		s.poll(ctx, "lookup", sc, parts, parseDecisions, func(p part) []string { return []string{"decisions", "--all", p.flag(), fmt.Sprint(id)} })
 	}
 }
 
 func (s *session) exportAndReplay(ctx context.Context, sc scope) {
-	folder := filepath.Join(s.Dir, "export")
+	folder, parts := filepath.Join(s.Dir, "export"), s.parts(sc)
 	defer func() { _ = os.RemoveAll(folder) }() // if it stays, its files are read again
-	readFiles := func(p *record.Poll, _ []byte) error {
+	readFiles := func(p *record.Poll, _ []byte, _ part) error {
 		paths, err := filepath.Glob(filepath.Join(folder, "*.raw"))
-		for _, path := range paths {
-			p.Files = append(p.Files, readRawFile(path))
+		for p.Files = nil; len(paths) > 0; paths = paths[1:] {
+			p.Files = append(p.Files, readRawFile(paths[0])) // its header has the fill's block number
 		}
 		return err
 	}
-	exported := s.poll(ctx, "export", sc, readFiles, "export", "--format=raw", "--out", folder, sc.flag(), sc.blockFlag())
-	if len(exported.Files) > 0 {
-		s.poll(ctx, "replay_files", sc, parseReplay, "replay", "--workers=1", "--batch=3", folder)
+	if exported := s.poll(ctx, "export", sc, parts, readFiles, onBlocks("export", "--format=raw", "--out", folder)); len(exported.Files) > 0 {
+		s.poll(ctx, "replay_files", sc, parts[:1], parseReplay, func(part) []string { return []string{"replay", "--workers=1", "--batch=3", folder} })
 	}
-	s.poll(ctx, "replay", sc, parseReplay, "replay", "--workers=2", sc.flag(), sc.blockFlag())
+	s.poll(ctx, "replay", sc, parts, parseReplay, onBlocks("replay", "--workers=2"))
 }

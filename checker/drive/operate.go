@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,18 +17,21 @@ import (
 func (s *session) operate(ctx context.Context, st step) error {
 	switch st.do {
 	case record.HoldStage2:
-		s.insist(ctx, "stage2", "hold")
+		s.order(ctx, "stage2", "hold")
 		sleep(ctx, st.length)
-		s.insist(ctx, "stage2", "resume")
+		s.order(ctx, "stage2", "resume")
 	case record.SwitchMenu:
 		return s.changeMenu(ctx, 0)
 	case record.MoveBacklog:
-		return s.changeMenu(ctx, s.newestRun().Beam.Run)
+		return s.changeMenu(ctx, s.lastRun(s.newestRun()))
 	case record.MaskBoard:
+		s.masking.Lock() // so that each of the commands has something to do
+		defer s.masking.Unlock()
 		board := fmt.Sprint(sickBoard(s.Seed, s.newestRun().Beam))
-		s.command(ctx, "board", "mask", board)
+		s.order(ctx, "board", "mask", board)
+		s.repeat(ctx, "board", "mask", board)
 		sleep(ctx, st.length)
-		s.command(ctx, "board", "unmask", board)
+		s.order(ctx, "board", "unmask", board)
 	case record.NextRun:
 		s.nextRun(ctx)
 	case record.Scrub:
@@ -43,39 +47,72 @@ func (s *session) operate(ctx context.Context, st step) error {
 	return nil
 }
 
-// command insists on a command, and records its answer if that is a mask.
-func (s *session) command(ctx context.Context, args ...string) {
-	if args[0] != "board" {
-		s.insist(ctx, args...)
-		return
-	}
-	s.await(ctx, func() error {
-		masks, err := ask[record.Mask](ctx, s, args...)
-		s.note(func() { s.site.Masks = append(s.site.Masks, masks...) })
+// attempt gives a command of two words once, and adds that to its order.
+func (s *session) attempt(ctx context.Context, o *record.Order, args []string) ([]byte, error) {
+	o.Verb, o.Args = args[0]+" "+args[1], args[2:]
+	from := time.Now()
+	stdout, stderr, err := s.kestrel(ctx, args...)
+	o.Attempts = append(o.Attempts, record.Attempt{
+		From: from, Until: time.Now(), Failed: err != nil, TimedOut: time.Since(from) >= s.Patience, Stderr: stderr,
+	})
+	return stdout, err
+}
+
+func (s *session) noteOrder(o record.Order) {
+	s.note(func() { s.site.Orders = append(s.site.Orders, o) })
+}
+
+// order gives a command until it succeeds, and records every attempt. It also records the answer if that is a mask.
+func (s *session) order(ctx context.Context, args ...string) bool {
+	var o record.Order
+	defer func() { s.noteOrder(o) }()
+	return s.await(ctx, func() error {
+		stdout, err := s.attempt(ctx, &o, args)
+		if err != nil || args[0] != "board" {
+			return err
+		}
+		mask := record.Mask{Given: o.Attempts[0].From}
+		err = json.Unmarshal(stdout, &mask)
+		s.note(func() { s.site.Masks = append(s.site.Masks, mask) })
 		return err
 	})
 }
 
+// repeat gives a command that has just succeeded once more. It may fail, since control may be down by now.
+func (s *session) repeat(ctx context.Context, args ...string) {
+	o := record.Order{Repeat: true}
+	_, _ = s.attempt(ctx, &o, args)
+	s.noteOrder(o)
+}
+
+// nextRun asks for a new run until it gets one, or the fill is being stopped. The stop does not wait for it.
 func (s *session) nextRun(ctx context.Context) {
-	s.running.Lock()
-	defer s.running.Unlock()
-	if s.stopped {
+	s.labelling.Lock()
+	defer s.labelling.Unlock()
+	if s.stopped.Load() {
 		return
 	}
+	r, o := s.newestRun(), record.Order{}
 	s.await(ctx, func() error {
-		runs, err := ask[record.Run](ctx, s, "run", "next")
-		if err == nil {
-			s.runOf(runs[0].Run, runs[0].Start)
+		stdout, err := s.attempt(ctx, &o, []string{"run", "next"})
+		if err != nil && s.stopped.Load() {
+			return nil
+		} else if err != nil {
+			return err
 		}
+		next := record.Next{Given: o.Attempts[0].From}
+		err = json.Unmarshal(stdout, &next)
+		s.note(func() { r.Nexts = append(r.Nexts, next) })
 		return err
 	})
+	s.noteOrder(o)
 }
 
 func (s *session) stopRun(ctx context.Context) {
-	s.running.Lock()
-	defer s.running.Unlock()
-	s.stopped = true
-	s.insist(ctx, "run", "stop")
+	s.stopped.Store(true)
+	if s.order(ctx, "run", "stop") {
+		s.repeat(ctx, "run", "stop")
+	}
 }
 
 // changeMenu puts the next menu in force, or moves a run's backlog to it. Changes take turns, so the record has
@@ -88,12 +125,22 @@ func (s *session) changeMenu(ctx context.Context, moved uint32) error {
 		return err
 	}
 	if moved == 0 {
-		s.insist(ctx, "menu", "switch", path)
-	} else if _, _, err := s.kestrel(ctx, "stage2", "move", path, fmt.Sprint("--run=", moved)); err != nil {
-		s.Log.Info("not moved", "err", err) // a run that has drained meanwhile has no backlog, so this is no breach
+		if s.order(ctx, "menu", "switch", path) {
+			s.note(func() { s.site.Menus[len(s.site.Menus)-1].Done = time.Now() })
+			s.repeat(ctx, "menu", "switch", path)
+		}
 		return nil
 	}
-	s.note(func() { s.site.Menus[len(s.site.Menus)-1].Done = time.Now() })
+	// A run that has drained meanwhile has no backlog, so a move may be refused for good.
+	var o record.Order
+	_, err = s.attempt(ctx, &o, []string{"stage2", "move", "--force", path, fmt.Sprint("--run=", moved)})
+	s.noteOrder(o)
+	s.note(func() {
+		menu := &s.site.Menus[len(s.site.Menus)-1]
+		if menu.Refused = o.Attempts[0].Refused(); err == nil {
+			menu.Done = time.Now()
+		}
+	})
 	return nil
 }
 
@@ -115,13 +162,14 @@ func (s *session) nextMenu(ctx context.Context, moved uint32) (path string, err 
 	return path, nil
 }
 
-// free transfers and frees a run's blocks as they complete, and then reads the copy.
+// free transfers and frees the blocks of a fill's newest run as they complete, and then reads the copy.
 func (s *session) free(ctx context.Context, r *run) error {
-	tape, err := filepath.Abs(filepath.Join(s.Dir, "tape"))
+	tape, err := s.tape()
 	if err != nil {
 		return err
 	}
-	args := []string{"transfer", r.flag(), "--to", "file://" + tape, "--follow", "--free"}
+	number := s.lastRun(r)
+	args := []string{"transfer", fmt.Sprint("--run=", number), "--to", "file://" + tape, "--follow", "--free"}
 	for following := true; following; {
 		_, _, err := s.kestrel(ctx, args...)
 		select {
@@ -134,9 +182,14 @@ func (s *session) free(ctx context.Context, r *run) error {
 	if !s.insist(ctx, args...) {
 		return nil
 	}
-	manifest, err := readTransfer(filepath.Join(tape, fmt.Sprint("run-", r.Beam.Run)))
+	manifest, err := readTransfer(filepath.Join(tape, fmt.Sprint("run-", number)))
 	s.note(func() { r.Transfer = manifest })
 	return err
+}
+
+// tape is the folder to which runs are transferred.
+func (s *session) tape() (string, error) {
+	return filepath.Abs(cmp.Or(s.Tape, filepath.Join(s.Dir, "tape")))
 }
 
 func readTransfer(folder string) (*record.Manifest, error) {

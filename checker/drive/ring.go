@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,7 +23,7 @@ const (
 	ringPackets = 4096
 )
 
-// A ring is the boards' side of one.
+// A ring is the boards' side of a readout's shared ring.
 type ring struct {
 	file   *os.File
 	memory []byte
@@ -112,6 +113,12 @@ func (f *feeder) writePacket(fd *feed, t time.Duration) {
 	packet := fd.appendPacket(nil, first, end, f.node.Served())
 	f.guard.Lock()
 	defer f.guard.Unlock()
+	if f.spoils(fd.run) {
+		// A header with a wrong kind, length or number of events goes before the sound packet, so nothing is missing.
+		bad := slices.Clone(packet[:48])
+		le.PutUint32(bad[[]int{0, 4, 12}[t/markEvery%3]:], 0x7FFFFFF1)
+		f.ring.put(bad)
+	}
 	if !f.ring.put(packet) {
 		f.noteGap(fd.run, record.Gap{First: first, End: end, Overflow: true})
 	}
@@ -141,7 +148,7 @@ func (r *ring) oldest() (run uint32, first uint64) {
 	return le.Uint32(data[8:]), le.Uint64(data[24:])
 }
 
-// noteRingLoss notes that all is gone that has left the ring.
+// noteRingLoss records that everything which has already left the ring is now lost.
 func (f *feeder) noteRingLoss() {
 	run, first := f.ring.oldest()
 	for _, fd := range f.feeds {

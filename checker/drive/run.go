@@ -13,7 +13,7 @@ import (
 // maxRuns is far more than one check takes.
 const maxRuns = 256
 
-// A run is one of a check's runs. Its Beam, Start and End never change, and the session's lock guards the rest.
+// A run is one of a check's fills, which the board protocol calls runs. Its Beam, Start and End never change, and the session's lock guards the rest.
 type run struct{ record.Record }
 
 func (r *run) endsAt(t time.Duration) bool { return r.End > 0 && t == r.End }
@@ -39,7 +39,7 @@ func (s *session) runOf(number uint32, start time.Time) *run {
 	}
 	r := &run{record.Record{
 		Beam: s.drawBeam(number, len(s.runs)), Start: start, End: s.end, Nodes: s.nodes,
-		OutsideFaults: s.cluster == nil, SmallBuffer: s.BufferBytes < roomyBuffer, Overload: s.Drill == ShortFarm,
+		OutsideFaults: s.cluster == nil, SmallBuffer: s.BufferBytes < roomyBuffer, Overload: s.Drill.overloads(), BadInputs: map[string]int{},
 	}}
 	s.runs = append(s.runs, r)
 	return r

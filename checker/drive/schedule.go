@@ -10,6 +10,7 @@ import (
 
 // A step is a fault that is planned for a beam time.
 type step struct {
+	number     int // its place in the plan, from 1
 	do         record.Action
 	nodes      []record.Node
 	then       []record.Node // hit as well, in a step of two parts
@@ -18,6 +19,8 @@ type step struct {
 	wait       time.Duration // how long the operator leaves a lost ledger as it is
 	// lasting faults are undone only when the run has drained.
 	lasting bool
+	// dispatcher says that the step hits whichever node dispatches at the time, if that is known.
+	dispatcher bool
 }
 
 // A Drill is the rarest fault of a check.
@@ -36,10 +39,17 @@ const (
 	StaleClear  Drill = "stale-all-clear"
 	OldOrders   Drill = "old-orders"
 	Reconnect   Drill = "reconnect"
+	Commands    Drill = "commands"
+	LateRun     Drill = "late-run"
+	BadInput    Drill = "bad-input"
+	Recovery    Drill = "recovery"
 )
 
+// overloads reports whether the drill takes the site past its limit.
+func (d Drill) overloads() bool { return d == ShortFarm || d == Recovery }
+
 // Drills is in the order in which seeds pick them.
-var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect}
+var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect, Commands, LateRun, BadInput, Recovery}
 
 // A planner draws faults that stay within the promises: data is destroyed in one rack of stores between two
 // all-clears, and at most one readout is absent. No node is planned two faults at once.
@@ -66,6 +76,7 @@ func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Du
 		func() { p.add(p.halt(), p.some("control", 1+p.draw.IntN(3))) },
 		func() { p.add(p.halt(), p.readout()) },
 		func() { p.add(p.halt(), p.some("readout", 1+p.draw.IntN(2))) },
+		func() { p.add(p.halt(), p.role("farm")[:1]).dispatcher = true },
 		func() { p.add(record.Unplug, p.readout()) },
 		func() { p.add(record.Wipe, p.some("farm", 2)) },
 		func() { p.add(record.Wipe, p.readout()) },
@@ -79,6 +90,7 @@ func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Du
 			func() { p.add(how(), slices.Concat(p.readout(), p.some("farm", 1), p.some("control", 1))) },
 			func() { p.add(how(), slices.Concat(p.rack(p.draw.IntN(racks)), p.some("control", 1))) },
 			func() { p.add(how(), p.some("control", 1+p.draw.IntN(3))) },
+			func() { p.add(how(), p.role("farm")[:1]).dispatcher = true },
 			func() { p.add(how(), p.some("farm", 1)) })
 	}
 	if drill != AllClear && drill != StaleClear {
@@ -87,13 +99,34 @@ func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Du
 			func() { p.add(record.Corrupt, p.rack(lostRack)) },
 			func() { p.add(record.Retire, p.some("store", 1)) })
 	}
-	commands := []record.Action{record.SwitchMenu, record.MoveBacklog, record.HoldStage2, record.MaskBoard, record.NextRun, record.Scrub, record.Recover}
-	for i := range int(span / (1500 * time.Millisecond)) {
-		if faults[p.draw.IntN(len(faults))](); i%2 == 0 {
-			p.add(commands[p.draw.IntN(len(commands))], nil)
+	switch drill {
+	case Commands:
+		p.span = span * 2 / 3 // no other fault excuses a late stop
+	case Recovery:
+		faults = []func(){func() {}} // nothing else excuses a loss once the farm is back
+	}
+	commands := []record.Action{
+		record.SwitchMenu, record.MoveBacklog, record.HoldStage2, record.MaskBoard, record.MaskBoard, record.NextRun, record.NextRun, record.Scrub, record.Recover,
+	}
+	for range int(span / (1500 * time.Millisecond)) {
+		faults[p.draw.IntN(len(faults))]()
+		last := p.steps[len(p.steps)-1]
+		// Half of the commands are given in the middle of a fault.
+		if s := p.add(commands[p.draw.IntN(len(commands))], nil); p.draw.IntN(2) == 0 && len(last.nodes) > 0 {
+			s.at = min(last.at+p.between(0, last.length+1), span-time.Millisecond)
 		}
 	}
+	if drill == Recovery { // its small buffer would fill
+		p.steps = slices.DeleteFunc(p.steps, func(s step) bool { return s.do == record.HoldStage2 })
+	}
+	// An operator who has masked a lost readout does not unmask one of its boards.
+	if slices.ContainsFunc(p.steps, func(s step) bool { return s.do == record.MaskDead || s.do == record.StrandMasked }) {
+		p.steps = slices.DeleteFunc(p.steps, func(s step) bool { return s.do == record.MaskBoard })
+	}
 	slices.SortStableFunc(p.steps, func(a, b step) int { return int(a.at - b.at) })
+	for i := range p.steps {
+		p.steps[i].number = i + 1
+	}
 	return p.steps
 }
 
@@ -114,7 +147,9 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 	case Succession:
 		for i := range 3 {
 			p.add(p.halt(), p.role("readout")[i%2:][:1])
+			p.add(p.halt(), p.some("farm", 1)).dispatcher = true
 		}
+		p.add(p.halt(), p.role("farm"))
 		p.add(record.Kill, p.role("control"))
 	case LoseLedger:
 		s := p.add(record.LoseLedger, p.role("control"))
@@ -125,7 +160,19 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 		farm := p.role("farm")
 		p.steps = append(p.steps,
 			step{do: record.Kill, nodes: farm[(len(farm)+1)/3:], at: p.span / 10, length: p.span * 7 / 10},
-			step{do: p.halt(), nodes: p.role("readout")[:1], at: p.between(p.span*4/10, p.span*7/10), length: p.between(0, time.Second)})
+			step{do: p.halt(), nodes: farm[:1], dispatcher: true, at: p.between(p.span*4/10, p.span*7/10), length: p.between(0, time.Second)})
+	case Recovery:
+		farm := p.role("farm")
+		p.steps = append(p.steps, step{do: record.Kill, nodes: farm[(len(farm)+1)/3:], at: p.span / 20, length: p.span / 2})
+	case Commands:
+		p.addCommands()
+	case LateRun:
+		do := []record.Action{record.StrandAbsent, record.StrandMasked}[p.draw.IntN(2)]
+		p.steps = append(p.steps, step{do: do, nodes: p.readout(), at: p.between(p.span*6/10, p.span*9/10), length: p.between(0, time.Second), lasting: true})
+	case BadInput:
+		for _, n := range p.role("readout") {
+			p.steps = append(p.steps, step{do: record.BadInput, nodes: []record.Node{n}, length: p.span * 2 / 3})
+		}
 	case AllClear:
 		p.addAllClear(lostRack, coin)
 	case StaleClear:
@@ -146,6 +193,18 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 			s.at = p.span - s.length/2 // the operator's stop is waiting when the power returns
 		}
 	}
+}
+
+// addCommands gives a command every half second. The stop then comes while two racks stand still, and a menu and a run wait for them.
+func (p *planner) addCommands() {
+	commands := []record.Action{record.NextRun, record.SwitchMenu, record.MaskBoard}
+	for at := time.Duration(0); at < p.span*3/4; at += p.between(0, time.Second) {
+		p.steps = append(p.steps, step{do: commands[p.draw.IntN(len(commands))], at: at, length: p.between(0, time.Second)})
+	}
+	p.steps = append(p.steps,
+		step{do: record.Pause, nodes: slices.Concat(p.rack(0), p.rack(1)), at: p.span - time.Second, length: 10 * time.Second},
+		step{do: record.SwitchMenu, at: p.span - time.Second/2},
+		step{do: record.NextRun, at: p.span - time.Second/2})
 }
 
 func (p *planner) addAllClear(lostRack int, retire bool) *step {
@@ -171,7 +230,8 @@ func (p *planner) addOldOrders(coin bool) {
 		step{do: record.Rollback, nodes: readouts[:1+p.draw.IntN(2)], at: at, length: p.between(0, tenth), old: at - 28*tenth/10})
 }
 
-// add plans a fault at a time when its nodes have no other. If it finds none, the step that it gives is in no plan.
+// add plans a fault at a time when its nodes have no other fault. If there is no such time, the step that it returns is
+// not added to the plan.
 func (p *planner) add(do record.Action, nodes []record.Node) *step {
 	// Long runs have faults that outlast the 5 s after which a node counts as silent.
 	longest := min(max(4*time.Second, p.span/7), 12*time.Second)
@@ -191,7 +251,7 @@ func (p *planner) age(s *step) time.Duration { return p.between(time.Millisecond
 func (s step) collides(earlier step) bool {
 	const margin = 200 * time.Millisecond
 	// The end of an absence waits for control, so its time is not known.
-	over := earlier.do != record.Absent && earlier.do != record.MaskDead && earlier.at+earlier.length+margin < s.at
+	over := earlier.do != record.Absent && earlier.do != record.MaskDead && !earlier.lasting && earlier.at+earlier.length+margin < s.at
 	if over || s.at+s.length+margin < earlier.at {
 		return false
 	}
@@ -216,7 +276,7 @@ func (p *planner) some(role string, count int) []record.Node {
 	return nodes[:min(count, len(nodes))]
 }
 
-// readout favours readout 0, which dispatches first.
+// readout favours readout 0, which is the first readout to dispatch.
 func (p *planner) readout() []record.Node {
 	if p.draw.IntN(3) == 0 {
 		return p.role("readout")[:1]

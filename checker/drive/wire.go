@@ -112,6 +112,21 @@ func (r *run) appendMark(dst []byte, t time.Duration, way record.Way) []byte {
 	return setLength(dst, start)
 }
 
+// appendBadMessage appends, behind the mark at t, a message that a feeder with a bug might send.
+func (r *run) appendBadMessage(dst []byte, t time.Duration, way record.Way) []byte {
+	start := len(dst)
+	switch t / markEvery % 3 {
+	case 0: // a mark that goes back in time and on in ID
+		dst = r.appendMark(dst, t, way)
+		le.PutUint64(dst[start+8:], uint64(t-1))
+		le.PutUint64(dst[start+16:], r.Beam.Next(t)+1)
+		return dst
+	case 1: // a packet that is shorter than its header
+		return append(appendHead(dst, kindPacket, 16), make([]byte, 16)...)
+	}
+	return append(appendHead(dst, 77, 8), make([]byte, 8)...) // a kind that does not exist
+}
+
 // appendEvents appends the events [first, end) as one packet, or as version 1's messages.
 func (r *run) appendEvents(dst []byte, first, end uint64, served beam.Boards, way record.Way) []byte {
 	if first >= end {

@@ -12,23 +12,33 @@ import (
 
 func nanoseconds(ns uint64) time.Duration { return time.Duration(ns) }
 
-// ends gives the earliest and the latest beam time at which the run may have ended. A stopped run ends where its
-// furthest present readout does. One that was killed may not have told its feeder, and one that lost its disk has forgotten.
+// ends gives the earliest and the latest beam time at which the fill's runs may end. A stopped fill ends where its
+// furthest present readout does, and has every whole block that any readout marked, if need be in a late run.
+// A readout that lost its disk has forgotten its end, and one that was killed has forgotten its marks.
 func (j *judge) ends() (earliest, latest time.Duration) {
 	if j.End > 0 {
 		return j.End, j.End
 	}
 	told := map[string]bool{}
 	for _, s := range j.Statuses {
-		if s.Ended == 0 {
-			continue
+		taken := nanoseconds(s.TakenNs)
+		if s.HasEnded() {
+			told[s.Readout], latest = true, max(latest, taken)
 		}
-		told[s.Readout], latest = true, max(latest, nanoseconds(s.TakenNs))
-		if !slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
-			forgets := (f.Do == record.Wipe || f.Do == record.Rollback) && f.Until.After(s.At)
-			return (goesOnWithout(f) || forgets) && slices.Contains(f.Nodes, s.Readout)
-		}) {
-			earliest = max(earliest, nanoseconds(s.TakenNs))
+		hit := func(by func(record.Fault) bool) bool {
+			return slices.ContainsFunc(j.Faults, func(f record.Fault) bool { return by(f) && f.Until.After(s.At) && slices.Contains(f.Nodes, s.Readout) })
+		}
+		switch {
+		case hit(wipes), !s.HasEnded() && (j.OutsideFaults || hit(kills)):
+		case s.HasEnded() && !hit(goesOnWithout):
+			earliest = max(earliest, taken)
+		default:
+			// A late run is for IDs, so it need not have empty blocks behind its last.
+			blocks := int(taken / j.Beam.Block)
+			for blocks > 0 && j.Beam.Events(blocks-1) == 0 {
+				blocks--
+			}
+			earliest = max(earliest, j.Beam.Block*time.Duration(blocks))
 		}
 	}
 	if len(told) == 0 {
@@ -80,9 +90,8 @@ func (j *judge) checkTiling() bool {
 	return true
 }
 
-// checkBlocks checks each settled block against its decisions, and the order of the menus.
+// checkBlocks checks each settled block against its decisions.
 func (j *judge) checkBlocks() {
-	menu := 0
 	for _, b := range j.blocks {
 		j.Tested["blocks_"+b.State]++
 		if b.State == "open" {
@@ -90,59 +99,18 @@ func (j *judge) checkBlocks() {
 		} else if want := j.tally(b); !reflect.DeepEqual(withoutZeros(b), want) {
 			j.broke(Blocks, "block %d is listed as %+v, and its decisions make it %+v", b.Block, b, want)
 		}
-		version, judged := j.firstMenu(b)
-		if m, known := j.menus[version]; known && j.Menus[m.Number].Moved == j.Beam.Run {
-			j.Tested["blocks_moved"]++
-		} else if known && !judged {
+		shed := withoutZeros(b)
+		if len(shed.Prescaled)+len(shed.Unexamined) == 0 && b.Partly == 0 || j.SmallBuffer && !j.Overload {
 			continue
-		} else if known && m.Number < menu && j.mayHaveMissed(j.Menus[menu], b) {
-			j.Tested["blocks_under_old_orders"]++
-		} else if !known || m.Number < menu || j.Menus[m.Number].Moved != 0 {
-			j.broke(OneMenu, "block %d has menu %q, which is unknown or older than number %d before it", b.Block, version, menu)
-		} else {
-			menu = m.Number
-		}
-		if shed := withoutZeros(b); len(shed.Prescaled)+len(shed.Unexamined) > 0 && !j.SmallBuffer && !j.Overload {
-			j.broke(Early, "block %d dropped %v and left %v unexamined, though buffer and spill were nearly empty", b.Block, shed.Prescaled, shed.Unexamined)
-		}
-	}
-	j.Tested["menu_switches"] = menu
-}
-
-// mayHaveMissed reports whether a readout was away during a switch of menus, and readouts had had no quiet time to catch up
-// when a block began. One may have given out that block under its old orders, beside a dispatcher that had the new ones.
-func (j *judge) mayHaveMissed(m record.Menu, b record.Block) bool {
-	const catchUp = 2 * time.Second
-	caughtUp := m.Done
-	for _, f := range j.Faults {
-		hitsReadout := slices.ContainsFunc(j.readouts, func(n record.Node) bool { return slices.Contains(f.Nodes, n.Name()) })
-		if back := f.Until.Add(catchUp); hitsReadout && f.From.Before(caughtUp) && back.After(caughtUp) {
-			caughtUp = back
-		}
-	}
-	return caughtUp.After(m.Done) && j.began(b.Block).Before(caughtUp)
-}
-
-// checkNoMenuIsEarly wants no decision under a menu that was switched to only after its block had ended.
-func (j *judge) checkNoMenuIsEarly() {
-	for _, d := range j.decisions {
-		if m, known := j.menus[d.Menu]; known && j.Menus[m.Number].Moved == 0 && j.began(d.Block+1).Before(j.Menus[m.Number].Given) {
-			j.broke(OneMenu, "%+v is in a block that ended before that menu was given, at %v", d, j.Menus[m.Number].Given)
+		} else if !j.Overload {
+			j.broke(Early, "block %d dropped %v, left %v unexamined and built %d events partly, though buffer and spill were nearly empty", b.Block, shed.Prescaled, shed.Unexamined, b.Partly)
+		} else if !j.troubled(j.began(b.Block)) {
+			j.broke(NoTrace, "block %d dropped %v, left %v unexamined and built %d events partly, long after the last fault", b.Block, shed.Prescaled, shed.Unexamined, b.Partly)
 		}
 	}
 }
 
 func (j *judge) began(block int) time.Time { return j.Start.Add(j.Beam.Block * time.Duration(block)) }
-
-// firstMenu is the menu of a block's first decision. A block with none has a menu that no slice was given.
-func (j *judge) firstMenu(b record.Block) (version string, judged bool) {
-	for _, d := range j.decisionsOn(b.First, b.End()) {
-		if d.Decision != "dead_time" {
-			return d.Menu, true
-		}
-	}
-	return b.Menu, false
-}
 
 func (j *judge) tally(b record.Block) record.Block {
 	t := record.Block{

@@ -105,15 +105,6 @@ func (j *judge) checkJudged(id uint64, d record.Decision) {
 	}
 }
 
-// checkMoved wants a move to hold for the events that came after it.
-func (j *judge) checkMoved(id uint64, d record.Decision) {
-	for _, m := range j.Menus[j.menus[d.Menu].Number+1:] {
-		if m.Moved == j.Beam.Run && !m.Done.IsZero() && m.Done.Before(j.Start.Add(j.Beam.Time(id))) {
-			j.broke(OneMenu, "event %d came after the move to %s, and got %+v", id, m.Version, d)
-		}
-	}
-}
-
 // blame reports a loss that has no excuse. If the readout went down after the event's release, the record cannot
 // tell whether it was lost then or before, so both promises are named.
 func (j *judge) blame(promise Promise, e excuse, n record.Node, id uint64) {
@@ -127,10 +118,18 @@ func (j *judge) blame(promise Promise, e excuse, n record.Node, id uint64) {
 
 // checkDeadTime allows dead time only if nothing of the event need survive, or the ladder may be used up.
 func (j *judge) checkDeadTime(id uint64, d record.Decision) {
+	if j.Overload && j.troubled(j.timeOf(id)) {
+		return
+	}
 	for _, n := range j.readouts {
-		counts := len(without(boardsOf(n), d.Masked)) > 0 && !j.Overload
+		// What only a masked readout was fed past the stop is dead time, too.
+		counts := len(without(boardsOf(n), d.Masked)) > 0
 		if e := j.excuse(n, id); counts && !e.lost && len(j.Beam.AppendSent(nil, id, n.Served())) > 0 {
-			j.blame(DeadTime, e, n, id)
+			if j.Overload {
+				j.blame(NoTrace, e, n, id)
+			} else {
+				j.blame(DeadTime, e, n, id)
+			}
 			return
 		}
 	}

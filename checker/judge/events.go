@@ -163,9 +163,13 @@ func (j *judge) checkReplays() {
 	j.settled("replay")
 	saved := len(j.heldIn(0, len(j.blocks)-1, isSaved))
 	for _, p := range j.polls("replay", "replay_files") {
+		replayed := 0
+		for _, r := range p.Replays {
+			replayed += r.Events
+		}
 		if slices.ContainsFunc(p.Replays, func(r record.Replay) bool { return r.Differing > 0 }) {
 			j.broke(Replays, "%s: %+v", j.name(p), p.Replays)
-		} else if p.Phase != record.During && !p.Failed && !slices.Contains(p.Replays, record.Replay{Events: saved}) {
+		} else if p.Phase != record.During && !p.Failed && replayed != saved {
 			j.broke(Replays, "%s gives %+v, and %d events were saved", j.name(p), p.Replays, saved)
 		}
 	}

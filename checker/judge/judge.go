@@ -1,5 +1,5 @@
-// Package judge checks a record against Kestrel's promises. It does no I/O, and asks only for the order of
-// things, never for their speed.
+// Package judge checks a record against Kestrel's promises. It does no I/O. It asks for speed only
+// where a promise states a time, and that time runs only while no fault is at work.
 package judge
 
 import (
@@ -29,6 +29,7 @@ const (
 	NotRefused  Promise = "not-refused"
 	Prescales   Promise = "prescales"
 	Blocks      Promise = "blocks"
+	Runs        Promise = "runs"
 	Incomplete  Promise = "incomplete"
 	Quarantine  Promise = "quarantine"
 	DeadTime    Promise = "dead-time"
@@ -42,6 +43,10 @@ const (
 	Debug       Promise = "debug"
 	Loud        Promise = "loud"
 	Transferred Promise = "transferred"
+	Commands    Promise = "commands"
+	NoTrace     Promise = "no-trace"
+	Proportion  Promise = "proportion"
+	Lumi        Promise = "lumi"
 	maxEvidence         = 5
 )
 
@@ -79,7 +84,7 @@ type judge struct {
 	readouts []record.Node
 	menus    map[string]beam.Menu // by version
 
-	// What the settled run shows. Everything seen at any other time must agree with it.
+	// These hold what the settled run shows. Everything seen at any other time must agree with them.
 	blocks    []record.Block
 	decisions []record.Decision
 
@@ -105,7 +110,10 @@ func Judge(r *record.Record) Verdict {
 	}
 	j.findLosses()
 	j.checkBlocks()
-	j.checkNoMenuIsEarly()
+	j.checkRuns()
+	j.checkMenus()
+	j.checkOrders()
+	j.checkStop()
 	j.checkBlockHistory()
 	j.checkDecisions()
 	j.checkDecisionHistory()
@@ -117,6 +125,8 @@ func Judge(r *record.Record) Verdict {
 	j.checkTotals()
 	j.checkAlarms()
 	j.checkTransfer()
+	j.checkGoodBlocks()
+	j.checkProportion()
 	return j.Verdict
 }
 
@@ -171,14 +181,22 @@ func (j *judge) checkConduct() {
 // checkFeed checks what the readouts said to their feeders.
 func (j *judge) checkFeed() {
 	const noRunHere, replaced = 1, 2
+	refusals := map[string]int{}
 	for _, s := range j.Sessions {
 		j.Tested["sessions_"+string(s.Way)]++
 		if s.Refusal != 0 && s.Refusal != noRunHere && s.Refusal != replaced {
-			j.broke(NotRefused, "%s: %s", s.Readout, s.Cause)
+			// Each piece of bad input may be refused once.
+			if refusals[s.Readout]++; refusals[s.Readout] > j.BadInputs[s.Readout] {
+				j.broke(NotRefused, "%s: %s", s.Readout, s.Cause)
+			}
+			j.Tested["refusals"]++
 		}
 		if !slices.ContainsFunc(j.readouts, func(n record.Node) bool { return n.Name() == s.Readout && n.Served() == s.Boards }) {
 			j.broke(Protocol, "%s welcomed boards %v, which are not those of the site", s.Readout, s.Boards)
 		}
+	}
+	for _, count := range j.BadInputs {
+		j.Tested["bad_inputs"] += count
 	}
 	for _, s := range j.Statuses {
 		unmarked := s.Ended > 0 && s.TakenNs == 0 && s.TakenID == 0 // it was stopped before its feeder began

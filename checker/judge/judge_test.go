@@ -18,9 +18,11 @@ func honest(t *testing.T) *record.Record {
 	return runs[0]
 }
 
-func TestAnHonestRecordPasses(t *testing.T) {
-	if verdict := Judge(honest(t)); len(verdict.Broken) > 0 {
-		t.Error(verdict)
+func TestHonestRecordsPass(t *testing.T) {
+	for _, r := range []*record.Record{honest(t), stranded(t)} {
+		if verdict := Judge(r); len(verdict.Broken) > 0 {
+			t.Error(verdict)
+		}
 	}
 }
 
@@ -43,11 +45,13 @@ func dropFirst[T any](rows *[]T) { *rows = (*rows)[1:] }
 
 const settled, during, rackDown = record.Settled, record.During, record.RackDown
 
-var doctorings = []struct {
+type doctoring struct {
 	name   string
 	breaks Promise
 	doctor func(*record.Record)
-}{
+}
+
+var doctorings = []doctoring{
 	{"an ID has no decision", Decided, func(r *record.Record) { dropFirst(&poll(r, "decisions", settled).Decisions) }},
 	{"an ID has two", Decided, func(r *record.Record) { decision(r, settled, "selected").Last++ }},
 	{"the last IDs have none", Decided, func(r *record.Record) {
@@ -143,6 +147,13 @@ var doctorings = []struct {
 	{"dead time without cause", DeadTime, func(r *record.Record) {
 		r.Faults, r.Gaps, decision(r, settled, "stage1").Decision = nil, nil, "dead_time"
 	}},
+	{"a run begins before its command", Runs, func(r *record.Record) {
+		r.Nexts = []record.Next{{Run: r.Beam.Run, Start: r.Start, Given: r.Start.Add(1)}}
+	}},
+	{"a run that was told is lost", Runs, func(r *record.Record) { r.Nexts = []record.Next{{Run: r.Beam.Run + 1}} }},
+	{"a finished run grows", Runs, func(r *record.Record) {
+		r.Lists = [][]record.Run{{{Run: r.Beam.Run, Ended: true, Blocks: 1}}, {{Run: r.Beam.Run, Ended: true, Blocks: 2, Totals: r.Listed.Totals}}}
+	}},
 	{"a mark is invented", Protocol, func(r *record.Record) { r.Statuses[len(r.Statuses)-1].TakenID++ }},
 	{"a read fails with a rack down", Readable, func(r *record.Record) { poll(r, "events", rackDown).Failed = true }},
 	{"a node crashes", StaysAlive, func(r *record.Record) { r.Deaths = []string{"farm-0"} }},
@@ -153,39 +164,17 @@ func fullFile(r *record.Record) *record.File {
 	return &files[slices.IndexFunc(files, func(f record.File) bool { return len(f.Events) > 0 })]
 }
 
-func TestDoctoredRecordsAreCaught(t *testing.T) {
+func TestDoctoredRecordsAreCaught(t *testing.T) { testDoctorings(t, honest, doctorings) }
+
+func testDoctorings(t *testing.T, load func(*testing.T) *record.Record, doctorings []doctoring) {
 	for _, d := range doctorings {
 		t.Run(d.name, func(t *testing.T) {
-			r := honest(t)
+			t.Parallel()
+			r := load(t)
 			d.doctor(r)
 			if verdict := Judge(r); verdict.Broken[d.breaks] == nil {
 				t.Errorf("%s is not reported:\n%v", d.breaks, verdict)
 			}
 		})
-	}
-}
-
-func TestAnOldMenuIsExcusedOnlyUntilTheReadoutsHaveHadTimeToCatchUp(t *testing.T) {
-	for name, c := range map[string]struct {
-		cuts    [][2]time.Duration // from and until, in seconds
-		block   int
-		excused bool
-	}{
-		"no cut":                        {block: 9},
-		"a cut that began afterwards":   {cuts: [][2]time.Duration{{11, 14}}, block: 12},
-		"a cut during the switch":       {cuts: [][2]time.Duration{{9, 11}}, block: 12, excused: true},
-		"long after that cut":           {cuts: [][2]time.Duration{{9, 11}}, block: 13},
-		"a second cut at once":          {cuts: [][2]time.Duration{{9, 11}, {12, 15}}, block: 16, excused: true},
-		"a second cut after some quiet": {cuts: [][2]time.Duration{{9, 11}, {13, 15}}, block: 16},
-	} {
-		j := judge{Record: &record.Record{}, readouts: []record.Node{{Role: "readout"}}}
-		j.Beam.Block = time.Second
-		at := func(seconds time.Duration) time.Time { return j.Start.Add(seconds * time.Second) }
-		for _, cut := range c.cuts {
-			j.Faults = append(j.Faults, record.Fault{Nodes: []string{"readout-0"}, From: at(cut[0]), Until: at(cut[1])})
-		}
-		if j.mayHaveMissed(record.Menu{Done: at(10)}, record.Block{Block: c.block}) != c.excused {
-			t.Errorf("%s: excused is not %v", name, c.excused)
-		}
 	}
 }

@@ -8,54 +8,80 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
-// A loss is a range of IDs [first, end) whose fragments one readout may have lost. IDs below safe had been
+// A loss is a range of IDs [first, end) whose fragments one readout may be unable to supply. IDs below safe had been
 // released by then, so they must not suffer from it.
 type loss struct {
 	readout          string
 	first, safe, end uint64
+	kind             lossKind
 }
 
-// findLosses works out from the record alone where docs/formats/board-protocol.md allows a loss.
+type lossKind int
+
+const (
+	// The events may be incomplete or dead time, or a mask may cover them.
+	gone lossKind = iota
+	// The readout is away but is waited for, so only a mask may take its boards out of the events.
+	awaited
+	// The site's overload filled the readout's ring, so the events are dead time.
+	overflowed
+)
+
+// findLosses works out from the record alone where the docs allow a loss.
 func (j *judge) findLosses() {
 	for _, g := range j.Gaps {
-		j.losses = append(j.losses, loss{readout: g.Readout, first: g.First, safe: j.releasedBy(g.At), end: g.End})
+		l := loss{readout: g.Readout, first: g.First, safe: j.releasedBy(g.At), end: g.End}
 		if g.Overflow {
-			j.losses[len(j.losses)-1].safe = 0 // the others may have gone on without it already
+			l.safe = 0 // the others may have gone on without it already
 			j.Tested["ring_overflows"] += int(g.End - g.First)
-		}
-	}
-	// A readout takes nothing after its own end, and another's may be later.
-	ended := map[string]bool{}
-	for _, s := range j.Statuses {
-		if s.Ended > 0 && !ended[s.Readout] {
-			ended[s.Readout] = true
-			j.losses = append(j.losses, loss{readout: s.Readout, first: s.TakenID, safe: s.TakenID, end: math.MaxUint64})
-		}
-	}
-	for _, f := range j.Faults {
-		if goesOnWithout(f) {
-			j.losses = append(j.losses, loss{readout: f.Nodes[0], safe: j.releasedBy(f.From), end: j.endOfAbsence(f)})
-		}
-		// With a short spill the others cannot wait for a readout, and may overflow while nobody names dead time.
-		for _, n := range j.readouts {
-			if j.Overload && slices.Contains(f.Nodes, n.Name()) {
-				for _, other := range j.readouts {
-					j.losses = append(j.losses, j.overloadLoss(f, other, other == n))
-				}
+			if !j.faultBetween(g.At.Add(-catchUp), g.At, func(f record.Fault) bool { return slices.Contains(f.Nodes, g.Readout) }) {
+				l.kind = overflowed
 			}
 		}
+		j.losses = append(j.losses, l)
+	}
+	// A readout takes nothing after its own end, so it lacks the events of any readout that ends later.
+	ended := map[string]bool{}
+	for _, s := range j.Statuses {
+		if s.HasEnded() && !ended[s.Readout] && j.mayEndApart(s.At) {
+			j.losses = append(j.losses, loss{readout: s.Readout, first: s.TakenID, safe: s.TakenID, end: math.MaxUint64})
+		}
+		ended[s.Readout] = ended[s.Readout] || s.HasEnded()
+	}
+	for _, f := range j.Faults {
+		for _, n := range j.readouts {
+			if !slices.Contains(f.Nodes, n.Name()) {
+				continue
+			}
+			// A readout is given up only on the operator's command, or when a short spill cannot wait for it.
+			l := loss{readout: n.Name(), safe: j.releasedBy(f.From), end: j.endOfAbsence(f), kind: awaited}
+			if f.Do == record.Absent || f.Do == record.StrandAbsent || j.Overload {
+				l.kind = gone
+			}
+			j.losses = append(j.losses, l)
+		}
 	}
 }
 
-func (j *judge) overloadLoss(f record.Fault, n record.Node, wasHit bool) loss {
-	l := loss{readout: n.Name(), safe: j.releasedBy(f.From), end: j.endOfAbsence(f)}
-	if !wasHit {
-		l.first = j.Beam.Next(max(0, f.From.Sub(j.Start)))
+// mayEndApart reports whether another readout may take events past an end that came at the given time. A stop waits
+// for a readout that is only cut off, and a readout that was only halted asks for the stop before it goes on.
+func (j *judge) mayEndApart(ended time.Time) bool {
+	near := func(kind func(record.Fault) bool) bool {
+		return j.faultBetween(ended.Add(-catchUp), ended.Add(catchUp), kind)
 	}
-	return l
+	onReadout := hits("readout")
+	notAwaited := func(f record.Fault) bool {
+		return goesOnWithout(f) || f.Do == record.PowerCut || j.Overload && onReadout(f)
+	}
+	halted := func(f record.Fault) bool { return onReadout(f) && (kills(f) || f.Do == record.Pause) }
+	// A cut may also begin just as the stop is announced.
+	cutInStop := func(f record.Fault) bool {
+		return cuts(f) && f.From.Before(ended) && slices.ContainsFunc(j.Orders, func(o record.Order) bool {
+			return o.Verb == "run stop" && o.Attempts[0].From.Before(f.From)
+		})
+	}
+	return near(notAwaited) || near(halted) && near(cuts) || near(cutInStop)
 }
-
-func goesOnWithout(f record.Fault) bool { return f.Do == record.Absent || f.Do == record.MaskDead }
 
 // releasedBy is the highest released_below that any readout had told by a time.
 func (j *judge) releasedBy(t time.Time) (below uint64) {
@@ -67,30 +93,48 @@ func (j *judge) releasedBy(t time.Time) (below uint64) {
 	return below
 }
 
-// endOfAbsence is the first event after `node present` that was built whole. No doc says how soon that comes.
+// endOfAbsence is the end of the first block after a readout's return in which an event was built whole. No doc says
+// how soon that comes, but a site that has had time to recover has no excuse.
 func (j *judge) endOfAbsence(f record.Fault) uint64 {
-	back := j.Beam.Next(max(0, f.Until.Sub(j.Start)))
-	for _, d := range j.decisionsOn(back, math.MaxUint64) {
+	latest := j.idAt(j.afterCalm(f.Until, recovery))
+	for _, d := range j.decisionsOn(j.idAt(f.Until), latest) {
 		if d.Reason != "incomplete" && d.Decision != "dead_time" && !d.Partly && len(d.Masked) == 0 {
 			return j.Beam.First(d.Block + 1)
 		}
 	}
-	return math.MaxUint64
+	return latest
 }
 
 // An excuse is what may have happened to one readout's part of an event.
 type excuse struct {
-	lost     bool
-	released bool // the readout went down, but only after the event's release
+	lost       bool // the event may be incomplete
+	unsupplied bool // a mask may reach back to it
+	released   bool // the readout went down, but only after the event's release
 }
 
 func (j *judge) excuse(n record.Node, id uint64) (e excuse) {
 	name := n.Name()
 	for _, l := range j.losses {
-		if id >= l.first && id < l.end && l.readout == name {
-			e.released = e.released || id < l.safe
-			e.lost = e.lost || id >= l.safe
+		if id < l.first || id >= l.end || l.readout != name {
+			continue
+		} else if id < l.safe {
+			e.released = true
+			continue
 		}
+		e.unsupplied, e.lost = true, e.lost || l.kind == gone
 	}
 	return e
+}
+
+// checkProportion bounds the dead time of a check whose only fault left the farm a third short. The bound is twice
+// that shortfall, since the nodes share their processors with each other and with the checker.
+func (j *judge) checkProportion() {
+	faults := slices.DeleteFunc(slices.Clone(j.Faults), func(f record.Fault) bool { return !hitsAny(f) })
+	if !j.Overload || j.OutsideFaults || len(faults) != 1 {
+		return
+	}
+	offered := j.idAt(faults[0].Until) - j.idAt(faults[0].From)
+	if j.Tested["offered_to_short_farm"] = int(offered); 3*j.Listed.Totals.DeadTime > 2*offered {
+		j.broke(Proportion, "%d events are dead time, and %d came while the farm was a third short", j.Listed.Totals.DeadTime, offered)
+	}
 }

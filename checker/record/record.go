@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel-checker/beam"
 )
 
-// A Record is one run as seen from outside. Every list is in order of time.
+// A Record is one fill as seen from outside, with its blocks numbered through all its runs. Every list is in order of time.
 type Record struct {
 	Beam  beam.Beam
 	Start time.Time // beam time 0
@@ -32,16 +32,36 @@ type Record struct {
 	Gaps     []Gap
 	Statuses []Status
 	Polls    []Poll
-	Listed   Run       // once all had settled
+	Nexts    []Next
+	Lists    [][]Run   // the fill's lines of each `run list`
+	Listed   Run       // its runs joined, once all had settled
 	Transfer *Manifest `json:",omitempty"`
+	// BadInputs counts the malformed messages and packets that each readout was given on purpose.
+	BadInputs map[string]int `json:",omitempty"`
 
 	Site
 }
 
-// Site is what the runs of one check have in common.
+// Runs is the fill's runs, as they were last listed.
+func (r *Record) Runs() []Run {
+	if len(r.Lists) == 0 {
+		return []Run{{Run: r.Beam.Run, Start: r.Start, Totals: r.Listed.Totals}}
+	}
+	return r.Lists[len(r.Lists)-1]
+}
+
+// A Next is the answer to `kestrel run next`, with a time before that command was first given.
+type Next struct {
+	Run          uint32
+	Start, Given time.Time
+}
+
+// Site is what the fills of one check have in common.
 type Site struct {
 	Menus   []Menu
 	Masks   []Mask
+	Orders  []Order
+	Delays  []Delay // from the history
 	Faults  []Fault
 	Banners []Banner // the last was read once all had settled
 	Alarms  []Alarm  // from the history
@@ -51,17 +71,72 @@ type Site struct {
 
 // A Run is a line of `kestrel run list`.
 type Run struct {
-	Run            uint32
+	Run, Fill      uint32
 	Start          time.Time
+	OffsetNs       int64 `json:"offset_ns"`
+	Blocks         int
 	Ended, Drained bool
+	Late           bool
 	Totals         struct {
 		Rejected, Saved, Incomplete, Debug uint64
 		DeadTime                           uint64 `json:"dead_time"`
 	}
-	Masks []struct {
-		FromID uint64 `json:"from_id"`
-		Boards []int
+	Masks []MaskChange
+}
+
+// A MaskChange gives all the boards that are masked from an ID on. BeganID is set if the change began later than that.
+type MaskChange struct {
+	FromID  uint64 `json:"from_id"`
+	BeganID uint64 `json:"began_id"`
+	Boards  []int
+}
+
+// Begins is the first ID for which the change is sure to hold.
+func (c MaskChange) Begins() uint64 { return max(c.FromID, c.BeganID) }
+
+// A Delay is an entry of the history which says that a menu began some blocks late, at a block of a run.
+type Delay struct {
+	Menu          string
+	Run           uint32
+	Block, Blocks int
+}
+
+// An Order is an operator's command, with each time that it was given until it succeeded.
+type Order struct {
+	Verb string // such as "menu switch"
+	Args []string
+	// Repeat says that the same command had just succeeded, so its effect holds already.
+	Repeat   bool
+	Attempts []Attempt
+}
+
+// An Attempt is one execution of a command.
+type Attempt struct {
+	From, Until time.Time
+	Failed      bool
+	// TimedOut says that the checker ended the command before it had answered.
+	TimedOut bool
+	Stderr   string
+}
+
+// Refused reports whether the command failed, and did not say that it might act all the same.
+func (a Attempt) Refused() bool {
+	return a.Failed && !a.TimedOut && !strings.Contains(a.Stderr, "outcome is unknown")
+}
+
+// Idle reports whether the command said that its effect held already.
+func (a Attempt) Idle() bool { return !a.Failed && strings.Contains(a.Stderr, "Nothing to do") }
+
+// Join adds up the runs of one fill.
+func Join(runs []Run) Run {
+	fill := runs[0]
+	for _, r := range runs[1:] {
+		sum, more := &fill.Totals, r.Totals
+		sum.Rejected, sum.Saved, sum.Debug = sum.Rejected+more.Rejected, sum.Saved+more.Saved, sum.Debug+more.Debug
+		sum.Incomplete, sum.DeadTime = sum.Incomplete+more.Incomplete, sum.DeadTime+more.DeadTime
+		fill.Ended, fill.Drained, fill.Masks = r.Ended, fill.Drained && r.Drained, slices.Concat(fill.Masks, r.Masks)
 	}
+	return fill
 }
 
 // A Mask is the answer to `kestrel board mask` or `unmask`.
@@ -69,6 +144,8 @@ type Mask struct {
 	Masked []int
 	Run    uint32
 	FromID uint64 `json:"from_id"`
+	// Given is a time before the command was first given.
+	Given time.Time
 }
 
 // A Banner is the part of `kestrel status` that tells of losses.
@@ -83,11 +160,13 @@ type Banner struct {
 // An Alarm names the parties at fault.
 type Alarm struct {
 	Name    string
+	Since   time.Time
 	Parties []struct{ Kind, Name string }
 }
 
 // A Manifest is that of `kestrel transfer`.
 type Manifest struct {
+	Run      struct{ Run uint32 }
 	Complete bool
 	Blocks   []struct {
 		Block        int
@@ -131,6 +210,8 @@ type Menu struct {
 	Version string
 	// Moved, if not 0, is the run whose backlog was moved to it.
 	Moved uint32
+	// Refused says that the move failed, and did not say that it might act all the same.
+	Refused bool
 	// Given is a time before the command was first given, and Done is when it had returned.
 	Given, Done time.Time
 }
@@ -151,6 +232,10 @@ const (
 	Absent    Action = "absent"    // killed, and then recorded absent
 	MaskDead  Action = "mask_dead" // killed, and then masked
 	Unplug    Action = "unplug"    // the feeder drops its connection
+	BadInput  Action = "bad_input" // the feeder adds malformed messages or packets to its sound ones
+	// StrandAbsent and StrandMasked cut off or pause a readout that is still fed, and end the fill without it.
+	StrandAbsent Action = "strand_absent"
+	StrandMasked Action = "strand_masked"
 	// PowerCut kills every node, and the boards lose what they had.
 	PowerCut Action = "power_cut"
 	// LoseLedger wipes or rolls back all of control with one rack gone, and recovers.
@@ -212,6 +297,9 @@ type Status struct {
 	NextBlock, TakenNs, TakenID, ReleasedBelow, StopBlock, Ended uint64
 }
 
+// HasEnded reports whether the readout has ended the fill.
+func (s Status) HasEnded() bool { return s.Ended > 0 }
+
 // A Phase says under what conditions a poll was made.
 type Phase string
 
@@ -219,12 +307,13 @@ type Phase string
 const (
 	During   Phase = "during"    // it may fail
 	Settled  Phase = "settled"   // after the drain and a scrub
+	FromCopy Phase = "from_copy" // after that, from the transferred copy and with no site
 	RackDown Phase = "rack_down" // after that, and a restart of all nodes but one rack's stores
 )
 
 // A Poll is one command and its output, which may be partial if it failed.
 type Poll struct {
-	Command               string // blocks, decisions, lookup, events, quarantine, export, replay, replay_files or audit
+	Command               string // blocks, decisions, lookup, events, quarantine, export, replay, replay_files, good or audit
 	Phase                 Phase
 	From, Until           time.Time
 	FirstBlock, LastBlock int // the blocks asked for
@@ -236,6 +325,9 @@ type Poll struct {
 	Events    []Event    `json:",omitempty"`
 	Files     []File     `json:",omitempty"`
 	Replays   []Replay   `json:",omitempty"`
+	// Good is the blocks of `lumi --good`, and Shown is how many blocks each run was listed with.
+	Good  []int          `json:",omitempty"`
+	Shown map[uint32]int `json:",omitempty"`
 }
 
 // A Block is a line of `kestrel blocks`.

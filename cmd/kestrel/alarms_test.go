@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/procfs"
 	"go.yaml.in/yaml/v4"
 
-	"valmont.example/kestrel/internal/control/view"
 	"valmont.example/kestrel/internal/harness/browser"
-	"valmont.example/kestrel/internal/harness/fill/firewall"
+	"valmont.example/kestrel/internal/launch/firewall"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -51,6 +51,8 @@ type shownFault struct {
 	parties string // that it names, unless any of also will do; no alarm may name any others, but for those in also
 	also    string
 	lost    bool // whether the run has lost events afterwards
+	// standing is an alarm that the site has before, during and after the fault.
+	standing string
 }
 
 const (
@@ -69,8 +71,9 @@ func shownFaults() map[string]shownFault {
 		"limping farm node": {steps: "do: slow, role: farm, rack: 1, factor: 100", banner: takingData, tone: view.Warning, alarm: "farm_slow", parties: "farm-1"},
 		"frozen judging":    {do: freezeJudging, banner: takingData, tone: view.Warning, alarm: "judging_frozen", parties: "farm-1"},
 		"hot boards":        {spoil: heatMuonBoards, banner: `^(Taking data|Data is being lost at .*line)`, alarm: "algorithm_exhausted", parties: "algorithm muon_stubs", also: "line jpsi, line upsilon, line z"},
+		"dead data":         {spoil: emptyBoard, banner: `^Data is being lost at board 1$`, tone: view.Warning, alarm: "board_stuck", parties: "board 1"},
 		"wrong marks":       {spoil: glitchMarks, banner: takingData, tone: view.Good},
-		"lagging counter": {spoil: missTriggers, banner: `^Data is being lost at board 1\d, .*: live time 0%$`, tone: view.Critical, alarm: "marks_outvoted",
+		"lagging counter": {spoil: missTriggers, banner: `^Data is being lost at boards 10-14, .*: live time 0%$`, tone: view.Critical, alarm: "marks_outvoted",
 			parties: "the feeder of readout-1", also: "readout-1, board 10, board 11, board 12, board 13, board 14", lost: true},
 		"counter ahead": {spoil: runAhead, banner: `^Data is being lost at .*: live time 0%$`, tone: view.Critical, alarm: "marks_outvoted",
 			parties: "the feeder of readout-1", also: "readout-1, board 10, board 11, board 12, board 13, board 14", lost: true},
@@ -98,7 +101,7 @@ func shownFaults() map[string]shownFault {
 		"power cut":    {steps: "do: kill, role: control; do: kill, role: readout, count: 3; do: kill, role: farm, count: 3; do: kill, role: store, count: 3", banner: stale},
 		"wipe control": {steps: "do: wipe, role: control, for: 1s", undo: command("recover"),
 			banner: `^Data is at risk at the control nodes$`, tone: view.Critical, alarm: "ledger_stale", parties: "the control nodes"},
-		"stalled stage two": {site: "menu: {stage1_pass: 0.5, saved: 0.03}, cost: {stage2: 4ms}", steps: "do: pause, role: farm, count: 3",
+		"stalled stage two": {site: "menu: {stage1_pass: 0.5, saved: 0.03}, cost: {stage2: 4ms}", steps: "do: pause, role: farm, count: 3", standing: "line_hot",
 			banner: `^Data is at risk at farm-0, farm-1, farm-2$`, tone: view.Critical, alarm: "stage2_stalled", parties: wholeFarm, also: "the farm nodes"},
 		"slow readout": {site: noRoom, steps: "do: slow, role: readout, rack: 1, factor: 400",
 			banner: `^Data is (at risk|being lost) at readout-1(:|$)`, tone: view.Critical, alarm: "spill_full", parties: "readout-1", also: "the readout nodes"},
@@ -106,7 +109,8 @@ func shownFaults() map[string]shownFault {
 			banner: `^Data is (at risk|being lost) at (the store nodes|store-)`, tone: view.Critical, alarm: "spill_full", also: "the store nodes, store-0, store-1, store-2"},
 		"stuck feeder": {do: signalFeeder(syscall.SIGSTOP), undo: signalFeeder(syscall.SIGCONT),
 			banner: `^Data is being lost at the feeder of readout-1(:|$)`, tone: view.Critical, alarm: "feeder_stalled", parties: "the feeder of readout-1"},
-		"masked board": {steps: "do: silence_board, board: 9", do: command("board mask 9"), undo: command("board unmask 9"), banner: `^Taking data, live time 100%`, also: "board 9"},
+		"masked board": {steps: "do: silence_board, board: 9", do: command("board mask 9"), undo: command("board unmask 9"),
+			banner: `^Taking data, live time 100%.*; board 9 masked$`, tone: view.Warning, alarm: "boards_masked", parties: "board 9"},
 		"menu that saves nothing": {do: switchTo("{algorithm: muons, count: 50}"), undo: switchTo(twoMuons),
 			banner: `^Data is being lost at menu`, tone: view.Warning, alarm: "menu_saves_nothing", parties: "MENU"},
 		"panicking line": {site: "bad: {poison: 0.05}", undo: switchTo(twoMuons),
@@ -144,7 +148,7 @@ func TestTheCrewSeesEachFault(t *testing.T) {
 	faults := shownFaults()
 	var running sync.WaitGroup
 	defer running.Wait()
-	turns := make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 3), 8)) // the sites mostly wait
+	turns := make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/coresPerSite, 1), 6))
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		turns <- struct{}{}
 		running.Go(func() {
@@ -198,14 +202,14 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 		s.until(begins.Add(noticeWithin), "waiting", func() string { return unless(time.Since(begins) > noticeWithin-2*time.Second, "time passes") })
 	}
 	s.until(begins.Add(noticeWithin), "the fault is not shown", func() string {
-		s.blamesOnly(guilty)
+		s.blamesOnly(guilty, f.standing)
 		return f.amiss(s, parties)
 	})
 	s.story = append(s.story, fmt.Sprintf("        shown everywhere after %.1f s", time.Since(begins).Seconds()))
 
 	ends := s.beam.Add(faultAt + faultLasts)
 	s.until(ends.Add(time.Minute), "waiting", func() string {
-		s.blamesOnly(guilty)
+		s.blamesOnly(guilty, f.standing)
 		return unless(f.steps == "" && f.spoil == nil || time.Now().After(ends), "time passes")
 	})
 	if f.undo != nil {
@@ -227,11 +231,11 @@ func unless(holds bool, format string, args ...any) string {
 }
 
 // blamesOnly fails if any alarm names a party that is not at fault, or says that there is no beam.
-func (s *shifter) blamesOnly(guilty string) {
+func (s *shifter) blamesOnly(guilty, standing string) {
 	s.Helper()
 	for _, a := range s.status.Alarms {
 		innocent := slices.ContainsFunc(a.Parties, func(p api.Party) bool { return !slices.Contains(strings.Split(guilty, ", "), p.String()) })
-		if innocent && a.Name != "farm_slow" || a.Name == "no_collisions" { // a busy machine makes nodes slow in earnest
+		if innocent && a.Name != standing && a.Name != "farm_slow" || a.Name == "no_collisions" { // a busy machine makes nodes slow in earnest
 			s.Fatalf("%s names %v: %s", a.Name, a.Parties, a.Message)
 		}
 	}
@@ -267,13 +271,18 @@ func (f shownFault) amiss(s *shifter, parties string) string {
 
 // uncleared says what is left of the fault. A loss stays on the banner for the rest of its run.
 func (f shownFault) uncleared(s *shifter) string {
-	calm := shownFault{banner: takingData, tone: view.Good}
-	lost := s.status.DeadTimeEvents+s.status.IncompleteEvents > 0
-	if lost || f.lost {
-		calm = shownFault{banner: `^Taking data, live time 100%; run 1 has lost [\d,]+ events$`, tone: view.Warning}
+	calm, lost := shownFault{banner: `^Taking data, live time 100%`, tone: view.Good}, s.status.Losses()
+	if lost.DeadTime+lost.Incomplete > 0 || f.lost {
+		calm.banner += `; run 1 has lost [\d,]+ events`
+	}
+	if len(lost.Prescaled)+len(lost.Unexamined) > 0 {
+		calm.banner += `; prescales have [^;]+`
+	}
+	if calm.banner += "$"; lost.Any() || f.standing != "" {
+		calm.tone = view.Warning
 	}
 	for _, a := range s.status.Alarms {
-		if a.Name != "events_lost" {
+		if a.Name != "events_lost" && a.Name != f.standing {
 			return a.Name + " is still raised: " + a.Message
 		}
 	}
@@ -341,5 +350,12 @@ func freezeJudging(s *shifter) {
 		return stat.PPID == node.PID
 	}) {
 		s.signalProcess(child, syscall.SIGSTOP)
+	}
+}
+
+// emptyBoard has board 1, of the tracker, send fragments with no hits.
+func emptyBoard(e *fedEvent) {
+	if e.firstBoard == 0 {
+		e.payloads[1] = nil
 	}
 }

@@ -11,15 +11,15 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
-// feed gives a readout one event each 100 ms of beam time, and ends its run after so many.
+// feed gives a readout one event each 100 ms of beam time, and ends its run after so many. It returns once the readout has taken them all.
 func (s scratch) feed(cluster *site.Site, readout int, events uint64) {
-	const hello, fragment, mark, end, welcome, spacing = 1, 2, 3, 4, 101, uint64(100 * time.Millisecond)
+	const hello, fragment, mark, end, status, spacing = 1, 2, 3, 4, 102, uint64(100 * time.Millisecond)
 	le, n := binary.LittleEndian, cluster.Of(site.Readout)[readout]
 	var out []byte
 	send := func(kind uint32, body []byte) {
@@ -40,17 +40,23 @@ func (s scratch) feed(cluster *site.Site, readout int, events uint64) {
 	if err != nil {
 		s.Fatal(err)
 	}
-	s.eventually("a welcome", func() bool {
+	s.eventually("the end taken", func() bool {
 		conn, err := link.Dial(s.Context(), site.Node{}, n.ExtraAddr(), creds.BoardKey)
 		if err != nil {
 			return false
 		}
 		s.Cleanup(func() { _ = conn.Close() })
-		kind := make([]byte, 4)
-		if _, err = conn.Write(out); err == nil {
-			_, err = io.ReadFull(conn, kind)
+		head := make([]byte, 8)
+		for _, err = conn.Write(out); err == nil; {
+			if _, err = io.ReadFull(conn, head); err != nil {
+				break
+			}
+			body := make([]byte, le.Uint32(head[4:]))
+			if _, err = io.ReadFull(conn, body); err == nil && le.Uint32(head) == status && le.Uint64(body[40:]) != 0 { // its field `ended`
+				return true
+			}
 		}
-		return err == nil && le.Uint32(kind) == welcome
+		return false
 	})
 }
 

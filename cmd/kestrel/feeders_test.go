@@ -12,11 +12,11 @@ import (
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
-	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 // fedEvent is what a feeder is about to send of one collision.

@@ -3,10 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,11 +23,18 @@ import (
 // when this variable is set, which every process that it starts inherits.
 const scratchVariable = "KESTREL_TEST_SCRATCH"
 
+// coresPerSite is the processors that each test gets. Most start a site of a dozen processes, which runs by the clock.
+const coresPerSite = 4
+
 func TestMain(m *testing.M) {
 	if os.Getenv(scratchVariable) != "" {
 		main()
 	}
-	os.Exit(m.Run())
+	// This is only the default, since the command line is parsed later.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerSite))); err != nil {
+		panic(err)
+	}
+	m.Run()
 }
 
 // small is a detector and cluster that a loaded 2-core machine can run under the
@@ -57,6 +67,17 @@ func newScratch(t *testing.T) scratch {
 }
 
 func (s scratch) path(name string) string { return filepath.Join(s.dir, name) }
+
+// newTape makes a folder for transferred runs. The scratch folder may be in memory, and runs are freed only to a disk.
+func (s scratch) newTape() string {
+	s.Helper()
+	tape, err := os.MkdirTemp("/var/tmp", "kestrel-tape-")
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.Cleanup(func() { _ = os.RemoveAll(tape) })
+	return tape
+}
 
 func (s scratch) write(name, text string) {
 	s.Helper()

@@ -15,12 +15,12 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"valmont.example/kestrel/internal/emulator/collision"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // exported reads all the Parquet files in a folder.
@@ -80,6 +80,11 @@ func TestTheCalibrationExampleMovesThePeak(t *testing.T) {
 	if refusal := s.run("stage2 move other.yaml --dir data", 1); !strings.Contains(refusal, "calibration field_tesla changes from 1.96 to 2") {
 		t.Error(refusal)
 	}
+	s.write("faulty.yaml", regexp.MustCompile(`stage2_calibration: .*`).ReplaceAllString(string(calibrated), "stage2_calibration: {field_tesla: 0.2}"))
+	if refusal := s.run("stage2 move faulty.yaml --dir data", 1); !strings.Contains(refusal, "nothing was moved") || !strings.Contains(refusal, " to 0") {
+		t.Error(refusal)
+	}
+	s.run("stage2 move faulty.yaml --force --dir data", 0)
 }
 
 // The line feeds two prescaled streams, and a protected search keeps some of its events whatever they draw.

@@ -10,11 +10,11 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {

@@ -3,15 +3,14 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 
@@ -100,12 +99,17 @@ func (h handSite) awaitCaughtUp() {
 // a change of run. The site is then killed, and the scratch folder sees that it ends too.
 func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
 	t.Parallel()
-	s := newScratch(t)
-	if out, err := exec.Command("cc", "-O2", "-Wall", "-Wextra", "-Werror", "-o", s.path("feeder"), "../../examples/ring-feeder/feeder.c").CombinedOutput(); err != nil {
-		t.Fatalf("cc: %v\n%s", err, out)
+	for _, example := range []string{"ring-feeder", "c-feeder"} {
+		t.Run(example, func(t *testing.T) { feedThroughRestarts(t, example) })
 	}
+}
+
+func feedThroughRestarts(t *testing.T, example string) {
+	t.Parallel()
+	s := newScratch(t)
+	s.buildDriver(example)
 	h := s.startByHand("board_program: [./feeder]\nboards: 24\nevent_bytes: 8000\nrate: 1000\nreadout_buffer: 2m\nblock: 500ms\n")
-	h.run("run start --boards --wait 2m --site site.yaml", 0)
+	h.run("run start --boards --menu reference --wait 2m --site site.yaml", 0)
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 		for _, n := range h.Of(site.Readout) {
 			h.awaitMore()
@@ -119,8 +123,11 @@ func TestADriverInCFeedsThroughRestartsAndAChangeOfRun(t *testing.T) {
 	h.eventually("a block of the next run", func() bool { runs := h.runs(); return len(runs) == 2 && min(runs[0].Complete, runs[1].Complete) > 0 })
 	h.run("run stop --site site.yaml", 0)
 	h.eventually("both runs drained", func() bool { runs := h.runs(); return runs[0].Drained && runs[1].Drained })
+	var end uint64
 	for _, run := range h.runs() {
-		if n := run.IDs.Len(); run.IDs.First != 0 || n != 500*uint64(run.Complete) || run.Totals.Incomplete+run.Totals.DeadTime > 0 {
+		first := end
+		end = run.IDs.End
+		if n := run.IDs.Len(); run.IDs.First != first || n != 500*uint64(run.Complete) || run.Totals.Incomplete+run.Totals.DeadTime > 0 {
 			t.Errorf("%+v", run)
 		}
 	}
@@ -146,7 +153,8 @@ func TestASpareIsSentAgainWhatWasNotReleased(t *testing.T) {
 	for _, n := range h.Of(site.Farm) {
 		h.signal(h.nodes[n.Name()], syscall.SIGSTOP)
 	}
-	time.Sleep(time.Second)
+	before := h.runs()[0].Blocks
+	h.eventually("two blocks that no farm node has fetched", func() bool { return h.runs()[0].Blocks > before+2 })
 	h.signal(h.nodes[lost.Name()], syscall.SIGKILL)
 	h.nodes["spare"] = h.start("readout --index 0 --site site.yaml --dir spare --host " + spare)
 	for _, n := range h.Of(site.Farm) {

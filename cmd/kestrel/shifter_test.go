@@ -13,13 +13,13 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"valmont.example/kestrel/internal/control/view"
-	"valmont.example/kestrel/internal/control/web"
 	"valmont.example/kestrel/internal/harness/browser"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // shifter watches a fill through the status, the metrics and the page.

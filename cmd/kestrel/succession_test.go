@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,7 +23,7 @@ type machines struct {
 	nodes map[string]*program
 }
 
-// startMachines starts three readouts, of which readout-1 is first in line, and the fewest other nodes.
+// startMachines starts three readouts, of which readout-1 is the first in line, and the fewest other nodes.
 // If fed, the boards are on machines of their own, and know of a spare readout.
 func startMachines(t *testing.T, scenario string, fed bool) *machines {
 	m := &machines{scratch: newScratch(t), net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), nodes: map[string]*program{}}
@@ -134,12 +135,12 @@ func TestRunNextLosesNoBeamAndAMaskHoldsFromItsRecordedID(t *testing.T) {
 	}
 	// On a starved machine the orders can come after their ID, but never before.
 	if len(masked[0]) == 0 || masked[0][0].First < from.FromID || masked[0].Span().End != runs[0].IDs.End ||
-		!masked[1].Covers(ids.Range{End: until.FromID}) || masked[1].Span().End == runs[1].IDs.End {
+		!masked[1].Covers(ids.Range{First: runs[1].IDs.First, End: until.FromID}) || masked[1].Span().End == runs[1].IDs.End {
 		t.Errorf("%v were masked, for %+v and then %+v", masked, from, until)
 	}
 }
 
-func TestASpareTakesTheDispatchersPlaceUnderBeam(t *testing.T) {
+func TestASpareTakesAReadoutsPlaceUnderBeam(t *testing.T) {
 	t.Parallel()
 	m := startMachines(t, small, true)
 	m.kill("readout-1")
@@ -162,7 +163,6 @@ func TestARunStartsWithoutADeadReadoutThatIsMasked(t *testing.T) {
 	m.do("run stop --drain")
 	m.kill("readout-1")
 	m.do("board mask readout-1")
-	m.eventually("a successor", func() bool { return strings.Contains(m.nodes["readout-0"].String(), "msg=dispatching") })
 	m.do("run start --for 1s --wait 2m")
 	m.eventually("the run drained", func() bool { return m.runs()[1].Drained })
 	if run := m.runs()[1]; run.Totals.Saved+run.Totals.Rejected != 200 || run.Totals.Incomplete > 0 {
@@ -178,26 +178,37 @@ func TestADeadReadoutIsBuiltWithoutThenMaskedThenTakenBack(t *testing.T) {
 	from := rowsOf[api.Mask](m, "board mask readout-1")[0]
 	m.awaitBlocks(1, 6)
 	m.startNode("readout-1", "")
-	m.eventually("readout-1 dispatching again", func() bool { return strings.Contains(m.nodes["readout-1"].String(), "msg=dispatching") })
+	m.eventually("readout-1 taking the fill again", func() bool { return strings.Contains(m.nodes["readout-1"].String(), "taking a") })
 	m.awaitBlocks(1, 4)
 	m.do("board unmask readout-1")
 	m.awaitBlocks(1, 6)
 	m.do("run stop --drain")
 
+	// On a starved machine an order can come after its ID. The run and the history must then say where it began.
+	run, history := m.runs()[0], m.do("history")
+	if len(run.Masks) != 2 || run.Masks[0].FromID != from.FromID {
+		t.Fatalf("the masks were %+v, for %+v", run.Masks, from)
+	}
+	begins, ends := run.Masks[0].Begins(), run.Masks[1].Begins()
+	if begins > from.FromID && !strings.Contains(history, fmt.Sprintf("due at ID %d, and began at ID %d ", from.FromID, begins)) {
+		t.Errorf("the history lacks the delay of %+v:\n%s", run.Masks[0], history)
+	}
 	var states []string
 	for _, d := range rowsOf[archive.Decision](m, "decisions --all") {
 		state := map[bool]string{true: "whole", false: "masked"}[d.Masked.Empty()]
 		if d.Reason == "incomplete" || d.Reason == "dead_time" {
 			state = d.Reason
 		}
-		if states = append(states, state); !d.Masked.Empty() && d.First < from.FromID {
-			t.Errorf("%+v is masked before ID %d", d, from.FromID)
+		if states = append(states, state); state != "masked" && d.Last >= begins && d.First < ends || state != "whole" && d.Last >= ends {
+			t.Errorf("%+v is %s, though the mask holds from ID %d until %d", d, state, begins, ends)
 		}
 	}
-	if states = slices.Compact(states); !slices.Equal(states, []string{"whole", "incomplete", "masked", "whole"}) {
-		t.Errorf("the events were %v", states)
+	// The mask reaches back to the events that waited, and to no event that had the readout. Those built meanwhile stay
+	// incomplete. The two kinds can alternate, since a full spill, a retry or a new dispatcher builds slices out of order.
+	if states = slices.Compact(states); !regexp.MustCompile(`^whole (masked )?(incomplete masked )+whole$`).MatchString(strings.Join(states, " ")) {
+		t.Errorf("the events were %v\n%s", states, history)
 	}
-	if history := m.do("history"); strings.Count(history, "readout_absent") < 2 {
+	if strings.Count(history, "readout_absent") < 2 {
 		t.Errorf("the history lacks the alarm's start or end:\n%s", history)
 	}
 }

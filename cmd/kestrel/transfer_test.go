@@ -70,7 +70,8 @@ func TestARunIsTransferredFreedAndReadFromTheFarSide(t *testing.T) {
 	if refusal := m.run("transfer --site site.yaml --run 1 --to "+to, 1); !strings.Contains(refusal, "--follow") {
 		t.Errorf("a run under way is refused with %q", refusal)
 	}
-	copying := m.start("transfer --site site.yaml --run 1 --follow --to file://" + m.path("tape"))
+	tape := m.newTape()
+	copying := m.start("transfer --site site.yaml --run 1 --follow --to file://" + tape)
 	follow := "transfer --site site.yaml --run 1 --follow --to " + to
 	m.nodes["transfer"] = m.start(follow)
 	m.await(m.nodes["transfer"], "block 3")
@@ -140,7 +141,7 @@ func TestARunIsTransferredFreedAndReadFromTheFarSide(t *testing.T) {
 			t.Errorf("%s fails with %q", command, failure)
 		}
 	}
-	m.do("transfer --run 1 --free --to file://" + m.path("tape"))
+	m.do("transfer --run 1 --free --to file://" + tape)
 	if after := read("again"); !maps.Equal(after, before) {
 		t.Errorf("before: %v\nfrom the second copy: %v", before, after)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // releases are the commits whose stored data every later program must open.
-var releases = []string{"f41365d", "6fac9ee"}
+var releases = []string{"f41365d", "6fac9ee", "6bf5b62"}
 
 // buildRelease builds an earlier program from this repository's history.
 func buildRelease(s scratch, commit string) string {
@@ -56,7 +56,7 @@ func expectSameRows(s scratch, what string, before, after []map[string]any) {
 
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds two more programs")
+		t.Skip("it builds three more programs")
 	}
 	t.Parallel()
 	for _, commit := range releases {
@@ -106,7 +106,7 @@ func openRelease(s scratch, commit string) {
 	}
 	now("stage2 resume")
 	s.eventually("run 2 drained", func() bool { return objectsIn(s, now("run list --json"))[1]["drained"] == true })
-	expectSameRows(s, "the backlog's decisions", withoutKey(objectsIn(s, now("decisions --run 1 --json")), "run"), objectsIn(s, now("decisions --run 2 --json")))
+	expectSameRows(s, "the backlog's decisions", repeatable(objectsIn(s, now("decisions --run 1 --json"))), repeatable(objectsIn(s, now("decisions --run 2 --json"))))
 	for _, question := range []string{"blocks", "decisions", "events"} {
 		told[question+" --run 2"] = objectsIn(s, now(question+" --run 2 --json"))
 	}
@@ -123,15 +123,28 @@ func openRelease(s scratch, commit string) {
 	s.await(up, "ready")
 	now("recover")
 	check()
-	now("run start --for 1s --wait 2m")
-	s.eventually("run 3 drained", func() bool { return objectsIn(s, now("run list --json"))[2]["drained"] == true })
+	now("run start --wait 2m")
+	now("run next")
+	s.eventually("a block of run 4", func() bool { return objectsIn(s, now("run list --json"))[3]["blocks"] != 0.0 })
+	now("run stop --drain")
+	for i, run := range objectsIn(s, now("run list --json")) {
+		if fill := float64(min(i+1, 3)); run["fill"] != fill || (run["offset_ns"] == 0.0) != (run["run"] == fill) {
+			s.Errorf("each stored run is a fill of its own, and only run 4 follows on, but there is %v", run)
+		}
+	}
 	now("audit --run 3")
+	now("audit --run 4")
 	stop(up)
 }
 
-func withoutKey(rows []map[string]any, key string) []map[string]any {
-	for _, row := range rows {
-		delete(row, key)
+// repeatable leaves in decisions only what two runs of the same collisions must share. Which unselected
+// incomplete events are quarantined as samples depends on how the clock cut the slices, in every release.
+func repeatable(decisions []map[string]any) []map[string]any {
+	for _, d := range decisions {
+		delete(d, "run")
+		if d["reason"] == "incomplete" && d["selected_by"] == nil && d["failed_lines"] == nil {
+			delete(d, "quarantined")
+		}
 	}
-	return rows
+	return decisions
 }

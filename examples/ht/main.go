@@ -17,6 +17,7 @@ func init() {
 		Columns:     []string{"ht", "clusters"},
 		Needs:       []string{"clusters"},
 		Calibration: map[string]float64{"ht_min_et": 5},
+		Ranges:      map[string]trigger.Range{"ht_min_et": {Min: 0, Max: 1000}},
 		New:         newHT,
 	})
 }

@@ -41,3 +41,11 @@ func TestLineSavesJets(t *testing.T) {
 		t.Errorf("the line saves a share of %g; error %v", report.Total.Saved, err)
 	}
 }
+
+func TestItDecidesAlikeOnEveryMachine(t *testing.T) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "menu", "vet")
+	cmd.Env = append(os.Environ(), asCommand+"=1")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}

@@ -1,4 +1,5 @@
-// A board driver that writes a readout's ring, as docs/formats/ring.md describes it.
+// A board driver that writes a readout's ring, as docs/formats/ring.md describes it. It is one file, and a model
+// for drivers in other languages. A driver in C can use the header in ../c-feeder instead.
 // Its boards see one collision each millisecond, and every fragment's payload is the event's ID.
 //
 //	cc -O2 -o feeder feeder.c

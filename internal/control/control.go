@@ -1,12 +1,11 @@
-// Package control is the control node: a member of the quorum that, while it
-// leads, keeps the ledger and answers the calls of package api.
+// Package control is the control node: a member of the quorum that keeps the ledger while it leads, and answers the
+// calls of package api. Its invariant is that no reply leaves the leader before the commit on which it rests is stored
+// in the quorum (package term).
 package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -14,16 +13,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/control/quorum"
-	"valmont.example/kestrel/internal/control/web"
+	"valmont.example/kestrel/internal/monitor/web"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 // Run is a control node. It returns when ctx ends.
 func Run(ctx context.Context, env node.Env) error {
-	listener, err := link.ListenTLS(env.Node.TLSAddr(), env.Credentials.ServerTLS())
+	listener, err := listen(env.Node, env.Credentials)
 	if err != nil {
 		return fmt.Errorf("%s: %w", env.Node.Name(), err)
 	}
@@ -52,26 +52,20 @@ func Run(ctx context.Context, env node.Env) error {
 	return group.Wait()
 }
 
-// serve answers calls on a TLS listener until ctx ends.
-func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	httpServer := &http.Server{
-		Handler:           s.pointingToLeader(s.routes()),
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      time.Minute,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+func listen(n site.Node, creds *credentials.Set) (net.Listener, error) {
+	config := creds.ServerTLS()
+	config.NextProtos = []string{api.NodeProtocol, "http/1.1"}
+	return link.ListenTLS(n.TLSAddr(), config)
 }
 
-// pointingToLeader tells callers where the leader is, in case it has moved since
-// they read their site file.
+// serve answers calls on a TLS listener until ctx ends.
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{Handler: s.pointingToLeader(s.routes()), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+	return link.ServeHTTP(ctx, server, listener, s.log)
+}
+
+// pointingToLeader adds the leader's address to a follower's replies, because the leader may have moved since the
+// caller read its site file.
 func (s *server) pointingToLeader(next http.Handler) http.Handler {
 	addrs := map[string]string{}
 	for _, n := range s.site.Of(site.Control) {

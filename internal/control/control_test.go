@@ -9,21 +9,21 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
-	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/store/syncstate"
+	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -71,6 +71,7 @@ type cluster struct {
 	store                  *memory
 	node, operator, reader *api.Client
 	syncStates             []*syncstate.State // of the stores, which report by themselves
+	connections            atomic.Int64       // that the members have accepted
 }
 
 func must[T any](value T, err error) T {
@@ -97,7 +98,7 @@ func newCluster(t *testing.T) *cluster {
 	var servers []*server
 	for _, n := range c.site.Of(site.Control) {
 		s := &server{site: c.site, node: n, log: slog.New(slog.DiscardHandler), hint: func() string { return "control-0" }}
-		listener := must(link.ListenTLS(n.TLSAddr(), must(credentials.Load(c.site.Credentials, credentials.Node)).ServerTLS()))
+		listener := countingListener{must(listen(n, must(credentials.Load(c.site.Credentials, credentials.Node)))), &c.connections}
 		running.Go(func() { _ = s.serve(t.Context(), listener) })
 		servers = append(servers, s)
 	}
@@ -264,7 +265,10 @@ func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
 	metrics.Histogram("dimuon_mass_mev").Record(91_000, 3)
 	c.beat(site.Farm, metrics.Snapshot())
 	c.beat(site.Readout, telemetry.Snapshot{})
-	c.beat(site.Readout, telemetry.Snapshot{Counters: map[string]int64{"events_in": 500, "dead_time_events": 4, "run_dead_time/1": 4}})
+	metrics = telemetry.NewSet()
+	metrics.Counter("events_in").Add(500)
+	api.BlockLoss{Dead: ids.Set{{First: 10, End: 14}}}.Report(metrics, 1)
+	c.beat(site.Readout, metrics.Report())
 	c.want(c.operator.HoldStageTwo(ctx, true), nil)
 
 	status := must(c.reader.Status(ctx))

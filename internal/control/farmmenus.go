@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -19,13 +19,13 @@ import (
 // maxAsked bounds the menus that the farm is being asked about.
 const maxAsked = 16
 
-// farmMenus is what the leader has asked the farm about menus, and been told. An
-// answer holds for every node with the same program.
+// farmMenus records which menus the leader has asked the farm to try, and the answers. One node's answer holds for
+// every node that runs the same program.
 type farmMenus struct {
 	mu      sync.Mutex
 	asked   []string             // versions, oldest first
-	news    chan struct{}        // closed when one is added
-	answers map[[2]string]string // by program and version; "" if it can be run
+	news    chan struct{}        // closed when a version is added to asked
+	answers map[[2]string]string // the reason for refusing, by program and version; "" if the menu can be run
 }
 
 func (f *farmMenus) ask(version string) {
@@ -35,13 +35,14 @@ func (f *farmMenus) ask(version string) {
 		return
 	}
 	f.asked = append(f.asked[max(len(f.asked)-maxAsked, 0):], version)
+	maps.DeleteFunc(f.answers, func(key [2]string, _ string) bool { return !slices.Contains(f.asked, key[1]) })
 	if f.news != nil {
 		close(f.news)
 		f.news = nil
 	}
 }
 
-// hear takes a node's answers, and returns what it has yet to answer.
+// hear records a node's answers, and returns the versions that it has yet to answer for.
 func (f *farmMenus) hear(answers api.MenuAnswers) (unanswered []string, news <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -60,7 +61,8 @@ func (f *farmMenus) hear(answers api.MenuAnswers) (unanswered []string, news <-c
 	}), f.news
 }
 
-// objections lists, by reason, the nodes that cannot run a menu that this program can.
+// objections groups the nodes that cannot run a menu by their reason, and lists those that have not answered. Nodes
+// that run control's own program are skipped, since control has checked the menu itself.
 func (f *farmMenus) objections(version string, programs map[string]string) (byReason map[string][]string, unanswered []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -95,7 +97,7 @@ func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
 	}
 }
 
-// askFarm fails, naming them, if any farm nodes at work cannot run a menu.
+// askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any.
 func (l *leader) askFarm(ctx context.Context, version string) error {
 	l.algorithms.farm.ask(version)
 	for deadline := time.Now().Add(api.MenuWait); ; {
@@ -117,7 +119,7 @@ func (l *leader) askFarm(ctx context.Context, version string) error {
 		}
 		var objections []string
 		for _, reason := range slices.Sorted(maps.Keys(byReason)) {
-			objections = append(objections, fmt.Sprintf("%s (%s)", someOf(byReason[reason]), reason))
+			objections = append(objections, fmt.Sprintf("%s (%s)", view.SomeOf(byReason[reason]), reason))
 		}
 		if len(objections) == 0 {
 			return nil
@@ -125,21 +127,4 @@ func (l *leader) askFarm(ctx context.Context, version string) error {
 		return api.ErrConflict.With("menu %s cannot run on %s; restart those nodes with the right program, or retire them",
 			version, strings.Join(objections, ", nor on "))
 	}
-}
-
-// farmAtWork is the last heartbeat of each farm node that is present and alive. unheard
-// means that this leader has never heard from some other.
-func (l *leader) farmAtWork() (beats []*api.Heartbeat, unheard bool) {
-	var members []ledger.Member
-	l.apply(func(lg *ledger.Ledger, _ time.Time) { members = lg.Members() })
-	now := time.Now()
-	for i, p := range l.roster.pulses(members, now) {
-		if members[i].Node.Role != site.Farm || members[i].Standing != api.Present {
-			continue
-		}
-		if unheard = unheard || p.last.Heartbeat == nil; p.alive(now) {
-			beats = append(beats, p.last.Heartbeat)
-		}
-	}
-	return beats, unheard
 }

@@ -5,14 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/control/term"
+	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // commitSpacing is the least time from one group commit to the next. It bounds
@@ -26,16 +29,16 @@ type leader struct {
 	log        *slog.Logger
 	ended      <-chan struct{}
 	roster     *roster
-	watch      watch
+	monitor    *monitor.Monitor
 	notes      notes
 	algorithms algorithms
 
-	commitWanted chan struct{}
-	tasksWaiting chan struct{} // wakes one caller of Lease, which wakes the next
+	commitWanted pace.WakeUp
+	tasksWaiting pace.WakeUp // wakes one caller of Lease, which wakes the next
 
 	mu     sync.Mutex
 	term   term.Term
-	logged uint64 // the last change of the history that is in the log
+	logged uint64 // the number of the last history entry that has been written to the log
 }
 
 // lead keeps the ledger for as long as this member leads.
@@ -50,7 +53,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
-	log, err := s.openLogbook(get)
+	watcher, err := monitor.Open(monitor.Config{Site: s.site, Leader: s.node.Name(), Log: s.log}, get, time.Now())
 	if err != nil {
 		return err
 	}
@@ -59,17 +62,17 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	defer cancel()
 	l := &leader{
 		site: s.site, name: s.node.Name(), log: s.log, ended: ctx.Done(),
-		commitWanted: make(chan struct{}, 1), tasksWaiting: make(chan struct{}, 1),
+		commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp(),
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(),
 	}
-	l.watch.logbook, l.roster = log, newRoster(len(s.site.Nodes), l.watch.hear, time.Now())
+	l.monitor, l.roster = watcher, newRoster(len(s.site.Nodes), time.Now())
 	if _, err := l.commitOnce(ctx, store); err != nil {
 		return err
 	}
 	s.log.Info("leading", "records", len(stored), "took", time.Since(began).Round(time.Millisecond))
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
-	go l.every(ledger.TickPeriod, func() { l.act(l.term.Tick) })
+	go l.every(ledger.TickPeriod, func() { l.act(l.tick) })
 	go l.every(watchPeriod, func() { l.look() })
 	go l.watchAlgorithms(ctx)
 	recovered, err := l.commitAll(ctx, store)
@@ -82,7 +85,8 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	return err
 }
 
-// rewrite loads the ledger's records, and returns them with some batches stored.
+// rewrite loads the ledger's records, stores the batches that change derives from them, and returns the records as they
+// then are.
 func rewrite(ctx context.Context, store quorum.Store, change func(stored map[string][]byte) ([]ledger.Batch, error)) (map[string][]byte, error) {
 	stored, err := store.Load(ctx, ledger.ColdPrefix)
 	if err != nil {
@@ -98,10 +102,10 @@ func rewrite(ctx context.Context, store quorum.Store, change func(stored map[str
 	return stored, err
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+// tick advances the ledger's time. If a lease is lagging, it wakes an idle farm node, which may hedge it.
+func (l *leader) tick(now time.Time) {
+	if l.term.Tick(now); l.term.Ledger.HasLagging() {
+		l.tasksWaiting.Ask()
 	}
 }
 
@@ -119,12 +123,7 @@ func (l *leader) every(period time.Duration, step func()) {
 
 // commitAll commits until the term ends, or a recovery has records to replace the ledger's.
 func (l *leader) commitAll(ctx context.Context, store quorum.Store) (recovered map[string][]byte, err error) {
-	for recovered == nil && err == nil {
-		select {
-		case <-ctx.Done():
-			return nil, nil
-		case <-l.commitWanted:
-		}
+	for recovered == nil && err == nil && l.commitWanted.Await(ctx) {
 		next := time.Now().Add(commitSpacing)
 		recovered, err = l.commitOnce(ctx, store)
 		time.Sleep(time.Until(next))
@@ -137,9 +136,9 @@ func (l *leader) commitOnce(ctx context.Context, store quorum.Store) (recovered 
 	var news []api.Change
 	l.act(func(time.Time) {
 		batch, news = l.term.BeginCommit(), l.term.Ledger.History(l.logged)
-		l.watch.addChanges(batch.Puts)
 		l.logged += uint64(len(news))
 	})
+	maps.Copy(batch.Puts, l.monitor.Changes())
 	err = store.Commit(ctx, batch.Puts, batch.Deletes)
 	if l.act(func(now time.Time) { recovered = l.term.EndCommit(now, err == nil) }); err != nil {
 		return nil, err
@@ -150,30 +149,33 @@ func (l *leader) commitOnce(ctx context.Context, store quorum.Store) (recovered 
 	return recovered, nil
 }
 
-// act runs fn under the lock, and wakes those for whom it has made work.
+// act runs fn under the lock, and then wakes the committer or a waiting farm node if fn has made work for them.
 func (l *leader) act(fn func(time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if fn(time.Now()); l.term.CommitDue() {
-		signal(l.commitWanted)
+		l.commitWanted.Ask()
 	}
 	if l.term.Ledger.HasTasks() {
-		signal(l.tasksWaiting)
+		l.tasksWaiting.Ask()
 	}
 }
 
-// apply runs fn on the ledger. What fn learns may be told to others only through a later call of tell.
+// apply runs fn on the ledger without waiting for a commit. What fn learns may be sent to a caller only through tell.
 func (l *leader) apply(fn func(*ledger.Ledger, time.Time)) {
 	l.act(func(now time.Time) { fn(l.term.Ledger, now) })
 }
 
-// ask is term.Ask for a goroutine.
+// ask runs fn on the ledger through term.Ask, and blocks until its result may be sent.
 func ask[Reply any](l *leader, c caller, wait term.Wait, fn func(*ledger.Ledger, time.Time) (Reply, error)) (none Reply, _ error) {
+	if err := c.ctx.Err(); err != nil {
+		return none, err // its caller has given up, and may have given the opposite command since
+	}
 	var withdraw func()
 	var reply Reply
 	done := make(chan error, 1)
 	l.act(func(now time.Time) {
-		withdraw = term.Ask(&l.term, now, wait, fn, func(r Reply, err error) { reply = r; done <- err })
+		withdraw = term.Ask(&l.term, now, wait, noteChanges(c, fn), func(r Reply, err error) { reply = r; done <- err })
 	})
 	select {
 	case err := <-done:
@@ -185,10 +187,24 @@ func ask[Reply any](l *leader, c caller, wait term.Wait, fn func(*ledger.Ledger,
 	return none, cmp.Or[error](c.ctx.Err(), api.ErrNotLeader)
 }
 
+// noteChanges wraps fn so that c.changed is set if fn adds to the history.
+func noteChanges[Reply any](c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) func(*ledger.Ledger, time.Time) (Reply, error) {
+	return func(lg *ledger.Ledger, now time.Time) (Reply, error) {
+		before := lg.HistoryLen()
+		reply, err := fn(lg, now)
+		if c.changed != nil && lg.HistoryLen() != before {
+			c.changed.Store(true)
+		}
+		return reply, err
+	}
+}
+
+// durably runs fn on the ledger, and returns its result once the commits behind it are mirrored on the stores.
 func durably[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
 	return ask(l, c, term.Mirrored, fn)
 }
 
+// onceCommitted runs fn on the ledger, and returns its result once the quorum has stored the commits behind it.
 func onceCommitted[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
 	return ask(l, c, term.Committed, fn)
 }
@@ -198,7 +214,7 @@ func tell[Reply any](l *leader, c caller, reply Reply) (Reply, error) {
 	return onceCommitted(l, c, func(*ledger.Ledger, time.Time) (Reply, error) { return reply, nil })
 }
 
-// read is durably for a function that only looks.
+// read is like durably, for a function that changes nothing.
 func read[Reply any](l *leader, c caller, fn func(*ledger.Ledger) Reply) (Reply, error) {
 	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (Reply, error) { return fn(lg), nil })
 }

@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -27,8 +28,8 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 			return api.Menu{}, api.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
 		}
 	}
-	if boards := parsed.CalibratedBoards(); boards > l.site.Boards() {
-		return api.Menu{}, api.ErrInvalid.With("%s has a constant for board %d, and the detector's last is %d", file.Name, boards-1, l.site.Boards()-1)
+	if err := parsed.Fits(l.site.Boards()); err != nil {
+		return api.Menu{}, api.ErrInvalid.With("%v", err)
 	}
 	if err := l.checkUnchanged(c, parsed); err != nil {
 		return api.Menu{}, err
@@ -53,7 +54,7 @@ func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu) (*menu.Menu
 	return marked, refusal(ctx, err)
 }
 
-// refusal makes err one that the caller does not try again.
+// refusal turns err into a conflict, which the caller does not retry. The end of ctx is passed on as it is.
 func refusal(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return err
@@ -62,7 +63,7 @@ func refusal(ctx context.Context, err error) error {
 }
 
 func toStore(m *menu.Menu) api.Menu {
-	stored := api.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels()}
+	stored := api.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels(), Algorithms: versionsOf(m)}
 	if len(m.Streams) > 0 {
 		stored.Streams = m.StreamNames(m.AllStreams())
 	}
@@ -72,18 +73,49 @@ func toStore(m *menu.Menu) api.Menu {
 	return stored
 }
 
-// checkUnchanged refuses a new menu if one of its algorithms has changed since the
-// newest stored menu with the same version of it.
+// versionsOf gives the version of each of a menu's algorithms, by name.
+func versionsOf(m *menu.Menu) map[string]int {
+	versions := map[string]int{}
+	for _, spec := range m.Algorithms {
+		versions[spec.Name] = spec.Version
+	}
+	return versions
+}
+
+// usesAny reports whether a stored menu has one of these versions of algorithms. A site may have hundreds of
+// large menus, so it parses only one whose record does not say, and that only once.
+func (l *leader) usesAny(stored api.Menu, versions map[string]int) bool {
+	if stored.Algorithms == nil {
+		if _, known := l.algorithms.unrecorded.Load(stored.Version); !known {
+			m, err := l.parseStored(stored.Version)
+			if err != nil {
+				return false
+			}
+			l.algorithms.unrecorded.Store(stored.Version, versionsOf(m))
+		}
+		found, _ := l.algorithms.unrecorded.Load(stored.Version)
+		stored.Algorithms = found.(map[string]int)
+	}
+	for name, version := range stored.Algorithms {
+		if wanted, ok := versions[name]; ok && wanted == version {
+			return true
+		}
+	}
+	return false
+}
+
+// checkUnchanged refuses a new menu if one of its algorithms behaves differently from the same version of that
+// algorithm in the newest stored menu that uses it.
 func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
 	stored, err := l.menus(c, api.None{})
 	if err != nil {
 		return err
 	}
-	unchecked := map[string]int{}
-	for _, spec := range m.Algorithms {
-		unchecked[spec.Name] = spec.Version
-	}
+	unchecked := versionsOf(m)
 	for i := len(stored) - 1; i >= 0 && len(unchecked) > 0; i-- {
+		if !l.usesAny(stored[i], unchecked) {
+			continue
+		}
 		old, err := l.parseStored(stored[i].Version)
 		if err != nil {
 			continue // this program lacks some of its algorithms, so it cannot compare the others
@@ -125,8 +157,9 @@ func (l *leader) parseStored(version string) (*menu.Menu, error) {
 	return m, nil
 }
 
-// runnable is the version to put in force for a stored menu, if control and every
-// farm node can run it. It is another only if the menu has the old rules for failures.
+// runnable checks that control and every farm node can run a stored menu, and returns the version to put in force. That
+// is the menu's own version, unless an earlier release stored it with the old rules for failing algorithms. It is then
+// stored again under the present rules.
 func (l *leader) runnable(c caller, version string) (string, error) {
 	m, err := l.parseStored(version)
 	if err != nil {
@@ -153,6 +186,28 @@ func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
 		return api.Menu{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+		if ref.Default {
+			return lg.OfferMenu(c.who, version, now)
+		}
 		return lg.SwitchMenu(c.who, version, now)
 	})
+}
+
+// lastMenu caches the menu that was last built from a text. Building a large menu can take longer than a caller waits,
+// and the caller's retry must not start the work again.
+type lastMenu struct {
+	mu         sync.Mutex
+	name, text string
+	result     func() (*menu.Menu, error)
+}
+
+// of returns the result of build, which must depend only on name and text.
+func (l *lastMenu) of(name string, text []byte, build func() (*menu.Menu, error)) (*menu.Menu, error) {
+	l.mu.Lock()
+	if l.result == nil || l.name != name || l.text != string(text) {
+		l.name, l.text, l.result = name, string(text), sync.OnceValues(build)
+	}
+	result := l.result
+	l.mu.Unlock()
+	return result()
 }

@@ -12,12 +12,16 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 		if err = l.checkMove(lg, beat.Node, now); err == nil {
 			err = lg.Join(beat.Node, now)
 		}
+		if err == nil {
+			lg.Heard(&beat, now)
+		}
 		orders = lg.OrdersFor(beat.Seen)
 	})
 	if err != nil {
 		return nil, err
 	}
 	l.roster.hear(beat, time.Now())
+	l.monitor.Hear(beat, time.Now())
 	if orders == nil {
 		return nil, nil
 	}
@@ -41,13 +45,14 @@ func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error
 	})
 }
 
-// suspectsPoll is how often a waiting request for suspects looks again. They are rare, and in no hurry.
+// suspectsPoll is how often a waiting request for suspects checks for a task. Suspects are rare and not urgent, so
+// nobody wakes such a request.
 const suspectsPoll = time.Second
 
 // lease waits for a task. Callers queue on tasksWaiting, so a new task wakes one
 // or two of them, and not the whole farm.
 func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
-	timeout := time.NewTimer(api.LeaseWait)
+	timeout := time.NewTimer(api.LeaseWaitFor(len(l.site.Nodes)))
 	defer timeout.Stop()
 	for {
 		var task *api.Task
@@ -78,8 +83,7 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 	}
 }
 
-// renew waits for no commit. A renewal promises nothing, since the task's own
-// commit is what is fenced.
+// renew does not wait for a commit. A renewal promises nothing, because it is the task's final commit that is fenced.
 func (l *leader) renew(_ caller, renewal api.Renewal) (_ api.None, err error) {
 	l.apply(func(lg *ledger.Ledger, now time.Time) { err = lg.Renew(renewal, now) })
 	return api.None{}, err

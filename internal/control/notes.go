@@ -16,7 +16,7 @@ const (
 	noteLife      = 30 * time.Minute
 )
 
-// notes holds the messages between the machines of a fill.
+// notes holds the messages that the machines of a `kestrel fill` send each other through control.
 type notes struct {
 	mu     sync.Mutex
 	topics map[string]*topic

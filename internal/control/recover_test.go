@@ -12,7 +12,7 @@ import (
 
 func TestASiteLooksNewOnlyIfEveryReadoutKnowsOfNoRun(t *testing.T) {
 	now := time.Now()
-	r := newRoster(2, func(api.Heartbeat) {}, now)
+	r := newRoster(2, now)
 	members := []ledger.Member{{Node: site.Node{Role: site.Readout}}, {Node: site.Node{Role: site.Readout, Index: 1}}}
 	for i, step := range []struct {
 		readout    int

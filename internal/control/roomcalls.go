@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 	"time"
 
@@ -10,25 +9,8 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-func (s *server) routeRoom(mux *http.ServeMux) {
-	route(mux, s, api.CallStatus, (*leader).status)
-	route(mux, s, api.CallPast, (*leader).past)
-	route(mux, s, api.CallAlarms, (*leader).pastAlarms)
-	route(mux, s, api.CallLines, (*leader).lineRates)
-	route(mux, s, api.CallAcknowledge, (*leader).acknowledge)
-}
-
 func (l *leader) status(c caller, _ api.None) (api.Status, error) {
 	return tell(l, c, l.look())
-}
-
-// watching is onceCommitted for a function that also needs the watch.
-func watching[Reply any](l *leader, c caller, fn func(*ledger.Ledger, *watch, time.Time) (Reply, error)) (Reply, error) {
-	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (Reply, error) {
-		l.watch.mu.Lock()
-		defer l.watch.mu.Unlock()
-		return fn(lg, &l.watch, now)
-	})
 }
 
 func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
@@ -36,10 +18,9 @@ func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
 	if span < 0 || span > api.MaxPast {
 		return api.Past{}, api.ErrInvalid.With("trends go back %v, and %v was asked for", api.MaxPast, span)
 	}
-	return watching(l, c, func(lg *ledger.Ledger, w *watch, now time.Time) (api.Past, error) {
-		from := now.Add(-span)
-		past := api.Past{Time: now, Span: span, Alarms: w.logbook.AlarmsSince(from)}
-		past.Points, past.Step = w.logbook.Trends(span, now)
+	past := l.monitor.Past(span, time.Now())
+	return onceCommitted(l, c, func(lg *ledger.Ledger, _ time.Time) (api.Past, error) {
+		from := past.Time.Add(-span)
 		past.Runs = slices.DeleteFunc(lg.Runs(), func(r api.RunInfo) bool {
 			return r.Ended && r.Start.Add(time.Duration(r.Blocks)*r.Block).Before(from)
 		})
@@ -48,7 +29,7 @@ func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
 	})
 }
 
-// changesSince is the newest of them, less the ledger's own housekeeping.
+// changesSince returns the newest history entries from a time on, without the ledger's routine deletions.
 func changesSince(lg *ledger.Ledger, from time.Time) (changes []api.Change) {
 	const most = 1000
 	for left := lg.HistoryLen(); left > 0 && len(changes) < most; left-- {
@@ -65,23 +46,19 @@ func changesSince(lg *ledger.Ledger, from time.Time) (changes []api.Change) {
 }
 
 func (l *leader) pastAlarms(c caller, _ api.None) ([]api.AlarmRecord, error) {
-	return watching(l, c, func(_ *ledger.Ledger, w *watch, _ time.Time) ([]api.AlarmRecord, error) {
-		return w.logbook.AlarmsSince(time.Time{}), nil
-	})
+	return tell(l, c, l.monitor.Alarms())
 }
 
 func (l *leader) lineRates(c caller, _ api.None) ([]api.LineRate, error) {
-	return watching(l, c, func(_ *ledger.Ledger, w *watch, _ time.Time) ([]api.LineRate, error) {
-		return w.lines.Rates(w.rates.Built, w.rates.Saved, len(w.rates.Unexamined) == 0), nil
-	})
+	return tell(l, c, l.monitor.Lines())
 }
 
 func (l *leader) acknowledge(c caller, alarm api.AlarmRef) (api.None, error) {
-	l.look()
-	return watching(l, c, func(_ *ledger.Ledger, w *watch, _ time.Time) (api.None, error) {
-		if !w.logbook.Acknowledge(alarm.Name, c.who) {
-			return api.None{}, api.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
-		}
-		return api.None{}, nil
-	})
+	repeated := func(a api.Alarm) bool { return a.Name == alarm.Name && a.AcknowledgedBy == c.who }
+	c.changed.Store(!slices.ContainsFunc(l.look().Alarms, repeated))
+	if !l.monitor.Acknowledge(alarm.Name, c.who, time.Now()) {
+		c.changed.Store(false)
+		return api.None{}, api.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
+	}
+	return tell(l, c, api.None{})
 }

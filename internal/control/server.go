@@ -13,8 +13,8 @@ import (
 	"unicode"
 
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // maxReaderBytes bounds the requests that anyone may send, which are all small.
@@ -26,13 +26,15 @@ type server struct {
 	node   site.Node
 	log    *slog.Logger
 	hint   func() string          // the member that seems to lead
-	leader atomic.Pointer[leader] // nil unless this one does
+	leader atomic.Pointer[leader] // nil unless this member leads
 }
 
 // caller is who made a request, as the history records it.
 type caller struct {
 	ctx context.Context
 	who string
+	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
+	changed *atomic.Bool
 }
 
 func (s *server) routes() http.Handler {
@@ -46,7 +48,11 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallFail, (*leader).fail)
 	route(mux, s, api.CallTryMenus, (*leader).tryMenus)
 
-	s.routeRoom(mux)
+	route(mux, s, api.CallStatus, (*leader).status)
+	route(mux, s, api.CallPast, (*leader).past)
+	route(mux, s, api.CallAlarms, (*leader).pastAlarms)
+	route(mux, s, api.CallLines, (*leader).lineRates)
+	route(mux, s, api.CallAcknowledge, (*leader).acknowledge)
 	route(mux, s, api.CallRuns, (*leader).runs)
 	route(mux, s, api.CallBlocks, (*leader).blocks)
 	route(mux, s, api.CallStores, (*leader).stores)
@@ -102,7 +108,15 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 		if err := json.Unmarshal(body, &request); err != nil && len(body) > 0 {
 			return nil, api.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		return handle(l, caller{r.Context(), describe(peer, r)}, request)
+		c := caller{r.Context(), describe(peer, r), new(atomic.Bool)}
+		reply, err := handle(l, c, request)
+		if refusal := api.ErrNotLeader; err != nil && c.changed.Load() {
+			errors.As(err, &refusal)
+			err = refusal.InDoubt()
+		} else if call.Access == api.ForOperators && !c.changed.Load() {
+			w.Header().Set(api.UnchangedHeader, "1")
+		}
+		return reply, err
 	}
 	mux.HandleFunc("POST "+call.Path, func(w http.ResponseWriter, r *http.Request) {
 		reply, err := answer(w, r)
@@ -120,7 +134,7 @@ func allowed(access api.Access, peer credentials.Identity) bool {
 	return peer.Role != ""
 }
 
-// describe names a caller by its certificate, then by its own word.
+// describe names a caller by its certificate, followed by the user name that the request states, if that differs.
 func describe(peer credentials.Identity, r *http.Request) string {
 	user, err := url.PathUnescape(r.Header.Get(api.UserHeader))
 	if err != nil || user == "" || user == peer.Name || len(user) > 64 || strings.ContainsFunc(user, unicode.IsControl) {
@@ -144,4 +158,14 @@ func (s *server) respond(w http.ResponseWriter, reply any, err error) {
 	if err := json.NewEncoder(w).Encode(reply); err != nil {
 		s.log.Debug("reply not sent", "error", err)
 	}
+}
+
+func (l *leader) revoked(peer credentials.Identity) bool {
+	if peer.Role == credentials.Node {
+		return false
+	}
+	l.mu.Lock()
+	revoked, stale := l.term.Ledger.Revoked(peer.Name), l.term.Ledger.Stale() != ""
+	l.mu.Unlock()
+	return revoked || stale && l.roster.anyRevokes(peer.Name)
 }

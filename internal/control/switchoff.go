@@ -4,45 +4,47 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/control/failures"
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor"
+	"valmont.example/kestrel/internal/monitor/failures"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// failurePeriod is short, since each hang until a line is off costs seconds of CPU.
+// failurePeriod is how often the leader looks for failing algorithms. It is short, because each hang costs seconds of
+// processor time until the line is off.
 const failurePeriod = 250 * time.Millisecond
 
 // algorithms is what the leader knows of menus and their algorithms, beyond the ledger.
 type algorithms struct {
 	parsed  menu.Cache
 	farm    farmMenus
-	failing atomic.Pointer[[]failing]
+	failing atomic.Pointer[[]monitor.Failing]
+
+	warning atomic.Value // the Warning of the menu in force
 
 	uploaded, fingerprinted lastMenu
+	unrecorded              sync.Map // the versionsOf each stored menu whose record lacks them, by the menu's version
 }
 
-func (a *algorithms) nowFailing() []failing {
+func (a *algorithms) nowFailing() []monitor.Failing {
 	if list := a.failing.Load(); list != nil {
 		return *list
 	}
 	return nil
 }
 
-// failing is an algorithm that keeps crashing or hanging, with the lines that it costs.
-type failing struct {
-	failures.Failing
-	lines   []string
-	inForce bool // its menu is
-}
-
-// watchAlgorithms switches off what it may of the lines whose algorithms keep failing.
+// watchAlgorithms finds the algorithms that keep failing, and switches off those of their lines that the menu allows to
+// be switched off.
 func (l *leader) watchAlgorithms(ctx context.Context) {
 	var meter failures.Meter
+	var warnedOf string // a version
 	for ticks := time.Tick(failurePeriod); ; {
 		select {
 		case <-ctx.Done():
@@ -58,7 +60,11 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 		if l.apply(func(lg *ledger.Ledger, _ time.Time) { inForce, _ = lg.Menu("") }); inForce.Version != "" {
 			l.algorithms.farm.ask(inForce.Version) // so that a node which joins with another program is named
 		}
-		var list []failing
+		if inForce.Version != warnedOf {
+			warnedOf = inForce.Version
+			l.algorithms.warning.Store(l.warningOf(warnedOf))
+		}
+		var list []monitor.Failing
 		for _, f := range meter.Failing(len(farm)) {
 			list = append(list, l.respondTo(ctx, f, f.Menu == inForce.Version))
 		}
@@ -66,20 +72,30 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 	}
 }
 
-func (l *leader) respondTo(ctx context.Context, f failures.Failing, inForce bool) failing {
+// warningOf returns a stored menu's warning. It is also empty for a menu that this program cannot run, since other
+// alarms report that.
+func (l *leader) warningOf(version string) string {
+	m, err := l.parseStored(version)
+	if err != nil {
+		return ""
+	}
+	return m.Warning()
+}
+
+func (l *leader) respondTo(ctx context.Context, f failures.Failing, inForce bool) monitor.Failing {
 	m, err := l.parseStored(f.Menu)
 	if err != nil {
-		return failing{Failing: f, inForce: inForce}
+		return monitor.Failing{Failing: f, InForce: inForce}
 	}
 	lines := m.LinesNeeding(f.Algorithm)
 	if off := lines.Intersect(m.SwitchableLines()); inForce && !f.Unconfirmed && !off.Empty() {
-		ctx, cancel := context.WithTimeout(ctx, api.MenuWait) // it is tried again
+		ctx, cancel := context.WithTimeout(ctx, api.MenuWait) // the next tick tries again
 		defer cancel()
-		if _, err := l.switchOff(caller{ctx, "control"}, m, m.OffLines().Union(off), f.Algorithm); err != nil {
+		if _, err := l.switchOff(caller{ctx: ctx, who: "control"}, m, m.OffLines().Union(off), f.Algorithm); err != nil {
 			l.log.Warn("cannot switch off a failing algorithm's lines", "algorithm", f.Algorithm, "error", err)
 		}
 	}
-	return failing{f, m.LineNames(lines), inForce}
+	return monitor.Failing{Failing: f, Lines: m.LineNames(lines), InForce: inForce}
 }
 
 func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error) {
@@ -91,7 +107,7 @@ func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error
 	names := m.LineNames(m.AllLines())
 	for _, name := range request.Lines {
 		if !slices.Contains(names, name) {
-			return api.Menu{}, api.ErrNotFound.With("menu %s has no line %q; it has %s", m.Version, name, someOf(names))
+			return api.Menu{}, api.ErrNotFound.With("menu %s has no line %q; it has %s", m.Version, name, view.SomeOf(names))
 		}
 		lines = lines.Union(parcel.SetOf(slices.Index(names, name)))
 	}
@@ -101,8 +117,8 @@ func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error
 	return l.switchOff(c, m, m.OffLines().Union(lines), "")
 }
 
-// switchOff replaces the menu in force with its version that has just these lines off.
-// That needs no algorithm which the first does not, so the farm is not asked.
+// switchOff replaces the menu in force with a version that has exactly the given lines off. The new version needs no
+// further algorithms, so the farm is not asked to try it.
 func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing string) (api.Menu, error) {
 	to, err := from.WithOff(off)
 	if err == nil && len(to.Fingerprints) == 0 {
@@ -113,10 +129,10 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 	}
 	var changes []string
 	if lines := off.Minus(from.OffLines()); !lines.Empty() {
-		changes = append(changes, "off: "+someOf(from.LineNames(lines)))
+		changes = append(changes, "off: "+view.SomeOf(from.LineNames(lines)))
 	}
 	if lines := from.OffLines().Minus(off); !lines.Empty() {
-		changes = append(changes, "on: "+someOf(from.LineNames(lines)))
+		changes = append(changes, "on: "+view.SomeOf(from.LineNames(lines)))
 	}
 	if failing != "" {
 		changes = append(changes, "algorithm "+failing+" keeps failing")

@@ -7,18 +7,21 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 const (
 	maxTokenBytes = 128
 	maxPhases     = 4096
-	// mostOverload is how far a run's rate may exceed the one that sized the readouts'
-	// memory. It leaves room for overload drills, and stops a slip of the keyboard
-	// whose dead time would take the farm hours to record.
+	// mostOverload is the factor by which a run's rate may exceed the rate that sized the readouts' memory. It leaves
+	// room for overload drills, but refuses a typing mistake whose dead time would take the farm hours to record.
 	mostOverload = 10
 )
+
+var errNoMenuChosen = api.ErrConflict.With("nobody has chosen a menu for these boards, and the reference menu is the toy detector's. " +
+	"Name one with `kestrel run start --menu FILE`, or with `--menu reference` if the boards send the toy's payloads")
 
 func (l *leader) runs(c caller, _ api.None) ([]api.RunInfo, error) {
 	return read(l, c, (*ledger.Ledger).Runs)
@@ -62,19 +65,24 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 		return api.Run{}, api.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
 			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}
+	named := request.Menu != ""
+	checked, _ := l.menu(c, api.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
 	version, unrunnable := l.runnable(c, request.Menu)
-	request.Menu = cmp.Or(version, request.Menu)
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
-		notReady := unrunnable
-		if !request.Next { // which needs no more nodes than the run before it
+		request, notReady := request, unrunnable
+		inForce, _ := lg.Menu("") // StartRun reports that there is none
+		switch {
+		case request.Next:
+		case !named && request.External && !request.DefaultMenu && !lg.MenuChosen():
+			return api.Run{}, errNoMenuChosen
+		case named || inForce.Version == checked.Version && version != checked.Version: // in the second case runnable has stored the menu again, under a new version
+			request.Menu = cmp.Or(version, request.Menu)
+		}
+		if !request.Next { // `run next` needs no more nodes than the run before it
 			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, lg.Orders().Masked) })
 			notReady = cmp.Or(notReady, l.roster.checkReady(needed, request.Partial, now))
 		}
-		run, err := lg.StartRun(c.who, request, notReady, now)
-		if err == nil {
-			l.roster.beginRun(run.Number)
-		}
-		return run, err
+		return lg.StartRun(c.who, request, notReady, now)
 	})
 }
 
@@ -99,10 +107,39 @@ func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error
 
 func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
+		if err := lg.AwaitFront(now); err != nil {
+			return api.Mask{}, err
+		}
 		return lg.MaskBoards(c.who, request, l.site.Boards(), now)
 	})
 }
 
 func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
+}
+
+func (l *leader) recover(c caller, request api.Recover) (api.Recovery, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.Recovery, error) {
+		if request.NewSite && !l.roster.looksNew(lg.Members(), now) {
+			return api.Recovery{}, nil
+		}
+		return lg.Recover(c.who, request, now)
+	})
+}
+
+func (l *leader) closeBlock(c caller, request api.CloseBlock) (api.None, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+		return api.None{}, lg.CloseBlock(c.who, request, now)
+	})
+}
+
+func (l *leader) free(c caller, request api.Free) (int, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (int, error) { return lg.Free(c.who, request, now) })
+}
+
+func (l *leader) revoke(c caller, request api.Revocation) ([]string, error) {
+	if err := credentials.CheckUserName(request.User); err != nil {
+		return nil, api.ErrInvalid.With("%v", err)
+	}
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.Revoke(c.who, request, now) })
 }

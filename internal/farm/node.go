@@ -1,5 +1,6 @@
 // Package farm is the farm node: a builder with stage one, and stage two on the
-// processor time that they leave. It keeps nothing, so any number may be lost.
+// processor time that they leave. Two farm nodes also host the dispatcher. A farm node keeps nothing,
+// so any number may be lost.
 package farm
 
 import (
@@ -9,11 +10,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/dispatch/host"
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/stagetwo"
-	"valmont.example/kestrel/internal/site/node"
-	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/strain"
 )
 
 // Run is one farm node, until ctx ends.
@@ -24,21 +30,35 @@ func Run(ctx context.Context, env node.Env) error {
 	config.Admit, config.PieceBytes = fetcher.Admit, fetcher.PieceBytes
 	stores := storeclient.New(config)
 	defer stores.Close()
+	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = peers.Close() }()
 	b, err := builder.New(env, workers, fetcher, stores)
 	if err != nil {
 		return err
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
+	dispatcher := host.NewServer(env, nil)
+	group.Go(func() error { dispatcher.Run(ctx); return nil })
+	group.Go(func() error {
+		wire.Serve(ctx, peers, env.Log, map[wire.Purpose]wire.Handler{wire.ForSlices: dispatcher.ServeBuilder, wire.ForSummons: b.ServeSummons})
+		return nil
+	})
 	group.Go(func() error { fetcher.Run(ctx); return nil })
 	group.Go(func() error { return b.Run(ctx) })
+	var meter strain.Meter
+	group.Go(func() error { return meter.Run(ctx) })
+	beamFirst := newPrecedence(b.Late, func() float64 { busy, _ := meter.Read(); return busy }, b.BufferFill)
 	group.Go(func() error {
 		return stagetwo.Run(ctx, stagetwo.Config{
-			Node: env.Node, Control: env.Control, Stores: stores, Workers: workers, Metrics: env.Metrics,
+			Node: env.Node, Control: env.Control, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
 		})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, b.Ready, b.Obey)
+		env.Heartbeats(ctx, b.Ready, func(orders api.Orders) { b.Obey(orders); dispatcher.Obey(orders) }, dispatcher.Amend)
 		return nil
 	})
 	return group.Wait()

@@ -2,188 +2,156 @@ package readout
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/succession"
+	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
-	"valmont.example/kestrel/internal/util/telemetry"
+	"valmont.example/kestrel/internal/util/strain"
 )
 
 // saveAgainAfter is the pause after a failed write of the state file.
 const saveAgainAfter = 500 * time.Millisecond
 
-// duty runs a succession.Node on the clock, the disk and the network.
+// duty runs a follower.Follower on the clock, the disk and the network.
 type duty struct {
 	node.Env
-	state            atomic.Pointer[succession.State]     // for grants, which take no lock
-	reopen           atomic.Pointer[succession.WrongHead] // until it has been done
-	saveDue, takeDue wakeUp
-	callDue          []wakeUp                               // by readout
-	heard            chan func(*succession.Node, time.Time) // from builders, in order
-	setup            *wire.Setup
-	setupFrame       []byte
+	strain           strain.Meter
+	state            atomic.Pointer[follower.State]     // a copy that grants can read without the lock
+	reopen           atomic.Pointer[follower.WrongHead] // a request to take a fill afresh, until the intake has done so
+	saveDue, takeDue pace.WakeUp
 
 	mu       sync.Mutex
-	node     *succession.Node
+	follower *follower.Follower
 	edit     uint64 // of state
-	outboxes map[*dispatch.Builder]*wire.Outbox
 }
 
-// wakeUp wakes one goroutine, once however often it is asked to.
-type wakeUp chan struct{}
-
-func (w wakeUp) ask() {
-	select {
-	case w <- struct{}{}:
-	default:
-	}
-}
-
-// await reports whether it was asked before ctx ended.
-func (w wakeUp) await(ctx context.Context) bool {
-	select {
-	case <-w:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-func newDuty(env node.Env, buffers succession.Buffers) *duty {
+func newDuty(env node.Env, buffers follower.Buffers) *duty {
 	state, err := LoadState(env.Dir)
 	if err != nil {
 		env.Log.Error("taking the orders from control or the dispatcher", "error", err)
 	}
-	readouts := env.Site.Of(site.Readout)
-	d := &duty{Env: env, saveDue: make(wakeUp, 1), takeDue: make(wakeUp, 1), outboxes: map[*dispatch.Builder]*wire.Outbox{}}
-	d.heard = make(chan func(*succession.Node, time.Time), heardQueue)
-	d.node = succession.New(time.Now(), succession.Config{
-		Self: env.Node.Index, Addr: env.Node.DataAddr(), Readouts: readouts, Farm: len(env.Site.Of(site.Farm)), Boot: env.Boot, Buffers: buffers,
-		Dispatch: dispatch.Config{
-			Timing: dispatch.TimingFor(len(readouts), env.Site.ReadoutBuffer), Readouts: len(readouts), EventBytes: env.Site.EventBytes(),
-			SpillBytes: env.Site.UsableSpillBytes(readouts),
-		},
+	d := &duty{Env: env, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
+	d.follower = follower.New(time.Now(), follower.Config{
+		Calls: timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
 	}, state)
-	for range readouts {
-		d.callDue = append(d.callDue, make(wakeUp, 1))
-	}
 	d.state.Store(&state)
-	d.takeDue.ask()
+	d.takeDue.Ask()
 	return d
 }
 
-// act calls change on the node, and then does all that has become due.
-func (d *duty) act(change func(n *succession.Node, now time.Time)) {
+// act calls change on the follower, and then does all that has become due.
+func (d *duty) act(change func(f *follower.Follower, now time.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	change(d.node, time.Now())
-	if state, edit := d.node.State(); edit != d.edit {
+	change(d.follower, time.Now())
+	if state, edit := d.follower.State(); edit != d.edit {
 		d.edit = edit
 		d.state.Store(new(state))
-		d.saveDue.ask()
-		d.takeDue.ask()
+		d.saveDue.Ask()
+		d.takeDue.Ask()
 	}
-	out := d.node.Output()
-	for i := range out.Messages {
-		d.post(&out.Messages[i])
-	}
-	if out.CallAll {
-		for _, due := range d.callDue {
-			due.ask()
-		}
-	}
-	if out.Reopen != nil {
-		d.reopen.Store(out.Reopen)
-		d.takeDue.ask()
-	}
-	if out.Retried > 0 {
-		d.Metrics.Counter("retried_events").Add(int64(out.Retried))
-	}
-	if out.Incomplete+out.DeadTime > 0 {
-		d.Metrics.Counter(telemetry.Labelled("run_incomplete", fmt.Sprint(out.Run))).Add(int64(out.Incomplete))
-		d.Metrics.Counter(telemetry.Labelled("run_recorded_dead_time", fmt.Sprint(out.Run))).Add(int64(out.DeadTime))
+	if wrong := d.follower.Reopen(); wrong != nil {
+		d.reopen.Store(wrong)
+		d.takeDue.Ask()
 	}
 }
 
 func (d *duty) obey(orders api.Orders) {
-	d.act(func(n *succession.Node, now time.Time) { n.Obey(now, orders) })
+	d.act(func(f *follower.Follower, _ time.Time) { f.Obey(orders) })
 }
 
 func (d *duty) ready() (ready bool) {
-	d.act(func(n *succession.Node, now time.Time) { ready = n.Ready(now) })
+	d.act(func(f *follower.Follower, now time.Time) { ready = f.Ready(now) })
 	return ready
 }
 
-// step keeps the node's time until ctx ends, and makes its calls while it dispatches. It tells heed the node's regard.
-func (d *duty) step(ctx context.Context, heed func(regard succession.Regard, recent bool)) {
-	var callers sync.WaitGroup
-	defer callers.Wait()
-	var health healthGauges
-	for dispatching := false; ctx.Err() == nil; {
-		calls, stop := context.WithCancel(ctx)
-		period := succession.StepEvery
-		if dispatching {
-			d.Log.Info("dispatching")
-			period = dispatch.TickEvery
-			callers.Go(func() { d.reportBlocks(calls) })
-			for peer := range d.callDue {
-				if peer != d.Node.Index {
-					callers.Go(func() { pace.Repeat(calls, redialAfter, func(ctx context.Context) { _ = d.call(ctx, peer) }) })
-				}
-			}
-		}
-		for was := dispatching; dispatching == was && pace.Sleep(ctx, pace.UntilBeat(period)); {
-			var regard succession.Regard
-			var recent bool
-			d.act(func(n *succession.Node, now time.Time) {
-				n.Step(now)
-				regard, recent = n.Regard(now)
-				dispatching = n.Dispatching()
-				health.update(d.Env, n, now)
-			})
-			heed(regard, recent)
-		}
-		stop()
+// nameLeftovers lists, in a heartbeat, the fills that have ended and that this readout still holds. Control replies
+// with where each of them ended.
+func (d *duty) nameLeftovers(beat *api.Heartbeat) { beat.Leftovers = d.state.Load().Leftovers() }
+
+// step advances the follower's time and updates its gauges until ctx ends. It passes the dispatcher's view of this
+// readout to heed.
+func (d *duty) step(ctx context.Context, heed func(regard wire.Regard, recent bool)) {
+	uncalled, unsaved := d.Metrics.Gauge("uncalled_s"), d.Metrics.Gauge("state_unsaved")
+	refused, knowsNoFill := d.Metrics.Gauge("orders_refused"), d.Metrics.Gauge("knows_no_run")
+	for pace.Sleep(ctx, pace.UntilBeat(follower.StepEvery)) {
+		var regard wire.Regard
+		var recent bool
+		var h follower.Health
+		d.act(func(f *follower.Follower, now time.Time) {
+			f.Step(now)
+			regard, recent = f.Regard(now)
+			h = f.Health(now)
+		})
+		heed(regard, recent)
+		uncalled.Set(h.Uncalled.Seconds())
+		unsaved.SetFlag(h.Unsaved)
+		refused.SetFlag(h.OrdersRefused)
+		knowsNoFill.SetFlag(h.KnowsNoFill)
 	}
 }
 
-// save keeps the state file up to date until ctx ends. A readout whose disk fails
-// goes on under an alarm, and restarts like one with an old disk.
+// save keeps the state file up to date until ctx ends. If the disk fails, the readout goes on under an alarm, and after
+// a restart it behaves like one with an old disk.
 func (d *duty) save(ctx context.Context) {
-	for failing := false; d.saveDue.await(ctx); {
+	for failing := false; d.saveDue.Await(ctx); {
 		state := *d.state.Load()
 		err := saveState(d.Dir, state)
-		d.act(func(n *succession.Node, _ time.Time) { n.Saved(state, err) })
+		d.act(func(f *follower.Follower, _ time.Time) { f.Saved(state, err) })
 		if err != nil && !failing {
 			d.Log.Error("cannot write the state file: after a restart, this readout would learn of newer orders only from control or a dispatcher", "error", err)
 		}
 		if failing = err != nil; failing && pace.Sleep(ctx, saveAgainAfter) {
-			d.saveDue.ask()
+			d.saveDue.Ask()
 		}
 	}
 }
 
-// reportBlocks tells the ledger of the runs' blocks and ends, whenever control can be reached.
-func (d *duty) reportBlocks(ctx context.Context) {
-	for failing := false; pace.Sleep(ctx, succession.ReportEvery); {
-		var report api.BlockReport
-		var due bool
-		if d.act(func(n *succession.Node, now time.Time) { report, due = n.BlockReport(now) }); !due {
-			continue
+func (d *duty) answer(call *wire.Call) (status wire.Status) {
+	d.act(func(f *follower.Follower, now time.Time) { status = f.Answer(now, call) })
+	for i := range status.Fills {
+		if load := &status.Fills[i].Load; *load != (wire.Load{}) {
+			load.Processor, load.HeldUp = d.strain.Read()
 		}
-		lacking, err := d.Control.ReportBlocks(ctx, report)
-		if err == nil {
-			d.act(func(n *succession.Node, _ time.Time) { n.Reported(report.Run, lacking) })
-		} else if !failing && ctx.Err() == nil {
-			d.Log.Warn("cannot report blocks", "run", report.Run, "error", err)
-		}
-		failing = err != nil
 	}
+	return status
+}
+
+// answerCalls serves one connection from a dispatcher, or from a node that is next in line to dispatch.
+func (d *duty) answerCalls(_ context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
+	var caller wire.Claim
+	defer d.act(func(f *follower.Follower, _ time.Time) {
+		if caller.Standing != wire.Watching {
+			f.HungUp(caller.Candidate)
+		}
+	})
+	for frame := []byte(nil); ; {
+		body, err := in.Expect(wire.KindCall)
+		if err != nil {
+			return err
+		}
+		call, err := wire.DecodeCall(body)
+		if err != nil {
+			return err
+		}
+		status := d.answer(&call)
+		caller, frame = call.Claim, status.Append(frame[:0])
+		if err := wire.Send(conn, frame, callTimeout); err != nil {
+			return err
+		}
+	}
+}
+
+// stopOf implements StopOf in feed.Config.
+func (d *duty) stopOf(fill uint32, headNs int64) (stopBlock uint64, mayMark bool) {
+	d.act(func(f *follower.Follower, now time.Time) { stopBlock, mayMark = f.StopOf(now, fill, headNs) })
+	return stopBlock, mayMark
 }

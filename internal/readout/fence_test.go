@@ -8,11 +8,11 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/readout/succession"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 // granter serves grants from a readout whose runs 2 and 3 are marked up to ID 100. Run 2 has ended at 80.
@@ -23,17 +23,17 @@ func granter(t *testing.T) func(wire.Grant) wire.Piece {
 		}
 	}
 	r := &readout{intake: &intake{}, duty: &duty{}}
-	state, open := &succession.State{}, []taking(nil)
+	state, open := &follower.State{}, []taking(nil)
 	for _, run := range []api.Run{{Number: 2}, {Number: 3}} {
 		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: run.Number, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 		must(err)
 		t.Cleanup(func() { _ = h.Close() })
 		must(h.Mark(0, 0, nil, nil))
 		must(h.Mark(1, 100, nil, nil))
-		open, state.Runs = append(open, taking{run, h}), append(state.Runs, succession.Run{Run: run})
+		open, state.Fills = append(open, taking{run, h}), append(state.Fills, follower.Fill{Run: run})
 		state.Orders.Open = append(state.Orders.Open, api.OpenRun{Run: run})
 	}
-	state.Runs[0].End = new(uint64(80))
+	state.Fills[0].End = new(uint64(80))
 	r.intake.taking.Store(&open)
 	r.duty.state.Store(state)
 
@@ -45,7 +45,7 @@ func granter(t *testing.T) func(wire.Grant) wire.Piece {
 	conn, err := listener.AcceptTCP()
 	must(err)
 	go func() {
-		_ = r.serveGrants(t.Context(), link.NewSocket(conn), wire.NewReader(conn)) // until the builder closes
+		_ = r.serveGrants(t.Context(), link.NewSocket(conn), wire.NewReader(conn), wire.Hello{}) // until the builder closes
 		_ = conn.Close()
 	}()
 	t.Cleanup(func() { _ = builder.Close() })

@@ -8,23 +8,24 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/readout/succession"
+	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
-	// aheadWait is how long a grant that came ahead of its data waits for it. Each refusal
-	// brings another grant, so a short wait would bury a readout that is behind already.
+	// aheadWait is how long a grant waits for events that have not arrived yet. Each refusal brings another grant, so a
+	// short wait would swamp a readout that is already behind.
 	aheadWait = 250 * time.Millisecond
-	// queuedWithin covers the grants that were queued behind one that waited in vain. They do not wait
-	// again, since a retry of an older slice may be behind them.
+	// queuedWithin is the time after a fruitless wait during which further grants do not wait. Those were queued behind
+	// the first, and a retry of an older slice may be queued behind them.
 	queuedWithin = 5 * time.Millisecond
 	// leastLentBytes is the size from which lending pages is worth its extra system calls.
 	leastLentBytes = 32 << 10
-	// leastLentPartBytes keeps records that are gathered from several rings from being lent in crumbs.
+	// leastLentPartBytes is the least mean size of the parts of a lent piece. Records that are gathered from several
+	// rings can be too scattered for lending to pay.
 	leastLentPartBytes = 4 << 10
 )
 
@@ -40,11 +41,12 @@ type Socket interface {
 // Sender answers the grants of one builder, one at a time.
 type Sender struct {
 	Buffers  Buffers
-	Releases *succession.Releases
-	State    *atomic.Pointer[succession.State]
+	Releases *follower.Releases
+	State    *atomic.Pointer[follower.State]
 	Socket   Socket
 	Clock    pace.Clock
 
+	packing *packing // nil if the builder is on this machine, where bytes cost less to send than to pack
 	scratch buffer.Scratch
 	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
@@ -53,8 +55,11 @@ type Sender struct {
 	unsent  []byte // what the socket had no room for
 }
 
-func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader) error {
+func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
 	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
+	if !conn.Local() {
+		s.packing = r.packing
+	}
 	for {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {
@@ -84,6 +89,9 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 		return err
 	}
 	h, span := s.Buffers(g.Run), g.Events.Span()
+	if h != nil && g.HoldSpill {
+		h.HoldSpill()
+	}
 	arrived := h != nil && s.await(ctx, h, span.End)
 	refusal := wire.Piece{Answer: s.State.Load().Fence(g.Run, span, arrived)}
 	if refusal.Answer == wire.Sent {
@@ -148,6 +156,11 @@ func (s *Sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lenda
 			_, _ = hash.Write(d)
 		}
 		piece.Hash = hash.Sum64()
+	} else if piece.Bytes > 0 && s.packing.affordable() { // what is asked for again never depends on packing
+		return s.packing.pack(piece.Index, data, func(small []byte) error {
+			piece.PackedBytes = len(small)
+			return s.send(&piece, [][]byte{small}, false)
+		})
 	}
 	// Lent pages that are released or spilled in flight may arrive overwritten. They
 	// then fail their checks and are asked for again with a hash, which is never lent.
@@ -167,7 +180,7 @@ func within(index []uint32, maxBytes int) ([]uint32, int) {
 	return index, bytes
 }
 
-// firstBytes shortens data, in place, to so many bytes.
+// firstBytes shortens data, in place, to the given number of bytes.
 func firstBytes(data [][]byte, bytes int) [][]byte {
 	for i, d := range data {
 		if len(d) >= bytes {

@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/pace"
 )
 

@@ -11,23 +11,29 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed"
-	"valmont.example/kestrel/internal/readout/succession"
-	"valmont.example/kestrel/internal/site/node"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // intake has a buffer for each run that is open, and the boards that feed them.
 type intake struct {
 	node.Env
-	boards *feed.Server
-	swept  uint32 // the files of runs up to this one are gone
+	boards  *feed.Server
+	program *boardProgram
+	swept   uint32 // the files of the runs up to this one have been deleted
 
 	taking   atomic.Pointer[[]taking] // oldest first
-	releases succession.Releases
+	ordered  atomic.Bool              // taking has been set from the orders at least once
+	releases follower.Releases
+	// masked holds the boards that the next run does not need. Only the heartbeats' goroutine uses it.
+	masked parcel.Set
 }
 
 // taking is a run that is open.
@@ -40,13 +46,14 @@ func newIntake(env node.Env) *intake {
 	in := &intake{Env: env, boards: feed.NewServer(feed.Config{
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Metrics: env.Metrics,
 	})}
+	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &api.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))
 	return in
 }
 
 // serve takes feeders, and keeps the board program running, until ctx ends.
 func (in *intake) serve(ctx context.Context) error {
-	program, err := boardProgram(in.Env)
+	command, err := in.program.command()
 	if err != nil {
 		return err
 	}
@@ -62,21 +69,27 @@ func (in *intake) serve(ctx context.Context) error {
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { keepBoardProgram(ctx, in.Env, program) })
+	running.Go(func() {
+		in.program.keep(ctx, command, func() bool { return !in.ordered.Load() || len(*in.taking.Load()) > 0 })
+	})
 	in.boards.Serve(ctx, listeners...)
 	return nil
 }
 
-func (in *intake) heed(regard succession.Regard, recent bool) {
+func (in *intake) heed(regard wire.Regard, recent bool) {
 	in.boards.Heed(feed.Regard{Hurried: regard.Hurried && recent, Outvoted: regard.Outvoted, Reached: recent})
 }
 
-// ready reports whether the synthetic detector, if the site has one, could start a run.
-func (in *intake) ready() bool { return !in.Site.Synthetic() || in.boards.Attached() }
+// amend marks a heartbeat as not ready, with the reason, if the boards could not take a run.
+func (in *intake) amend(beat *api.Heartbeat) {
+	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
+		beat.Ready, beat.Obstacle = false, obstacle
+	}
+}
 
-// take makes just these runs open, oldest first. The files of any that
-// leaves the list are deleted, and one whose head is wrong begins afresh. Calls must not overlap.
-func (in *intake) take(orders []api.Run, wrong *succession.WrongHead) error {
+// take makes exactly these runs open, oldest first. It deletes the files of any run that leaves the list, and begins a
+// run afresh if wrong names its head. Calls must not overlap.
+func (in *intake) take(orders []api.Run, wrong *follower.WrongHead) error {
 	was := slices.DeleteFunc(slices.Clone(*in.taking.Load()), func(t taking) bool { return in.discard(t, wrong) })
 	var open []taking
 	var buffers []*buffer.Buffer
@@ -91,6 +104,7 @@ func (in *intake) take(orders []api.Run, wrong *succession.WrongHead) error {
 		open, buffers = append(open, t), append(buffers, t.buffer)
 	}
 	in.taking.Store(&open)
+	in.ordered.Store(true)
 	in.boards.Take(orders, buffers)
 	for _, t := range was {
 		if !slices.Contains(buffers, t.buffer) {
@@ -103,10 +117,10 @@ func (in *intake) take(orders []api.Run, wrong *succession.WrongHead) error {
 	return nil
 }
 
-// discard closes a run's buffer and deletes its files, if it has that head. IDs never go back in a
-// buffer, so only a new one can take a feeder whose counter has been put right.
-func (in *intake) discard(t taking, wrong *succession.WrongHead) bool {
-	if head, _ := t.buffer.Head(); wrong == nil || t.Number != wrong.Run || head.NextID != wrong.NextID || head.Ended {
+// discard closes a run's buffer and deletes its files, if its head is the one that wrong names. IDs never go back in a
+// buffer, so only a new buffer can accept a feeder whose event counter has been corrected.
+func (in *intake) discard(t taking, wrong *follower.WrongHead) bool {
+	if head, _ := t.buffer.Head(); wrong == nil || t.Number != wrong.Fill || head.NextID != wrong.NextID || head.Ended {
 		return false
 	}
 	in.Log.Warn("the marks ran ahead of the other readouts', and have stopped: taking the run afresh", "run", t.Number, "id", wrong.NextID)
@@ -126,10 +140,12 @@ func (in *intake) open(t *taking) (err error) {
 
 func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.Sprintf("run-%d", run)) }
 
-// sweep deletes the files of runs that ended while this readout was away.
+// sweep deletes the files of fills that ended while this readout was away, except those that it still takes.
 func (in *intake) sweep(over uint32) {
 	for ; in.swept < over; in.swept++ {
-		in.remove(in.swept + 1)
+		if in.bufferOf(in.swept+1) == nil {
+			in.remove(in.swept + 1)
+		}
 	}
 }
 

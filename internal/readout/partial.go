@@ -2,6 +2,7 @@ package readout
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -9,60 +10,85 @@ import (
 
 // partial gathers the answer to a grant for scattered events, or for some of the readout's boards.
 type partial struct {
-	index  []uint32
-	data   []byte
-	record []byte // one that lay in several pieces
+	index []uint32
+	data  []byte
+	joiner
 }
+
+// joiner takes records from memory that is cut into pieces at no particular places.
+type joiner struct {
+	joined []byte // the records that lay in several pieces
+}
+
+// lanes is how many records are cut down at once. Each fragment's head tells where the next begins, so one record's
+// walk waits for memory at every step, and the waits of several overlap (journal/one-model.md).
+const lanes = 16
 
 // add copies in what the grant wants of some records, which lie end to end in data.
 func (p *partial) add(g *wire.Grant, index []uint32, data [][]byte) {
-	for _, entry := range index {
-		var record []byte
-		if record, data = p.next(data, wire.RecordBytes(entry)); len(record) > 0 {
-			if g.Boards > 0 {
-				record = narrow(record, g.FirstBoard, g.FirstBoard+g.Boards)
-			}
-			entry, p.data = uint32(len(record)), append(p.data, record...)
+	for group := range slices.Chunk(index, lanes) {
+		var records [lanes][]byte
+		p.joined = p.joined[:0]
+		for i, entry := range group {
+			records[i], data = p.next(data, wire.RecordBytes(entry))
 		}
-		p.index = append(p.index, entry)
+		if g.Boards > 0 {
+			narrow(&records, g.FirstBoard, g.FirstBoard+g.Boards)
+		}
+		for i, entry := range group {
+			if wire.RecordBytes(entry) > 0 {
+				entry, p.data = uint32(len(records[i])), append(p.data, records[i]...)
+			}
+			p.index = append(p.index, entry)
+		}
 	}
 }
 
-// next takes so many bytes from the front of data.
-func (p *partial) next(data [][]byte, bytes int) (record []byte, rest [][]byte) {
-	p.record = p.record[:0]
+// next cuts a record of the given length from the front of data.
+func (p *joiner) next(data [][]byte, bytes int) (record []byte, rest [][]byte) {
+	start := len(p.joined)
 	for ; bytes > 0 && len(data[0]) < bytes; data = data[1:] {
-		p.record, bytes = append(p.record, data[0]...), bytes-len(data[0])
+		p.joined, bytes = append(p.joined, data[0]...), bytes-len(data[0])
 	}
 	if bytes == 0 {
-		return p.record, data
+		return p.joined[start:], data
 	}
 	record, data[0] = data[0][:bytes], data[0][bytes:]
-	if len(p.record) > 0 {
-		p.record = append(p.record, record...)
-		record = p.record
+	if len(p.joined) > start {
+		p.joined = append(p.joined, record...)
+		record = p.joined[start:]
 	}
 	return record, data
 }
 
-// narrow is the fragments of the boards from first up to end. If the record is not a plain
-// row of fragments in board order it is all of it, and the builder makes of that what it would have.
-func narrow(record []byte, first, end int) []byte {
-	from, to, last := 0, 0, -1
-	for at := 0; at < len(record); {
-		if len(record)-at < event.MinFragmentBytes || record[at] != event.Magic {
-			return record
-		}
-		board, length := int(binary.LittleEndian.Uint16(record[at+2:])), int(binary.LittleEndian.Uint32(record[at+4:]))
-		if board <= last || length < event.MinFragmentBytes || length > len(record)-at {
-			return record
-		}
-		if at, last = at+length, board; board < first {
-			from = at
-		}
-		if board < end {
-			to = at
+// narrow cuts each record down to the fragments of the boards from first up to end. A record that is not
+// a plain row of fragments in board order is left whole, and the builder makes of it what it would have.
+func narrow(records *[lanes][]byte, first, end int) {
+	var walks [lanes]struct{ at, from, to, nextBoard int }
+	for walking := true; walking; {
+		walking = false
+		for i := range walks {
+			w, record := &walks[i], records[i]
+			if w.at == len(record) {
+				continue
+			}
+			var board, length int
+			if len(record)-w.at >= event.MinFragmentBytes && record[w.at] == event.Magic {
+				board, length = int(binary.LittleEndian.Uint16(record[w.at+2:])), int(binary.LittleEndian.Uint32(record[w.at+4:]))
+			}
+			if board < w.nextBoard || length < event.MinFragmentBytes || length > len(record)-w.at {
+				w.at, w.from, w.to = len(record), 0, len(record)
+				continue
+			}
+			if w.at, w.nextBoard, walking = w.at+length, board+1, true; board < first {
+				w.from = w.at
+			}
+			if board < end {
+				w.to = w.at
+			}
 		}
 	}
-	return record[from:to]
+	for i, w := range walks {
+		records[i] = records[i][w.from:w.to]
+	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"valmont.example/kestrel/internal/readout/succession"
+	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
@@ -24,34 +24,35 @@ const (
 var errStateDamaged = errors.New("the readout's state file is damaged")
 
 // DecodeState reads the bytes of a state file.
-func DecodeState(file []byte) (succession.State, error) {
-	var state succession.State
+func DecodeState(file []byte) (follower.State, error) {
+	var state follower.State
 	head, text, _ := bytes.Cut(file, []byte("\n"))
 	if string(head) != fmt.Sprintf(stateHead, xxh3.Hash(text)) {
 		return state, errStateDamaged
 	}
-	return state, json.Unmarshal(text, &state)
+	err := json.Unmarshal(text, &state)
+	return state, err
 }
 
 // LoadState reads the state file in a readout's folder. A readout that has none starts from the zero state.
-func LoadState(dir string) (succession.State, error) {
+func LoadState(dir string) (follower.State, error) {
 	file, err := os.ReadFile(filepath.Join(dir, stateFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return succession.State{}, nil
+		return follower.State{}, nil
 	} else if err != nil {
-		return succession.State{}, err
+		return follower.State{}, err
 	}
 	return DecodeState(file)
 }
 
 // EncodeState gives the bytes of a state file.
-func EncodeState(state succession.State) ([]byte, error) {
+func EncodeState(state follower.State) ([]byte, error) {
 	text, err := json.Marshal(state)
 	return append(fmt.Appendf(nil, stateHead+"\n", xxh3.Hash(text)), text...), err
 }
 
 // saveState replaces the state file in one synced step.
-func saveState(dir string, state succession.State) error {
+func saveState(dir string, state follower.State) error {
 	file, err := EncodeState(state)
 	if err != nil {
 		return err

@@ -10,23 +10,23 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/readout/succession"
+	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/site"
 )
 
 var goldenRun = api.Run{Number: 2, Start: time.Unix(1800000000, 0).UTC(), Block: time.Second, Rate: 1000, Menu: "a1", Stop: true, StopBlock: 9}
 
 // golden is what testdata/v1/state holds.
-var golden = succession.State{
+var golden = follower.State{
 	Orders: api.Orders{
 		Version: 7, Run: &goldenRun, Menu: "a1", Succession: []int{1, 0}, Absent: []int{2},
 		Open: []api.OpenRun{{Run: goldenRun, Schedule: api.Schedule{
 			Menus: []api.MenuChange{{Menu: "a1"}}, Masks: []api.MaskChange{{FromID: 6500, Boards: parcel.SetOf(3, 200)}},
 		}}},
-		Menus:  map[string]api.MenuText{"a1": {Text: []byte("name: none\n"), Levels: 4}},
+		Menus:  map[string]api.MenuText{"a1": {Text: []byte("name: none\n")}},
 		Stores: []site.Node{{Role: site.Store, Index: 1, Host: "127.0.0.1", Port: 7200, Rack: 1}},
 	},
-	Runs: []succession.Run{{Run: goldenRun, End: new(uint64(9000))}},
+	Fills: []follower.Fill{{Run: goldenRun, End: new(uint64(9000))}},
 }
 
 func TestStateFilesOpenWhole(t *testing.T) {

@@ -39,7 +39,8 @@ func (c *Config) MemoryBytes(readout Node) int64 {
 	return 17<<20 + int64((c.RecordBytes(readout)+4)*c.PeakRate*c.ReadoutBuffer.Seconds())
 }
 
-// UsableSpillBytes is what these readouts' spills hold together when that of the one with the largest records is full.
+// UsableSpillBytes returns how much the readouts' spills hold together at the moment when the first one is full. The
+// readout with the largest records fills its spill first.
 func (c *Config) UsableSpillBytes(readouts []Node) int64 {
 	largest := 1.0
 	for _, r := range readouts {

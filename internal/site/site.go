@@ -48,7 +48,7 @@ type Node struct {
 	// FirstBoard and Boards are the run of boards that a readout serves.
 	FirstBoard int `json:"first_board,omitempty"`
 	Boards     int `json:"boards,omitempty"`
-	// Dispatcher puts a readout ahead of the others in the order of succession.
+	// Dispatcher puts a farm node or a readout ahead of the others of its role in the order of succession.
 	Dispatcher bool `json:"dispatcher,omitempty"`
 }
 
@@ -69,6 +69,11 @@ func (n Node) WebAddr() string { return n.addr(3) }
 
 func (n Node) addr(offset int) string {
 	return net.JoinHostPort(n.Host, strconv.Itoa(n.Port+offset))
+}
+
+// SameAddress reports whether two nodes of one role have the same host and ports.
+func (n Node) SameAddress(o Node) bool {
+	return n.Role == o.Role && n.Host == o.Host && n.Port == o.Port
 }
 
 // Loopback reports whether the node can be reached from its own machine only.
@@ -122,6 +127,14 @@ func (s *Site) Find(name string) (Node, bool) {
 		return Node{}, false
 	}
 	return s.Nodes[i], true
+}
+
+// At returns the node that the file has at n's address, whatever its number.
+func (s *Site) At(n Node) (Node, bool) {
+	if i := slices.IndexFunc(s.Nodes, n.SameAddress); i >= 0 {
+		return s.Nodes[i], true
+	}
+	return Node{}, false
 }
 
 // NodeDir is the folder in which n keeps its files.

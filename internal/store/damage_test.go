@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 func TestCopiesWithBadSectorsMendEachOther(t *testing.T) {
@@ -67,4 +70,33 @@ func TestCopyThatCannotBeOpenedIsReplaced(t *testing.T) {
 	ledger.await(t, 0, "the damage is reported", damage)
 	ledger.order(0, copyOrder(id, c.Nodes[1]))
 	holds(t, path, file)
+}
+
+// guarded is a disk whose files cannot be opened while it denies that.
+type guarded struct {
+	disk.FS
+	denies *atomic.Bool
+}
+
+func (g guarded) Open(path string, from disk.Source) (disk.File, error) {
+	if g.denies.Load() {
+		return nil, &os.PathError{Op: "open", Path: path, Err: syscall.EACCES}
+	}
+	return g.FS.Open(path, from)
+}
+
+func TestAFileThatMayNotBeReadIsReportedAsThatAndNotAsDamage(t *testing.T) {
+	t.Parallel()
+	ledger, denies := new(fakeLedger), new(atomic.Bool)
+	c := storetest.Start(t, 2, ledger.join, func(c *store.Config) { c.FS = guarded{disktest.New(), denies} })
+	put(t, c, segment.Archive, 60)
+	denies.Store(true)
+	ledger.order(0, api.StoreOrders{Scrub: 5})
+	eventually(t, "the cause shows", func() bool { return c.Metrics(0).Gauge("disk_denied").Value() == 1 })
+	denies.Store(false)
+	ledger.await(t, 0, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 })
+	eventually(t, "the cause ends", func() bool { return c.Metrics(0).Gauge("disk_denied").Value() == 0 })
+	if damaged := c.Metrics(0).Counter("damaged_segments").Value(); damaged != 0 {
+		t.Errorf("%d segments count as damaged", damaged)
+	}
 }

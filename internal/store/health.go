@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// damageShown is how long a store goes on reporting that it found damage. Repair
-// is often quicker than a person can read of it.
+// damageShown is how long a store goes on reporting that it found damage. Repair is often over before a person could
+// read the alarm.
 const damageShown = 15 * time.Second
 
 // health is what the store last published about its disk.
@@ -17,7 +17,7 @@ type health struct {
 	damagedAt  time.Time
 }
 
-// Ready reports whether the disk takes events.
+// Ready reports whether the disk accepts events.
 func (s *Store) Ready() bool { return !s.health.unwritable.Load() }
 
 // publishHealth sets the gauges from which control raises the disks' alarms.
@@ -35,6 +35,7 @@ func (s *Store) publishHealth(context.Context) error {
 	s.Metrics.Gauge("disk_filling").SetFlag(h.Filling)
 	s.Metrics.Gauge("disk_full").SetFlag(h.Full)
 	s.Metrics.Gauge("disk_refusing").SetFlag(h.Failing)
+	s.Metrics.Gauge("disk_denied").SetFlag(s.files.Denied())
 	s.Metrics.Gauge("disk_damage").SetFlag(now.Sub(s.health.damagedAt) < damageShown)
 	return nil
 }

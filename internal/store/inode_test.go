@@ -8,9 +8,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store"
-	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // On ext4 such a file can be neither examined, removed nor replaced.

@@ -14,7 +14,7 @@ import (
 const (
 	// newsGap is the least time between two calls to the ledger.
 	newsGap = api.SyncPeriod / 4
-	// mirrorGap takes its place while the ledger waits for the store's mirror.
+	// mirrorGap replaces newsGap while the ledger is waiting for the store's mirror.
 	mirrorGap = 20 * time.Millisecond
 )
 
@@ -43,12 +43,15 @@ func (s *Store) reportToLedger(ctx context.Context) {
 	}
 }
 
-// syncOnce makes one call, and reports whether the ledger waits for the next.
+// syncOnce makes one call to the ledger, and reports whether the ledger is waiting for the next.
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledgerID, s.files.Room()
 	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
+	if orders.Renumber != nil {
+		s.Renumber(*orders.Renumber)
+	}
 	if err == nil && !orders.Held {
 		err = s.belongTo(orders.Ledger)
 	}
@@ -90,7 +93,7 @@ func (s *Store) deleteDoomed(ctx context.Context) (err error) {
 // describe reads the sheets of segments that must be offered with their IDs.
 func (s *Store) describe(ctx context.Context) (err error) {
 	for _, id := range s.syncState.ToDescribe() {
-		err = errors.Join(err, s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
+		err = errors.Join(err, s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
 			sheets, err := r.Sheets(segment.Everything)
 			if err == nil {
 				s.syncState.Described(id, segfiles.PartsOf(sheets))

@@ -11,15 +11,15 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// serveManifests writes and reads those that the ledger asks for. A manifest is kept as a segment
-// with one record, so that it is scrubbed, copied and mended like any other.
+// serveManifests writes and reads the manifests that the ledger asks for. A manifest is kept as a segment with one
+// record, so that it is scrubbed, copied and mended like any other segment.
 func (s *Store) serveManifests(orders api.StoreOrders) (err error) {
 	if m := orders.WriteManifest; m != nil {
 		err = s.writeWhole(segment.Manifest, m.Name, segment.AppendParcel(nil, &parcel.Parcel{Events: []parcel.Stored{{Data: m.Text}}}))
 	}
 	s.manifests = nil
 	for _, id := range orders.ReadManifests {
-		err = errors.Join(err, s.inspect(context.Background(), id, unpaced, func(r *segment.Reader) error {
+		err = errors.Join(err, s.inspect(context.Background(), id, urgent, func(r *segment.Reader) error {
 			return r.Scan(ids.Of(segment.Everything), func(_ uint32, e parcel.Stored) error {
 				s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: slices.Clone(e.Data)})
 				return nil
@@ -28,5 +28,3 @@ func (s *Store) serveManifests(orders api.StoreOrders) (err error) {
 	}
 	return err
 }
-
-func unpaced(context.Context, int) error { return nil }

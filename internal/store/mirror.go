@@ -7,8 +7,9 @@ import (
 	"io/fs"
 	"path"
 
-	"valmont.example/kestrel/internal/proto/mirror"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 // mirrorFiles is the store's mirror.Files.
 type mirrorFiles struct {
 	fs    disk.FS
-	file  disk.File // the last begun
-	bytes int64     // in it
+	file  disk.File // the file that was last begun
+	bytes int64     // the length of that file
 	mark  string    // the mark's file, if there is one
 }
 
@@ -33,9 +34,9 @@ func openMirror(folder disk.FS) (*mirrorFiles, *mirror.Replica, error) {
 	}
 	entries, err := folder.List(mirrorDir)
 	files := &mirrorFiles{fs: folder}
-	var mark mirror.Position
+	var mark mirrorwire.Position
 	for _, e := range entries {
-		var p mirror.Position
+		var p mirrorwire.Position
 		name := path.Join(mirrorDir, e.Name)
 		if _, err := fmt.Sscanf(name, markFormat, &p.Era, &p.Seq, &p.Term, &p.Run); err == nil && p.Compare(mark) > 0 {
 			mark, files.mark = p, name
@@ -46,7 +47,7 @@ func openMirror(folder disk.FS) (*mirrorFiles, *mirror.Replica, error) {
 
 func (m *mirrorFiles) close() {
 	if m.file != nil {
-		_ = m.file.Close() // only Sync's word counts
+		_ = m.file.Close() // only errors from Sync matter
 	}
 	m.file, m.bytes = nil, 0
 }
@@ -94,7 +95,7 @@ func (m *mirrorFiles) Read(offset int64, n int) ([]byte, error) {
 	return piece[:len(piece)&^(disk.BlockBytes-1)], err
 }
 
-func (m *mirrorFiles) SetMark(p mirror.Position, sync bool) error {
+func (m *mirrorFiles) SetMark(p mirrorwire.Position, sync bool) error {
 	name := fmt.Sprintf(markFormat, p.Era, p.Seq, p.Term, p.Run)
 	if m.mark == "" {
 		if f, err := m.fs.Create(name); err == nil {
@@ -103,7 +104,7 @@ func (m *mirrorFiles) SetMark(p mirror.Position, sync bool) error {
 			return err
 		}
 	} else if err := m.fs.Rename(m.mark, name); err != nil {
-		m.mark = "" // it may be gone, so the next is made afresh
+		m.mark = "" // the old mark's file may be gone, so the next call creates one
 		return err
 	}
 	if m.mark = name; sync {

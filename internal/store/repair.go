@@ -8,8 +8,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/segfiles"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // copiers is how many copies are made at once, so that one dead source holds up no others.
@@ -33,13 +33,13 @@ func (s *Store) copyOrdered(ctx context.Context) error {
 
 var errUnmendable = errors.New("no intact copy can be put together")
 
-// obtain leaves the store with an intact copy, which the sync state then offers.
+// obtain makes sure that the store has an intact copy of a segment, which the sync state then offers.
 func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	if order.StripAs != 0 {
 		return s.strip(ctx, order.Segment, order.StripAs)
 	}
 	id, intact := order.Segment, false
-	err := s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) error {
+	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
 		if err := r.Verify(); err != nil {
 			return err
 		}
@@ -66,21 +66,19 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	switch own, err := s.files.Read(r.ID, disk.Cache); {
 	case err == nil:
 		defer func() { _ = own.Close() }() // only read
-		r.Copies = append(r.Copies, disk.Unaligned{File: &disk.Rescue{File: own}})
+		r.Copies = append(r.Copies, paced{ctx, s.throttle, ordered, disk.Unaligned{File: &disk.Rescue{File: own}}})
 	case !errors.Is(err, fs.ErrNotExist) && !disk.Damaged(err):
 		return err
-	}
-	for i, source := range r.Copies {
-		r.Copies[i] = paced{ctx, s.throttle.repairRead, source}
 	}
 	open, err := s.files.Create(r.ID.Kind, r.ID.Name, purpose)
 	if err != nil {
 		return err
 	}
-	if err := copyRecords(r, open); err != nil {
+	if err := s.copyRecords(ctx, r, open); err != nil {
 		open.Discard()
 		return err
 	}
+	defer s.throttle.worked(s.Clock.Now(), 0) // the sync is most of what a copy costs this disk
 	if _, err := open.Seal(); err != nil {
 		return err
 	}
@@ -88,9 +86,9 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	return nil
 }
 
-// copyRecords feeds records to the open segment until sealing it would give the reader's ID. The
-// index is thus made anew, and need not be intact anywhere.
-func copyRecords(r *segment.Reader, open *segfiles.OpenSegment) error {
+// copyRecords copies records into the open segment until sealing it would give the same ID as the reader's. The index
+// is thus rebuilt, and need not be intact on any store.
+func (s *Store) copyRecords(ctx context.Context, r *segment.Reader, open *segfiles.OpenSegment) error {
 	if open.ID() == r.ID {
 		return nil // a segment with no parcel
 	}
@@ -99,7 +97,7 @@ func copyRecords(r *segment.Reader, open *segfiles.OpenSegment) error {
 			return fmt.Errorf("%w: %w", errUnmendable, err)
 		}
 		if err == nil {
-			_, err = open.Write(record)
+			err = s.throttle.spend(ctx, len(record), func() error { _, err := open.Write(record); return err })
 		}
 		if err != nil || open.ID() == r.ID {
 			return err

@@ -10,39 +10,22 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // scrubRest is the pause before each pass of the background scrub.
 const scrubRest = 30 * time.Second
 
-// pacer waits until that many bytes may be read.
-type pacer func(ctx context.Context, bytes int) error
-
-// paced is a copy of a segment that is read no faster than a pacer allows.
-type paced struct {
-	ctx  context.Context
-	wait pacer
-	io.ReaderAt
-}
-
-func (p paced) ReadAt(b []byte, offset int64) (int, error) {
-	if err := p.wait(p.ctx, len(b)); err != nil {
-		return 0, err
-	}
-	return p.ReaderAt.ReadAt(b, offset)
-}
-
 var windows = sync.Pool{New: func() any { return new([]byte) }}
 
-// inspect lends look a reader of this store's copy alone. If the copy proves
-// damaged, unreadable or missing, it is marked so, and that is no error.
-func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look func(*segment.Reader) error) error {
+// inspect calls look with a reader of this store's own copy. If the copy proves damaged, unreadable or missing, inspect
+// marks it as damaged and returns no error.
+func (s *Store) inspect(ctx context.Context, id segment.ID, u urgency, look func(*segment.Reader) error) error {
 	f, err := s.files.Read(id, disk.Device)
 	if err == nil {
 		window := windows.Get().(*[]byte)
 		defer windows.Put(window)
-		r := &segment.Reader{ID: id, Copies: []io.ReaderAt{paced{ctx, wait, disk.Unaligned{File: f}}}, Window: *window}
+		r := &segment.Reader{ID: id, Copies: []io.ReaderAt{paced{ctx, s.throttle, u, disk.Unaligned{File: f}}}, Window: *window}
 		err = errors.Join(look(r), f.Close())
 		*window = r.Window
 	}
@@ -55,14 +38,14 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, wait pacer, look fun
 	return nil
 }
 
-func (s *Store) verify(ctx context.Context, id segment.ID, wait pacer) error {
+func (s *Store) verify(ctx context.Context, id segment.ID, u urgency) error {
 	if s.syncState.IsDamaged(id) || s.syncState.Doomed(id) {
 		return nil
 	}
-	return s.inspect(ctx, id, wait, (*segment.Reader).Verify)
+	return s.inspect(ctx, id, u, (*segment.Reader).Verify)
 }
 
-// scrub reads everything, when the ledger has ordered that.
+// scrub verifies every segment, if the ledger has ordered a scrub.
 func (s *Store) scrub(ctx context.Context) error {
 	number, due := s.syncState.Scrub()
 	if !due {
@@ -72,7 +55,7 @@ func (s *Store) scrub(ctx context.Context) error {
 		if latest, _ := s.syncState.Scrub(); latest != number {
 			return nil
 		}
-		if err := s.verify(ctx, id, s.throttle.repairRead); err != nil {
+		if err := s.verify(ctx, id, ordered); err != nil {
 			return err
 		}
 	}
@@ -87,7 +70,7 @@ func (s *Store) scrubInBackground(ctx context.Context) {
 		list := s.files.List()
 		rand.New(s.Clock).Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		for _, id := range list {
-			if err := s.verify(ctx, id, s.throttle.scrubRead); ctx.Err() != nil {
+			if err := s.verify(ctx, id, background); ctx.Err() != nil {
 				return
 			} else if err != nil {
 				s.Log.Warn("cannot verify a segment", "segment", id, "error", err)
@@ -106,7 +89,7 @@ func (s *Store) suspect(id segment.ID) {
 
 func (s *Store) checkSuspects(ctx context.Context) (err error) {
 	for range len(s.suspects) {
-		err = errors.Join(err, s.verify(ctx, <-s.suspects, s.throttle.repairRead))
+		err = errors.Join(err, s.verify(ctx, <-s.suspects, ordered))
 	}
 	return err
 }

@@ -5,19 +5,20 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"syscall"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/storewire"
-	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/segfiles"
+	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 const (
 	// idleTimeout ends a connection on which no request comes.
 	idleTimeout = time.Minute
-	// sendTimeout ends one whose client takes no reply.
+	// sendTimeout ends a connection whose client does not read its reply.
 	sendTimeout = 10 * time.Second
 )
 
@@ -75,15 +76,21 @@ func (c *session) serve(ctx context.Context) error {
 	}
 }
 
-// readUntil sets the deadline of reads. If that fails, so does the next read.
+// readUntil sets the read deadline. An error can be ignored, since the next read then fails too.
 func (c *session) readUntil(t time.Time) { _ = c.socket.SetReadDeadline(t) }
 
 func (c *session) reply(status storewire.Status, bytes int64) error {
-	if err := c.socket.SetWriteDeadline(c.Clock.Now().Add(sendTimeout)); err != nil {
+	reply, err := c.beginReply(status, bytes)
+	if err != nil {
 		return err
 	}
+	return c.SendReply(reply)
+}
+
+// beginReply makes a reply, and sets the deadline for sending it.
+func (c *session) beginReply(status storewire.Status, bytes int64) (storewire.Reply, error) {
 	fill, room := c.files.Offer()
-	return c.SendReply(storewire.Reply{Status: status, Fill: float32(fill), Bytes: bytes, Room: room})
+	return storewire.Reply{Status: status, Fill: float32(fill), Bytes: bytes, Room: room}, c.socket.SetWriteDeadline(c.Clock.Now().Add(sendTimeout))
 }
 
 // refuse tells the client why its request ends, if it is still there, and returns cause.
@@ -103,40 +110,54 @@ func (c *session) read(ctx context.Context, request storewire.Request) error {
 	if !c.isNode {
 		c.userReads <- struct{}{}
 		defer func() { <-c.userReads }()
-		if err := c.throttle.userRead(ctx, request.Length); err != nil {
-			return err
-		}
 	}
-	if err := c.throttle.clientRead(ctx, request.Length); err != nil {
+	if err := c.throttle.admit(ctx, request.Length); err != nil {
 		return err
 	}
 	buffer := disk.NewBuffer()
 	defer buffer.Free()
-	span, err := c.readSpan(request, buffer)
+	copied, cached, err := c.readSpan(request, buffer)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return c.reply(storewire.NotHere, 0)
 	case err != nil:
 		c.suspect(request.Segment)
 		return c.refuse(err)
+	case cached != nil:
+		defer cached.Close()
+		reply, err := c.beginReply(storewire.OK, int64(request.Length))
+		if err != nil {
+			return err
+		}
+		return c.socket.(*link.Socket).WriteSpan(reply.Append(buffer[:0]), cached)
 	}
-	if err = c.reply(storewire.OK, int64(len(span))); err == nil {
-		_, err = c.socket.Write(span)
+	if err = c.reply(storewire.OK, int64(len(copied))); err == nil {
+		_, err = c.socket.Write(copied)
 	}
 	return err
 }
 
-func (s *Store) readSpan(request storewire.Request, buffer *disk.Buffer) ([]byte, error) {
-	s.diskReads <- struct{}{}
-	defer func() { <-s.diskReads }()
-	f, err := s.files.Read(request.Segment, disk.Cache)
+// readSpan reads what a request asks for. The bytes stay in the kernel's cache if the client is on
+// plain TCP and all of them can be read, which saves two copies. Otherwise they are copied to buffer.
+func (c *session) readSpan(request storewire.Request, buffer *disk.Buffer) (copied []byte, cached *link.Span, err error) {
+	c.diskReads <- struct{}{}
+	defer func() { <-c.diskReads }()
+	defer c.throttle.worked(c.Clock.Now(), request.Length)
+	f, err := c.files.Read(request.Segment, disk.Cache)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	defer func() { _ = f.Close() }() // it was only read
+	_, plain := c.socket.(*link.Socket)
+	if file, ok := f.(syscall.Conn); ok && plain {
+		if cached = link.ReadSpan(file, request.Offset, request.Length); cached != nil {
+			return nil, cached, nil
+		}
 	}
 	rescue := &disk.Rescue{File: f}
-	span, err := disk.ReadSpan(rescue, buffer[:], request.Offset, request.Length)
+	copied, err = disk.ReadSpan(rescue, buffer[:], request.Offset, request.Length)
 	if rescue.BadBlocks > 0 {
-		s.suspect(request.Segment)
+		c.suspect(request.Segment)
 	}
-	return span, errors.Join(err, f.Close())
+	return copied, nil, err
 }

@@ -1,6 +1,6 @@
-// Package store is the node that keeps segments: it takes builders' parcels and
-// stage two's results, serves them to readers, and copies, scrubs and deletes
-// them as the ledger orders.
+// Package store is the node that keeps segments. It takes builders' parcels and stage two's results, serves them to
+// readers, and copies, scrubs and deletes them as the ledger orders. Its invariant is that a parcel is acknowledged
+// only once it is synced, and that an acknowledged parcel is deleted only on the ledger's order.
 package store
 
 import (
@@ -13,15 +13,15 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/link"
-	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
-	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/segfiles"
-	"valmont.example/kestrel/internal/store/storeclient"
 	"valmont.example/kestrel/internal/store/syncstate"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -37,11 +37,14 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return errors.Join(err, data.Close())
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	peers := storeclient.New(storeclient.ForCopies(env))
 	defer peers.Close()
 	s, err := Open(Config{
 		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: env.Site.BufferBytes,
 		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
+		Renumber: func(index int) { stop(node.RenumberedError{Index: index}) },
 	})
 	if err != nil {
 		return errors.Join(err, data.Close(), users.Close())
@@ -50,6 +53,9 @@ func Run(ctx context.Context, env node.Env) error {
 	defer beating.Wait()
 	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil) })
 	s.Serve(ctx, data, env.Credentials.Admitting(users))
+	if renumbered, ok := errors.AsType[node.RenumberedError](context.Cause(ctx)); ok {
+		return renumbered
+	}
 	return nil
 }
 
@@ -69,6 +75,8 @@ type Config struct {
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
 	Clock       pace.Clock // by default the system's
+	// Renumber is called if the disk is empty, and the ledger knows the store's address under another index.
+	Renumber func(index int)
 }
 
 // Store is one node's segments and the work on them.
@@ -78,13 +86,13 @@ type Store struct {
 	syncState *syncstate.State
 	throttle  *throttle
 	health    health
-	suspects  chan segment.ID // readers found these bad
+	suspects  chan segment.ID // segments that readers have found bad, and that wait to be verified
 	// diskReads and userReads hold a token for each read in progress, which keeps
 	// the disk's queue short for the live writes.
 	diskReads, userReads chan struct{}
 
 	// These are used only by the goroutine that calls the ledger.
-	ledgerID    string // of the one that the disk belongs to, if any
+	ledgerID    string // the ID of the ledger that the disk belongs to, if any
 	mirror      *mirror.Replica
 	mirrorFiles *mirrorFiles
 	manifests   []api.Manifest // read for the next call
@@ -94,12 +102,12 @@ type Store struct {
 func Open(c Config) (*Store, error) {
 	c.Clock = cmp.Or(c.Clock, pace.System)
 	s := &Store{
-		Config: c, syncState: syncstate.New(), throttle: newThrottle(), suspects: make(chan segment.ID, 256),
+		Config: c, syncState: syncstate.New(), throttle: newThrottle(c.Clock), suspects: make(chan segment.ID, 256),
 		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
 	}
 	var err error
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
-	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {
+	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, Store: c.Node.Index, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {
 		return nil, err
 	}
 	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {

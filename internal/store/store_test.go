@@ -21,9 +21,9 @@ import (
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
-	"valmont.example/kestrel/internal/store/disk/disktest"
-	"valmont.example/kestrel/internal/store/storeclient"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 const (

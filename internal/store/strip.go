@@ -8,10 +8,10 @@ import (
 	"valmont.example/kestrel/internal/store/segfiles"
 )
 
-// strip writes a new archive with the verdicts of one that is here, and none of its events.
+// strip writes a new archive with the verdicts of one that this store holds, and none of its events.
 func (s *Store) strip(ctx context.Context, id segment.ID, name uint64) error {
 	var stream []byte
-	err := s.inspect(ctx, id, s.throttle.repairRead, func(r *segment.Reader) (err error) {
+	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) (err error) {
 		stream, err = r.WithoutEvents()
 		return err
 	})
@@ -24,7 +24,7 @@ func (s *Store) strip(ctx context.Context, id segment.ID, name uint64) error {
 	return s.writeWhole(segment.Archive, name, stream)
 }
 
-// writeWhole seals a segment whose records are at hand.
+// writeWhole writes and seals a segment whose records are all in memory.
 func (s *Store) writeWhole(kind segment.Kind, name uint64, stream []byte) error {
 	open, err := s.files.Create(kind, name, segfiles.Whole)
 	if err != nil {

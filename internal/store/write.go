@@ -17,8 +17,8 @@ const (
 	// progressGap is the longest that part of a parcel goes unacknowledged, so that
 	// a large one on a slow link does not look like silence.
 	progressGap = 50 * time.Millisecond
-	// sealGrace is given when a segment's life is over. A store that was paused
-	// then acknowledges what had queued up, and the writer need not send it again.
+	// sealGrace is extra time that a segment gets when its life is over. A store that was paused can then acknowledge
+	// what had queued up, and the writer need not send it again.
 	sealGrace = 250 * time.Millisecond
 	// putTimeout bounds a pause in a Put, whose writer judges events as it goes.
 	putTimeout = 10 * time.Minute
@@ -34,7 +34,7 @@ func (c *session) append(request storewire.Request) error {
 		return c.refuse(err)
 	}
 	if err = c.reply(storewire.OK, 0); err == nil {
-		a := appender{session: c, open: open, life: request.Life}
+		a := appender{session: c, open: open, life: request.Life, idleFrom: c.Clock.Now()}
 		err = c.refuse(a.run())
 	}
 	if _, err := open.Seal(); err != nil && !errors.Is(err, segfiles.ErrEmpty) {
@@ -53,10 +53,11 @@ type appender struct {
 
 	acked    int64
 	syncedAt time.Time // when the last sync began
+	idleFrom time.Time // when it ended
 	dirtyAt  time.Time // when the oldest unacknowledged byte came
 }
 
-// run returns why the segment ends.
+// run receives and syncs parcels, and returns the reason why the segment ended.
 func (a *appender) run() error {
 	deadline := time.Time{}
 	a.readUntil(deadline)
@@ -91,7 +92,7 @@ func (a *appender) run() error {
 
 // take accounts for n new bytes, and returns an error if the segment must end.
 func (a *appender) take(now time.Time, n int) error {
-	if a.endsAt.IsZero() && a.syncState.Retired() { // it may have told the ledger that it is empty
+	if a.endsAt.IsZero() && a.syncState.Retired() { // a retired store may already have told the ledger that it is empty
 		return storewire.Ended
 	}
 	if a.open.Taken() == a.acked {
@@ -126,8 +127,9 @@ func (a *appender) sync(now time.Time) error {
 	if err := a.open.Sync(); err != nil {
 		return err
 	}
-	a.throttle.liveSync(now, a.Clock.Now().Sub(now))
-	a.acked, a.syncedAt = a.open.Taken(), now
+	ended := a.Clock.Now()
+	a.throttle.liveSync(a.idleFrom, now, ended)
+	a.acked, a.syncedAt, a.idleFrom = a.open.Taken(), now, ended
 	return a.reply(storewire.OK, a.acked)
 }
 

@@ -1,7 +1,7 @@
 package ledger
 
-// Released data is on the stores a while before the ledger hears of it. So once a copy
-// may have been lost, the counts of segments alone can give no all-clear.
+// Released events reach the stores some time before the ledger hears of them. So when a store may have lost copies, the
+// ledger's own counts cannot prove that everything is on two racks. That proof, the all-clear, needs a sweep.
 
 import (
 	"fmt"
@@ -11,29 +11,30 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/storeclient/placement"
+	"valmont.example/kestrel/internal/storeclient/placement"
 )
 
-// sweep makes sure that all that was released before some moment is on two racks.
+// sweep checks that every event released before some moment is on two racks. It has the stores offer all that they
+// hold, and then waits for those offers to get their second copies.
 type sweep struct {
-	// from is when it begins, or zero if there is none. The delay lets a parcel whose first copy
-	// was on the lost store reach its second.
+	// from is when the sweep begins, or zero if there is no sweep. The delay lets a parcel whose first copy was on the
+	// lost store reach its second store.
 	from    time.Time
 	asked   uint64 // serial at which the stores were asked to offer all
-	offered uint64 // serial at which they had
+	offered uint64 // serial at which they had finished doing so
 }
 
-// risk records, in the head, that stores may have lost copies.
+// risk is the part of the head record which says that stores may have lost copies.
 type risk struct {
 	AtRisk  bool  `json:"at_risk,omitempty"` // copies may have been lost since the last all-clear
 	Unswept []int `json:"unswept,omitempty"` // the stores that may have lost them, since the last sweep
 }
 
-// allClear tells whether all that was released is on two racks.
+// allClear tells whether every released event is on two racks.
 type allClear struct {
 	*txn
 	commits     *commits
-	runs        *runs
+	fills       *fills
 	members     *members
 	staleCheck  *staleCheck
 	answers     *answers
@@ -48,8 +49,7 @@ type allClear struct {
 	sweep sweep
 }
 
-// Scrub asks every store to verify all that it holds, and returns the number of
-// this scrub.
+// Scrub asks every store to verify all its segments, and returns the number of this scrub.
 func (ac *allClear) Scrub(who string, now time.Time) uint64 {
 	ac.now = now
 	if ac.answers.refuseInDoubt() != nil {
@@ -64,14 +64,14 @@ func (ac *allClear) Scrub(who string, now time.Time) uint64 {
 	return ac.head.Scrub
 }
 
-// beginSweep starts a sweep afresh.
+// beginSweep starts a sweep afresh, unless every ID of every fill is already claimed.
 func (ac *allClear) beginSweep() {
-	if !ac.runs.allClaimed() {
+	if !ac.fills.allClaimed() {
 		ac.sweep = sweep{from: ac.now.Add(placement.MaxPatience)}
 	}
 }
 
-// noteRisk takes back the all-clear, since a store may have lost copies.
+// noteRisk withdraws the all-clear, because a store may have lost copies.
 func (ac *allClear) noteRisk(st *store) {
 	if ac.beginSweep(); !ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
@@ -93,6 +93,7 @@ func (ac *allClear) sweepAwaits() (awaited []*store) {
 	return awaited
 }
 
+// note restores the all-clear once the sweep is over and every segment is on two racks.
 func (ac *allClear) note() {
 	if ac.head.AtRisk && ac.sweep.from.IsZero() && ac.storage().UnderReplicated == 0 {
 		ac.head.AtRisk = false
@@ -104,7 +105,7 @@ func (ac *allClear) advanceSweep() {
 	s := &ac.sweep
 	owes := func(st *store) bool { return st.live && !st.Emptied && st.offered <= s.asked }
 	switch {
-	case ac.runs.allClaimed() || s.offered != 0 && ac.unswept() == 0:
+	case ac.fills.allClaimed() || s.offered != 0 && ac.unswept() == 0:
 		if *s = (sweep{}); ac.head.Unswept != nil {
 			ac.head.Unswept = nil
 			ac.saveHead()
@@ -117,7 +118,8 @@ func (ac *allClear) advanceSweep() {
 	}
 }
 
-// unswept counts the offers that a sweep still has to get onto two racks. It is at least 1 until all stores have offered.
+// unswept counts the offers that the sweep has yet to get onto two racks. It is at least 1 until all stores have
+// offered their segments.
 func (ac *allClear) unswept() (count int) {
 	if ac.sweep.from.IsZero() {
 		return 0
@@ -133,8 +135,8 @@ func (ac *allClear) unswept() (count int) {
 	return count
 }
 
-// noteEmptied records that retired stores can be switched off: they take no more writes, have
-// offered all that they took, and all of that is on two other racks.
+// noteEmptied records which retired stores can be switched off. Such a store takes no more writes and has offered all
+// its segments, and each of those is on two racks without it.
 func (ac *allClear) noteEmptied() {
 	for _, st := range ac.members.stores {
 		drained := !st.live || st.refusing != 0 && st.offered > st.refusing && st.inventoried
@@ -145,7 +147,7 @@ func (ac *allClear) noteEmptied() {
 	}
 }
 
-// storage is the health of what the stores hold.
+// storage counts the segments by their health, for the status.
 func (ac *allClear) storage() api.Storage {
 	s := api.Storage{
 		Segments: len(ac.segments.byID) - len(ac.segments.offers), Gone: len(ac.segments.gone), Chores: ac.repairQueue.count[surplus],
@@ -162,7 +164,7 @@ func (ac *allClear) storage() api.Storage {
 	for _, n := range ac.repairQueue.count[leaving:] {
 		s.UnderReplicated += n
 	}
-	// An offer waits for its second copy as a matter of course. It is a chore.
+	// It is normal for an offer to lack its second copy for a moment, so it counts as a chore and not as a risk.
 	for offer := range ac.segments.offers {
 		s.Chores++
 		if offer.danger >= leaving {
@@ -195,15 +197,15 @@ func (ac *allClear) storage() api.Storage {
 	return s
 }
 
-// awaited names the silent or stalled stores without which a provisional verdict cannot win,
-// a run or a block cannot end, no all-clear can come, or a new leader cannot begin.
+// awaited names the silent or stalled stores that hold something up: a provisional verdict, the end of a run or block,
+// the all-clear, or a new leader's first check.
 func (ac *allClear) awaited() (names []string) {
 	if !ac.commits.current() {
 		return ac.staleCheck.unchecked()
 	}
 	oldest := uint32(math.MaxUint32)
-	if at := slices.IndexFunc(ac.runs.list, (*run).needsRound); at >= 0 {
-		oldest = ac.runs.list[at].Number
+	if at := slices.IndexFunc(ac.fills.list, (*fill).needsRound); at >= 0 {
+		oldest = ac.fills.list[at].Number
 	}
 	for s := range ac.segments.offers {
 		if s.offer.provisional {

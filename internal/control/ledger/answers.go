@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,32 +11,33 @@ import (
 
 var (
 	errUnmirrored  = api.ErrNotReady.With("the newest records are not on stores in two racks yet; `kestrel status` names the stores that do not answer")
-	errUnconfirmed = api.ErrNotReady.With("the command is recorded, but not on stores in two racks yet, so a recovery could undo it; " +
-		"it holds only once a repeat succeeds")
+	errUnconfirmed = api.ErrNotReady.With("the command cannot be confirmed while stores in two racks do not answer; " +
+		"`kestrel status` names them").InDoubt()
 )
 
-// answers holds back what users and nodes are told until the commits behind it are safe.
+// answers holds back each reply to a user or node until the commits on which it rests are safe.
 type answers struct {
 	*txn
 	commits    *commits
-	runs       *runs
+	fills      *fills
 	staleCheck *staleCheck
 
-	// These belong to the answer that is being made.
+	// These two fields describe the answer that is being made.
 	needed  uint64 // the commit that must be safe first
 	refusal error
 }
 
-// Answer runs the calls that make up an answer to a user or a readout. That may be
-// given only if there is no refusal, and once Mirrored allows it for the number returned.
+// Answer runs the ledger calls that make up one reply to a user or a node. The reply may be sent only if refusal is
+// nil, and only once Mirrored allows it for the commit number returned.
 func (an *answers) Answer(now time.Time, calls func()) (needed uint64, refusal error) {
 	an.now, an.needed, an.refusal = now, 0, nil
 	calls()
 	return an.needed, an.refusal
 }
 
-// confirm makes a command's answer wait until all changes so far are safe. It does so even if the command
-// changes nothing: that may be a repeat, whose first try is not safe yet, or changed a ledger that has since proved stale.
+// confirm makes a command's reply wait until all changes so far are safe. It does so even if the command changed
+// nothing, because the command may be a repeat whose first try is not safe yet, or was applied to a ledger that has
+// since proved stale.
 func (an *answers) confirm() {
 	if an.await(an.commits.nextCommit(), false); an.commits.stalled(an.now) && an.refusal == nil {
 		an.refusal = errUnconfirmed
@@ -49,22 +51,31 @@ func (an *answers) refuseInDoubt() error {
 	return err
 }
 
-// beginChange comes before an operator's change, which must not be made if it fails.
+// beginChange must be called before an operator's change. If it fails, the change must not be made.
 func (an *answers) beginChange() error {
 	an.confirm()
 	return an.refuseInDoubt()
 }
 
-// announce is for a change on which decisions will rest: a run, menu, mask or move. No orders go out
-// until it is safe, so it is refused while the mirrors have stalled. It would hold back a stop.
+// announce must be called before a change on which decisions will rest: a new run, menu, mask or move. No node obeys
+// such a change until it is safe. So it is refused while the mirrors are stalled, since it would otherwise take effect
+// at a time that nobody chose.
 func (an *answers) announce(run uint64) error {
+	if err := an.refuseUnsafeChange(); err != nil {
+		return err
+	}
+	an.commits.announce(run)
+	return nil
+}
+
+// refuseUnsafeChange refuses a change in advance if its commit could not become safe now.
+func (an *answers) refuseUnsafeChange() error {
 	if err := an.refuseInDoubt(); err != nil {
 		return err
 	} else if an.commits.stalled(an.now) {
 		an.refusal = errUnmirrored
 		return errUnmirrored
 	}
-	an.commits.announce(run)
 	return nil
 }
 
@@ -75,14 +86,15 @@ func (an *answers) staleError() error {
 	return api.ErrConflict.With("control's ledger is older than the stores (%s); run `kestrel recover`", an.commits.Stale)
 }
 
-// Unchecked says why the ledger cannot tell whether it is current, and what to do about that; or is empty.
+// Unchecked says why the ledger cannot tell whether it is current, and what the operator should do. Both are empty if
+// it can tell.
 func (an *answers) Unchecked() (reason, action string) {
 	switch unheard := an.staleCheck.unchecked(); {
 	case len(unheard) == 0:
 		return "", ""
 	case an.commits.New:
 		return fmt.Sprintf("control's ledger is empty, and it cannot tell whether the site is new until %v answer", unheard),
-			"Start them. If the site is new, and so no readout knows of a run, `kestrel run start --partial` begins without them, on two racks."
+			"Start them. Only if they have never held data, `kestrel run start --new-site` begins without them, on two racks."
 	default:
 		return fmt.Sprintf("control cannot tell whether its ledger is current until more stores answer; it waits for %v", unheard),
 			"Start them. Only if their disks are destroyed, go on with `kestrel recover --lose-data`."
@@ -96,8 +108,8 @@ func (an *answers) uncheckedError() error {
 	return nil
 }
 
-// Mirrored reports whether an answer may be given now. If not, it is either worth
-// waiting for, or must be made afresh.
+// Mirrored reports whether an answer that needs the given commit may be sent now. If not, wait says whether that commit
+// is still likely to become safe; otherwise the answer must be made afresh.
 func (an *answers) Mirrored(needed uint64, now time.Time) (give, wait bool) {
 	return needed <= an.commits.safe().Seq, an.commits.Stale == "" && !an.commits.stalled(now)
 }
@@ -123,7 +135,7 @@ func (an *answers) await(seq uint64, vital bool) {
 // awaitAll makes the answer wait for all changes so far, unless the mirrors have stalled.
 func (an *answers) awaitAll() { an.await(an.commits.nextCommit(), false) }
 
-// awaitAnnouncements makes the answer wait for all that has been announced.
+// awaitAnnouncements makes the answer wait until every new run, menu, mask and move is safe.
 func (an *answers) awaitAnnouncements(vital bool) {
 	seq, _ := an.commits.unsafe(0)
 	an.await(seq, vital)
@@ -132,13 +144,46 @@ func (an *answers) awaitAnnouncements(vital bool) {
 // requireCurrent refuses an answer about runs for as long as the ledger may be stale.
 func (an *answers) requireCurrent() { an.refusal = cmp.Or(an.uncheckedError(), an.refusal) }
 
+// awaitRuns makes the answer wait until the numbers of the runs up to this one are safe.
+func (an *answers) awaitRuns(number uint32) {
+	vital := int(number) > len(an.fills.announced())
+	an.awaitAnnouncements(vital)
+	if seq, _ := an.commits.unsafe(labels); vital {
+		an.await(seq, true)
+	}
+}
+
+// confirmRun makes a command's reply wait until the run that it began or ended is safe. If the mirrors are stalled, the
+// command is already on record, so the reply says that its outcome is unconfirmed.
+func (an *answers) confirmRun(number uint32) {
+	if an.awaitRuns(number); errors.Is(an.refusal, errUnmirrored) {
+		an.refusal = errUnconfirmed
+	}
+}
+
+// findRun returns the run that a user names. Number 0 is the current one.
 func (an *answers) findRun(number uint32) (*run, error) {
-	an.awaitAnnouncements(int(number) > len(an.runs.announced()))
-	if r := an.runs.get(number); r != nil {
+	if r := currentOf(an.fills.runs); number == 0 && r != nil {
+		number = r.Number
+	}
+	an.awaitRuns(number)
+	if r := an.fills.run(number); r != nil {
 		return r, nil
 	}
-	if an.requireCurrent(); len(an.runs.list) == 0 {
+	if an.requireCurrent(); len(an.fills.runs) == 0 {
 		return nil, api.ErrNotFound.With("there has been no run yet")
 	}
-	return nil, api.ErrNotFound.With("there is no run %d; the newest is %d", number, len(an.runs.list))
+	return nil, api.ErrNotFound.With("there is no run %d; the newest is %d", number, len(an.fills.runs))
+}
+
+// findFill returns the fill that a node names. It waits until the fill is safe, but not for later runs in that fill, of
+// which nodes know nothing.
+func (an *answers) findFill(number uint32) (*fill, error) {
+	seq, firstUnsafe := an.commits.unsafe(0)
+	an.await(seq, uint64(number) >= firstUnsafe)
+	if f := an.fills.get(number); f != nil {
+		return f, nil
+	}
+	an.requireCurrent()
+	return nil, api.ErrNotFound.With("no fill began with run %d", number)
 }

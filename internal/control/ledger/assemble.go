@@ -5,68 +5,68 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // assemble makes the parts of an empty ledger. A part can be given only those that are made before it.
 func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l := &Ledger{txn: &txn{now: now, head: head{ID: config.NewID}, dirty: map[string]any{}}}
 	l.commits = &commits{txn: l.txn, records: map[string][]byte{}, moved: now}
-	l.runs = &runs{txn: l.txn, commits: l.commits}
-	l.members = &members{txn: l.txn, runs: l.runs, byName: map[string]*member{}}
+	l.fills = &fills{txn: l.txn, commits: l.commits}
+	l.members = &members{txn: l.txn, fills: l.fills, byName: map[string]*member{}}
 	l.staleCheck = &staleCheck{txn: l.txn, commits: l.commits, members: l.members, reports: map[int]storeReport{}}
-	l.answers = &answers{txn: l.txn, commits: l.commits, runs: l.runs, staleCheck: l.staleCheck}
-	l.history = &history{txn: l.txn, runs: l.runs, answers: l.answers}
+	l.answers = &answers{txn: l.txn, commits: l.commits, fills: l.fills, staleCheck: l.staleCheck}
+	l.history = &history{txn: l.txn, fills: l.fills, answers: l.answers}
 	l.menus = &menus{txn: l.txn, answers: l.answers, history: l.history}
-	l.orders = &orders{txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
+	l.orders = &orders{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
 		txn: l.txn, commits: l.commits, answers: l.answers, history: l.history,
 		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst}, later: newTimers[*task](),
 	}
 	l.repairQueue = &repairQueue{due: queue[repairEntry]{before: repairEntry.before}}
 	l.segments = &segments{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, history: l.history, tasks: l.tasks, repairQueue: l.repairQueue,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, repairQueue: l.repairQueue,
 		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{},
 	}
-	l.volumes = &volumes{txn: l.txn, runs: l.runs, members: l.members, history: l.history, segments: l.segments}
+	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
 	l.leases = &leases{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
+		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
 		segments: l.segments,
-		byNumber: map[uint64]*lease{}, stalls: map[string]stall{}, refused: map[string]time.Time{},
+		byNumber: map[uint64]*lease{}, speeds: [jobs]map[string]speed{{}, {}, {}}, stalls: map[string]stall{}, refused: map[string]time.Time{},
 	}
 	l.deletions = &deletions{
-		txn: l.txn, commits: l.commits, runs: l.runs, history: l.history, segments: l.segments, leases: l.leases,
-		entries: map[string]*deletionEntry{}, kept: map[segment.ID]bool{},
+		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases,
+		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{},
 	}
 	l.blocks = &blocks{
-		txn: l.txn, commits: l.commits, runs: l.runs, history: l.history, menus: l.menus, tasks: l.tasks, segments: l.segments,
+		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, menus: l.menus, tasks: l.tasks, segments: l.segments,
 		volumes: l.volumes, deletions: l.deletions,
 	}
 	l.rounds = &rounds{txn: l.txn, members: l.members}
 	l.claims = &claims{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, tasks: l.tasks, segments: l.segments, volumes: l.volumes,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, orders: l.orders, tasks: l.tasks, segments: l.segments, volumes: l.volumes,
 		deletions: l.deletions, blocks: l.blocks, rounds: l.rounds,
-		unsaved: map[*run]struct{}{},
+		unsaved: map[*fill]struct{}{},
 	}
 	l.mirrors = &mirrors{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
 		segments: l.segments,
 	}
 	l.allClear = &allClear{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
 		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
 	}
-	l.schedules = &schedules{txn: l.txn, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
+	l.schedules = &schedules{txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
 	l.runControl = &runControl{
-		txn: l.txn, runs: l.runs, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
+		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
 		orders: l.orders, schedules: l.schedules,
 	}
 	l.endings = &endings{
-		txn: l.txn, commits: l.commits, runs: l.runs, answers: l.answers, history: l.history, orders: l.orders,
+		txn: l.txn, commits: l.commits, fills: l.fills, answers: l.answers, history: l.history, orders: l.orders,
 		tasks: l.tasks, blocks: l.blocks, rounds: l.rounds, claims: l.claims, runControl: l.runControl,
 	}
 	l.filing = &filing{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, segments: l.segments, volumes: l.volumes, blocks: l.blocks,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, segments: l.segments, volumes: l.volumes, blocks: l.blocks,
 		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks), resting: map[blockKey]time.Time{},
 	}
 	l.repairs = &repairs{
@@ -74,20 +74,20 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		later: newTimers[*seg](),
 	}
 	l.freeing = &freeing{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, history: l.history, segments: l.segments,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, segments: l.segments,
 		volumes: l.volumes,
 	}
 	l.results = &results{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, tasks: l.tasks, segments: l.segments, leases: l.leases,
-		deletions: l.deletions, blocks: l.blocks,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, tasks: l.tasks, segments: l.segments, leases: l.leases,
+		deletions: l.deletions, blocks: l.blocks, schedules: l.schedules,
 	}
 	l.membership = &membership{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, history: l.history, orders: l.orders,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders,
 		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, allClear: l.allClear, runControl: l.runControl, filing: l.filing,
 	}
 	l.recovery = &recovery{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
-		config: config, readable: map[int]mirror.Position{}, lacking: map[*store][]string{},
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
+		config: config, readable: map[int]mirrorwire.Position{}, lacking: map[*store][]string{},
 	}
 	l.storeSync = &storeSync{
 		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, leases: l.leases,
@@ -95,7 +95,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		freeing: l.freeing, membership: l.membership, recovery: l.recovery,
 	}
 	l.queries = &queries{
-		txn: l.txn, commits: l.commits, runs: l.runs, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,
 		volumes: l.volumes, leases: l.leases, blocks: l.blocks, allClear: l.allClear,
 	}
 	return l

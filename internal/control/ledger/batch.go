@@ -24,7 +24,8 @@ func (b Batch) Apply(records map[string][]byte) {
 // batchBytes keeps a batch well within what the quorum takes at once.
 const batchBytes = 4 << 20
 
-// batches cuts changes, in which nil deletes, into batches. Their keys are in order, which etcd stores fastest.
+// batches cuts a set of changes, in which a nil value deletes its key, into batches. The keys are sorted, which is the
+// order that etcd stores fastest.
 func batches(changes map[string][]byte) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {
 		batch, size := Batch{Puts: map[string][]byte{}}, 0

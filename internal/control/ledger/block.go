@@ -11,12 +11,12 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// blockKey is a run and a block in it.
+// blockKey names a block by its fill's number and its own.
 type blockKey [2]uint64
 
 func keyOf(run uint32, block uint64) blockKey { return blockKey{uint64(run), block} }
 
-func (k blockKey) run() uint32 { return uint32(k[0]) }
+func (k blockKey) fill() uint32 { return uint32(k[0]) }
 
 func (k blockKey) block() uint64 { return k[1] }
 
@@ -24,7 +24,7 @@ func (k blockKey) compare(o blockKey) int {
 	return cmp.Or(cmp.Compare(k[0], o[0]), cmp.Compare(k[1], o[1]))
 }
 
-// block is the lasting record of a block whose range is known.
+// block is the stored record of a block whose range of IDs is known.
 type block struct {
 	api.BlockCut
 	Closed  time.Time     `json:"closed,omitzero"`
@@ -32,7 +32,7 @@ type block struct {
 	Shares  []api.Share   `json:"shares,omitempty"`
 	Archive *segment.ID   `json:"archive,omitempty"`
 	Gone    packedSet     `json:"gone,omitzero"`
-	Dead    packedSet     `json:"provisional_dead,omitzero"` // those of Gone that are dead time; a reopened block keeps them
+	Dead    packedSet     `json:"provisional_dead,omitzero"` // the IDs in Gone that are dead time; they survive a reopening
 	Freed   *api.Freed    `json:"freed,omitempty"`
 }
 
@@ -56,15 +56,16 @@ func (sum *closedSum) noteClosed(at time.Time) {
 	}
 }
 
-// work is what an open block has gathered. It follows from the segments' records.
+// work lists the segments that an open block has so far. It is derived from the segments' records, and is not stored.
 type work struct {
 	segments []*seg  // buffer segments that won IDs here, and results
-	covered  ids.Set // by those results that are not gone
+	covered  ids.Set // the IDs that have a verdict in a readable result
 	hasTask  bool    // an archive task is waiting or leased
 }
 
-// sources lists the segments that can be read, of those that are wanted. A reopened block's old archive
-// may have verdicts of results that are still there for other blocks, and each must count only once.
+// sources lists the block's readable segments that wanted accepts. A reopened block's old archive may repeat verdicts
+// of results that were kept for other blocks. Such IDs are marked as lost in the later source, so that each counts
+// once.
 func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sources []api.Source) {
 	reopened := slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind == segment.Archive })
 	var given ids.Set
@@ -76,8 +77,8 @@ func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sou
 		if reopened && len(s.IDs) > 0 {
 			own := s.IDs[slices.Index(s.Blocks, k)]
 			if twice := own.Intersect(given); len(twice) > 0 {
-				twice.AddSet(source.Lost[k.run()])
-				source.Lost = map[uint32]ids.Set{k.run(): twice}
+				twice.AddSet(source.Lost[k.fill()])
+				source.Lost = map[uint32]ids.Set{k.fill(): twice}
 			}
 			given.AddSet(own)
 		}
@@ -86,35 +87,35 @@ func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sou
 	return segments, sources
 }
 
-// takes reports whether a block can still use verdicts.
-func (r *run) takes(number uint64) bool {
-	if number < r.count() {
-		return r.blocks[number] != nil && !r.blocks[number].closed()
+// takes reports whether a block can still accept verdicts: it is open, or its fill may yet reach it.
+func (f *fill) takes(number uint64) bool {
+	if number < f.count() {
+		return f.blocks[number] != nil && !f.blocks[number].closed()
 	}
-	return !r.final()
+	return !f.final()
 }
 
-func (r *run) work(number uint64) *work {
-	if r.open[number] == nil {
-		r.open[number] = &work{}
+func (f *fill) work(number uint64) *work {
+	if f.open[number] == nil {
+		f.open[number] = &work{}
 	}
-	return r.open[number]
+	return f.open[number]
 }
 
-// archivable reports whether a block's results are all that it will ever get, and
-// which IDs they lack. It compares sets: a count would let a double hide a loss.
-func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
-	if number >= r.count() || !r.takes(number) {
+// archivable reports whether a block has all the results that it will ever get, and returns the IDs that they lack. It
+// compares sets, because with counts a duplicate could hide a loss.
+func (f *fill) archivable(number uint64) (gone ids.Set, ok bool) {
+	if number >= f.count() || !f.takes(number) {
 		return nil, false
 	}
-	w, span := cmp.Or(r.open[number], &work{}), r.block(number).Range()
+	w, span := cmp.Or(f.open[number], &work{}), f.block(number).Range()
 	if w.covered.Covers(span) {
 		return nil, true
 	}
-	if r.expects(number) && len(r.unanswered(span)) > 0 {
+	if f.expects(number) && len(f.unanswered(span)) > 0 {
 		return nil, false
 	}
-	destroyed := !r.expects(number) || !r.claimed.Covers(span)
+	destroyed := !f.expects(number) || !f.claimed.Covers(span)
 	for _, s := range w.segments {
 		if s.awaitsJudging() {
 			return nil, false
@@ -124,18 +125,19 @@ func (r *run) archivable(number uint64) (gone ids.Set, ok bool) {
 	return w.covered.Missing(span), destroyed
 }
 
-// skipClosed moves firstOpen to where it belongs.
-func (r *run) skipClosed() {
-	for r.firstOpen < r.count() && !r.takes(r.firstOpen) {
-		if v := r.volumeOf(r.firstOpen); v != nil {
-			r.firstOpen = v.Blocks.End
+// skipClosed advances firstOpen to the first block that is not closed.
+func (f *fill) skipClosed() {
+	for f.firstOpen < f.count() && !f.takes(f.firstOpen) {
+		if v := f.volumeOf(f.firstOpen); v != nil {
+			f.firstOpen = v.Blocks.End
 		} else {
-			r.firstOpen++
+			f.firstOpen++
 		}
 	}
 }
 
-// isFreed reports whether a block that is not filed has handed its events on, and so can never be opened again.
-func (r *run) isFreed(number uint64) bool {
-	return r.blocks[number] != nil && r.blocks[number].Freed != nil
+// isFreed reports whether the events of an unfiled block were transferred and freed. Such a block can never be
+// reopened.
+func (f *fill) isFreed(number uint64) bool {
+	return f.blocks[number] != nil && f.blocks[number].Freed != nil
 }

@@ -15,7 +15,7 @@ import (
 type blocks struct {
 	*txn
 	commits   *commits
-	runs      *runs
+	fills     *fills
 	history   *history
 	menus     *menus
 	tasks     *tasks
@@ -24,106 +24,110 @@ type blocks struct {
 	deletions *deletions
 }
 
-func (bl *blocks) add(r *run, cut api.BlockCut) {
+func (bl *blocks) add(f *fill, cut api.BlockCut) {
 	b := &block{BlockCut: cut}
-	r.blocks[cut.Block] = b
-	r.include(ids.One(cut.Block), cut.Range())
-	bl.commits.noteDecision(keyOf(r.Number, cut.Block))
-	bl.runs.saveBlock(r, b)
-	if _, claimed := r.reach[cut.Block]; claimed {
-		delete(r.reach, cut.Block)
-		bl.dirty[runRecordKey(reachPrefix, r.Number, cut.Block)] = nil
+	f.blocks[cut.Block] = b
+	f.include(ids.One(cut.Block), cut.Range())
+	bl.commits.noteDecision(keyOf(f.Number, cut.Block))
+	bl.fills.saveBlock(f, b)
+	if r := f.runOfBlock(cut.Block); r.First == cut.Block && r.Number != r.Fill && r.Menu != cut.Menu { // the menu was switched after `run next`
+		r.Menu = cut.Menu
+		bl.fills.saveRun(r)
+	}
+	if _, claimed := f.reach[cut.Block]; claimed {
+		delete(f.reach, cut.Block)
+		bl.dirty[runRecordKey(reachPrefix, f.Number, cut.Block)] = nil
 	}
 	if cut.Range().Empty() {
-		bl.close(r, b)
+		bl.close(f, b)
 	} else {
-		bl.tasks.considerArchive(r, cut.Block)
+		bl.tasks.considerArchive(f, cut.Block)
 	}
 }
 
-// close makes a block final, with whatever its record now says.
-func (bl *blocks) close(r *run, b *block) {
+// close makes a block final, and adds its counts to its run's totals.
+func (bl *blocks) close(f *fill, b *block) {
 	b.Closed = bl.now.UTC()
-	bl.closeDead(r, b)
-	bl.runs.saveBlock(r, b)
-	if r.GivenUp.Has(b.Block) {
-		r.GivenUp.Remove(ids.One(b.Block))
-		bl.runs.save(r)
+	bl.closeDead(f, b)
+	bl.fills.saveBlock(f, b)
+	if f.GivenUp.Has(b.Block) {
+		f.GivenUp.Remove(ids.One(b.Block))
+		bl.fills.save(f)
 	}
-	bl.tally(r, b)
-	r.skipClosed()
-	bl.dropWork(r, b.Block)
+	bl.tally(f, b)
+	f.skipClosed()
+	bl.dropWork(f, b.Block)
 }
 
-// dropWork forgets a block that takes no more, and the results that only it needed.
-func (bl *blocks) dropWork(r *run, number uint64) {
-	w := r.open[number]
+// dropWork forgets a closed block's list of segments, and deletes the results that no other block needs.
+func (bl *blocks) dropWork(f *fill, number uint64) {
+	w := f.open[number]
 	if w == nil {
 		return
 	}
-	delete(r.open, number)
+	delete(f.open, number)
 	for _, s := range w.segments {
-		bl.deletions.dropIfSpent(s)
+		if bl.deletions.dropIfSpent(s); len(s.IDs) > 0 && bl.segments.byID[s.id] == s {
+			bl.fills.joinWork(s) // another of its blocks may have been reopened, and must delete it on closing again
+		}
 	}
 }
 
-func (bl *blocks) giveUp(r *run, number uint64) {
-	r.GivenUp.Add(ids.One(number))
-	r.heard, r.asked = false, 0
-	bl.runs.save(r)
+func (bl *blocks) giveUp(f *fill, number uint64) {
+	f.GivenUp.Add(ids.One(number))
+	f.heard, f.asked = false, 0
+	bl.fills.save(f)
 }
 
 // makeWay prepares a block for IDs that a segment has won in it: it reopens the block if
-// that is closed, and extends the run if they lie past its end.
+// that is closed, and extends the fill if they lie past its end.
 func (bl *blocks) makeWay(k blockKey, won ids.Set) {
-	r, number, end := bl.runs.get(k.run()), k.block(), won.Span().End
-	if number >= r.count() {
-		if end > r.reach[number] {
-			r.reach[number] = end
-			bl.dirty[runRecordKey(reachPrefix, r.Number, number)] = end
+	f, number, end := bl.fills.get(k.fill()), k.block(), won.Span().End
+	if number >= f.count() {
+		if end > f.reach[number] {
+			f.reach[number] = end
+			bl.dirty[runRecordKey(reachPrefix, f.Number, number)] = end
 		}
-		if r.final() {
-			r.reopenEnd()
-			bl.runs.save(r)
-		}
+		bl.takeLate(f)
 		return
 	}
-	b := r.blocks[number]
+	b := f.blocks[number]
 	if b.closed() {
-		bl.reopen(r, b)
+		bl.reopen(f, b)
 	}
-	if number+1 == r.count() && end > b.End && r.Ended && r.Last == nil {
-		b.End, r.ids.End = end, end
-		bl.runs.saveBlock(r, b)
+	if number+1 == f.count() && end > b.End && f.Settling && f.Last == nil && !f.runOfBlock(number).ended() {
+		b.End, f.ids.End = end, end
+		bl.fills.saveBlock(f, b)
 	}
 }
 
 // reopen undoes the closing of a block. Its archive becomes one of its results.
-func (bl *blocks) reopen(r *run, b *block) {
+func (bl *blocks) reopen(f *fill, b *block) {
 	archive, decided := b.Archive, b.decided()
-	r.Dead.AddSet(b.Dead.Set)
+	f.Dead.AddSet(b.Dead.Set)
 	*b = block{BlockCut: b.BlockCut, Dead: b.Dead}
-	bl.runs.saveBlock(r, b)
-	bl.recount(r)
-	bl.giveUp(r, b.Block)
-	bl.commits.noteDecision(keyOf(r.Number, b.Block))
-	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: a store has brought back results that it lacked", r.Number, b.Block))
+	bl.fills.saveBlock(f, b)
+	bl.recount(f)
+	bl.giveUp(f, b.Block)
+	bl.commits.noteDecision(keyOf(f.Number, b.Block))
+	run, number := f.place(b.Block)
+	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: a store has brought back results that it lacked", run, number))
 	if archive != nil {
 		s := bl.segments.byID[*archive]
-		s.IDs, s.Lost = []ids.Set{decided}, map[uint32]packedSet{r.Number: {decided.Missing(b.Range())}}
+		s.IDs, s.Lost = []ids.Set{decided}, map[uint32]packedSet{f.Number: {decided.Missing(b.Range())}}
 		bl.segments.save(s)
-		bl.runs.joinWork(s)
+		bl.fills.joinWork(s)
 	}
 }
 
-// revive takes back the segments that were written off, and whose stores have returned.
+// revive takes back the segments that were written off as destroyed, and whose stores have since returned with a copy.
 func (bl *blocks) revive() {
 	for _, old := range slices.SortedFunc(maps.Keys(bl.segments.gone), byOrder) {
 		isInput := old.id.Kind == segment.Buffer || len(old.IDs) > 0
 		if !slices.ContainsFunc(old.copies, replica.usable) || old.id.Kind != segment.Manifest && !bl.volumes.unfiled(old.Blocks...) {
 			continue
 		}
-		// Tasks may still point at the old one, and are void as long as that stays gone.
+		// Queued tasks may still point at the old entry. It stays marked as gone, which makes those tasks void.
 		s, copies := &seg{id: old.id, segRecord: old.segRecord}, old.copies
 		s.Gone = false
 		bl.segments.forget(old)
@@ -132,23 +136,24 @@ func (bl *blocks) revive() {
 			*fresh = c
 		}
 		for _, k := range s.Blocks {
-			r := bl.runs.get(k.run())
-			if b := r.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.Gone.Set) > 0 {
-				bl.reopen(r, b)
+			f := bl.fills.get(k.fill())
+			if b := f.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.Gone.Set) > 0 {
+				bl.reopen(f, b)
 			}
-			r.recountDue = true
+			f.recountDue = true
 			bl.commits.noteDecision(k)
 		}
 		bl.segments.admit(s)
 		bl.segments.save(s)
 		bl.history.record("ledger", "data returned", fmt.Sprintf("%v can be read again, on %s", s.id, cmp.Or(s.source().Stores...)))
-		bl.runs.eachWork(s, func(r *run, _ *work, i int) { bl.tasks.considerArchive(r, s.Blocks[i].block()) })
+		bl.fills.eachWork(s, func(f *fill, _ *work, i int) { bl.tasks.considerArchive(f, s.Blocks[i].block()) })
 		bl.deletions.dropIfSpent(s)
 	}
 }
 
 // tally counts a closed block into its run.
-func (bl *blocks) tally(r *run, b *block) {
+func (bl *blocks) tally(f *fill, b *block) {
+	r := f.runOfBlock(b.Block)
 	if b.whole() {
 		r.complete++
 	} else {
@@ -157,23 +162,28 @@ func (bl *blocks) tally(r *run, b *block) {
 	bl.addClosed(&r.closedSum, b)
 }
 
-// recount adds up a run's closed blocks afresh.
-func (bl *blocks) recount(r *run) {
-	r.firstOpen, r.complete, r.damaged, r.closedSum, r.recountDue = 0, 0, 0, closedSum{}, false
-	for _, v := range r.volumes {
+// recount adds up the closed blocks of a fill's runs afresh.
+func (bl *blocks) recount(f *fill) {
+	f.firstOpen, f.recountDue = 0, false
+	for _, r := range f.runs {
+		r.complete, r.damaged, r.closedSum = 0, 0, closedSum{}
+	}
+	for _, v := range f.volumes {
+		r := f.runOfBlock(v.Blocks.First)
 		r.complete, r.damaged = r.complete+v.Blocks.Len()-v.Damaged.Len(), r.damaged+v.Damaged.Len()
 		r.Totals.Merge(v.Totals)
 		r.noteClosed(v.LastClosed)
 	}
-	for _, b := range r.blocks {
+	for _, b := range f.blocks {
 		if b.closed() {
-			bl.tally(r, b)
+			bl.tally(f, b)
 		}
 	}
-	r.skipClosed()
+	f.skipClosed()
 }
 
-// addClosed counts a block as its readers see it: if its archive is destroyed, all of it is lost.
+// addClosed adds a closed block to a sum, as readers see it. If its archive is destroyed, all its IDs count as dead
+// time.
 func (bl *blocks) addClosed(sum *closedSum, b *block) {
 	sum.noteClosed(b.Closed)
 	if b.Archive != nil && b.Freed == nil && bl.segments.byID[*b.Archive].Gone {

@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
-// claimLog is how a run's claimed set is stored: as the union of several records.
+// claimLog is how a fill's claimed set is stored: as the union of several records.
 //
 // Builders' segments interleave, so in production the set's newest seconds have
 // some 80,000 ranges. Storing it whole with each commit would swamp the quorum.
@@ -20,8 +20,8 @@ type claimLog struct {
 // maxClaimRecords keeps the commit that replaces them small.
 const maxClaimRecords = 4096
 
-// union adds more to s, in s's memory. Unlike ids.Set.AddSet, it moves s's ranges
-// twice in all, and not once for each range added.
+// union adds more to s, reusing the memory of s. It moves the ranges of s twice in all, whereas ids.Set.AddSet moves
+// them once for each range added.
 func union(s, more ids.Set) ids.Set {
 	all := slices.Grow(s, len(more))[:len(s)+len(more)]
 	out, rest := all[:0], all[len(more):]
@@ -42,24 +42,24 @@ func union(s, more ids.Set) ids.Set {
 }
 
 // add records that IDs have been won.
-func (cl *claims) add(r *run, won ids.Set) {
-	r.claimed = union(r.claimed, won)
-	r.log.fresh = union(r.log.fresh, won)
-	cl.unsaved[r] = struct{}{}
+func (cl *claims) add(f *fill, won ids.Set) {
+	f.claimed = union(f.claimed, won)
+	f.log.fresh = union(f.log.fresh, won)
+	cl.unsaved[f] = struct{}{}
 }
 
-// save adds a record of each run's fresh claims. Once a run's records hold
-// twice what the whole set would, that replaces them.
+// save writes one more record for each fill, with the claims made since the last commit. When a fill's records have
+// grown to twice the size of its whole set, one record of that set replaces them.
 func (cl *claims) save() {
-	for r := range cl.unsaved {
-		record, log := r.log.fresh, &r.log
-		if log.ranges+len(record) >= 2*len(r.claimed) || len(log.keys) == maxClaimRecords {
+	for f := range cl.unsaved {
+		record, log := f.log.fresh, &f.log
+		if log.ranges+len(record) >= 2*len(f.claimed) || len(log.keys) == maxClaimRecords {
 			for _, key := range log.keys {
 				cl.dirty[key] = nil
 			}
-			record, *log = r.claimed, claimLog{}
+			record, *log = f.claimed, claimLog{}
 		}
-		key := runRecordKey(claimedPrefix, r.Number, uint64(len(log.keys)))
+		key := runRecordKey(claimedPrefix, f.Number, uint64(len(log.keys)))
 		cl.dirty[key] = packedSet{record}
 		log.fresh, log.keys, log.ranges = nil, append(log.keys, key), log.ranges+len(record)
 	}

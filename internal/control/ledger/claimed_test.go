@@ -40,13 +40,13 @@ func TestClaimsAreStoredAsTheyComeAndEndAsOneRecord(t *testing.T) {
 	}
 	most := 0
 	for i, id := range rand.New(rand.NewPCG(1, 2)).Perm(200) {
-		r.claims.add(r.runs.get(1), ids.Of(ids.One(uint64(id))))
-		want := r.runs.get(1).claimed.Clone()
+		r.claims.add(r.fills.get(1), ids.Of(ids.One(uint64(id))))
+		want := r.fills.get(1).claimed.Clone()
 		if r.flush(); i%7 == 0 {
 			r.elect()
 		}
-		if most = max(most, records()); !slices.Equal(r.runs.get(1).claimed, want) {
-			t.Fatalf("a new leader has %v, want %v", r.runs.get(1).claimed, want)
+		if most = max(most, records()); !slices.Equal(r.fills.get(1).claimed, want) {
+			t.Fatalf("a new leader has %v, want %v", r.fills.get(1).claimed, want)
 		}
 	}
 	if most < 10 || records() != 1 {

@@ -13,16 +13,17 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// offer is a buffer segment's request for its IDs.
+// offer is a store's request that a buffer segment should win the IDs on which it has verdicts.
 type offer struct {
-	parts       []api.Part
+	sent        []api.Part // with the block numbers in the segment's sheets
+	parts       []api.Part // with the ledger's block numbers, which differ in a late run
 	since       time.Time
-	provisional bool   // some part is
-	broughtBack bool   // a store that was written off had it on its return
-	firstRun    uint32 // the oldest that it has a part of; set if it is provisional
+	provisional bool   // some part has provisional verdicts
+	broughtBack bool   // a store that had been written off returned with it
+	firstRun    uint32 // the oldest fill among its parts; set only if it is provisional
 }
 
-// byBlock is IDs by the block that they are in.
+// byBlock groups IDs by the block that they are in.
 type byBlock map[blockKey]ids.Set
 
 func (b byBlock) add(k blockKey, more ids.Set) {
@@ -35,8 +36,7 @@ func (b byBlock) add(k blockKey, more ids.Set) {
 
 func (b byBlock) keys() []blockKey { return slices.SortedFunc(maps.Keys(b), blockKey.compare) }
 
-// sum is a fingerprint, by which two of these can be compared as sets without
-// keeping either.
+// sum is a checksum of the IDs, by which two groups can be compared as sets without keeping either.
 func (b byBlock) sum() uint64 {
 	var text []byte
 	for _, k := range b.keys() {
@@ -49,8 +49,9 @@ func (b byBlock) sum() uint64 {
 type claims struct {
 	*txn
 	commits   *commits
-	runs      *runs
+	fills     *fills
 	members   *members
+	orders    *orders
 	tasks     *tasks
 	segments  *segments
 	volumes   *volumes
@@ -58,30 +59,31 @@ type claims struct {
 	blocks    *blocks
 	rounds    *rounds
 
-	lastProvisional uint64            // serial of the newest offer with a provisional part
-	unsaved         map[*run]struct{} // runs whose claimed IDs have grown since the last commit
+	lastProvisional uint64             // serial of the newest offer with a provisional part
+	unsaved         map[*fill]struct{} // fills whose claimed IDs have grown since the last commit
 }
 
-// undecided is the IDs of a part that no segment has claimed, less the dead time that readers
-// have been told of. That yields only to what a store that was written off brings back.
+// undecided is the IDs of a part that no segment has claimed. IDs that readers have been shown as dead time are left
+// out, unless a store that had been written off brought the offer back.
 func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
-	r := cl.runs.get(p.Run)
-	free := p.IDs.Minus(r.claimed)
-	if b := r.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !o.broughtBack {
+	f := cl.fills.get(p.Run)
+	free := p.IDs.Minus(f.claimed)
+	if b := f.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !o.broughtBack {
 		return free.Minus(b.Dead.Set)
 	}
 	return free
 }
 
-// winnable is the IDs of a part that it could still win. A block that closed whole takes no more,
-// since all stores had offered their results first, unless an operator wrote off one that was awaited.
+// winnable is the IDs that a part could still win. A block that closed with a verdict for every ID accepts no more,
+// because all stores had offered their results by then. The exception is when an operator wrote off a store that the
+// block was waiting for.
 func (cl *claims) winnable(o *offer, p api.Part) ids.Set {
-	r, free := cl.runs.get(p.Run), cl.undecided(o, p)
+	f, free := cl.fills.get(p.Run), cl.undecided(o, p)
 	switch {
-	case len(free) == 0 || r.takes(p.Block):
-	case p.Grade == parcel.ProvisionalDead || r.isFreed(p.Block):
+	case len(free) == 0 || f.takes(p.Block) || p.Block >= f.count():
+	case p.Grade == parcel.ProvisionalDead || f.isFreed(p.Block):
 		return nil
-	case r.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Run }):
+	case f.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Run }):
 		return nil
 	}
 	return free
@@ -91,18 +93,18 @@ func (cl *claims) canWin(o *offer) bool {
 	return slices.ContainsFunc(o.parts, func(p api.Part) bool { return len(cl.winnable(o, p)) > 0 })
 }
 
-// canClaim reports whether none of the blocks in which an offer could win is filed.
+// canClaim reports whether every block in which an offer could win IDs is unfiled. It queues a filed one to be unfiled.
 func (cl *claims) canClaim(s *seg) bool {
 	return !slices.ContainsFunc(s.offer.parts, func(p api.Part) bool {
-		return cl.runs.get(p.Run).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Run, p.Block))
+		return cl.fills.get(p.Run).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Run, p.Block))
 	})
 }
 
-// pendingIn reports whether a readable offer could still win IDs in a run that has ended, or in a block that was given up.
-func (cl *claims) pendingIn(r *run) bool {
+// pendingIn reports whether a readable offer could still win IDs in a fill that has ended, or in a block that was given up.
+func (cl *claims) pendingIn(f *fill) bool {
 	for s := range cl.segments.offers {
 		canStillWin := func(p api.Part) bool {
-			return p.Run == r.Number && (r.Ended || r.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
+			return p.Run == f.Number && (f.Ended || f.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
 		}
 		if slices.ContainsFunc(s.copies, replica.usable) && slices.ContainsFunc(s.offer.parts, canStillWin) {
 			return true
@@ -111,13 +113,14 @@ func (cl *claims) pendingIn(r *run) bool {
 	return false
 }
 
-// openOffer takes up a buffer segment that the ledger has not seen. It returns
-// nil for one of an unknown run, which is left alone.
+// openOffer enters a buffer segment that the ledger has not seen before. If the segment names an unknown fill, it
+// returns nil and the segment is left on its store.
 func (cl *claims) openOffer(o api.Offer) *seg {
-	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return cl.runs.get(p.Run) == nil }) {
+	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return cl.fills.get(p.Run) == nil }) {
 		return nil
 	}
-	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{parts: o.Parts, since: cl.now}}
+	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{sent: o.Parts, parts: cl.fills.locate(o.Parts), since: cl.now}}
+	s.offer.broughtBack = slices.ContainsFunc(cl.members.stores, func(st *store) bool { return slices.Contains(st.BroughtBack, s.id) })
 	if slices.ContainsFunc(o.Parts, api.Part.Provisional) {
 		s.offer.provisional, cl.lastProvisional = true, s.Order
 		cl.rounds.askAfter(s.Order)
@@ -127,8 +130,16 @@ func (cl *claims) openOffer(o api.Offer) *seg {
 	return s
 }
 
-// settle decides an offer, if that can be done now. Only a segment on two racks
-// wins anything, so by the time that a loser is deleted, its winners are safe.
+// relocate assigns the waiting offers to blocks again after a fill has finished, since their IDs past its end now
+// belong in a late run.
+func (cl *claims) relocate() {
+	for s := range cl.segments.offers {
+		s.offer.parts = cl.fills.locate(s.offer.sent)
+	}
+}
+
+// settle accepts or dismisses an offer, if that can be decided now. Only a segment on two racks wins anything, so by
+// the time a loser is deleted, the segments that beat it are durable.
 func (cl *claims) settle(s *seg) {
 	switch {
 	case !cl.canWin(s.offer):
@@ -139,8 +150,8 @@ func (cl *claims) settle(s *seg) {
 	}
 }
 
-// claim lets offers win the IDs that are still free: all their verdicts of one
-// grade before any of the next.
+// claim lets the offers win the IDs that are still free. It goes grade by grade, so a better verdict in any of these
+// offers beats a worse one.
 func (cl *claims) claim(offers []*seg) {
 	won := make([]byBlock, len(offers))
 	for i := range won {
@@ -156,8 +167,8 @@ func (cl *claims) claim(offers []*seg) {
 	}
 }
 
-// win claims the free IDs of an offer's parts of one grade, and adds them to won.
-// It changes each run's set once, since that can be large.
+// win claims the free IDs in an offer's parts of one grade, and adds them to won. It updates each fill's claimed set
+// only once, since that set can be large.
 func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
 	byRun := map[uint32]ids.Set{}
 	for _, p := range o.parts {
@@ -175,7 +186,7 @@ func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
 		}
 	}
 	for number, all := range byRun {
-		cl.add(cl.runs.get(number), all)
+		cl.add(cl.fills.get(number), all)
 	}
 }
 
@@ -204,17 +215,25 @@ func (cl *claims) accept(s *seg, won byBlock) {
 	cl.segments.save(s)
 }
 
-// dismiss ends an offer that has nothing to win. It is kept if it may be all that is left of some
-// events: if their winner is destroyed or is an `incomplete` that did not wait for its store, or if their block is freed.
+// dismiss ends an offer that has nothing to win, and normally deletes its segment. The segment is kept if it may be the
+// only copy of some events. That is so if the winner is destroyed, if the winner is an `incomplete` verdict that did
+// not wait for this store, or if the block was freed without them.
 func (cl *claims) dismiss(s *seg) {
-	needed := func(p api.Part) bool {
-		r := cl.runs.get(p.Run)
-		overruled := slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.Overruled >= p.Run })
-		tooLate := r.isFreed(p.Block) && len(cl.undecided(s.offer, p)) > 0
-		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && r.Doubted.Has(p.Block))
+	o, holders := s.offer, make([]*store, len(s.copies))
+	for i, c := range s.copies {
+		holders[i] = c.store
 	}
-	if slices.ContainsFunc(s.offer.parts, needed) {
-		cl.deletions.keep(s.id)
+	needed := func(p api.Part) bool {
+		f := cl.fills.get(p.Run)
+		overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
+		tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
+		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && f.Doubted.Has(p.Block))
+	}
+	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
+		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
+	}
+	if slices.ContainsFunc(o.parts, needed) {
+		cl.deletions.keep(s.id, func() bool { return slices.ContainsFunc(o.parts, stillNeeded) }, holders...)
 		cl.segments.forget(s)
 	} else {
 		cl.segments.discard(s)

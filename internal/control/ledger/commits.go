@@ -13,33 +13,40 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 const (
 	// mirrorPatience is how long answers wait for mirrors that make no progress.
 	mirrorPatience = 3 * time.Second
-	// maxUnsafe bounds the list of unsafe changes. Beyond it, those of one run are merged.
+	// maxUnsafe bounds the list of unsafe changes. Beyond it, the changes of one fill are merged into one entry.
+	// Announcements are never merged.
 	maxUnsafe = 64
 )
 
 type mirrorRecord struct {
-	At     mirror.Position `json:"at"`
-	Unsafe []unsafeChange  `json:"unsafe,omitempty"`
-	New    bool            `json:"new,omitempty"`   // none of its commits has been safe, so no store is tied to it
-	Lossy  bool            `json:"lossy,omitempty"` // a recovery has gone on without some commits
-	Stale  string          `json:"stale,omitempty"` // why the ledger must be recovered
+	At     mirrorwire.Position `json:"at"`
+	Unsafe []unsafeChange      `json:"unsafe,omitempty"`
+	New    bool                `json:"new,omitempty"`   // no commit of this ledger has been safe yet, so no store is tied to it
+	Lossy  bool                `json:"lossy,omitempty"` // a recovery has gone on without some commits
+	Stale  string              `json:"stale,omitempty"` // why the ledger must be recovered
 }
 
-// unsafeChange is a commit that may not be told yet. It changed decisions of a run
-// from a block on, or if Run is 0 it made an announcement: of the run whose number is in Block, or of none.
+// unsafeChange is a commit that users may not be shown yet. It changed the decisions of fill Run, from Block on. If Run
+// is 0 the commit made an announcement, and Block is the number of the new run, or noRun.
 type unsafeChange struct {
 	Seq   uint64 `json:"seq"`
 	Run   uint32 `json:"run,omitempty"`
 	Block uint64 `json:"block,omitempty"`
 }
 
-const noRun = math.MaxUint64
+const (
+	noRun = math.MaxUint64
+	// labels is a special value of unsafeChange.Run. It marks a commit that began a further run of a fill, and Block
+	// then holds that run's number.
+	labels = math.MaxUint32
+)
 
 // commits numbers the ledger's commits, and knows which are safe: in the mirrors of stores in two racks.
 type commits struct {
@@ -48,22 +55,23 @@ type commits struct {
 	mirrorRecord
 	lineage mirror.Lineage
 	sender  *mirror.Sender    // nil until the ledger is known to be current
-	records map[string][]byte // as stored, but for the segments', which are too many to keep twice
+	records map[string][]byte // the stored records, except the segments', which are too many to keep twice
 	moved   time.Time         // when the mirrors last advanced, or had all commits
 }
 
-// current reports whether the ledger may act on the stores.
+// current reports whether the stores have confirmed that no later ledger exists. Until then the ledger gives them no
+// orders.
 func (cm *commits) current() bool { return cm.sender != nil }
 
-func (cm *commits) safe() mirror.Position {
+func (cm *commits) safe() mirrorwire.Position {
 	if cm.sender == nil {
-		return mirror.Position{}
+		return mirrorwire.Position{}
 	}
 	return cm.sender.Safe()
 }
 
-// established reports whether this leader's term is safe. Only then may its serial numbers
-// name segments, since no later leader can use the same ones.
+// established reports whether a commit of this leader's term is safe. Only then may its serial numbers name segments,
+// since only then can no later leader use the same numbers.
 func (cm *commits) established() bool { return cm.safe().Era != 0 }
 
 func (cm *commits) stalled(now time.Time) bool { return now.Sub(cm.moved) > mirrorPatience }
@@ -74,10 +82,10 @@ func (cm *commits) nextCommit() uint64 {
 	return cm.At.Seq + 1
 }
 
-// noteDecision holds back answers on a run from a block on, until the next commit is safe.
+// noteDecision holds back answers about a fill, from the given block on, until the next commit is safe.
 func (cm *commits) noteDecision(k blockKey) {
-	change := unsafeChange{cm.nextCommit(), k.run(), k.block()}
-	for i := len(cm.Unsafe) - 1; i >= 0 && (cm.Unsafe[i].Seq == change.Seq || len(cm.Unsafe) >= maxUnsafe); i-- {
+	change := unsafeChange{cm.nextCommit(), k.fill(), k.block()}
+	for i := len(cm.Unsafe) - 1; i >= 0 && (cm.Unsafe[i].Seq == change.Seq || len(cm.Unsafe) >= maxUnsafe && change.Run != 0); i-- {
 		if cm.Unsafe[i].Run == change.Run {
 			cm.Unsafe[i] = unsafeChange{change.Seq, change.Run, min(cm.Unsafe[i].Block, change.Block)}
 			return
@@ -86,10 +94,16 @@ func (cm *commits) noteDecision(k blockKey) {
 	cm.Unsafe = append(cm.Unsafe, change)
 }
 
-// announce holds back a new run, or with noRun a menu, mask or move, from users and nodes until it is safe.
+// announce hides a new run from users and nodes until its commit is safe. With noRun it does the same for a menu, mask
+// or move.
 func (cm *commits) announce(run uint64) { cm.noteDecision(blockKey{0, run}) }
 
-// unsafe returns the last unsafe commit that changed a run, and the first block that any did.
+// unannounced reports whether a commit made an announcement that is not safe yet.
+func (cm *commits) unannounced(seq uint64) bool {
+	return slices.ContainsFunc(cm.Unsafe, func(c unsafeChange) bool { return c.Run == 0 && c.Seq == seq })
+}
+
+// unsafe returns the last unsafe commit that changed a fill, and the first block that any unsafe commit changed.
 func (cm *commits) unsafe(run uint32) (seq, block uint64) {
 	for _, c := range cm.Unsafe {
 		if c.Run == run {
@@ -105,16 +119,17 @@ func (cm *commits) unsafe(run uint32) (seq, block uint64) {
 // beginEra makes the ledger current, so that its commits go to the mirrors.
 func (cm *commits) beginEra(snapshot func() mirror.Snapshot) {
 	cm.At = cm.lineage.Begin(cm.At, cm.now)
-	// A leader that was lost with control's disks may have had this term, and told the stores its first serials.
+	// A leader whose state was lost with control's disks may have had the same term, and named segments with its first
+	// serials. The offset avoids those names.
 	cm.serial += uint64(cm.At.Era) % (1 << (termShift - 2))
 	cm.sender, cm.moved = mirror.NewSender(cm.At, snapshot), cm.now
 	cm.dirty[lineageKey] = &cm.lineage
 	cm.nextCommit()
 }
 
-// resumeAfter places a recovered ledger after the newest commit that any store has heard of.
-// tied means that some store knows a commit to have been safe, and lossy that the ledger may lack some.
-func (cm *commits) resumeAfter(newest mirror.Position, tied, lossy bool) {
+// resumeAfter numbers a recovered ledger's commits after the newest one that any store has heard of. tied means that
+// some store knows of a safe commit, and lossy that the recovered ledger may lack some commits.
+func (cm *commits) resumeAfter(newest mirrorwire.Position, tied, lossy bool) {
 	if cm.At, cm.New = cm.lineage.Begin(newest, cm.now), cm.New && !tied && !lossy; lossy {
 		cm.lineage.Since, cm.Lossy = cm.At.Era, true
 	}
@@ -128,7 +143,7 @@ func (cm *commits) markStale(reason string) {
 	cm.Stale, cm.sender = reason, nil
 }
 
-// keepWaiting restarts the time after which the mirrors count as stalled.
+// keepWaiting restarts the timeout after which the mirrors count as stalled.
 func (cm *commits) keepWaiting() { cm.moved = cm.now }
 
 // noteSafe records that the commits up to seq have become safe.
@@ -157,7 +172,7 @@ func (cm *commits) tick(now time.Time) {
 	}
 }
 
-// number gives the coming commit its position.
+// number assigns the next commit its position in the mirrors.
 func (cm *commits) number(runs int) {
 	if cm.current() && len(cm.dirty) > 0 {
 		cm.At.Seq, cm.At.Term, cm.At.Run = cm.nextCommit(), cm.head.Term, uint32(runs)

@@ -20,7 +20,8 @@ const (
 	dangers
 )
 
-// repairEntry is out of date, and skipped, unless its danger is seg.queuedAs.
+// repairEntry is a segment's place in the repair queue. It is out of date, and is skipped, unless its danger equals
+// seg.queuedAs.
 type repairEntry struct {
 	seg    *seg
 	danger danger
@@ -29,7 +30,7 @@ type repairEntry struct {
 // lasting reports whether a copy counts towards the two that must be kept.
 func (c replica) lasting() bool { return c.usable() && c.store.takesWrites() }
 
-// wanted is how many copies are kept: two, but of a manifest one in every rack that has one.
+// wanted is the number of copies to keep. That is two, except that a manifest keeps one in every rack that has it.
 func (s *seg) wanted() int {
 	if s.id.Kind != segment.Manifest {
 		return 2
@@ -69,7 +70,7 @@ func (e repairEntry) before(o repairEntry) bool {
 // repairQueue counts the segments by danger, and orders them for repair.
 type repairQueue struct {
 	due   queue[repairEntry]
-	count [dangers]int // of segments, safe ones aside
+	count [dangers]int // segments by danger; the entry for safe is not used
 }
 
 func (rq *repairQueue) setDanger(s *seg, to danger) {
@@ -80,7 +81,7 @@ func (rq *repairQueue) setDanger(s *seg, to danger) {
 	}
 }
 
-// review looks at a segment's copies, and queues it if it needs anything.
+// review assesses a segment's copies again, and queues the segment if it needs repair or trimming.
 func (rq *repairQueue) review(s *seg) {
 	rq.setDanger(s, s.assess())
 	if s.danger != s.queuedAs && s.copier == nil {

@@ -15,17 +15,18 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// proof is the answer to whether a segment may be deleted. The later ones prevail.
+// proof says whether a segment may be deleted. When several answers are combined, the highest prevails.
 type proof uint8
 
 const (
 	proven  proof = iota
-	notYet        // what is to replace it is not durable
-	wanting       // nothing is to replace it
+	notYet        // its replacement is not durable yet
+	wanting       // it has no replacement
 )
 
 const (
-	// namedInHistory bounds the segments that one entry names. A store's log has all its archives.
+	// namedInHistory bounds the segments that one history entry names. Each store's log names every archive that it
+	// deletes.
 	namedInHistory = 16
 	// entrySpan is how long deletions with one cause go into one entry, so that a long overload does not flood the history.
 	entrySpan = time.Hour
@@ -41,13 +42,15 @@ type deletionEntry struct {
 type deletions struct {
 	*txn
 	commits  *commits
-	runs     *runs
+	fills    *fills
 	history  *history
 	segments *segments
 	leases   *leases
 
-	entries map[string]*deletionEntry // by why
-	kept    map[segment.ID]bool       // the stores need not offer these again
+	entries map[string]*deletionEntry // by the reason for the deletion
+
+	kept         map[segment.ID]*keptSegment
+	keptReviewed time.Time
 }
 
 func (dl *deletions) note(why string, id segment.ID, st *store) {
@@ -77,21 +80,13 @@ func (dl *deletions) record() {
 	}
 }
 
-// keep leaves a segment on its stores for good.
-func (dl *deletions) keep(id segment.ID) {
-	if !dl.kept[id] {
-		dl.kept[id] = true
-		dl.history.record("ledger", "segment kept", fmt.Sprintf("%v has verdicts that no archive is known to replace", id))
-	}
-}
-
-// archived says whether a block's archive has verdicts on some IDs.
+// archived says whether a block's archive durably holds verdicts on the given IDs.
 func (dl *deletions) archived(k blockKey, set ids.Set) proof {
-	r := dl.runs.get(k.run())
-	if r == nil {
+	f := dl.fills.get(k.fill())
+	if f == nil {
 		return wanting
 	}
-	if v := r.volumeOf(k.block()); v != nil {
+	if v := f.volumeOf(k.block()); v != nil {
 		switch {
 		case len(set.Minus(ids.Of(v.IDs).Minus(v.Gone.Set))) > 0 || dl.segments.hasGone(k):
 			return wanting
@@ -100,8 +95,8 @@ func (dl *deletions) archived(k blockKey, set ids.Set) proof {
 		}
 		return proven
 	}
-	switch b := r.blocks[k.block()]; {
-	case b == nil && r.final():
+	switch b := f.blocks[k.block()]; {
+	case b == nil && f.final():
 		return wanting
 	case b == nil || !b.closed():
 		return notYet
@@ -113,16 +108,36 @@ func (dl *deletions) archived(k blockKey, set ids.Set) proof {
 	return proven
 }
 
-// dropIfSpent deletes a result, or an archive that was opened again, once its blocks' archives have all its verdicts.
+// recordArchived says whether the archives hold all the verdicts of a segment that the ledger has a record of.
+func (dl *deletions) recordArchived(s *seg) (verdict proof) {
+	for i, k := range s.Blocks {
+		verdict = max(verdict, dl.archived(k, s.IDs[i]))
+	}
+	return verdict
+}
+
+// offerArchived says the same of a segment that the ledger knows only from a store's description.
+func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
+	if o.Segment.Kind == segment.Result {
+		o.Parts = dl.fills.locate(o.Parts)
+	}
+	for _, p := range o.Parts {
+		if p.Grade != parcel.ProvisionalDead {
+			verdict = max(verdict, dl.archived(keyOf(p.Run, p.Block), p.IDs))
+		}
+	}
+	return verdict
+}
+
+// dropIfSpent deletes a result, or the old archive of a reopened block, once its blocks' archives hold all its
+// verdicts.
 func (dl *deletions) dropIfSpent(s *seg) {
-	if len(s.IDs) == 0 || s.Gone || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return dl.runs.get(k.run()).takes(k.block()) }) {
+	if len(s.IDs) == 0 || s.Gone || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return dl.fills.get(k.fill()).takes(k.block()) }) {
 		return
 	}
-	for i, k := range s.Blocks {
-		if dl.archived(k, s.IDs[i]) == wanting {
-			dl.keep(s.id)
-			return
-		}
+	if dl.recordArchived(s) == wanting {
+		dl.keep(s.id, func() bool { return dl.recordArchived(s) != proven })
+		return
 	}
 	for _, c := range s.copies {
 		if s.id.Kind == segment.Archive {
@@ -132,31 +147,28 @@ func (dl *deletions) dropIfSpent(s *seg) {
 	dl.segments.discard(s)
 }
 
-// takeOrphan deals with a result, archive or manifest that is in no record, and reports
-// whether the store is to keep it without offering it again.
+// takeOrphan handles an offered result, archive or manifest of which the ledger has no record. It reports whether the
+// store should keep the segment and stop offering it.
 func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
-	id, verdict := o.Segment, proven
+	id := o.Segment
 	switch {
 	case dl.leases.byNumber[id.Name] != nil:
 		return false
 	case id.Name > dl.serial || id.Kind == segment.Manifest && !dl.cannotMatter(id):
-		verdict = wanting
+		dl.keep(id, func() bool { return true }) // it may belong to commits that this ledger has lost
+		return true
 	case id.Kind == segment.Manifest:
 	case !o.Described:
 		st.askAbout(id)
 		return false
 	}
-	for _, p := range o.Parts {
-		if p.Grade != parcel.ProvisionalDead {
-			verdict = max(verdict, dl.archived(keyOf(p.Run, p.Block), p.IDs))
-		}
-	}
+	verdict := dl.offerArchived(o)
 	switch verdict {
 	case proven:
 		dl.note("left over, and replaced", id, st)
 		dl.segments.deleteCopy(st, id)
 	case wanting:
-		dl.keep(id)
+		dl.keep(id, func() bool { return dl.offerArchived(o) != proven }, st)
 	case notYet:
 	}
 	return verdict == wanting
@@ -167,8 +179,8 @@ func (dl *deletions) cannotMatter(id segment.ID) bool {
 	switch {
 	case id.Kind == segment.Manifest: // its blocks are in the ledger, or in another manifest
 		return id.Name <= dl.serial && (!dl.commits.Lossy || id.Name>>termShift == dl.head.Term)
-	case !dl.runs.allClaimed() || len(dl.segments.gone) > 0 || dl.commits.Lossy || dl.kept[id]:
+	case !dl.fills.allClaimed() || len(dl.segments.gone) > 0 || dl.commits.Lossy || dl.kept[id] != nil:
 		return false
 	}
-	return id.Kind == segment.Buffer || id.Name <= dl.serial && !slices.ContainsFunc(dl.runs.list, func(r *run) bool { return !r.drained() })
+	return id.Kind == segment.Buffer || id.Name <= dl.serial && !slices.ContainsFunc(dl.fills.list, func(f *fill) bool { return !f.drained() })
 }

@@ -10,15 +10,17 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// maxEmptyBlocks bounds the blocks that are made up to reach a result with an absurd block number.
+// maxEmptyBlocks bounds the empty blocks that are added to a fill to reach a result with a damaged, very high block
+// number.
 const maxEmptyBlocks = 1 << 16
 
-// endings takes the readouts' reports of blocks, and ends the runs and blocks whose IDs may not all come.
-// Each such end first has the stores offer all that they hold, and is undone if more turns up later.
+// endings records the blocks that the dispatcher reports, and ends the fills and blocks for which some IDs may never
+// come. Before each such end, the stores must offer all that they hold. IDs that turn up past a fill's end even later
+// get a late run.
 type endings struct {
 	*txn
 	commits    *commits
-	runs       *runs
+	fills      *fills
 	answers    *answers
 	history    *history
 	orders     *orders
@@ -29,73 +31,76 @@ type endings struct {
 	runControl *runControl
 }
 
-// ReportBlocks takes the ranges of blocks from the readout, and returns the first
-// block that it lacks.
+// ReportBlocks records the blocks' ranges that the dispatcher reports, and returns the number of the first block that
+// the ledger still lacks.
 func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, error) {
 	en.now = now
-	r, err := en.answers.findRun(report.Run)
+	f, err := en.answers.findFill(report.Run)
 	if err != nil {
 		return 0, err
 	}
-	limit := r.count() + api.MaxBlockCuts
+	en.runControl.schedules.noteLate(f, report)
+	limit := f.count() + api.MaxBlockCuts
 	var last *api.BlockCut
-	for _, cut := range en.noteFront(r, report) {
-		if r.Ended || cut.Block != r.count() || r.count() == limit {
+	en.noteFront(f, report)
+	for _, cut := range report.Blocks {
+		if f.Ended || cut.Block != f.count() || f.count() == limit {
 			continue
 		}
-		if cut.End < cut.First || cut.Block > 0 && cut.First != r.span().End {
-			return 0, api.ErrInvalid.With("block %d of run %d has IDs %v, which do not follow %v", cut.Block, r.Number, cut.Range(), r.span())
+		if cut.End < cut.First || cut.Block > 0 && cut.First != f.span().End {
+			return 0, api.ErrInvalid.With("block %d of fill %d has IDs %v, which do not follow %v", cut.Block, f.Number, cut.Range(), f.span())
 		}
 		if report.Ended && cut.Block+1 == report.Total {
 			last = &cut // the stores may have results past its end
 		} else {
-			en.blocks.add(r, cut)
+			en.blocks.add(f, cut)
 		}
 	}
-	if report.Ended && !r.Ended && (report.Total <= r.count() || last != nil) {
-		en.endRun(r, last, report.Front.NextID)
+	if report.Ended && !f.Ended && (report.Total <= f.count() || last != nil) {
+		en.endFill(f, last, report)
 	}
-	if r.Last != nil {
-		return r.count() + 1, nil
+	if f.Last != nil {
+		return f.count() + 1, nil
 	}
-	return r.count(), nil
+	return f.count(), nil
 }
 
-// noteFront records the dispatcher's position and the readouts that it skips, and returns the blocks to accept.
-// None are taken from a dispatcher that has not heard of the run's stop: they may lie past the end.
-func (en *endings) noteFront(r *run, report api.BlockReport) []api.BlockCut {
-	if report.Front.BeamNs >= r.front.BeamNs {
-		r.front = front{report.Front, en.now}
+// noteFront records the dispatcher's position and the readouts that it skips.
+func (en *endings) noteFront(f *fill, report api.BlockReport) {
+	if report.Front.BeamNs >= f.front.BeamNs {
+		f.front.advance(report.Front, en.now)
 	}
-	if !r.Ended && slices.ContainsFunc(report.Skipped, func(i int) bool { return !slices.Contains(r.Absent, i) }) {
-		r.Absent = slices.Concat(r.Absent, report.Skipped)
-		en.runControl.noteAbsent(r)
+	if f.Ended && !report.Ended && report.Front.NextID > f.span().End {
+		f.lateHeard = en.now
 	}
-	if r.Stop && report.Unstopped {
-		return nil
+	if len(report.Skipped) > 0 {
+		en.runControl.noteAbsent(f, report.Skipped)
 	}
-	return report.Blocks
 }
 
-// endRun takes the readouts' word that a run is over, so that the next may start.
-func (en *endings) endRun(r *run, last *api.BlockCut, released uint64) {
-	r.Ended, r.Last, r.Released = true, last, &released
-	r.reopenEnd()
-	en.runs.save(r)
+// endFill records the dispatcher's report that a fill is over, so that the next fill may start.
+func (en *endings) endFill(f *fill, last *api.BlockCut, report api.BlockReport) {
+	f.Ended, f.Last, f.Released = true, last, &report.Front.NextID
+	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
+	f.reopenEnd()
+	en.fills.save(f)
 	en.orders.revise()
 }
 
-// CloseBlock has an open block end without the IDs that no store offers.
+// CloseBlock lets an open block end without the IDs that no store offers.
 func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time) error {
 	en.now = now
 	r, err := en.answers.findRun(request.Run)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case request.Block >= r.count():
+	}
+	switch f, number := r.fill, r.First+request.Block; {
+	case request.Block >= r.blocks().Len() && r.ended():
+		return api.ErrNotFound.With("run %d has no block %d", r.Number, request.Block)
+	case request.Block >= r.blocks().Len():
 		return api.ErrNotFound.With("run %d has no block %d yet; `kestrel run stop` ends those that the readouts never report", r.Number, request.Block)
-	case r.takes(request.Block) && !r.GivenUp.Has(request.Block):
-		en.blocks.giveUp(r, request.Block)
+	case f.takes(number) && !f.GivenUp.Has(number):
+		en.blocks.giveUp(f, number)
 		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d", r.Number, request.Block))
 	}
 	en.answers.confirm()
@@ -103,50 +108,63 @@ func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time)
 }
 
 func (en *endings) settle() {
-	for _, r := range en.runs.list {
+	for _, f := range en.fills.list {
 		switch {
-		case !r.needsRound():
-		case r.asked == 0:
-			r.asked = en.rounds.ask()
-		case en.rounds.offeredUpTo(r.Number) > r.asked && !en.claims.pendingIn(r):
-			if r.heard = true; r.Settling {
-				en.extend(r)
+		case !f.needsRound():
+		case f.awaitsLateIDs(en.now):
+			f.asked = 0
+		case f.asked == 0:
+			f.asked = en.rounds.ask()
+		case en.rounds.offeredUpTo(f.Number) > f.asked && !en.claims.pendingIn(f):
+			if f.heard = true; f.Settling {
+				en.extend(f)
 			}
-			for number := r.firstOpen; number < r.count(); number++ {
-				if r.takes(number) && !r.expects(number) {
-					en.tasks.considerArchive(r, number)
+			for number := f.firstOpen; number < f.count(); number++ {
+				if f.takes(number) && !f.expects(number) {
+					en.tasks.considerArchive(f, number)
 				}
 			}
 		}
 	}
 }
 
-// extend gives a run its last blocks, which reach at least as far as any claim.
-func (en *endings) extend(r *run) {
-	reported, blocks := r.span().End, r.count()
-	if r.Last != nil {
-		reported, blocks = r.Last.End, r.Last.Block+1
+// extend adds a fill's last blocks, and makes them reach at least as far as any claimed ID.
+func (en *endings) extend(f *fill) {
+	reported, blocks := f.span().End, f.count()
+	if f.Last != nil {
+		reported, blocks = f.Last.End, f.Last.Block+1
 	}
-	for _, number := range slices.Sorted(maps.Keys(r.reach)) {
+	for _, number := range slices.Sorted(maps.Keys(f.reach)) {
 		if number < blocks+maxEmptyBlocks {
 			blocks = max(blocks, number+1)
 		}
 	}
-	for r.count() < blocks {
-		cut := api.BlockCut{Block: r.count(), First: r.span().End, Menu: r.Menu}
-		if r.Last != nil && r.Last.Block == cut.Block {
-			cut = *r.Last
+	for schedule := f.schedule(); f.count() < blocks; {
+		cut := api.BlockCut{Block: f.count(), First: f.span().End, Menu: schedule.Menus[schedule.MenuAt(f.marked(f.count()))].Menu}
+		if f.Last != nil && f.Last.Block == cut.Block {
+			cut = *f.Last
 		} else if cut.Block == 0 {
-			cut.First = ids.Of(r.claimed.Span(), r.Dead.Span()).Span().First
+			cut.First = ids.Of(f.claimed.Span(), f.Dead.Span()).Span().First
 		}
-		cut.End = max(cut.First, cut.End, r.reach[cut.Block])
-		en.blocks.add(r, cut)
+		cut.End = max(cut.First, cut.End, f.reach[cut.Block])
+		if unclaimed := f.claimed.Missing(cut.Range()); len(unclaimed) > 0 && unclaimed[0].First == cut.First {
+			f.Gaps = append(f.Gaps, gap{unclaimed[0], cut.Block})
+		}
+		en.blocks.add(f, cut)
 	}
-	r.Settling, r.Last = false, nil
-	en.runs.save(r)
-	en.commits.noteDecision(keyOf(r.Number, r.count()))
-	detail := fmt.Sprintf("run %d, %d blocks, %d events", r.Number, r.count(), r.span().Len())
-	if found := r.span().Clip(ids.Range{First: reported, End: r.span().End}); !found.Empty() {
+	f.Settling, f.Last, f.EndsAtBoundary = false, nil, f.EndsAtBoundary && f.span().End == *f.Released
+	en.fills.save(f)
+	for _, r := range f.runs {
+		if r.First > f.count() { // the fill was stopped before this run could begin
+			r.First = f.count()
+			en.fills.saveRun(r)
+		}
+	}
+	en.claims.relocate()
+	en.commits.noteDecision(keyOf(f.Number, f.count()))
+	r := f.lastRun()
+	detail := fmt.Sprintf("run %d, %d blocks, %d events", r.Number, r.blocks().Len(), r.span().Len())
+	if found := r.span().Clip(ids.Range{First: reported, End: r.span().End}); !found.Empty() && !r.Late {
 		detail += fmt.Sprintf("; the last %d were known only to the stores", found.Len())
 	}
 	en.history.record("readout", "run end", detail)

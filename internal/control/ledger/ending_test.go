@@ -125,8 +125,8 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 // wantAllFiledBut demands that only so many segments besides manifests have records.
 func (r *rig) wantAllFiledBut(segments int) {
 	r.Helper()
-	if left := len(r.segments.byID) - len(r.runs.list[0].volumes); left != segments || len(r.runs.list[0].blocks) != 0 {
-		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.runs.list[0].blocks))
+	if left := len(r.segments.byID) - len(r.fills.list[0].volumes); left != segments || len(r.fills.list[0].blocks) != 0 {
+		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.fills.list[0].blocks))
 	}
 }
 
@@ -258,6 +258,24 @@ func TestAReopenedBlockCountsOnceAResultThatItsOldArchiveHasToo(t *testing.T) {
 	r.wantStates(api.Complete, api.Open)
 }
 
+func TestAResultIsDeletedThoughOneOfItsBlocksWasReopenedWhileItWaitedForAnother(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(span(40, 150), 0, 1) // its result stays for block 1
+	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.drain(0, 1)
+	r.park(span(150, 200), 2, 3)
+	r.park(span(0, 40), 4, 5)
+	r.pass(3 * time.Second)
+	r.drain(0, 1)
+	r.wantStates(api.Complete, api.Complete)
+	for id := range r.segments.byID {
+		if id.Kind == segment.Result {
+			t.Errorf("%v is left over", id)
+		}
+	}
+}
+
 // One readout's marks made block 1 known. The others ended before it, so it was never all given out.
 func TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed(t *testing.T) {
 	r := newRig(t, 2)
@@ -378,6 +396,35 @@ func TestWhatAStoreBringsBackWinsThoughTheLeaderChangesAtAnyMoment(t *testing.T)
 		r.drain(1, 3)
 		if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
 			t.Errorf("after %d steps the run has %+v", step, totals)
+		}
+	}
+}
+
+// A builder tries to hand in a late attempt at each moment of the store's return, and goes by its orders and by the store's word.
+func TestNoLateAttemptPassesForWhatAStoreBringsBack(t *testing.T) {
+	for step := range 30 {
+		r := newRig(t, 2)
+		r.withoutStore2(parcel.ProvisionalDead, true)
+		r.drain(1, 3)
+		r.stand("store-2", api.Present)
+		r.disks[2].restart()
+		for _, d := range r.disks {
+			d.failing = true // so what the store brought back stays on one rack, and undecided
+		}
+		r.pass(time.Duration(step) * TickPeriod)
+		if slices.Contains(r.Orders().Stores, r.disks[2].node) && !r.disks[2].next.Refusing {
+			r.park(span(60, 100), 2, 3)
+		} else if step > 10 {
+			t.Fatalf("after %d steps the store takes no writes", step)
+		}
+		r.elect()
+		for _, d := range r.disks {
+			d.failing = false
+		}
+		r.drain(1, 3)
+		r.drain(1, 3)
+		if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 || len(r.members.stores[2].BroughtBack) > 0 {
+			t.Errorf("after %d steps the run has %+v, and the store %+v", step, totals, r.members.stores[2].memberRecord)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // silence has stores go unheard for long enough to count as silent.
@@ -37,7 +37,7 @@ func TestACommitIsRefusedIfItsGroundsHaveChanged(t *testing.T) {
 		want   error
 	}{
 		"the ledger is stale": {archiving, func(r *rig, _ *api.Commit) {
-			_, err := r.StoreSync(api.StoreSync{Node: r.disks[5].node, Mirror: mirror.Report{Mark: mirror.Position{Era: 1 << 60, Seq: 1}}}, r.clock)
+			_, err := r.StoreSync(api.StoreSync{Node: r.disks[5].node, Mirror: mirrorwire.Report{Mark: mirrorwire.Position{Era: 1 << 60, Seq: 1}}}, r.clock)
 			r.must(err)
 		}, api.ErrLeaseLost},
 		"the block has more results": {archiving, func(r *rig, _ *api.Commit) {

@@ -1,7 +1,7 @@
 package ledger
 
-// This file finds the volumes that must be unfiled because one of their archives may
-// need repair. It reads no manifest for that.
+// This file finds the volumes that must be unfiled because one of their archives may need repair. It uses only the
+// checksums in the volumes' records, and reads no manifest.
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ func sumOf(archives []segment.ID) (sum holding) {
 	return sum
 }
 
-// named is the part of a sorted list of archives whose names are in a range.
+// named returns those of a sorted list of archives whose names are in a range.
 func named(archives []segment.ID, names ids.Range) []segment.ID {
 	first, _ := slices.BinarySearchFunc(archives, segment.ID{Kind: segment.Archive, Name: names.First}, segment.ID.Compare)
 	end, _ := slices.BinarySearchFunc(archives, segment.ID{Kind: segment.Archive, Name: names.End}, segment.ID.Compare)
@@ -32,7 +32,7 @@ func (vs *volumes) mayBeFiled(id segment.ID) (may bool) {
 		return false
 	}
 	isIt := func(b filedBlock) bool { return b.Archive != nil && *b.Archive == id }
-	for v := range vs.runs.volumes() {
+	for v := range vs.fills.volumes() {
 		if v.Names.Has(id.Name) && (v.isDue || v.manifest == nil || slices.ContainsFunc(v.manifest.Blocks, isIt)) {
 			vs.queue(v)
 			may = true
@@ -41,7 +41,8 @@ func (vs *volumes) mayBeFiled(id segment.ID) (may bool) {
 	return may
 }
 
-// reviewHolding queues a volume to be unfiled if a store can no longer keep its archives, or may have brought back unreachable ones.
+// reviewHolding queues a volume to be unfiled if a store can no longer keep the volume's archives, or may have returned
+// with archives that were unreachable.
 func (vs *volumes) reviewHolding(v *volume, st *store) {
 	if held, ok := v.Holdings[st.Node.Index]; ok && (!st.takesWrites() || held.Rack != st.Node.Rack || v.Unreachable > 0) {
 		vs.queue(v)
@@ -52,7 +53,7 @@ func (vs *volumes) reviewHolding(v *volume, st *store) {
 // volumes place on it, and queues each volume that differs.
 func (vs *volumes) checkFiled(st *store, listed []segment.ID) {
 	agrees, filed := sumOf(listed) == st.filed, ids.Set{}
-	for v := range vs.runs.volumes() {
+	for v := range vs.fills.volumes() {
 		delete(v.doubts, st)
 		if agrees {
 			continue
@@ -76,7 +77,7 @@ func (vs *volumes) checkFiled(st *store, listed []segment.ID) {
 
 // countFiled adds the filed archives to a status.
 func (vs *volumes) countFiled(s *api.Storage) {
-	for v := range vs.runs.volumes() {
+	for v := range vs.fills.volumes() {
 		s.Segments += v.Archives
 		s.Unreachable += v.Unreachable
 		s.UnderReplicated += v.Unreachable

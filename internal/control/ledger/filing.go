@@ -1,9 +1,9 @@
 package ledger
 
-// Finished work is filed, so that neither a leader nor control's quorum grows with it.
-// A volume is consecutive closed blocks whose records, and those of their archives, have
-// moved to a manifest on the stores. Whenever anything may have to change in one, it is
-// unfiled whole. All other code thus deals with ordinary records only.
+// Closed blocks are *filed*, so that neither the leader's memory nor etcd's database grows with finished work. A
+// *volume* is a range of closed blocks of one run. Their records, and those of their archives, have moved to a
+// *manifest* file on the stores. If anything in a volume has to change, the whole volume is first *unfiled* into
+// ordinary records, so no other code needs to know about volumes' contents.
 
 import (
 	"maps"
@@ -19,14 +19,15 @@ import (
 const (
 	// defaultVolumeBlocks makes a manifest of about 500 KB, which is read in 50 ms.
 	defaultVolumeBlocks = 4096
-	// keptManifests is how many stay in memory for readers.
+	// keptManifests is how many manifests stay in memory for readers.
 	keptManifests = 16
-	// maxUnfiled is how many volumes' worth of blocks may wait to be filed before no more are
-	// unfiled for repair. It keeps the loss of a store from bringing back every run at once.
+	// maxUnfiled is how many volumes' worth of blocks may be waiting to be filed. Beyond it no more volumes are unfiled
+	// for repair, so the loss of a store does not load every run at once.
 	maxUnfiled = 8
 	// filingPause is the number of pending changes at which filing waits for a commit.
 	filingPause = 16_384
-	// filingRest keeps a volume unfiled until the stores have repeated the report that needed it.
+	// filingRest is how long a volume stays unfiled, so that the stores have time to repeat the report that made the
+	// ledger unfile it.
 	filingRest = 2 * time.Second
 	// manifestPatience is how long a store is given to write or send a manifest.
 	manifestPatience = time.Second
@@ -35,16 +36,16 @@ const (
 // newManifest is a manifest on its way to one store in each rack.
 type newManifest struct {
 	api.Manifest
-	run     *run
+	fill    *fill
 	content *manifest
 	began   time.Time
 	sent    map[*store]bool
 	written *seg // with the copies offered so far
 }
 
-// stretch is consecutive blocks of a run.
+// stretch is a range of consecutive blocks of one run.
 type stretch struct {
-	run *run
+	fill *fill
 	ids.Range
 }
 
@@ -52,7 +53,7 @@ type stretch struct {
 type filing struct {
 	*txn
 	commits  *commits
-	runs     *runs
+	fills    *fills
 	members  *members
 	segments *segments
 	volumes  *volumes
@@ -60,7 +61,7 @@ type filing struct {
 
 	volumeBlocks int
 	draft        *newManifest
-	resting      map[blockKey]time.Time // until when the volumes that begin with these are not filed
+	resting      map[blockKey]time.Time // by first block: the time before which a volume is not filed again
 }
 
 // step does one tick's share of filing and unfiling.
@@ -86,31 +87,33 @@ func (fi *filing) step() {
 
 // nextVolumes lists the stretches of closed blocks that are to be filed, and counts their blocks.
 func (fi *filing) nextVolumes() (stretches []stretch, blocks uint64) {
-	for _, r := range fi.runs.list {
-		if len(r.blocks) == 0 {
+	for _, f := range fi.fills.list {
+		if len(f.blocks) == 0 {
 			continue
 		}
-		unfiled := ids.Of(ids.Range{End: r.count()})
-		for _, v := range r.volumes {
+		unfiled := ids.Of(ids.Range{End: f.count()})
+		for _, v := range f.volumes {
 			unfiled.Remove(v.Blocks)
 		}
 		for _, gap := range unfiled {
-			for size := uint64(fi.volumeBlocks); !gap.Empty(); gap.First += size {
-				next := gap.Clip(ids.Range{End: gap.First + size})
-				if gap.End < r.count() || next.End <= r.firstOpen && (next.Len() == size || r.drained()) {
-					stretches, blocks = append(stretches, stretch{r, next}), blocks+next.Len()
+			for size := uint64(fi.volumeBlocks); !gap.Empty(); {
+				r := f.runOfBlock(gap.First)
+				next := gap.Clip(r.blocks()).Clip(ids.Range{End: gap.First + size})
+				if gap.End < r.blocks().End || r.drained() || next.End <= f.firstOpen && next.Len() == size {
+					stretches, blocks = append(stretches, stretch{f, next}), blocks+next.Len()
 				}
+				gap.First = next.End
 			}
 		}
 	}
 	return stretches, blocks
 }
 
-// gather makes the manifest of closed blocks, or nil if one of their archives needs work.
-func (fi *filing) gather(r *run, blocks ids.Range) *manifest {
-	m := &manifest{Version: manifestVersion, Run: r.Run}
+// gather makes the manifest of a range of closed blocks. It returns nil if one of their archives needs repair.
+func (fi *filing) gather(f *fill, blocks ids.Range) *manifest {
+	m := &manifest{Version: manifestVersion, Run: f.Run}
 	for number := blocks.First; number < blocks.End; number++ {
-		b := filedBlock{block: *r.blocks[number]}
+		b := filedBlock{block: *f.blocks[number]}
 		if !b.closed() {
 			return nil
 		}
@@ -131,31 +134,32 @@ func (fi *filing) gather(r *run, blocks ids.Range) *manifest {
 
 func (fi *filing) beginDraft(waiting []stretch) {
 	for _, next := range waiting {
-		if _, rests := fi.resting[keyOf(next.run.Number, next.First)]; rests {
+		if _, rests := fi.resting[keyOf(next.fill.Number, next.First)]; rests {
 			continue
 		}
-		if m := fi.gather(next.run, next.Range); m != nil {
-			fi.draft = &newManifest{Manifest: api.Manifest{Name: fi.next(), Text: m.encode()}, run: next.run, content: m, began: fi.now, sent: map[*store]bool{}}
+		if m := fi.gather(next.fill, next.Range); m != nil {
+			fi.draft = &newManifest{Manifest: api.Manifest{Name: fi.next(), Text: m.encode()}, fill: next.fill, content: m, began: fi.now, sent: map[*store]bool{}}
 			return
 		}
 	}
 }
 
-// orderDraft has the stores that keep a mirror write the manifest being filed.
+// orderDraft tells a store that keeps a mirror to write the manifest that is being filed.
 func (fi *filing) orderDraft(st *store, reply *api.StoreOrders) {
 	if d := fi.draft; d != nil && reply.Mirror.Feed != 0 && !d.sent[st] {
 		reply.WriteManifest, d.sent[st] = &d.Manifest, true
 	}
 }
 
-// takeDraftCopy takes a store's word that it has the manifest being filed.
+// takeDraftCopy records that a store has written the manifest that is being filed, and reports whether id is that
+// manifest.
 func (fi *filing) takeDraftCopy(st *store, id segment.ID) bool {
 	d := fi.draft
 	if d == nil || id.Kind != segment.Manifest || id.Name != d.Name {
 		return false
 	}
 	if d.written == nil {
-		d.written = &seg{id: id, segRecord: segRecord{Order: id.Name, Blocks: []blockKey{keyOf(d.run.Number, d.content.Blocks[0].Block)}}}
+		d.written = &seg{id: id, segRecord: segRecord{Order: id.Name, Blocks: []blockKey{keyOf(d.fill.Number, d.content.Blocks[0].Block)}}}
 	}
 	if d.written.id == id && d.written.replicaOn(st) == nil {
 		d.written.copies = append(d.written.copies, replica{store: st})
@@ -163,38 +167,32 @@ func (fi *filing) takeDraftCopy(st *store, id segment.ID) bool {
 	return true
 }
 
-// abandonDraftOn gives up the manifest being filed if it was sent to a store, which may have lost it.
+// abandonDraftOn gives up the manifest that is being filed if it was sent to this store, which may have lost it.
 func (fi *filing) abandonDraftOn(st *store) {
 	if fi.draft != nil && fi.draft.sent[st] {
 		fi.draft = nil
 	}
 }
 
-// finishDraft files the draft's blocks once it is on two racks, unless they have changed meanwhile.
-// It waits for inventories, since one that is under way may be older than a copy.
+// finishDraft files the draft's blocks once its manifest is on two racks, unless the blocks have changed meanwhile. It
+// waits for inventories to finish, since one that is under way may have been taken before the manifest was written.
 func (fi *filing) finishDraft() {
 	d := fi.draft
 	waited := fi.now.Sub(d.began)
 	if s := d.written; s == nil || !s.onTwoRacks(replica.lasting) || len(s.copies) < len(d.sent) && waited < manifestPatience || !fi.members.allInventoried() {
 		if waited > SilentAfter {
-			fi.draft, fi.resting[keyOf(d.run.Number, d.content.Blocks[0].Block)] = nil, fi.now.Add(SilentAfter)
+			fi.draft, fi.resting[keyOf(d.fill.Number, d.content.Blocks[0].Block)] = nil, fi.now.Add(SilentAfter)
 		}
 		return
 	}
 	fi.draft = nil
 	blocks := d.content.Blocks
 	numbers := ids.Range{First: blocks[0].Block, End: blocks[0].Block + uint64(len(blocks))}
-	if again := fi.gather(d.run, numbers); again == nil || !reflect.DeepEqual(again.Blocks, blocks) {
+	if again := fi.gather(d.fill, numbers); again == nil || !reflect.DeepEqual(again.Blocks, blocks) {
 		return
 	}
-	copies := d.written.copies
-	d.written.copies = nil
-	for _, c := range copies {
-		d.written.attach(c.store)
-	}
-	fi.segments.admit(d.written)
-	fi.segments.save(d.written)
-	v := &volume{run: d.run, volumeRecord: volumeRecord{
+	fi.segments.adopt(d.written)
+	v := &volume{fill: d.fill, volumeRecord: volumeRecord{
 		Manifest: d.written.id, Blocks: numbers, IDs: ids.Range{First: blocks[0].First, End: blocks[len(blocks)-1].End}, Holdings: map[int]holding{},
 	}}
 	for i := range blocks {
@@ -203,14 +201,14 @@ func (fi *filing) finishDraft() {
 	fi.volumes.add(v)
 	fi.dirty[volumeKey(v)] = &v.volumeRecord
 	fi.volumes.keep(v, d.content)
-	if r := d.run; len(r.blocks) == 0 { // let go of the room that the run needed at its busiest
-		r.blocks, r.claimed = map[uint64]*block{}, r.claimed.Clone()
+	if f := d.fill; len(f.blocks) == 0 { // release the memory that the map and the set grew to
+		f.blocks, f.claimed = map[uint64]*block{}, f.claimed.Clone()
 	}
 }
 
 func (fi *filing) fileBlock(v *volume, b *filedBlock) {
-	delete(v.run.blocks, b.Block)
-	fi.dirty[blockRecordKey(v.run.Number, b.Block)] = nil
+	delete(v.fill.blocks, b.Block)
+	fi.dirty[blockRecordKey(v.fill.Number, b.Block)] = nil
 	if fi.blocks.addClosed(&v.closedSum, &b.block); !b.whole() {
 		v.Damaged.Add(ids.One(b.Block))
 		v.Gone.AddSet(b.Gone.Set)
@@ -233,13 +231,13 @@ func (fi *filing) fileBlock(v *volume, b *filedBlock) {
 
 // unfile makes ordinary records of a volume whose manifest is in memory.
 func (fi *filing) unfile(v *volume) {
-	r, blocks := v.run, v.manifest.Blocks
+	f, blocks := v.fill, v.manifest.Blocks
 	fi.volumes.remove(v)
-	fi.resting[keyOf(r.Number, v.Blocks.First)] = fi.now.Add(filingRest)
+	fi.resting[keyOf(f.Number, v.Blocks.First)] = fi.now.Add(filingRest)
 	fi.dirty[volumeKey(v)] = nil
 	for _, b := range blocks {
-		r.blocks[b.Block] = &b.block
-		fi.runs.saveBlock(r, &b.block)
+		f.blocks[b.Block] = &b.block
+		fi.fills.saveBlock(f, &b.block)
 		if len(b.Stores) > 0 {
 			fi.unfileArchive(v, b)
 		}
@@ -250,7 +248,7 @@ func (fi *filing) unfile(v *volume) {
 
 // unfileArchive restores an archive's record, with the copies in the manifest, except on stores whose inventory differed.
 func (fi *filing) unfileArchive(v *volume, b filedBlock) {
-	s := &seg{id: *b.Archive, segRecord: segRecord{Order: b.Archive.Name, Blocks: []blockKey{keyOf(v.run.Number, b.Block)}}}
+	s := &seg{id: *b.Archive, segRecord: segRecord{Order: b.Archive.Name, Blocks: []blockKey{keyOf(v.fill.Number, b.Block)}}}
 	for _, index := range b.Stores {
 		st := fi.members.storeAt(index)
 		if _, doubted := v.doubts[st]; !doubted && st.Standing != api.Absent {
@@ -271,7 +269,7 @@ func (fi *filing) attachListed(v *volume) {
 			case st.Standing == api.Absent || st.isToDelete(id):
 			case s == nil:
 				st.askAbout(id)
-			case s.Blocks[0].run() == v.run.Number && v.Blocks.Has(s.Blocks[0].block()):
+			case s.Blocks[0].fill() == v.fill.Number && v.Blocks.Has(s.Blocks[0].block()):
 				if fi.segments.setCopy(s, st, false); !st.inventoried {
 					s.replicaOn(st).seen = 0
 				}

@@ -73,7 +73,7 @@ func TestANewLeaderOfASoundSiteReadsNoManifest(t *testing.T) {
 	r.elect()
 	r.pass(time.Second)
 	storage, run := r.Status(r.clock).Storage, r.Runs()[0]
-	if r.reads != 0 || !storage.Sound(0) || storage.Segments != oldBlocks+len(r.runs.list[0].volumes) {
+	if r.reads != 0 || !storage.Sound(0) || storage.Segments != oldBlocks+len(r.fills.list[0].volumes) {
 		t.Errorf("it read %d manifests, and storage is %+v", r.reads, storage)
 	}
 	if !run.Drained || run.Complete != oldBlocks || run.Totals.Rejected != oldBlocks*blockIDs || run.IDs.End != oldBlocks*blockIDs {
@@ -290,7 +290,7 @@ func TestRepairTakesOutOnlyWhatItCanWorkOn(t *testing.T) {
 	lost := len(r.disks[0].files) - r.disks[0].count(segment.Manifest) // the others have those on two racks
 	r.disks[0].silent = true
 	r.pass(time.Minute)
-	if storage := r.Status(r.clock).Storage; len(r.runs.list[0].blocks) > (maxUnfiled+1)*volumeBlocks || storage.UnderReplicated != lost || storage.Unchecked == 0 {
+	if storage := r.Status(r.clock).Storage; len(r.fills.list[0].blocks) > (maxUnfiled+1)*volumeBlocks || storage.UnderReplicated != lost || storage.Unchecked == 0 {
 		t.Fatalf("of %d archives on a silent store %d are in memory; storage is %+v", lost, len(r.segments.byID), storage)
 	}
 }
@@ -299,8 +299,8 @@ func TestRepairOfOneStoreNeverUnfilesEverything(t *testing.T) {
 	r := oldRun(t)
 	r.disks[0].wipe()
 	for range 300 {
-		if r.pass(TickPeriod); len(r.runs.list[0].blocks) > (maxUnfiled+1)*volumeBlocks {
-			t.Fatalf("%d blocks are unfiled at once", len(r.runs.list[0].blocks))
+		if r.pass(TickPeriod); len(r.fills.list[0].blocks) > (maxUnfiled+1)*volumeBlocks {
+			t.Fatalf("%d blocks are unfiled at once", len(r.fills.list[0].blocks))
 		}
 	}
 	r.wantAllFiled()
@@ -328,7 +328,7 @@ func TestArchivesOnlyOnSilentStoresStayFiled(t *testing.T) {
 			d.silent = silent
 		}
 		r.pass(time.Minute)
-		if storage := r.Status(r.clock).Storage; silent && (storage.UnderReplicated < oldBlocks || storage.Unreachable == 0 || len(r.segments.byID) != len(r.runs.list[0].volumes)) {
+		if storage := r.Status(r.clock).Storage; silent && (storage.UnderReplicated < oldBlocks || storage.Unreachable == 0 || len(r.segments.byID) != len(r.fills.list[0].volumes)) {
 			t.Fatalf("%d archives are in memory; storage is %+v", len(r.segments.byID), storage)
 		}
 	}

@@ -1,10 +1,9 @@
 package ledger
 
-// A block is freed by giving it another archive, which has its verdicts and no events. The
-// stores that hold the old one write the new. Once that is on two racks, one commit swaps
-// them and records where the events went, and the old one is deleted when that commit is
-// safe. So repair, filing and recovery know nothing of freeing, and nothing before the swap
-// is stored: a replacement that comes too late is a leftover like any other.
+// A block is freed by replacing its archive with one that has the same verdicts and no events. The stores that hold the
+// old archive write the new one. Once that is on two racks, one commit swaps them and records where the events went.
+// The old archive is deleted when that commit is safe. Repair, filing and recovery therefore need no special case for
+// freeing. Nothing is stored before the swap, so a replacement that comes too late is deleted like any other leftover.
 
 import (
 	"cmp"
@@ -21,7 +20,7 @@ import (
 )
 
 const (
-	// freePatience is how long a block goes on being freed after the last request for that.
+	// freePatience is how long the ledger keeps trying to free a block after the last request to do so.
 	freePatience = 30 * time.Second
 	freeAction   = "transfer free"
 )
@@ -42,8 +41,8 @@ type sighting struct {
 	session, seq uint64
 }
 
-// offeredBy returns the replacement as a store has it. A store offers a segment in every
-// report until it is accepted, so only the latest counts: the disk may have failed since.
+// offeredBy returns the ID of a store's copy of the replacement. A store repeats an offer in every report until it is
+// accepted. Only the latest report counts, because the disk may have failed since an earlier one.
 func (p *replacement) offeredBy(st *store) (segment.ID, bool) {
 	o, ok := p.offers[st]
 	return o.id, ok && o.session == st.began && o.seq == st.seq
@@ -53,7 +52,7 @@ func (p *replacement) offeredBy(st *store) (segment.ID, bool) {
 type freeing struct {
 	*txn
 	commits  *commits
-	runs     *runs
+	fills    *fills
 	members  *members
 	answers  *answers
 	history  *history
@@ -63,7 +62,7 @@ type freeing struct {
 	replacements []*replacement
 }
 
-// Free starts or continues the freeing of blocks, and returns how many still take their room.
+// Free starts or continues the freeing of blocks, and returns how many of them still take up room on the stores.
 func (fr *freeing) Free(who string, request api.Free, now time.Time) (waiting int, _ error) {
 	fr.now = now
 	r, err := fr.answers.findRun(request.Run)
@@ -75,11 +74,14 @@ func (fr *freeing) Free(who string, request api.Free, now time.Time) (waiting in
 	}
 	for _, number := range slices.Sorted(maps.Keys(request.Blocks)) {
 		freed := request.Blocks[number]
-		b, err := fr.checkFree(r, number, freed)
+		if number >= r.blocks().Len() {
+			return 0, api.ErrNotFound.With("run %d has no block %d", r.Number, number)
+		}
+		b, err := fr.checkFree(r.fill, r.First+number, freed)
 		if err != nil {
 			return 0, err
 		}
-		if !fr.freeBlock(who, r, b, freed) {
+		if !fr.freeBlock(who, r.fill, b, freed) {
 			waiting++
 		}
 	}
@@ -89,34 +91,32 @@ func (fr *freeing) Free(who string, request api.Free, now time.Time) (waiting in
 	return waiting, nil
 }
 
-// checkFree returns a block if it is final, and what was copied is its archive.
-func (fr *freeing) checkFree(r *run, number uint64, freed api.Freed) (*block, error) {
+// checkFree returns a block if it is final, and if the segment that was transferred is its archive.
+func (fr *freeing) checkFree(f *fill, number uint64, freed api.Freed) (*block, error) {
+	run, inRun := f.place(number)
 	if u, err := url.Parse(freed.URL); err != nil || u.Scheme == "" || u.User != nil || len(freed.URL) > api.MaxURLBytes {
 		return nil, api.ErrInvalid.With("a destination is a URL of at most %d bytes, with no user or password", api.MaxURLBytes)
 	}
 	if sum, err := hex.DecodeString(freed.SHA256); err != nil || len(sum) != sha256.Size {
-		return nil, api.ErrInvalid.With("block %d has no SHA-256 checksum", number)
+		return nil, api.ErrInvalid.With("block %d has no SHA-256 checksum", inRun)
 	}
-	if number >= r.count() {
-		return nil, api.ErrNotFound.With("run %d has no block %d", r.Number, number)
-	}
-	b, archive, err := fr.volumes.findBlock(r, number)
+	b, archive, err := fr.volumes.findBlock(f, number)
 	switch {
 	case err != nil:
 		return nil, err
 	case b.Freed != nil && b.Freed.Segment == freed.Segment && b.Freed.SHA256 == freed.SHA256:
 		return b, nil
 	case archive == nil || archive.Gone || len(b.holes()) > 0:
-		return nil, api.ErrConflict.With("block %d of run %d is not final, and keeps its events on the stores", number, r.Number)
+		return nil, api.ErrConflict.With("block %d of run %d is not final, and keeps its events on the stores", inRun, run)
 	case b.Freed != nil || archive.id != freed.Segment:
-		return nil, api.ErrConflict.With("what was copied is not the archive of block %d of run %d; transfer it again", number, r.Number)
+		return nil, api.ErrConflict.With("what was copied is not the archive of block %d of run %d; transfer it again", inRun, run)
 	}
 	return b, nil
 }
 
 // freeBlock takes the next step for one block, and reports whether it is done.
-func (fr *freeing) freeBlock(who string, r *run, b *block, freed api.Freed) bool {
-	k := keyOf(r.Number, b.Block)
+func (fr *freeing) freeBlock(who string, f *fill, b *block, freed api.Freed) bool {
+	k := keyOf(f.Number, b.Block)
 	switch {
 	case b.Freed != nil && *b.Freed == freed:
 		return !slices.ContainsFunc(fr.members.stores, func(st *store) bool { return st.live && (!st.inventoried || st.isToDelete(freed.Segment)) })
@@ -124,7 +124,7 @@ func (fr *freeing) freeBlock(who string, r *run, b *block, freed api.Freed) bool
 	case b.Freed == nil:
 		fr.askReplacement(who, k, freed)
 	case fr.volumes.unfiled(k):
-		fr.recordFreed(who, r, b, freed)
+		fr.recordFreed(who, f, b, freed)
 	}
 	return false
 }
@@ -138,17 +138,18 @@ func (fr *freeing) askReplacement(who string, k blockKey, freed api.Freed) {
 	p.who, p.freed, p.asked = who, freed, fr.now
 }
 
-// recordFreed notes where a block's events are. The history has one entry for a run, place and operator.
-func (fr *freeing) recordFreed(who string, r *run, b *block, freed api.Freed) {
+// recordFreed records where a block's events have gone. The history gets one entry for each run, destination and
+// operator.
+func (fr *freeing) recordFreed(who string, f *fill, b *block, freed api.Freed) {
 	b.Freed = &freed
-	fr.runs.saveBlock(r, b)
-	detail := fmt.Sprintf("run %d to %s", r.Number, freed.URL)
+	fr.fills.saveBlock(f, b)
+	detail := fmt.Sprintf("run %d to %s", f.runOfBlock(b.Block).Number, freed.URL)
 	if !fr.history.has(who, freeAction, detail) {
 		fr.history.record(who, freeAction, detail)
 	}
 }
 
-// orderReplacements has a store write those whose archives it holds.
+// orderReplacements tells a store to write the replacements for the archives that it holds.
 func (fr *freeing) orderReplacements(st *store, reply *api.StoreOrders) {
 	for _, p := range fr.replacements {
 		old := fr.segments.byID[p.freed.Segment]
@@ -161,7 +162,7 @@ func (fr *freeing) orderReplacements(st *store, reply *api.StoreOrders) {
 	}
 }
 
-// takeReplacement takes a store's word that it has one, and reports whether the segment is that.
+// takeReplacement records a store's offer of a replacement archive, and reports whether id is one.
 func (fr *freeing) takeReplacement(st *store, id segment.ID) bool {
 	at := slices.IndexFunc(fr.replacements, func(p *replacement) bool { return id.Kind == segment.Archive && p.name == id.Name })
 	if at >= 0 {
@@ -179,13 +180,13 @@ func (fr *freeing) step() {
 		if !fr.volumes.unfiled(p.block) {
 			return false
 		}
-		r := fr.runs.get(p.block.run())
-		b, err := fr.checkFree(r, p.block.block(), p.freed)
-		return err != nil || b.Freed != nil || fr.swapArchive(r, b, p)
+		f := fr.fills.get(p.block.fill())
+		b, err := fr.checkFree(f, p.block.block(), p.freed)
+		return err != nil || b.Freed != nil || fr.swapArchive(f, b, p)
 	})
 }
 
-func (fr *freeing) swapArchive(r *run, b *block, p *replacement) bool {
+func (fr *freeing) swapArchive(f *fill, b *block, p *replacement) bool {
 	s := &seg{segRecord: segRecord{Order: p.name, Blocks: []blockKey{p.block}}}
 	for _, st := range fr.members.stores {
 		if id, made := p.offeredBy(st); made && st.inventoried && !st.isToDelete(id) && cmp.Or(s.id, id) == id {
@@ -195,15 +196,9 @@ func (fr *freeing) swapArchive(r *run, b *block, p *replacement) bool {
 	if !s.onTwoRacks(replica.lasting) {
 		return false
 	}
-	copies := s.copies
-	s.copies = nil
-	for _, c := range copies {
-		s.attach(c.store)
-	}
-	fr.segments.admit(s)
-	fr.segments.save(s)
+	fr.segments.adopt(s)
 	fr.segments.discard(fr.segments.byID[*b.Archive])
 	b.Archive = new(s.id)
-	fr.recordFreed(p.who, r, b, p.freed)
+	fr.recordFreed(p.who, f, b, p.freed)
 	return true
 }

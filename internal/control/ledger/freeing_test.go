@@ -139,15 +139,14 @@ func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
 	}
 }
 
-func TestAResultPastTheEndOfAFreedRunIsKeptAndOpensNothing(t *testing.T) {
+func TestAResultPastTheEndOfAFreedRunIsDecidedInALateRun(t *testing.T) {
 	r, request := transferred(t)
 	r.tryFree(request, 10*time.Second)
 	r.members.stores[5].Overruled = 1
-	late := r.park([]api.Part{{Run: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
-	r.drain(0, 2)
+	r.park([]api.Part{{Run: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+	r.drainLate()
 	r.wantStates(api.Complete, api.Complete, api.Complete)
-	r.wantOn(late, 4, 5)
-	r.wantInHistory("segment kept", late.String())
+	r.wantRuns(ids.Range{End: 300}, ids.Range{First: 300, End: 310})
 }
 
 // One fault at each step of a freeing, and every block stays readable as the ledger names it.
@@ -169,7 +168,7 @@ func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
 						fault(r, r.disks[2*random.IntN(2)])
 					}
 					done := r.tryFree(request, TickPeriod)
-					for number, b := range r.runs.get(1).blocks {
+					for number, b := range r.fills.get(1).blocks {
 						if len(r.holders(*b.Archive)) == 0 {
 							t.Fatalf("tick %d: block %d has no copy of %v", tick, number, b.Archive)
 						}

@@ -11,9 +11,10 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
-	"valmont.example/kestrel/internal/store/storeclient/placement"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/storeclient/placement"
 )
 
 func TestALeftoverIsKeptIfNoArchiveHasItsVerdicts(t *testing.T) {
@@ -61,8 +62,8 @@ func TestASegmentThatCannotBeReadIsDeletedOnlyIfNothingCanNeedIt(t *testing.T) {
 		"a run is open":                  {buffer, func(r *rig) { r.start("two") }},
 		"a segment is destroyed":         {buffer, func(r *rig) { r.segments.gone[&seg{}] = struct{}{} }},
 		"a recovery lost commits":        {buffer, lossy},
-		"it is already kept":             {buffer, func(r *rig) { r.deletions.keep(buffer) }},
-		"a block is open":                {result, func(r *rig) { r.runs.get(1).firstOpen = 0 }},
+		"it is already kept":             {buffer, func(r *rig) { r.deletions.keep(buffer, func() bool { return true }) }},
+		"a block is open":                {result, func(r *rig) { r.fills.get(1).firstOpen = 0 }},
 		"the name was never given":       {result, func(r *rig) { r.serial = 0 }},
 		"a manifest of lost commits":     {manifest, lossy},
 		"a manifest with a strange name": {manifest, func(r *rig) { r.serial = 0 }},
@@ -238,7 +239,7 @@ func TestALedgerIsStaleIfAStoreHasALaterCommitThatIsNotMarkedSafe(t *testing.T) 
 	r.elect()
 	later := r.commits.At
 	later.Seq++
-	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Mirror: mirror.Report{Copy: later}}, r.clock)
+	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Mirror: mirrorwire.Report{Copy: later}}, r.clock)
 	if r.must(err); r.Stale() == "" {
 		t.Error("it goes on")
 	}
@@ -332,8 +333,8 @@ func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingR
 }
 
 func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
-	at := mirror.Position{Era: 1, Seq: 1}
-	for name, report := range map[string]storeReport{"name": {ledger: "old"}, "mark": {Report: mirror.Report{Mark: at}}, "mirror": {Report: mirror.Report{Copy: at}}} {
+	at := mirrorwire.Position{Era: 1, Seq: 1}
+	for name, report := range map[string]storeReport{"name": {ledger: "old"}, "mark": {Report: mirrorwire.Report{Mark: at}}, "mirror": {Report: mirrorwire.Report{Copy: at}}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			for _, d := range r.disks {
@@ -344,7 +345,7 @@ func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 			r.commits.markStale("a store knew more")
 			r.pass(time.Second)
 			r.staleCheck.note(r.members.stores[0], report)
-			r.recovery.readable[0] = mirror.Position{}
+			r.recovery.readable[0] = mirrorwire.Position{}
 			if _, err := r.Recover("op", api.Recover{}, r.clock); !errors.Is(err, api.ErrConflict) || r.Recovered() != nil {
 				t.Errorf("the recovery gives %v, and the records %v", err, r.Recovered())
 			}
@@ -360,7 +361,7 @@ func TestASegmentWinsAnIDOnceThoughItHasItInTwoBlocks(t *testing.T) {
 	r.wantWinners(1)
 }
 
-func TestAStoreThatWasNotWaitedForExtendsACompleteLastBlock(t *testing.T) {
+func TestAStoreThatWasNotWaitedForLeavesACompleteLastBlockAsItIs(t *testing.T) {
 	for _, grade := range []parcel.Grade{parcel.Firm, parcel.ProvisionalIncomplete} {
 		r, _ := transferred(t)
 		r.pass(5 * time.Second)
@@ -368,9 +369,10 @@ func TestAStoreThatWasNotWaitedForExtendsACompleteLastBlock(t *testing.T) {
 		r.pass(time.Second)
 		r.members.stores[5].Overruled = 1
 		r.park([]api.Part{{Run: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
-		r.drain(0, 2)
-		if r.wantStates(api.Complete, api.Complete, api.Complete); r.Runs()[0].Totals.Rejected != 310 {
-			t.Errorf("with grade %d the run has %+v", grade, r.Runs()[0].Totals)
+		r.drainLate()
+		r.wantStates(api.Complete, api.Complete, api.Complete)
+		if runs := r.wantRuns(ids.Range{End: 300}, ids.Range{First: 300, End: 310}); runs[1].Totals.Rejected != 10 {
+			t.Errorf("with grade %d the late run has %+v", grade, runs[1].Totals)
 		}
 	}
 }
@@ -378,7 +380,7 @@ func TestAStoreThatWasNotWaitedForExtendsACompleteLastBlock(t *testing.T) {
 func TestNothingIsDeletedOnTheWordOfAVolumeThatIsInDoubt(t *testing.T) {
 	r, _ := transferred(t)
 	r.pass(5 * time.Second)
-	r.volumes.queue(r.runs.get(1).volumeOf(0))
+	r.volumes.queue(r.fills.get(1).volumeOf(0))
 	if got := r.deletions.archived(keyOf(1, 0), ids.Of(ids.One(0))); got != notYet {
 		t.Errorf("the proof is %d", got)
 	}

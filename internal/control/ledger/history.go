@@ -6,17 +6,20 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// history is the lasting list of who changed what.
+// history is the stored list of who changed what.
 type history struct {
 	*txn
-	runs    *runs
+	fills   *fills
 	answers *answers
 
 	entries []api.Change
 }
 
 func (hi *history) record(who, action, detail string) {
-	change := api.Change{Seq: uint64(len(hi.entries)) + 1, Time: hi.now.UTC(), Run: uint32(len(hi.runs.list)), Who: who, Action: action, Detail: detail}
+	change := api.Change{Seq: uint64(len(hi.entries)) + 1, Time: hi.now.UTC(), Who: who, Action: action, Detail: detail}
+	if r := currentOf(hi.fills.runs); r != nil {
+		change.Run = r.Number
+	}
 	hi.entries = append(hi.entries, change)
 	hi.dirty[numberedKey(changePrefix, change.Seq)] = change
 	hi.answers.awaitAll()
@@ -24,7 +27,7 @@ func (hi *history) record(who, action, detail string) {
 
 // amend replaces the detail of an entry.
 func (hi *history) amend(seq uint64, detail string) {
-	hi.entries = slices.Clone(hi.entries) // readers may still have its pages
+	hi.entries = slices.Clone(hi.entries) // replies that are being sent may share the old slice
 	hi.entries[seq-1].Detail = detail
 	hi.dirty[numberedKey(changePrefix, seq)] = hi.entries[seq-1]
 }

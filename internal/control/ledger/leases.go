@@ -16,11 +16,17 @@ const troubleMemory = 8 * time.Second
 
 type lease struct {
 	*task
+	number   uint64
 	node     string
 	expires  time.Time
-	gone     ids.Set // as the archive task was told
+	gone     ids.Set // the IDs that an archive task was told have no verdict
+	step     api.Step
 	progress uint64
 	advanced time.Time // when progress last changed
+
+	began, due time.Time   // due is when it is estimated to end
+	paced      bool        // due comes from this lease's pace, and no longer from its node's speed
+	milestones []milestone // those within paceWindow, and the last one before it
 }
 
 type stall struct {
@@ -45,8 +51,7 @@ type Trouble struct {
 // leases gives tasks to farm nodes, and takes back those that fail or stall.
 type leases struct {
 	*txn
-	commits  *commits
-	runs     *runs
+	fills    *fills
 	members  *members
 	answers  *answers
 	history  *history
@@ -54,6 +59,8 @@ type leases struct {
 	segments *segments
 
 	byNumber map[uint64]*lease
+	speeds   [jobs]map[string]speed // by node
+	lagging  []*lease
 	trouble  Trouble
 	stalls   map[string]stall     // by node
 	refused  map[string]time.Time // when a task was last kept from a node, by menu
@@ -65,6 +72,9 @@ func (ls *leases) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 	ls.now = now
 	if m := ls.members.byName[node]; m == nil || m.Node.Role != site.Farm || m.Standing != api.Present {
 		return nil
+	}
+	if out := ls.hedge(request); out != nil {
+		return out
 	}
 	var forOthers []*task
 	defer func() {
@@ -80,17 +90,15 @@ func (ls *leases) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 		t := q.take()
 		out, inputs := ls.describeTask(t)
 		switch {
+		case out == nil && t.seg == nil:
+			ls.fills.get(t.block.fill()).open[t.block.block()].hasTask = false
 		case out == nil:
-		case ls.refuses(request, t, out.Moves):
-			forOthers = append(forOthers, t)
-		case t.seg != nil && t.seg.Avoid == node && !out.OneNode, t.stalledOn == node && now.Sub(t.stalledAt) < api.LeaseWait:
+		case ls.isForOthers(request, t, out):
 			forOthers = append(forOthers, t)
 		case slices.ContainsFunc(inputs, (*seg).silent):
 			ls.tasks.later.set(now.Add(repairPause), t)
 		default:
-			out.Lease = ls.next()
-			ls.byNumber[out.Lease] = &lease{task: t, node: node, expires: now.Add(api.LeaseLife), gone: out.Gone, advanced: now}
-			return out
+			return ls.grant(t, out, node)
 		}
 	}
 	if len(forOthers) == maxSkips { // perhaps no node can take them, so they must not block the queue
@@ -100,6 +108,38 @@ func (ls *leases) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 		forOthers = nil
 	}
 	return nil
+}
+
+func (ls *leases) grant(t *task, out *api.Task, node string) *api.Task {
+	out.Lease, t.bytes = ls.next(), fixedBytes
+	for _, input := range out.Inputs {
+		t.bytes += input.Segment.Bytes
+	}
+	held := &lease{
+		task: t, number: out.Lease, node: node, expires: ls.now.Add(api.LeaseLife), gone: out.Gone, advanced: ls.now,
+		began: ls.now, due: ls.now.Add(ls.speedOf(node, t.job()).timeFor(t.bytes)), milestones: []milestone{{at: ls.now}},
+	}
+	ls.byNumber[out.Lease], t.holders = held, append(t.holders, held)
+	return out
+}
+
+// release removes an ended lease from its task, and reports whether the task now has no holder.
+func (t *task) release(held *lease) bool {
+	t.holders = slices.DeleteFunc(t.holders, func(other *lease) bool { return other == held })
+	return len(t.holders) == 0
+}
+
+// takeBack queues the task of a lease that has ended, unless another lease has it too.
+func (ls *leases) takeBack(held *lease) {
+	if held.release(held) {
+		ls.tasks.add(held.task)
+	}
+}
+
+// isForOthers reports whether a task must go to another node than the one that asks.
+func (ls *leases) isForOthers(request api.LeaseRequest, t *task, out *api.Task) bool {
+	return ls.refuses(request, t, out.Moves) || t.seg != nil && t.seg.Avoid == request.Node && !out.OneNode ||
+		t.stalledOn == request.Node && ls.now.Sub(t.stalledAt) < api.LeaseWait
 }
 
 // refuses reports whether a task needs a menu that the node cannot run.
@@ -113,30 +153,31 @@ func (ls *leases) refuses(request api.LeaseRequest, t *task, moves []api.Move) b
 	return at >= 0
 }
 
-// describeTask returns a task as a node is to get it, or nil if it is void.
+// describeTask returns the message that gives a task to a node, and the task's input segments. It returns nil if the
+// task is no longer needed.
 func (ls *leases) describeTask(t *task) (*api.Task, []*seg) {
 	if s := t.seg; s != nil {
 		if !ls.segments.toJudge(s) {
 			return nil, nil
 		}
-		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.runs.movesFor(s)}
+		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.fills.movesFor(s)}
 		out.OneNode = len(s.Crashes) > 0 && len(ls.members.indexes(site.Farm, true)) == 1
 		return out, []*seg{s}
 	}
-	r, number := ls.runs.get(t.block.run()), t.block.block()
-	gone, ok := r.archivable(number)
+	f, number := ls.fills.get(t.block.fill()), t.block.block()
+	gone, ok := f.archivable(number)
 	if !ok {
-		r.open[number].hasTask = false
 		return nil, nil
 	}
-	out := &api.Task{Kind: api.Archive, Run: r.Number, Block: number, Cut: r.block(number).BlockCut, Gone: gone}
+	out := &api.Task{Kind: api.Archive, Run: f.Number, Block: number, Cut: f.block(number).BlockCut, Gone: gone}
 	var inputs []*seg
-	inputs, out.Inputs = r.open[number].sources(t.block, func(s *seg) bool { return len(s.IDs) > 0 })
+	inputs, out.Inputs = f.open[number].sources(t.block, func(s *seg) bool { return len(s.IDs) > 0 })
 	return out, inputs
 }
 
 // Renew extends a lease, unless its task has stopped advancing.
 func (ls *leases) Renew(renewal api.Renewal, now time.Time) error {
+	ls.now = now
 	held := ls.byNumber[renewal.Lease]
 	if held == nil {
 		return api.ErrLeaseLost
@@ -144,14 +185,16 @@ func (ls *leases) Renew(renewal api.Renewal, now time.Time) error {
 	if renewal.Progress != held.progress {
 		held.progress, held.advanced = renewal.Progress, now
 	}
-	if now.Sub(held.advanced) <= api.StallLimit<<min(held.stalls, 6) {
+	if held.step = renewal.Step; now.Sub(held.advanced) <= api.StallLimit<<min(held.stalls, 6) {
 		held.expires = now.Add(api.LeaseLife)
+		held.estimate(renewal, now)
 		return nil
 	}
 	delete(ls.byNumber, renewal.Lease)
 	ls.stalls[held.node] = stall{now, renewal.Step}
 	held.stalls, held.stalledOn, held.stalledAt = held.stalls+1, held.node, now
-	ls.tasks.add(held.task)
+	ls.measure(held, false)
+	ls.takeBack(held)
 	return api.ErrLeaseLost
 }
 
@@ -160,15 +203,25 @@ func (ls *leases) expire() {
 	for number, held := range ls.byNumber {
 		if ls.now.After(held.expires) {
 			delete(ls.byNumber, number)
-			ls.tasks.add(held.task)
+			ls.measure(held, false)
+			ls.takeBack(held)
 		}
 	}
+	ls.findLagging()
 	maps.DeleteFunc(ls.stalls, func(_ string, s stall) bool { return ls.now.Sub(s.at) > troubleMemory })
 	maps.DeleteFunc(ls.refused, func(_ string, at time.Time) bool { return ls.now.Sub(at) > troubleMemory })
 }
 
-// end is for a lease whose task is done.
-func (ls *leases) end(lease uint64) { delete(ls.byNumber, lease) }
+// end closes the lease that has finished its task, and all other leases on that task.
+func (ls *leases) end(winner *lease) {
+	delete(ls.byNumber, winner.number)
+	for _, held := range winner.holders {
+		delete(ls.byNumber, held.number)
+		if ls.measure(held, held == winner); held != winner && ls.now.Sub(held.advanced) >= paceWindow {
+			ls.stalls[held.node] = stall{ls.now, held.step}
+		}
+	}
+}
 
 // Fail takes a task back. It does nothing if the lease has ended already.
 func (ls *leases) Fail(failure api.Failure, now time.Time) {
@@ -180,20 +233,27 @@ func (ls *leases) Fail(failure api.Failure, now time.Time) {
 	delete(ls.byNumber, failure.Lease)
 	if failure.Menu != "" && !slices.Contains(held.menus, failure.Menu) {
 		held.menus, ls.refused[failure.Menu] = append(held.menus, failure.Menu), now
-		ls.tasks.add(held.task)
+		ls.takeBack(held)
 		return
 	}
 	if held.seg != nil && ls.noteCrashes(held.seg, failure.Crashes, held.node) {
+		for _, other := range held.holders { // the other holders do not know of these crashes, and so could not confirm them
+			delete(ls.byNumber, other.number)
+		}
+		held.holders = nil
 		ls.tasks.add(held.task)
 		return
 	}
-	ls.tasks.later.set(now.Add(min(firstBackoff<<min(held.failures, 8), maxBackoff)), held.task)
+	if held.release(held) {
+		ls.tasks.later.set(now.Add(min(firstBackoff<<min(held.failures, 8), maxBackoff)), held.task)
+	}
 	if held.failures++; held.failures >= 3 {
 		ls.trouble = Trouble{now, held.node, failure.Reason[:min(len(failure.Reason), 500)]}
 	}
 }
 
-// noteCrashes records the events that crashed on a node, and reports whether any is news.
+// noteCrashes records the events that crashed a judging process on a node, and reports whether any of them is new for
+// that node.
 func (ls *leases) noteCrashes(s *seg, events []api.EventRef, node string) (news bool) {
 	if len(events) == 0 {
 		return false
@@ -218,7 +278,7 @@ func (ls *leases) noteCrashes(s *seg, events []api.EventRef, node string) (news 
 	return news
 }
 
-// describe adds to a backlog what has lately gone wrong with leases.
+// describe adds the recent stalls and refused menus to a backlog's status.
 func (ls *leases) describe(b *api.Backlog) {
 	b.Suspects, b.RefusedMenus = ls.tasks.suspects.Len(), slices.Sorted(maps.Keys(ls.refused))
 	for node, s := range ls.stalls {

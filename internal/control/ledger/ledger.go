@@ -1,20 +1,25 @@
-// Package ledger decides which attempt at an event counts, and tracks it from the
-// buffer to the archive: claims, leases, block completion, repair and garbage.
+// Package ledger decides which attempt at an event counts, and tracks that event from the buffer to the archive. Its
+// invariant is that each ID is won by one segment only, that the winner is on two racks before it wins, and that
+// nothing is deleted until its replacement is durable.
 //
-// A Ledger is a pure state machine. It does no I/O, reads no clock, and gives the same
-// results for the same calls. Its owner must keep two rules. Nothing that a call returns
-// may leave the process until the Changes that follow the call are durable, in a commit
-// that fails if another leader has begun. And what users are told goes through Answer. Package term keeps both.
+// A store *offers* each segment that it has sealed. The first offer on two racks *claims* its IDs. A farm node then
+// *leases* the segment and commits a *result*, and a block's results are merged into its *archive*. A commit of the
+// ledger is *safe* once the stores of two racks have mirrored it. A *serial* is a number that orders what happens in
+// the ledger, across leaders too.
 //
-// What is not stored is safe to forget. A new leader has no leases and no
-// offers, and asks every store for an inventory.
+// A Ledger is a pure state machine. It does no I/O, reads no clock, and gives the same results for the same calls. Its
+// owner must keep two rules, as package term does. First, nothing that a call returns may leave the process until the
+// Changes that follow the call are durable, in a commit that fails if another leader has begun. Second, every answer to
+// a user must be made inside Answer.
+//
+// State that is not stored can safely be forgotten. A new leader starts with no leases and no offers, and asks every
+// store for an inventory.
 package ledger
 
 import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -33,13 +38,13 @@ type Config struct {
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
 // it returns are never changed afterwards, and values passed to it must not be.
 //
-// Each part below has one job, and calls only parts that come before it.
-// Those that have some of the Ledger's exported methods are embedded.
+// Each part below has one job, and calls only the parts that come before it. A part is embedded if it provides some of
+// the Ledger's exported methods.
 type Ledger struct {
-	// Tables, and what may be told of them.
+	// These parts are the tables, and the rules on when their contents may be shown.
 	*txn                     // the time, serial numbers and unsaved changes
 	commits     *commits     // which commits are safe on the stores
-	runs        *runs        // runs and their blocks
+	fills       *fills       // fills, their blocks, and the runs that label them
 	*members                 // nodes
 	staleCheck  *staleCheck  // whether the stores know of a later ledger
 	*answers                 // holds back answers until they are safe
@@ -51,7 +56,7 @@ type Ledger struct {
 	segments    *segments    // segments and their copies
 	volumes     *volumes     // blocks whose records have moved to the stores
 
-	// The rules, from a claim to an archive.
+	// These parts take an event from its claim to its archive.
 	*leases                // work that is given out
 	deletions   *deletions // what may be deleted
 	blocks      *blocks    // closing and reopening
@@ -61,7 +66,7 @@ type Ledger struct {
 	*allClear              // whether all that was released is on two racks
 	*schedules             // where a menu or mask begins
 	*runControl            // starting and stopping runs
-	*endings               // blocks' ranges and runs' ends
+	*endings               // blocks' ranges and fills' ends
 	filing      *filing    // moves closed blocks into volumes, and back
 	repairs     *repairs   // makes lost copies again
 	*freeing               // drops transferred events
@@ -69,19 +74,16 @@ type Ledger struct {
 	*membership            // nodes that join, restart or are written off
 	*recovery              // rebuilds a stale ledger
 
-	// The calls that draw on many parts.
+	// These parts serve the calls that need many of the others.
 	*storeSync // a store's report and orders
 	*queries   // users' questions
 }
 
-// Open begins a new leader's term from the records that earlier Changes left.
-// Those of an earlier version must have been through Upgrade.
+// Open begins a new leader's term from the stored records. Records of an earlier format version must have been through
+// Upgrade.
 func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, error) {
 	l := assemble(config, len(stored), now)
-	for _, n := range config.Nodes {
-		l.members.add(memberRecord{Node: n, Standing: api.Present}).listed = true
-	}
-	if err := l.load(stored); err != nil {
+	if err := l.load(config.Nodes, stored); err != nil {
 		return nil, err
 	}
 	if l.commits.At.Era == 0 && !l.commits.New {
@@ -95,10 +97,11 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	return l, nil
 }
 
-// Tick does all that depends on time.
+// Tick does all the work that is driven by time: timeouts, repairs, filing and the ends of fills.
 func (l *Ledger) Tick(now time.Time) {
 	l.now = now
 	l.membership.noticeSilence()
+	l.orders.reviewWithheld()
 	if l.mirrors.checkCurrent(); !l.commits.current() {
 		return
 	}
@@ -106,6 +109,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.claims.settleProvisional()
 	l.claims.endReturns()
 	l.blocks.revive()
+	l.deletions.reviewKept()
 	l.endings.settle()
 	l.leases.expire()
 	l.filing.step()
@@ -116,15 +120,15 @@ func (l *Ledger) Tick(now time.Time) {
 	l.allClear.noteEmptied()
 }
 
-// Pending is about the number of keys that Changes would return.
+// Pending estimates the number of keys that Changes would return.
 func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claims.unsaved) }
 
-// Changes returns what has changed since it was last called. It must be stored
-// atomically, before the next call. If that fails, the Ledger must be thrown away.
+// Changes returns the records that have changed since the last call. They must be stored atomically before the next
+// call. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	l.claims.save()
 	l.deletions.record()
-	l.commits.number(len(l.runs.list))
+	l.commits.number(len(l.fills.runs))
 	puts = make(map[string][]byte, len(l.dirty))
 	for key, record := range l.dirty {
 		switch record := record.(type) {

@@ -12,8 +12,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -39,17 +39,20 @@ type recordKind struct {
 	load   loader
 }
 
+// maxRuns keeps a damaged record from making the table of runs enormous. It is a run a second for three years.
+const maxRuns = 100_000_000
+
 var errOutOfPlace = errors.New("it does not fit the other records")
 
-// storedSeg is a segment's record, still unread but for its first number.
+// storedSeg is a segment's stored record, of which only the order of arrival has been decoded.
 type storedSeg struct {
 	order uint64
 	key   string
 	value []byte
 }
 
-// recordKinds is in an order in which each kind refers only to those before it.
-// Segments come last.
+// recordKinds lists the kinds of record in loading order: each kind refers only to the kinds before it. Segments are
+// loaded after all of these.
 func (l *Ledger) recordKinds() []recordKind {
 	return []recordKind{
 		{headKey, loads(func(_ string, h *head) error { l.head = *h; return nil })},
@@ -58,15 +61,16 @@ func (l *Ledger) recordKinds() []recordKind {
 		{memberPrefix, loads(l.members.load)},
 		{menuPrefix, loads(func(_ string, m *api.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
 		{changePrefix, loads(func(_ string, c *api.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
-		{runPrefix, loads(l.runs.load)},
-		{claimedPrefix, loads(l.runs.loadClaimed)},
-		{reachPrefix, loads(l.runs.loadReach)},
+		{fillPrefix, loads(l.fills.load)},
+		{runPrefix, loads(l.fills.loadRun)},
+		{claimedPrefix, loads(l.fills.loadClaimed)},
+		{reachPrefix, loads(l.fills.loadReach)},
 		{volumePrefix, loads(l.volumes.load)},
-		{blockPrefix, loads(l.runs.loadBlock)},
+		{blockPrefix, loads(l.fills.loadBlock)},
 	}
 }
 
-func (l *Ledger) load(stored map[string][]byte) error {
+func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 	if stored[replacingKey] != nil {
 		stored, l.commits.Stale = nil, "a recovery was interrupted"
 	}
@@ -98,86 +102,96 @@ func (l *Ledger) load(stored map[string][]byte) error {
 				return fmt.Errorf("ledger record %s: %w", key, err)
 			}
 		}
-		delete(keys, kind.prefix)
+		if delete(keys, kind.prefix); kind.prefix == memberPrefix {
+			l.members.list(nodes, l.members.loaded)
+		}
 	}
 	if len(keys) > 0 {
 		return fmt.Errorf("the ledger has records of kinds %v, which only a newer Kestrel can read", slices.Sorted(maps.Keys(keys)))
 	}
-	// In order of arrival, each segment goes to the end of its blocks' lists and of the queue.
+	if at := slices.Index(l.fills.runs, nil); at >= 0 {
+		return fmt.Errorf("the ledger has no record of run %d, and has later ones", at+1)
+	}
+	// Segments are loaded in order of arrival, so that each is simply appended to its blocks' lists and to the task
+	// queue.
 	slices.SortFunc(segments, func(a, b storedSeg) int { return cmp.Compare(a.order, b.order) })
 	for _, s := range segments {
 		if err := l.segments.load(s.key, s.value); err != nil {
 			return fmt.Errorf("ledger record %s: %w", s.key, err)
 		}
 	}
-	for _, r := range l.runs.list {
-		if err := l.blocks.resume(r); err != nil {
+	for _, f := range l.fills.list {
+		if err := l.blocks.resume(f); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ofKey returns the run whose number follows the key's prefix, or nil.
-func (rs *runs) ofKey(key, prefix string) *run {
+// ofKey returns the fill whose number follows the key's prefix, or nil.
+func (fs *fills) ofKey(key, prefix string) *fill {
 	var number uint32
 	if _, err := fmt.Sscanf(key[len(prefix):], "%x", &number); err != nil {
 		return nil
 	}
-	return rs.get(number)
+	return fs.get(number)
 }
 
-func (rs *runs) load(_ string, record *runRecord) error {
-	if int(record.Number) != len(rs.list)+1 {
+func (fs *fills) load(_ string, record *fillRecord) error {
+	if record.Number <= fs.newestNumber() || record.Number > maxRuns {
 		return errOutOfPlace
 	}
-	rs.add(*record)
+	fs.add(*record)
 	return nil
 }
 
-func (rs *runs) loadClaimed(key string, claimed *packedSet) error {
-	r := rs.ofKey(key, claimedPrefix)
-	if r == nil {
+func (fs *fills) loadRun(_ string, record *runRecord) error {
+	f, known := fs.get(record.Fill), fs.run(record.Number)
+	switch {
+	case f == nil || record.Number > maxRuns:
 		return errOutOfPlace
+	case record.Number == record.Fill && record.First == 0 && !record.Late:
+		known.runRecord = *record
+	case known != nil || record.Number < f.lastRun().Number || record.First < f.lastRun().First:
+		return errOutOfPlace
+	default:
+		fs.addRun(*record)
 	}
-	r.claimed = union(r.claimed, claimed.Set)
-	r.log.keys, r.log.ranges = append(r.log.keys, key), r.log.ranges+len(claimed.Set)
 	return nil
 }
 
-func (rs *runs) loadReach(key string, end *uint64) error {
+func (fs *fills) loadClaimed(key string, claimed *packedSet) error {
+	f := fs.ofKey(key, claimedPrefix)
+	if f == nil {
+		return errOutOfPlace
+	}
+	f.claimed = union(f.claimed, claimed.Set)
+	f.log.keys, f.log.ranges = append(f.log.keys, key), f.log.ranges+len(claimed.Set)
+	return nil
+}
+
+func (fs *fills) loadReach(key string, end *uint64) error {
 	var run uint32
 	var number uint64
-	if _, err := fmt.Sscanf(key[len(reachPrefix):], "%x/%x", &run, &number); err != nil || rs.get(run) == nil {
+	if _, err := fmt.Sscanf(key[len(reachPrefix):], "%x/%x", &run, &number); err != nil || fs.get(run) == nil {
 		return errOutOfPlace
 	}
-	rs.get(run).reach[number] = *end
+	fs.get(run).reach[number] = *end
 	return nil
 }
 
-func (rs *runs) loadBlock(key string, b *block) error {
-	r := rs.ofKey(key, blockPrefix)
-	if r == nil || key != blockRecordKey(r.Number, b.Block) || r.volumeOf(b.Block) != nil {
+func (fs *fills) loadBlock(key string, b *block) error {
+	f := fs.ofKey(key, blockPrefix)
+	if f == nil || key != blockRecordKey(f.Number, b.Block) || f.volumeOf(b.Block) != nil {
 		return errOutOfPlace
 	}
-	r.blocks[b.Block] = b
-	r.include(ids.One(b.Block), b.Range())
+	f.blocks[b.Block] = b
+	f.include(ids.One(b.Block), b.Range())
 	return nil
 }
 
 func (ms *members) load(_ string, record *memberRecord) error {
-	m := ms.byName[record.Node.Name()]
-	if m == nil {
-		if record.Node.Role == site.Farm || record.Node.Role == site.Store {
-			ms.add(*record)
-		}
-		return nil
-	}
-	record.Node = m.Node
-	m.memberRecord = *record
-	if m.store != nil {
-		m.store.live = m.Standing != api.Absent
-	}
+	ms.loaded = append(ms.loaded, *record)
 	return nil
 }
 
@@ -205,7 +219,7 @@ func (sg *segments) load(key string, value []byte) error {
 		return err
 	}
 	misplaced := func(k blockKey) bool {
-		return sg.runs.get(k.run()) == nil || id.Kind == segment.Archive && !sg.runs.hasBlock(k)
+		return sg.fills.get(k.fill()) == nil || id.Kind == segment.Archive && !sg.fills.hasBlock(k)
 	}
 	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || (id.Kind == segment.Result || len(s.IDs) > 0) && len(s.IDs) != len(s.Blocks) {
 		return errOutOfPlace
@@ -225,8 +239,8 @@ func (sg *segments) load(key string, value []byte) error {
 }
 
 func (vs *volumes) load(key string, record *volumeRecord) error {
-	v := &volume{volumeRecord: *record, run: vs.runs.ofKey(key, volumePrefix)}
-	if v.run == nil || v.Blocks.Empty() || v.Blocks.First < v.run.count() {
+	v := &volume{volumeRecord: *record, fill: vs.fills.ofKey(key, volumePrefix)}
+	if v.fill == nil || v.Blocks.Empty() || v.Blocks.First < v.fill.count() {
 		return errOutOfPlace
 	}
 	for _, index := range slices.Sorted(maps.Keys(v.Holdings)) {
@@ -237,28 +251,28 @@ func (vs *volumes) load(key string, record *volumeRecord) error {
 		vs.reviewHolding(v, st)
 	}
 	vs.add(v)
-	v.run.include(v.Blocks, v.IDs)
+	v.fill.include(v.Blocks, v.IDs)
 	return nil
 }
 
-// resume checks that a run has all its blocks, manifests and archives, and queues
-// the open blocks that are ready for theirs.
-func (bl *blocks) resume(r *run) error {
-	blocks := uint64(len(r.blocks))
-	for _, v := range r.volumes {
+// resume checks that a loaded fill has all its blocks, manifests and archives. It then queues an archive task for each
+// open block that is ready for one.
+func (bl *blocks) resume(f *fill) error {
+	blocks := uint64(len(f.blocks))
+	for _, v := range f.volumes {
 		if blocks += v.Blocks.Len(); bl.segments.byID[v.Manifest] == nil {
 			return fmt.Errorf("ledger record %s: %w", volumeKey(v), errOutOfPlace)
 		}
 	}
-	if blocks != r.count() {
-		return fmt.Errorf("the ledger has records of only %d of the %d blocks of run %d", blocks, r.count(), r.Number)
+	if blocks != f.count() {
+		return fmt.Errorf("the ledger has records of only %d of the %d blocks of fill %d", blocks, f.count(), f.Number)
 	}
-	for number, b := range r.blocks {
+	for number, b := range f.blocks {
 		if b.Archive != nil && bl.segments.byID[*b.Archive] == nil {
-			return fmt.Errorf("ledger record %s: %w", blockRecordKey(r.Number, number), errOutOfPlace)
+			return fmt.Errorf("ledger record %s: %w", blockRecordKey(f.Number, number), errOutOfPlace)
 		}
-		bl.tasks.considerArchive(r, number)
+		bl.tasks.considerArchive(f, number)
 	}
-	bl.recount(r)
+	bl.recount(f)
 	return nil
 }

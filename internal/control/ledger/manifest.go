@@ -1,7 +1,7 @@
 package ledger
 
-// A manifest is the records of consecutive closed blocks of one run, with the run's own
-// and the stores of each block's archive. It is JSON, compressed with gzip.
+// A manifest holds the records of consecutive closed blocks of one run, the record of their fill, and the stores of
+// each block's archive. It is JSON, compressed with gzip.
 
 import (
 	"bytes"
@@ -26,7 +26,8 @@ type manifest struct {
 
 type filedBlock struct {
 	block
-	// Stores has the archive's copies. If it is empty, the archive has a record of its own.
+	// Stores lists the stores with a copy of the archive. If it is empty, the archive still has its own record in the
+	// ledger.
 	Stores []int `json:"stores,omitempty"`
 }
 
@@ -59,14 +60,14 @@ type volumeRecord struct {
 	Damaged  packedSet  `json:"damaged,omitzero"` // block numbers
 	Gone     packedSet  `json:"gone,omitzero"`    // IDs
 	closedSum
-	// Names spans those of its archives, and Holdings has them by store.
+	// Names spans the names of the volume's archives, and Holdings sums those archives up for each store.
 	Names       ids.Range       `json:"names"`
 	Archives    int             `json:"archives"`
 	Holdings    map[int]holding `json:"holdings"`
 	Unreachable int             `json:"unreachable,omitempty"` // archives that were on silent stores only
 }
 
-// holding sums up a store's archives.
+// holding is the count and checksum of a store's archives.
 type holding struct {
 	Count int
 	Sum   uint64

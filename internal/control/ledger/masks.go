@@ -9,8 +9,8 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// MaskBoards takes boards out of a detector of so many, or puts them back. The ID from which
-// that holds is recorded here before any dispatcher hears of it, so none can choose an earlier one.
+// MaskBoards takes boards out of the detector, which has the given number of boards, or puts them back. The ID at which
+// the change begins is recorded here before any dispatcher hears of it, so no dispatcher can choose an earlier one.
 func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, now time.Time) (api.Mask, error) {
 	sd.now = now
 	if i := slices.IndexFunc(request.Boards, func(board int) bool { return board < 0 || board >= boards }); i >= 0 {
@@ -32,16 +32,14 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 	}
 	sd.head.Masked = masked
 	sd.saveHead()
-	for _, r := range sd.runs.open() {
-		change := api.MaskChange{Boards: masked}
-		if beamTime, nextID := sd.runs.ahead(r, sd.members.notice()); beamTime > 0 {
-			change.FromID = nextID
+	for _, f := range sd.fills.open() {
+		sd.beginScheduling(f)
+		change := api.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(now.Sub(f.start), 0)), Boards: masked}
+		if len(f.Schedule.Masks) > 0 {
+			change.FromID = max(change.FromID, f.Schedule.Masks[len(f.Schedule.Masks)-1].Begins())
 		}
-		if len(r.Schedule.Masks) > 0 {
-			change.FromID = max(change.FromID, r.Schedule.Masks[len(r.Schedule.Masks)-1].FromID)
-		}
-		r.Schedule.Masks = append(slices.Clip(r.Schedule.Masks), change)
-		sd.runs.save(r)
+		f.Schedule.Masks = append(slices.Clip(f.Schedule.Masks), change)
+		sd.fills.save(f)
 	}
 	mask := sd.mask()
 	sd.history.record(who, action, fmt.Sprintf("boards %v, %s", named, mask.Since()))
@@ -49,25 +47,29 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 	return mask, nil
 }
 
-// Masked is the boards that are out of the detector.
+// Masked returns the boards that are out of the detector.
 func (sd *schedules) Masked() parcel.Set { return sd.head.Masked }
 
-// mask is the newest one, and where it begins. Of two open runs that is in the later, if the beam had reached it.
+// mask returns the newest mask, with the run and ID at which it begins. It loops because an earlier release may have
+// left two fills open.
 func (sd *schedules) mask() api.Mask {
 	mask := api.Mask{Boards: sd.head.Masked}
-	for _, r := range sd.runs.open() {
+	for _, f := range sd.fills.open() {
 		var fromID uint64
-		if masks := r.Schedule.Masks; len(masks) > 0 {
+		if masks := f.Schedule.Masks; len(masks) > 0 {
 			fromID = masks[len(masks)-1].FromID
 		}
 		if mask.Run == 0 || fromID > 0 {
-			mask.Run, mask.FromID = r.Number, fromID
+			mask.Run, mask.FromID = f.runOfID(fromID).Number, fromID
+			if fromID >= f.span().End { // it is in the run that is being taken, even if that begins at a coming block
+				mask.Run = f.lastRun().Number
+			}
 		}
 	}
 	return mask
 }
 
-// first is that of a new run.
+// first returns the schedule with which a new fill starts.
 func (sd *schedules) first() (s api.Schedule) {
 	if !sd.head.Masked.Empty() {
 		s.Masks = []api.MaskChange{{Boards: sd.head.Masked}}

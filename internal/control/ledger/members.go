@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -15,7 +16,7 @@ const maxMembers = 50_000
 // member is a node that is in the site file, or has joined.
 type member struct {
 	memberRecord
-	listed bool   // in the site file, which then has the last word on its address
+	listed bool   // its address is in the site file
 	store  *store // nil for other roles
 }
 
@@ -23,16 +24,19 @@ type memberRecord struct {
 	Node     site.Node    `json:"node"`
 	Standing api.Standing `json:"standing"`
 	Scrubbed uint64       `json:"scrubbed,omitempty"`
-	// Boot is the store's process that last called. Unsettled was the newest run when
-	// the store last restarted, changed its standing or reported an unclaimed parcel damaged.
+	// Boot identifies the store's process that last called. Unsettled is the newest fill of which the store may have
+	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
 	Boot      uint64 `json:"boot,omitempty"`
 	Unsettled uint32 `json:"unsettled,omitempty"`
-	// Overruled was the newest run when the store was last written off while verdicts waited for it.
+	// Overruled is the fill that was newest when an operator last wrote the store off while verdicts were waiting for
+	// it.
 	Overruled uint32 `json:"overruled,omitempty"`
-	// Returned was the newest run when the store was taken back after being written off, until what it brought back is decided.
-	Returned uint32 `json:"returned,omitempty"`
-	Silent   bool   `json:"silent,omitempty"`  // so it keeps no mirror
-	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
+	// Returned is the fill that was newest when the store was taken back after a write-off. It is cleared once the
+	// store has offered all that it holds, and BroughtBack then lists those of its offers that are still undecided.
+	Returned    uint32       `json:"returned,omitempty"`
+	BroughtBack []segment.ID `json:"brought_back,omitempty"`
+	Silent      bool         `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
+	Emptied     bool         `json:"emptied,omitempty"` // it is retired, and can be switched off
 }
 
 // Member is what the ledger knows of a node.
@@ -40,16 +44,17 @@ type Member struct {
 	Node     site.Node
 	Standing api.Standing
 	Listed   bool // in the site file
-	Segments int  // held by a store; at least 1 until a retired one can be switched off
+	Segments int  // the number that a store holds; at least 1 until a retired store can be switched off
 }
 
 // members is the table of nodes, with what is known of each store.
 type members struct {
 	*txn
-	runs *runs
+	fills *fills
 
 	byName map[string]*member
 	stores []*store // by index
+	loaded []memberRecord
 }
 
 func (ms *members) add(record memberRecord) *member {
@@ -75,15 +80,20 @@ func (ms *members) storeAt(index int) *store {
 	return ms.stores[at]
 }
 
-// racksWithout counts the racks that have a store present, other than this one.
-func (ms *members) racksWithout(leaving *store) int {
+// racks counts the racks that have a store which is wanted.
+func (ms *members) racks(want func(*store) bool) int {
 	racks := map[int]bool{}
 	for _, st := range ms.stores {
-		if st != leaving && st.Standing == api.Present {
+		if want(st) {
 			racks[st.Node.Rack] = true
 		}
 	}
 	return len(racks)
+}
+
+// racksWithout counts the racks that have a store present, other than this one.
+func (ms *members) racksWithout(leaving *store) int {
+	return ms.racks(func(st *store) bool { return st != leaving && st.Standing == api.Present })
 }
 
 // mirrorRacks is how many racks make a commit safe: two, unless the others are written off.
@@ -101,21 +111,8 @@ func (ms *members) indexes(role site.Role, present bool) []int {
 	return found
 }
 
-// succession is the order in which the present readouts take over as dispatcher: by index,
-// with those first that the site file names for that.
-func (ms *members) succession() []int {
-	var named, rest []int
-	for _, i := range ms.indexes(site.Readout, true) {
-		if ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node.Dispatcher {
-			named = append(named, i)
-		} else {
-			rest = append(rest, i)
-		}
-	}
-	return append(named, rest...)
-}
-
-// startLead grows for the largest sites, whose heartbeats are up to 2 s apart.
+// startLead is the delay from `run start` to the beam. It grows for the largest sites, whose heartbeats are up to 2 s
+// apart.
 func (ms *members) startLead() time.Duration {
 	return api.StartLead + time.Duration(min(max(len(ms.byName)-1000, 0), 1000))*time.Millisecond
 }
@@ -135,8 +132,8 @@ func (ms *members) Foreign() []string {
 	return namesOf(slices.DeleteFunc(slices.Clone(ms.stores), func(st *store) bool { return !st.foreign || st.Standing == api.Absent }))
 }
 
-// excuseDeparted is for a ledger from before there were mirrors, which did not record that stores were silent.
-// Those that it had retired or written off were given no mirror, and so need not answer.
+// excuseDeparted upgrades a ledger from before there were mirrors. Stores that it had retired or written off never got
+// a mirror, so they are marked as silent, and a new leader does not wait for them.
 func (ms *members) excuseDeparted() {
 	for _, st := range ms.stores {
 		if st.Standing != api.Present && !st.Silent {
@@ -158,13 +155,13 @@ func (ms *members) askInventory(st *store) {
 
 // unsettle records that a store may have lost parcels of the runs so far.
 func (ms *members) unsettle(st *store) {
-	if newest := uint32(len(ms.runs.list)); st.Unsettled != newest {
+	if newest := ms.fills.newestNumber(); st.Unsettled != newest {
 		st.Unsettled = newest
 		ms.save(st.member)
 	}
 }
 
-// ReadoutAt is where a readout is: on a spare, or else where the site file has it.
+// ReadoutAt returns a readout's address: that of the spare to which it has moved, or else the one in the site file.
 func (ms *members) ReadoutAt(name string) (at site.Node, known bool) {
 	m := ms.byName[name]
 	if m == nil || m.Node.Role != site.Readout {

@@ -13,7 +13,7 @@ import (
 type membership struct {
 	*txn
 	commits     *commits
-	runs        *runs
+	fills       *fills
 	members     *members
 	answers     *answers
 	history     *history
@@ -37,6 +37,8 @@ func (mb *membership) Join(node site.Node, now time.Time) error {
 		return nil
 	case m != nil && (m.listed || m.Node == node):
 		return nil
+	case node.Role == site.Store && mb.members.numberForEmpty(node) != node.Index: // StoreSync will give this store its number
+		return nil
 	case node.Role != site.Farm && node.Role != site.Store:
 		return api.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
 	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
@@ -56,7 +58,7 @@ func (mb *membership) Join(node site.Node, now time.Time) error {
 	return nil
 }
 
-// moveReadout records that a readout runs at an address, if that is news.
+// moveReadout records a readout's address, if it has changed.
 func (mb *membership) moveReadout(m *member, to site.Node) {
 	if at, _ := mb.members.ReadoutAt(to.Name()); at.DataAddr() == to.DataAddr() {
 		return
@@ -70,7 +72,7 @@ func (mb *membership) moveReadout(m *member, to site.Node) {
 	mb.orders.revise()
 }
 
-// SetStanding records an operator's word on a node.
+// SetStanding records that an operator has declared a node present, absent or retired.
 func (mb *membership) SetStanding(who string, request api.SetStanding, now time.Time) error {
 	mb.now = now
 	m := mb.members.byName[request.Node]
@@ -80,8 +82,9 @@ func (mb *membership) SetStanding(who string, request api.SetStanding, now time.
 	if err := mb.checkStanding(m, request.Standing); err != nil {
 		return err
 	}
-	// The mirrors, or a recovery, may need a store to be written off or taken back first.
-	// A write-off is not confirmed: a ledger that forgets one only waits for the store again, and names it.
+	// Writing a store off or taking it back is allowed on a doubtful ledger, because the mirrors or a recovery may be
+	// waiting for just that. A write-off does not wait to be safe either: a ledger that forgets it merely waits for the
+	// store again, and names it.
 	if m.store == nil || request.Standing == api.Retired {
 		if err := mb.answers.beginChange(); err != nil {
 			return err
@@ -93,18 +96,18 @@ func (mb *membership) SetStanding(who string, request api.SetStanding, now time.
 		return nil
 	}
 	if request.Standing == api.Absent && slices.Contains(mb.allClear.awaited(), request.Node) {
-		m.Overruled = uint32(len(mb.runs.list))
+		m.Overruled = mb.fills.newestNumber()
 	}
 	if m.store != nil && m.Standing == api.Absent {
-		m.Returned = uint32(len(mb.runs.list))
+		m.Returned = mb.fills.newestNumber()
 	}
 	m.Standing = request.Standing
 	mb.members.save(m)
 	if m.store != nil {
 		mb.applyStanding(m.store)
 	}
-	if r := mb.runs.newest(); r != nil && !r.Ended {
-		mb.runControl.noteAbsent(r)
+	for _, f := range mb.fills.open() {
+		mb.runControl.noteAbsent(f, nil)
 	}
 	mb.history.record(who, "node "+string(m.Standing), request.Node)
 	mb.orders.revise()
@@ -132,7 +135,7 @@ func (mb *membership) checkStanding(m *member, to api.Standing) error {
 	return nil
 }
 
-// applyStanding follows a change of a store's standing.
+// applyStanding updates a store's copies, repairs and mirror after its standing has changed.
 func (mb *membership) applyStanding(st *store) {
 	st.Emptied, st.refusing = false, 0
 	mb.members.unsettle(st)
@@ -170,19 +173,19 @@ func (mb *membership) greet(st *store, boot uint64) error {
 // noteBoot records which process of a store has called. A new one may have an empty or old disk.
 func (mb *membership) noteBoot(st *store, boot uint64) {
 	if st.Boot != boot {
-		if st.Boot != 0 || len(mb.runs.list) > 0 {
+		if st.Boot != 0 || len(mb.fills.list) > 0 {
 			mb.allClear.noteRisk(st)
 		}
 		st.Boot = boot
 		st.Emptied = false
 		mb.members.save(st.member)
-		if st.Standing == api.Present { // any other is sent no parcels
+		if st.Standing == api.Present { // builders write only to stores that are present
 			mb.members.unsettle(st)
 		}
 	}
 }
 
-// endSession forgets what was said to a store's process, and what it offered.
+// endSession forgets the orders that were given to a store's process, and the offers that it made.
 func (mb *membership) endSession(st *store) {
 	mb.segments.cancelCopies(st)
 	for _, s := range mb.segments.sortedOffers() {
@@ -222,7 +225,7 @@ func (mb *membership) reviewAll(st *store) {
 	for s := range st.held {
 		mb.repairQueue.review(s)
 	}
-	for v := range mb.runs.volumes() {
+	for v := range mb.fills.volumes() {
 		mb.volumes.reviewHolding(v, st)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// menus is the stored menus.
+// menus is the table of stored menus.
 type menus struct {
 	*txn
 	answers *answers
@@ -17,8 +17,7 @@ type menus struct {
 	list []api.Menu
 }
 
-// PutMenu stores a menu that the caller has checked. One already stored is kept
-// as it is.
+// PutMenu stores a menu that the caller has checked. A version that is already stored is left unchanged.
 func (me *menus) PutMenu(who string, menu api.Menu, now time.Time) api.Menu {
 	me.now = now
 	if me.get(menu.Version).Version == "" && me.answers.announce(noRun) == nil {

@@ -5,18 +5,19 @@ import (
 	"reflect"
 	"slices"
 
+	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
-// snapshotRecords makes a frame of about 4 MB.
+// snapshotRecords is the number of segments' records in one frame of a snapshot, which makes about 4 MB.
 const snapshotRecords = 32_768
 
 // mirrors sends the commits to the stores, once their reports show that the ledger is current.
 type mirrors struct {
 	*txn
 	commits    *commits
-	runs       *runs
+	fills      *fills
 	members    *members
 	staleCheck *staleCheck
 	history    *history
@@ -24,12 +25,12 @@ type mirrors struct {
 	segments   *segments
 }
 
-// hear takes a store's word on the mirror, and reports whether the ledger is current.
+// hear records a store's report on its mirror, and reports whether the ledger is current.
 func (mr *mirrors) hear(st *store, sync api.StoreSync) bool {
 	word := storeReport{sync.Mirror, sync.Ledger, sync.Boot}
 	if mr.commits.Stale == "" && !mr.staleCheck.knowsOf(word) {
-		known := mirror.Later(word.Mark, word.Copy)
-		reason := fmt.Sprintf("%s knows of commit %d in run %d, and the ledger ends at commit %d in run %d", st.Node.Name(), known.Seq, known.Run, mr.commits.At.Seq, len(mr.runs.list))
+		known := mirrorwire.Later(word.Mark, word.Copy)
+		reason := fmt.Sprintf("%s knows of commit %d in run %d, and the ledger ends at commit %d in run %d", st.Node.Name(), known.Seq, known.Run, mr.commits.At.Seq, len(mr.fills.runs))
 		mr.history.record("ledger", "ledger stale", reason)
 		mr.commits.markStale(reason)
 	}
@@ -40,7 +41,8 @@ func (mr *mirrors) hear(st *store, sync api.StoreSync) bool {
 	return mr.commits.current()
 }
 
-// checkCurrent begins the leader's era if the stores that have answered show that it may.
+// checkCurrent declares the ledger current, and starts mirroring, once enough stores have answered to rule out a later
+// ledger.
 func (mr *mirrors) checkCurrent() {
 	if mr.commits.current() || mr.commits.Stale != "" {
 		return
@@ -56,11 +58,11 @@ func (mr *mirrors) checkCurrent() {
 	mr.orders.reissue()
 }
 
-// serve gives a store its frames, and takes note of what has become safe.
-func (mr *mirrors) serve(st *store, report mirror.Report) mirror.Orders {
+// serve returns the next frames for a store's mirror, and records which commits have become safe.
+func (mr *mirrors) serve(st *store, report mirrorwire.Report) mirrorwire.Orders {
 	before := mr.commits.safe()
 	if st.Standing != api.Present {
-		return mirror.Orders{Mark: before}
+		return mirrorwire.Orders{Mark: before}
 	}
 	orders := mr.commits.sender.Serve(st.Node.Index, st.Node.Rack, report, mr.members.mirrorRacks(), mr.now)
 	if orders.Mark != before {
@@ -74,24 +76,29 @@ func (mr *mirrors) thin() bool {
 	return mr.commits.established() && mr.commits.sender.Racks() < mr.members.mirrorRacks() || !mr.commits.established() && mr.commits.stalled(mr.now)
 }
 
-// snapshot goes through what is stored, a little at a time. It starts at once, however large the backlog.
+// snapshot returns an iterator over the stored records, which yields one frame at a time. It copies nothing in advance,
+// so it starts at once however large the backlog is.
 func (mr *mirrors) snapshot() mirror.Snapshot {
-	// Unlike iter.Pull, these need not be stopped. The maps may change between their steps.
+	// These map iterators need no stop call, unlike iter.Pull. The maps may change between their steps.
 	records, segments := reflect.ValueOf(mr.commits.records).MapRange(), reflect.ValueOf(mr.segments.byID).MapRange()
+	var record []byte
 	return func(put func(string, []byte)) bool {
-		const weight = 8 // of a block's record against a segment's
+		const segmentBytes = 128 // about the size of a segment's record
 		for left := snapshotRecords; left > 0; left-- {
 			switch {
 			case records != nil && records.Next():
-				put(records.Key().String(), records.Value().Bytes())
-				left -= weight
+				value := records.Value().Bytes()
+				put(records.Key().String(), value)
+				left -= len(value) / segmentBytes // a menu's record can be thousands of times larger
 			case records != nil:
 				records = nil
 			case !segments.Next():
 				return false
 			default:
 				if s := segments.Value().Interface().(*seg); s.offer == nil {
-					put(segmentKey(s.id), seal(segmentKey(s.id), s.appendRecord(nil)))
+					key := segmentKey(s.id)
+					record = s.appendRecord(record[:0])
+					put(key, seal(key, record))
 				}
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -52,5 +54,26 @@ func TestAMoveFreesATaskThatNoNodeCouldRun(t *testing.T) {
 	}
 	if r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock); r.Ledger.Lease(request, r.clock) == nil {
 		t.Error("the task is still kept from the node")
+	}
+}
+
+func TestAMoveCoversOneRunOfAFill(t *testing.T) {
+	r := newRig(t, 1)
+	_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+	r.must(err)
+	second := r.fills.run(2).First
+	r.pass(time.Second)
+	r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock)
+	r.MoveBacklog("op", 2, []string{"v1"}, "v3", r.clock)
+	r.elect()
+	r.park(span(0, 100*second+100), 0, 1)
+	r.pass(time.Second)
+	moves := r.Lease("farm-0", r.clock).Moves
+	for block, want := range map[uint64]string{second - 1: "v2", second: "v3"} {
+		sheet := parcel.Sheet{Run: 1, Block: block, Setting: parcel.Setting{Menu: "v1"}, Verdicts: []parcel.Verdict{{Range: ids.One(100 * block)}}}
+		covering := slices.DeleteFunc(slices.Clone(moves), func(m api.Move) bool { return len(m.Covers(&sheet)) == 0 })
+		if len(covering) != 1 || covering[0].To != want {
+			t.Errorf("block %d has the moves %+v; want one, to %s", block, covering, want)
+		}
 	}
 }

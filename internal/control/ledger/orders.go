@@ -7,24 +7,26 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// orders derives what the nodes are to follow from the other parts.
+// orders derives the nodes' orders from the other parts of the ledger.
 type orders struct {
 	*txn
 	commits *commits
-	runs    *runs
+	fills   *fills
 	members *members
 	answers *answers
 	history *history
 	menus   *menus
 
+	beats     heartbeats
 	current   *api.Orders
-	changedIn uint64 // the commit in which this leader last changed them
+	changedIn uint64 // the commit in which this leader last changed the orders
+	withheld  uint64 // the value of withholdsFrom when the orders were made
 }
 
-// Orders is what the nodes are to follow now.
+// Orders returns the current orders for the nodes.
 func (od *orders) Orders() *api.Orders { return od.current }
 
-// OrdersFor is what to send a node that has seen a version, or nil.
+// OrdersFor returns the orders to send to a node that has seen the given version, or nil if there is nothing to send.
 func (od *orders) OrdersFor(seen uint64) *api.Orders {
 	if od.current.Version == seen || !od.MayOrder() {
 		return nil
@@ -32,44 +34,49 @@ func (od *orders) OrdersFor(seen uint64) *api.Orders {
 	return od.current
 }
 
-// MayOrder reports whether Orders may be given to the nodes: once they are safe, so that no recovery can
-// forget what nodes have obeyed. If the mirrors have stalled they are given anyway, so that the beam can
-// still be stopped, unless they have an announcement.
+// MayOrder reports whether the orders may be sent to the nodes. Normally they must be safe first, so that a recovery
+// cannot forget what nodes have obeyed. If the mirrors are stalled they are sent anyway, so that the beam can still be
+// stopped, but without any menu or mask that is not safe. Orders that start a fill always wait, since there is then no
+// beam to stop.
 func (od *orders) MayOrder() bool {
 	cm := od.commits
-	announced, _ := cm.unsafe(0)
-	return cm.Stale == "" && announced == 0 && (cm.established() && od.changedIn <= cm.safe().Seq || cm.stalled(od.now))
+	announced, fill := cm.unsafe(0)
+	return cm.Stale == "" && (announced == 0 || fill == noRun) && od.withheld == od.firstUnconfirmed().Seq &&
+		(cm.established() && od.changedIn <= cm.safe().Seq || cm.stalled(od.now))
 }
 
-// reissue gives the orders a new version. Nodes may have had later ones from a ledger that is lost.
+// reissue gives the orders a new version, because nodes may hold a higher one from a ledger that was lost.
 func (od *orders) reissue() {
 	od.head.OrdersSum = 0
 	od.revise()
 }
 
-// revise rebuilds the orders. Their version goes by their content, so it also rises when a new leader
-// has another site file. It follows the clock, so that a ledger that was restored does not use a version twice.
+// revise rebuilds the orders. Their version rises whenever their content changes, as when a new leader has another site
+// file. The version also follows the clock, so a ledger restored from a backup does not reuse one.
 func (od *orders) revise() {
+	od.withheld = od.withholdsFrom()
 	orders := &api.Orders{
 		Menu:       od.head.Menu,
 		Masked:     od.head.Masked,
+		Late:       od.late(),
+		Hosts:      od.hosts(),
 		Succession: od.members.succession(),
 		Moved:      od.head.Moved,
 		Revoked:    od.head.Revoked,
 		Absent:     od.members.indexes(site.Readout, false),
 		Retired:    od.members.indexes(site.Farm, false),
 	}
-	if r := od.runs.newest(); r != nil {
-		orders.Run = new(r.Run)
+	if f := od.fills.newest(); f != nil {
+		orders.Run = new(f.Run)
 	}
-	for _, r := range od.runs.open() {
-		orders.Open = append(orders.Open, api.OpenRun{Run: r.Run, Schedule: r.schedule(), BlocksAtStop: r.BlocksAtStop})
+	for _, f := range od.fills.open() {
+		orders.Open = append(orders.Open, api.OpenRun{Run: f.Run, Schedule: od.scheduleToOrder(f), BlocksAtStop: f.BlocksAtStop})
 	}
 	for _, st := range od.members.stores {
 		if st.Standing != api.Absent {
 			orders.AllStores = append(orders.AllStores, st.Node)
 		}
-		if st.Standing == api.Present {
+		if st.Standing == api.Present && !st.returning() {
 			orders.Stores = append(orders.Stores, st.Node)
 		}
 	}
@@ -85,13 +92,16 @@ func (od *orders) revise() {
 			od.attachMenu(orders, change.Menu)
 		}
 	}
+	for _, late := range orders.Late {
+		for _, change := range late.Menus {
+			od.attachMenu(orders, change.Menu)
+		}
+	}
 	od.current = orders
 }
 
 func (od *orders) attachMenu(orders *api.Orders, version string) {
-	if menu := od.menus.get(version); len(menu.Streams) > 0 {
-		orders.Menus[version] = api.MenuText{Text: menu.Text, Levels: menu.Levels}
-	} else if version != "" {
-		orders.Menus[version] = api.MenuText{Text: menu.Text}
+	if version != "" {
+		orders.Menus[version] = api.MenuText{Text: od.menus.get(version).Text}
 	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -43,31 +42,12 @@ func TestAMaskIsRecordedAheadOfTheBeamAndOutlivesItsLeader(t *testing.T) {
 	}
 }
 
-func TestRunNextNeedsOneRunThatGoesOn(t *testing.T) {
-	r := newRig(t, 1)
-	first := *r.Orders().Run
-	next, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
-	r.must(err)
-	stop := r.Orders().Open[0].StopBlock
-	if again, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock); err != nil || again.Number != 2 ||
-		!next.Start.Equal(first.Start.Add(time.Duration(stop)*first.Block)) || next.Start.Sub(r.clock) < api.StartLead || next.Stop {
-		t.Errorf("run 1 stops at block %d, and the next is %+v; asked again: %+v, %v", stop, next, again, err)
-	}
-	r.pass(time.Second)
-	if _, err := r.StartRun("op", api.StartRun{Token: "three", Next: true}, nil, r.clock); !errors.Is(err, api.ErrConflict) {
-		t.Errorf("a third run, while the first has not ended: %v", err)
-	}
-}
-
-func TestBlocksFromADispatcherThatMissedTheStopDoNotCount(t *testing.T) {
+func TestEveryMarkedBlockCountsThoughItsDispatcherMissedTheStop(t *testing.T) {
 	r := newRig(t, 1)
 	_, err := r.StopRun("op", 1, r.clock)
 	r.must(err)
-	for _, unstopped := range []bool{true, false} {
-		lacking, err := r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{End: 10}}, Unstopped: unstopped}, r.clock)
-		if err != nil || (lacking == 0) != unstopped {
-			t.Errorf("unstopped: %v; the ledger lacks block %d, %v", unstopped, lacking, err)
-		}
+	if r.cut(5, false); r.Runs()[0].Blocks != 5 {
+		t.Errorf("the run is %+v", r.Runs()[0])
 	}
 }
 
@@ -122,7 +102,7 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 		for _, external := range []bool{false, true} {
 			for _, number := range []uint32{1, 2} {
 				r := newRig(t, 1)
-				r.runs.get(1).External = external
+				r.fills.get(1).External = external
 				if number == 2 {
 					_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
 					r.must(err)
@@ -130,12 +110,12 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 				r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
 				r.pass(20 * time.Second)
 				if front != nil {
-					_, err := r.ReportBlocks(api.BlockReport{Run: number, Front: *front}, r.clock)
+					_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: *front}, r.clock)
 					r.must(err)
 				}
 				_, err := r.SwitchMenu("op", "v2", r.clock)
 				r.must(err)
-				run := r.Orders().Open[number-1]
+				run := r.Orders().Open[0]
 				change := run.Menus[len(run.Menus)-1]
 				wait := run.Start.Add(time.Duration(change.FromBlock) * run.Block).Sub(r.clock)
 				if notice := r.members.notice(); change.Menu != "v2" || wait < notice || wait > notice+run.Block {
@@ -143,16 +123,5 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-// The events that wait for a lost readout are whole only if its mask covers them.
-func TestAMaskBeginsWhereTheMarksStandStill(t *testing.T) {
-	r := newRig(t, 1)
-	r.pass(20 * time.Second)
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock)
-	r.must(err)
-	if mask, err := r.MaskBoards("op", api.MaskBoards{Boards: []int{2}, Masked: true}, 4, r.clock); err != nil || mask.FromID < 300 || mask.FromID > 400 {
-		t.Errorf("the marks stand at ID 300, and the mask is %+v (%v)", mask, err)
 	}
 }

@@ -1,45 +1,46 @@
 package ledger
 
-// A store that is written off may come back with released results. So while one is away, dead
-// time claims no IDs: it only lets their block close without them, and a result that the store
-// brings back wins them and reopens it. An `incomplete` verdict is a decision, and must stand.
+// A store that was written off may return with results of released events. So while such a store is away, dead time
+// claims no IDs, and only lets their block close without them. If the store brings back a result, that result wins the
+// IDs and reopens the block. An `incomplete` verdict is different: it is a decision, and so it stands.
 
 import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// unconfirmed is what a run's record says of provisional verdicts that counted while a store was written off.
+// unconfirmed is what a fill's record says of provisional verdicts that counted while a store was written off.
 type unconfirmed struct {
 	Dead    packedSet `json:"provisional_dead,omitzero"` // IDs of open blocks; a closed block has its own
-	Doubted packedSet `json:"doubted,omitzero"`          // blocks in which `incomplete` won
+	Doubted packedSet `json:"doubted,omitzero"`          // blocks in which `incomplete` won, or a mask that reached back
 }
 
 // unanswered is the IDs of a range that have neither a claim nor provisional dead time.
-func (r *run) unanswered(span ids.Range) ids.Set { return r.claimed.Missing(span).Minus(r.Dead.Set) }
+func (f *fill) unanswered(span ids.Range) ids.Set { return f.claimed.Missing(span).Minus(f.Dead.Set) }
 
 // holes is the IDs that a block closed without. A result that turns up wins them.
 func (b *block) holes() ids.Set { return b.Gone.Minus(b.Dead.Set) }
 
 // destroyed is the IDs of a closed block that had a verdict, of which no copy is left.
 // Those past the readouts' end that no segment has claimed never had one, and are dead time.
-func (r *run) destroyed(b *block) ids.Set {
+func (f *fill) destroyed(b *block) ids.Set {
 	gone := b.holes()
-	if len(gone) > 0 && r.Released != nil && *r.Released < b.End {
-		return gone.Minus(r.claimed.Missing(ids.Range{First: *r.Released, End: b.End}))
+	if len(gone) > 0 && f.Released != nil && *f.Released < b.End {
+		return gone.Minus(f.claimed.Missing(ids.Range{First: *f.Released, End: b.End}))
 	}
 	return gone
 }
 
 // closeDead moves the provisional dead time of a block that closes to its record.
-func (bl *blocks) closeDead(r *run, b *block) {
-	if r.Dead.Overlaps(b.Range()) {
-		b.Dead.Set = r.Dead.Within(b.Range()).Minus(r.claimed)
-		r.Dead.Remove(b.Range())
-		bl.runs.save(r)
+func (bl *blocks) closeDead(f *fill, b *block) {
+	if f.Dead.Overlaps(b.Range()) {
+		b.Dead.Set = f.Dead.Within(b.Range()).Minus(f.claimed)
+		f.Dead.Remove(b.Range())
+		bl.fills.save(f)
 	}
 }
 
@@ -54,8 +55,8 @@ func (cl *claims) settleProvisional() {
 		return
 	}
 	var ready []*seg
-	// By grade: the IDs on which an offer that cannot be decided yet has a better verdict.
-	waiting := [parcel.Grades]byBlock{{}, {}, {}}
+	// waiting[g] has the IDs on which some offer that cannot be decided yet has a verdict better than grade g.
+	waiting := [parcel.Grades]byBlock{{}, {}, {}, {}}
 	wait := func(s *seg) {
 		for _, p := range s.offer.parts {
 			for worse := p.Grade + 1; worse < parcel.Grades; worse++ {
@@ -66,7 +67,7 @@ func (cl *claims) settleProvisional() {
 	contested := func(p api.Part) bool {
 		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Run, p.Block)].Overlaps)
 	}
-	offered := map[uint32]uint64{} // by run
+	offered := map[uint32]uint64{} // by fill
 	heard := func(s *seg) bool {
 		run := s.offer.firstRun
 		if _, known := offered[run]; !known {
@@ -107,34 +108,44 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 	if p.Grade == parcel.Firm || !cl.members.lacksStore(p.Run) {
 		return false
 	}
-	r, k := cl.runs.get(p.Run), keyOf(p.Run, p.Block)
-	if cl.runs.save(r); p.Grade == parcel.ProvisionalIncomplete {
-		r.Doubted.Add(ids.One(p.Block))
+	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
+	if cl.fills.save(f); p.Grade != parcel.ProvisionalDead {
+		f.Doubted.Add(ids.One(p.Block))
 		return false
 	}
-	r.Dead.AddSet(free)
+	f.Dead.AddSet(free)
 	cl.blocks.makeWay(k, free)
 	cl.commits.noteDecision(k)
-	cl.tasks.considerArchive(r, p.Block)
+	cl.tasks.considerArchive(f, p.Block)
 	return true
 }
 
-// returning reports whether a store that was written off has yet to offer all that it came back with.
-func (st *store) returning() bool { return st.Returned > 0 && st.offered == 0 }
+// returning reports whether a store that was written off has yet to offer all the segments that it came back with. It
+// takes no writes until then, so that a later attempt cannot be mistaken for one of those.
+func (st *store) returning() bool { return st.Returned > 0 }
 
-// endReturns records that stores have offered all that they came back with, and that it is decided.
-// Until then a new leader must hear them out again.
+// endReturns lets a returning store take writes once it has offered all that it holds. Its offers that
+// are not decided by then are kept on record, since a new leader could not tell them from later ones.
 func (cl *claims) endReturns() {
 	for _, st := range cl.members.stores {
-		switch {
-		case st.Returned == 0:
-		case st.returning():
+		if !st.returning() && len(st.BroughtBack) == 0 {
+			continue
+		} else if st.offered == 0 {
 			if cl.rounds.asked == 0 { // a new session begins a round if any was ever asked for
 				cl.rounds.ask()
 			}
-		case !slices.ContainsFunc(cl.segments.sortedOffers(), func(s *seg) bool { return s.offer.broughtBack }):
-			st.Returned = 0
+			continue
+		}
+		var undecided []segment.ID
+		for _, s := range cl.segments.sortedOffers() {
+			if s.offer.broughtBack && s.replicaOn(st) != nil {
+				undecided = append(undecided, s.id)
+			}
+		}
+		if st.returning() || len(undecided) == 0 {
+			st.Returned, st.BroughtBack = 0, undecided
 			cl.members.save(st.member)
+			cl.orders.revise()
 		}
 	}
 }

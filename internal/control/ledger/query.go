@@ -13,7 +13,7 @@ const maxPageSources = 8192
 type queries struct {
 	*txn
 	commits  *commits
-	runs     *runs
+	fills    *fills
 	members  *members
 	answers  *answers
 	menus    *menus
@@ -27,31 +27,42 @@ type queries struct {
 // Runs lists every run, oldest first.
 func (qu *queries) Runs() []api.RunInfo {
 	qu.answers.requireCurrent()
-	// A run that is not known to be safe cannot just be left out: an earlier leader may have told of it.
-	runs := qu.runs.list
-	qu.answers.awaitAnnouncements(len(qu.runs.announced()) < len(runs))
+	// A run whose commit is not known to be safe cannot be left out of the list, because an earlier leader may have
+	// shown it.
+	runs := qu.fills.runs
+	qu.answers.awaitRuns(uint32(len(runs)))
+	for _, f := range qu.fills.list {
+		seq, _ := qu.commits.unsafe(f.Number)
+		qu.answers.await(seq, false)
+	}
 	list := make([]api.RunInfo, len(runs))
 	for i, r := range runs {
-		seq, _ := qu.commits.unsafe(r.Number)
-		qu.answers.await(seq, false)
 		list[i] = qu.info(r)
 	}
 	return list
 }
 
 func (qu *queries) info(r *run) api.RunInfo {
-	if r.recountDue {
-		qu.blocks.recount(r)
+	f := r.fill
+	if f.recountDue {
+		qu.blocks.recount(f)
 	}
 	info := api.RunInfo{
-		Run: r.Run, StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Masks: r.Schedule.Masks,
-		Blocks: r.count(), Complete: r.complete, Damaged: r.damaged,
-		Drained: r.drained(), LastClosed: r.LastClosed, Totals: r.Totals,
+		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.Late,
+		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Masks: r.masks(),
+		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged,
+		Drained: r.drained(), LastClosed: r.LastClosed,
 	}
-	info.Ended, info.Totals = r.final(), api.Totals{}
-	info.Totals.Merge(r.Totals) // a copy, maps included
+	if r.next != nil && !r.next.Late && int(r.next.Number) > len(qu.fills.announced()) { // a recovery could still undo its end
+		info.Stop, info.Ended, info.Drained = f.Stop, false, false
+	}
+	if seq, from := qu.commits.unsafe(f.Number); seq != 0 && qu.commits.stalled(qu.now) && (r.next == nil || from < r.blocks().End) {
+		info.Drained = false // the answer does not wait for stalled mirrors, and a recovery could open the run again
+	}
+	info.Totals.Merge(r.Totals) // Merge makes a deep copy
 	for s := range qu.segments.gone {
-		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && s.Blocks[0].run() == r.Number && r.closedWhole(s.Blocks[0].block()) {
+		k := s.Blocks[0]
+		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && k.fill() == f.Number && r.blocks().Has(k.block()) && f.closedWhole(k.block()) {
 			info.Complete--
 			info.Damaged++
 		}
@@ -59,26 +70,30 @@ func (qu *queries) info(r *run) api.RunInfo {
 	return info
 }
 
-// Blocks returns a page of a run's blocks. While the mirrors are stalled, it ends before
-// the first with decisions that are not safe.
+// Blocks returns a page of a run's blocks. While the mirrors are stalled, the page ends before the first block whose
+// decisions are not safe.
 func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 	qu.answers.requireCurrent()
 	r, err := qu.answers.findRun(query.Run)
 	if err != nil {
 		return api.BlockPage{}, err
 	}
-	reply, limit := api.BlockPage{Total: r.count()}, api.MaxBlockPage
+	f, blocks := r.fill, r.blocks()
+	reply, limit := api.BlockPage{Total: blocks.Len()}, api.MaxBlockPage
+	first := blocks.First + min(query.From, blocks.Len())
 	if query.Limit > 0 {
 		limit = min(limit, query.Limit)
 	}
 	if query.ID != nil {
-		if query.From, err = qu.volumes.blockWith(r, *query.ID); err != nil {
+		if !r.span().Has(*query.ID) {
+			return reply, nil
+		} else if first, err = qu.volumes.blockWith(f, *query.ID); err != nil {
 			return api.BlockPage{}, err
 		}
 		limit = 1
 	}
-	seq, unsafeFrom := qu.commits.unsafe(r.Number)
-	for number, sources := query.From, 0; number < r.count() && len(reply.Blocks) < limit && sources <= maxPageSources; number++ {
+	seq, unsafeFrom := qu.commits.unsafe(f.Number)
+	for number, sources := first, 0; number < blocks.End && len(reply.Blocks) < limit && sources <= maxPageSources; number++ {
 		b, err := qu.describe(r, number, query.Sources)
 		if seq != 0 && number >= unsafeFrom && (b.State != api.Open || len(b.Sources) > 0) && err == nil {
 			if qu.answers.await(seq, false); qu.commits.stalled(qu.now) {
@@ -96,21 +111,22 @@ func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 }
 
 func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block, error) {
-	b, archive, err := qu.volumes.findBlock(r, number)
+	f := r.fill
+	b, archive, err := qu.volumes.findBlock(f, number)
 	if err != nil {
 		return api.Block{}, err
 	}
-	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: r.destroyed(b), Freed: b.Freed}
-	out.Reopenable = len(b.holes()) > 0
-	if w := r.open[number]; w != nil && withSources {
-		_, out.Sources = w.sources(keyOf(r.Number, number), func(*seg) bool { return true })
+	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, Fill: f.Number, FillBlock: number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: f.destroyed(b), Freed: b.Freed}
+	out.Block, out.Reopenable = number-r.First, len(b.holes()) > 0
+	if w := f.open[number]; w != nil && withSources {
+		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
 	}
 	if !b.closed() {
 		return out, nil
 	}
 	if out.State = api.Damaged; archive != nil {
 		if out.Archive = new(archive.source()); archive.Gone && b.Freed != nil {
-			out.Archive.Stores = nil // the verdicts went with the events too
+			out.Archive.Stores = nil // the destination has the verdicts as well as the events
 			return out, nil
 		} else if archive.Gone {
 			out.Gone = ids.Of(b.Range())

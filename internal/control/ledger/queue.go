@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// queue is a priority queue. Every order used with it is total, so what comes
-// out does not depend on the order of going in, which may be a map's.
+// queue is a priority queue. Every ordering used with it is total, so the output does not depend on the order of
+// insertion, which may come from a map.
 type queue[T any] struct {
 	items  []T
 	before func(a, b T) bool

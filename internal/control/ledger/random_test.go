@@ -94,8 +94,8 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 // been claimed can be read.
 func (r *rig) wantEachIDOnce() {
 	r.Helper()
-	for number := range r.runs.list[0].count() {
-		b, err := r.queries.describe(r.runs.list[0], number, true) // whether or not it may be told yet
+	for number := range r.fills.list[0].count() {
+		b, err := r.queries.describe(r.fills.runs[0], number, true) // whether or not it may be told yet
 		if errors.Is(err, ErrAgain) {
 			continue
 		}
@@ -112,7 +112,7 @@ func (r *rig) wantEachIDOnce() {
 				seen.AddSet(p.IDs.Within(b.Range()))
 			}
 		}
-		if lost := r.runs.list[0].claimed.Within(b.Range()).Minus(seen); len(lost) > 0 {
+		if lost := r.fills.list[0].claimed.Within(b.Range()).Minus(seen); len(lost) > 0 {
 			r.Fatalf("IDs %v were claimed, and cannot be read", lost)
 		}
 	}

@@ -6,11 +6,12 @@ package ledger
 //	mirror, lineage       its last commit, what of it is not safe, and its leaders so far
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
-//	run/RUN               a run
-//	claimed/RUN/N         some of the IDs that have been won in it
-//	reach/RUN/N           where the claims end in a block whose range is not known
-//	block/RUN/N           a block whose range is known, until it is filed
-//	volume/RUN/N          the sums of filed blocks from the Nth on, and their manifest
+//	run/FILL              a fill, and with it its first run
+//	label/RUN             a further run of a fill, or a first run that has changed
+//	claimed/FILL/N        some of the IDs that have been won in a fill
+//	reach/FILL/N          where the claims end in a block whose range is not known
+//	block/FILL/N          a block whose range is known, until it is filed
+//	volume/FILL/N         the sums of filed blocks from the Nth on, and their manifest
 //	segment/ID            an accepted segment, until it is deleted or filed
 //	replacing             there only while a recovery replaces the others
 //
@@ -21,7 +22,7 @@ package ledger
 //	+-----+-----+---------+---------------+----------------------------------+
 //	   1     1       1           n                 4, little endian
 //
-// A record is JSON, except for a segment's (segrecord.go). Those of versions 1 and 2
+// A record is JSON, except for a segment's (segrecord.go). Those of versions 1 to 3
 // are read as they are, but for the ones that upgrade.go converts.
 
 import (
@@ -52,13 +53,14 @@ func mustJSON(record any) []byte {
 
 const (
 	magic         = "KL"
-	formatVersion = 3
+	formatVersion = 4
 
 	headKey       = "head"
 	memberPrefix  = "node/"
 	menuPrefix    = "menu/"
 	changePrefix  = "change/"
-	runPrefix     = "run/"
+	fillPrefix    = "run/" // up to version 3, each run was a fill
+	runPrefix     = "label/"
 	claimedPrefix = "claimed/"
 	blockPrefix   = "block/"
 	segmentPrefix = "segment/"
@@ -68,7 +70,8 @@ const (
 	lineageKey    = "lineage"
 	replacingKey  = "replacing"
 
-	// ColdPrefix begins the keys that are not the ledger's, which sort after all of those.
+	// ColdPrefix begins the keys that other packages keep in control's database. They sort after all of the ledger's
+	// keys.
 	ColdPrefix = "~"
 )
 
@@ -88,7 +91,7 @@ func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
 }
 
-// seal makes a record into the value for a key, and unseal does the reverse.
+// seal wraps a record with the magic number, version and checksum, and unseal checks and removes them.
 func seal(key string, record []byte) []byte {
 	value := slices.Concat([]byte(magic), []byte{formatVersion}, record)
 	return binary.LittleEndian.AppendUint32(value, checksum(key, value))

@@ -70,7 +70,7 @@ func (r *rig) matchDisks() {
 		}
 		d.wipe()
 	}
-	for v := range r.runs.volumes() {
+	for v := range r.fills.volumes() {
 		for index := range v.Holdings {
 			m, err := decodeManifest(byKind[segment.Manifest].text)
 			r.must(err)

@@ -7,16 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
-// recovery rebuilds a stale ledger. It reads the newest mirror, and takes that
-// for the ledger if it passes the check that any new leader must pass.
+// recovery rebuilds a stale ledger. It reads the newest mirror on the stores, and adopts it if it passes the same check
+// for staleness as any new leader's ledger.
 type recovery struct {
 	*txn
 	commits    *commits
-	runs       *runs
+	fills      *fills
 	members    *members
 	staleCheck *staleCheck
 	history    *history
@@ -25,15 +26,15 @@ type recovery struct {
 	config   Config
 	who      string
 	loseData bool
-	readable map[int]mirror.Position // how far mirrors could really be read, by store
-	lacking  map[*store][]string     // the stores that know of commits which a mirror lacks
+	readable map[int]mirrorwire.Position // how far mirrors could really be read, by store
+	lacking  map[*store][]string         // the stores that know of commits which a mirror lacks
 
 	from    *store
 	reader  mirror.Reader
 	found   *Ledger // once the mirror is read
 	awaited []string
 	failure error
-	records map[string][]byte // to take the place of the stored ones
+	records map[string][]byte // the recovered records, which are to replace the stored ones
 }
 
 // Recover starts or continues a recovery, if the ledger is stale. When Recovered has
@@ -41,20 +42,15 @@ type recovery struct {
 func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.Recovery, error) {
 	r.now = now
 	if r.commits.Stale == "" {
-		racks := map[int]bool{}
-		for _, st := range r.members.stores {
-			if st.takesWrites() {
-				racks[st.Node.Rack] = true
-			}
-		}
-		if request.LoseData || request.NewSite && r.commits.New && len(racks) >= 2 { // a ledger that cannot tell whether it is stale is taken to be current
+		racks := r.members.racks((*store).takesWrites)
+		if request.LoseData || request.NewSite && r.commits.New && racks >= 2 { // the operator vouches that the ledger is current
 			for _, name := range r.staleCheck.unchecked() {
 				r.members.byName[name].Silent = true
 				r.history.record(who, "recover", "goes on without a word from "+name)
 			}
 		}
-		done := r.commits.established() || r.commits.current() && len(racks) < r.members.mirrorRacks() // then there is no more to wait for
-		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.runs.list)}, nil
+		done := r.commits.established() || r.commits.current() && racks < r.members.mirrorRacks() // then there is no more to wait for
+		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs)}, nil
 	}
 	if request.NewSite {
 		return api.Recovery{Stale: true}, nil
@@ -68,12 +64,12 @@ func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.
 	return progress, r.failure
 }
 
-// Recovered is the records that must replace all the ledger's, or nil.
+// Recovered returns the records that must replace all of the ledger's, or nil until the recovery has succeeded.
 func (r *recovery) Recovered() map[string][]byte {
 	return r.records
 }
 
-// ownReports is the stores' reports, less those of stores that belong to another ledger than most do.
+// ownReports returns the stores' reports, leaving out the stores that belong to another ledger than most do.
 func (r *recovery) ownReports() map[int]storeReport {
 	stores := map[string]int{}
 	for _, word := range r.staleCheck.reports {
@@ -139,26 +135,26 @@ func (r *recovery) advance() {
 	}
 }
 
-// serve takes a piece of a store's mirror, and asks for the next.
-func (r *recovery) serve(st *store, piece *mirror.Piece) mirror.Orders {
+// serve receives a piece of a store's mirror, and asks for the next piece.
+func (r *recovery) serve(st *store, piece *mirrorwire.Piece) mirrorwire.Orders {
 	if r.from != st || r.found != nil {
-		return mirror.Orders{}
+		return mirrorwire.Orders{}
 	}
 	if piece != nil && piece.Offset == r.reader.Bytes {
 		if r.reader.Take(piece.Data); len(piece.Data) == 0 || r.reader.Err != nil {
 			r.openMirror()
 			r.advance()
-			return mirror.Orders{}
+			return mirrorwire.Orders{}
 		}
 	}
-	return mirror.Orders{Read: new(r.reader.Bytes)}
+	return mirrorwire.Orders{Read: new(r.reader.Bytes)}
 }
 
 func (r *recovery) openMirror() {
 	found, err := Open(r.config, r.reader.Records, r.now)
 	if r.found, r.readable[r.from.Node.Index] = found, r.reader.At; err != nil || r.reader.At.Era == 0 {
 		r.history.record("ledger", "mirror unreadable", fmt.Sprintf("%s: %v", r.from.Node.Name(), cmp.Or(err, r.reader.Err)))
-		r.readable[r.from.Node.Index], r.from, r.found = mirror.Position{}, nil, nil
+		r.readable[r.from.Node.Index], r.from, r.found = mirrorwire.Position{}, nil, nil
 	}
 }
 
@@ -169,7 +165,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	tied := false
 	for _, st := range r.members.stores {
 		word := reports[st.Node.Index]
-		for _, p := range [...]mirror.Position{word.Mark, word.Copy} {
+		for _, p := range [...]mirrorwire.Position{word.Mark, word.Copy} {
 			newest.Era, newest.Term, newest.Run = max(newest.Era, p.Era), max(newest.Term, p.Term), max(newest.Run, p.Run)
 		}
 		tied = tied || word.ledger != "" || word.Mark.Era != 0
@@ -180,7 +176,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			delete(reports, st.Node.Index) // it fell silent before its later mirror was read, so it counts as unheard
 		}
 	}
-	for _, st := range found.members.stores { // only this ledger knows which stores have been calling
+	for _, st := range found.members.stores { // only the running ledger knows which stores have been calling
 		if at, known := r.members.storeIndex(st.Node.Index); known || r.commits.stalled(r.now) {
 			st.live = known && r.members.stores[at].live
 		}
@@ -208,10 +204,10 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 }
 
 // goOnAfter moves a recovered ledger past every run number, term and commit that any store has heard of.
-func (r *recovery) goOnAfter(newest mirror.Position, tied, lossy bool) {
-	for uint32(len(r.runs.list)) < newest.Run {
-		r.runs.save(r.runs.add(runRecord{StartedBy: "unknown", Run: api.Run{Number: uint32(len(r.runs.list)) + 1, Ended: true}}))
-		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(r.runs.list)))
+func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool) {
+	for uint32(len(r.fills.runs)) < newest.Run {
+		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: "unknown"}, Run: api.Run{Number: r.fills.nextNumber(), Ended: true}}))
+		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(r.fills.runs)))
 	}
 	r.commits.resumeAfter(newest, tied, lossy)
 	r.head.Term = max(r.head.Term, newest.Term)

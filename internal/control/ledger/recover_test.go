@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -526,8 +526,8 @@ func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
 			if r.pass(time.Second); r.MayOrder() {
 				t.Fatal("the orders go out with the change on one rack")
 			}
-			if r.pass(mirrorPatience); r.MayOrder() != (name == "stop" || name == "absent") {
-				t.Fatalf("once the mirrors have stalled, the orders go out: %v", r.MayOrder())
+			if r.pass(mirrorPatience); !r.MayOrder() || len(r.Orders().Open[0].Masks) > 0 || r.Orders().Open[0].Menus[0].Menu == "v2" || len(r.Orders().Open[0].Menus) > 1 {
+				t.Fatalf("once the mirrors have stalled, the orders go out (%v) with %+v", r.MayOrder(), r.Orders().Open[0].Schedule)
 			}
 			r.elect()
 			for _, d := range r.disks {

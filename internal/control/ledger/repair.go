@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// loneGrace lets the second copy of a new segment be offered before one is made.
+	// loneGrace is how long repair waits for the second copy of a new segment to be offered, before it makes one.
 	loneGrace = time.Second
 	// repairPause is the wait after a repair that failed or has nowhere to go.
 	repairPause = 500 * time.Millisecond
@@ -30,8 +30,8 @@ func (s *seg) couldUse(st *store) bool {
 		!slices.ContainsFunc(s.copies, func(c replica) bool { return c.lasting() && c.store.Node.Rack == st.Node.Rack })
 }
 
-// prefers reports whether a is a better target than b: by not having just failed, then by having
-// room, then by having a damaged copy to mend in place, then by being less busy, then emptier.
+// prefers reports whether store a is a better target for a copy than store b. In order of importance, a good target has
+// not just failed, has room, has a damaged copy to mend in place, is less busy, and is emptier.
 func (s *seg) prefers(a, b *store) bool {
 	switch {
 	case (a == s.refuser) != (b == s.refuser):
@@ -81,11 +81,11 @@ func (rp *repairs) step() {
 	}
 }
 
-// postpone takes a segment up again after a while, or when its copies change.
+// postpone reviews a segment again at the given time, or sooner if its copies change.
 func (rp *repairs) postpone(s *seg, until time.Time) { rp.later.set(until, s) }
 
-// tend does what a segment needs. It returns false if the stores that could help
-// are all busy, so that the segment keeps its place.
+// tend copies, trims or writes off a segment, as needed. It returns false if the best target is busy, so that the
+// segment keeps its place in the queue.
 func (rp *repairs) tend(s *seg) bool {
 	switch {
 	case s.offer != nil && rp.now.Sub(s.offer.since) < loneGrace:
@@ -95,7 +95,7 @@ func (rp *repairs) tend(s *seg) bool {
 	case len(s.copies) == 0 && rp.members.allInventoried():
 		rp.segments.writeOff(s)
 	case len(s.copies) > 0 && s.silent():
-		// It is reviewed when one of its stores returns.
+		// The segment is reviewed again when one of its stores returns.
 	default:
 		target := rp.target(s)
 		if target == nil {
@@ -142,7 +142,7 @@ func (rp *repairs) trim(s *seg) {
 		// A silent store's copy is only forgotten. By the time that it returns, and
 		// lists it in an inventory, it may be needed again.
 		if c.store.live {
-			c.store.orderDelete(s.id, 0) // the other copies are the proof, and no commit
+			c.store.orderDelete(s.id, 0) // the other copies justify this, so it waits for no commit
 			rp.deletions.note("surplus copies", s.id, c.store)
 		}
 		rp.segments.forgetCopy(s, c.store)

@@ -15,13 +15,14 @@ import (
 type results struct {
 	*txn
 	commits   *commits
-	runs      *runs
+	fills     *fills
 	members   *members
 	tasks     *tasks
 	segments  *segments
 	leases    *leases
 	deletions *deletions
 	blocks    *blocks
+	schedules *schedules
 }
 
 // Commit accepts a task's output and frees its inputs, if its lease is alive.
@@ -29,13 +30,14 @@ type results struct {
 func (re *results) Commit(commit api.Commit, now time.Time) error {
 	re.now = now
 	if commit.Segment.Name == commit.Lease && commit.Segment.Kind != segment.Buffer && re.segments.byID[commit.Segment] != nil {
-		return nil // a repeat
+		return nil // the node has sent the same commit again
 	}
 	held := re.leases.byNumber[commit.Lease]
 	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.current() {
 		return api.ErrLeaseLost
 	}
-	// A store that has restarted since the lease began may have lost its copy, and the inputs must not go for one copy.
+	// A store that has restarted since the lease began may have lost its copy of the output. The inputs must not be
+	// deleted while the output has only one copy.
 	unsure := func(name string) bool {
 		m := re.members.byName[name]
 		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease)
@@ -45,12 +47,12 @@ func (re *results) Commit(commit api.Commit, now time.Time) error {
 		return api.ErrLeaseLost
 	}
 	written := byBlock{}
-	stores, err := re.checkCommit(commit, held, written)
+	stores, err := re.checkCommit(&commit, held, written)
 	if err != nil {
 		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
 		return err
 	}
-	re.leases.end(commit.Lease)
+	re.leases.end(held)
 	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
 	for _, k := range s.Blocks {
 		re.commits.noteDecision(k)
@@ -66,19 +68,20 @@ func (re *results) Commit(commit api.Commit, now time.Time) error {
 	return nil
 }
 
-// stillArchivable reports whether a block still lacks all that its archive task was told it does.
+// stillArchivable reports whether a block has gained no verdicts since its archive task was given out.
 func (re *results) stillArchivable(held *lease) bool {
-	gone, ok := re.runs.get(held.block.run()).archivable(held.block.block())
+	gone, ok := re.fills.get(held.block.fill()).archivable(held.block.block())
 	return ok && len(held.gone.Minus(gone)) == 0
 }
 
-// checkCommit gathers a commit's IDs into written, and returns its stores.
-func (re *results) checkCommit(commit api.Commit, held *lease, written byBlock) ([]*store, error) {
+// checkCommit checks that a commit has exactly its task's IDs and is on two racks, and returns its stores. It also
+// gives the commit's parts the ledger's block numbers, and adds their IDs to written.
+func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock) ([]*store, error) {
 	kind, want := segment.Result, uint64(0)
 	if held.seg != nil {
 		want = held.seg.WonSum
 	} else {
-		span := re.runs.get(held.block.run()).block(held.block.block()).Range()
+		span := re.fills.get(held.block.fill()).block(held.block.block()).Range()
 		kind, want = segment.Archive, byBlock{held.block: ids.Of(span)}.sum()
 		if commit.Counts.Undecided != 0 || commit.Counts.Events() != span.Len() {
 			return nil, api.ErrInvalid.With("%v counts %d events, %d of them undecided, for a block of %d", commit.Segment, commit.Counts.Events(), commit.Counts.Undecided, span.Len())
@@ -89,6 +92,9 @@ func (re *results) checkCommit(commit api.Commit, held *lease, written byBlock) 
 	}
 	if err := cmp.Or(checkParts(commit.Parts), checkParts(commit.Suspects)); err != nil {
 		return nil, err
+	}
+	if kind == segment.Result { // an archive already has the ledger's numbers
+		commit.Parts, commit.Suspects = re.fills.locate(commit.Parts), re.fills.locate(commit.Suspects)
 	}
 	for _, p := range commit.Parts {
 		written.add(keyOf(p.Run, p.Block), p.IDs)
@@ -102,13 +108,12 @@ func (re *results) checkCommit(commit api.Commit, held *lease, written byBlock) 
 		}
 	}
 	var stores []*store
-	racks := map[int]bool{}
 	for _, name := range commit.Stores {
 		if m := re.members.byName[name]; m != nil && m.store != nil && m.Standing != api.Absent {
-			stores, racks[m.Node.Rack] = append(stores, m.store), true
+			stores = append(stores, m.store)
 		}
 	}
-	if len(racks) < 2 {
+	if !slices.ContainsFunc(stores, func(st *store) bool { return st.Node.Rack != stores[0].Node.Rack }) {
 		return nil, api.ErrInvalid.With("%v is on %v, which are not stores in two racks", commit.Segment, commit.Stores)
 	}
 	return stores, nil
@@ -133,17 +138,17 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 	} else {
 		input.WonSum, input.Crashes, input.Avoid = 0, nil, ""
 		re.segments.save(input)
-		re.runs.eachWork(input, func(r *run, _ *work, i int) { re.tasks.considerArchive(r, input.Blocks[i].block()) })
+		re.fills.eachWork(input, func(f *fill, _ *work, i int) { re.tasks.considerArchive(f, input.Blocks[i].block()) })
 	}
-	re.runs.eachWork(result, func(r *run, _ *work, i int) { re.tasks.considerArchive(r, result.Blocks[i].block()) })
+	re.fills.eachWork(result, func(f *fill, _ *work, i int) { re.tasks.considerArchive(f, result.Blocks[i].block()) })
 	re.deletions.dropIfSpent(result)
 }
 
 func (re *results) commitArchive(archive *seg, held *lease, commit api.Commit) {
 	re.segments.admit(archive)
 	re.segments.save(archive)
-	r := re.runs.get(held.block.run())
-	b := r.block(held.block.block())
+	f := re.fills.get(held.block.fill())
+	b := f.block(held.block.block())
 	b.Archive, b.Counts, b.Gone = new(archive.id), commit.Counts, packedSet{held.gone}
 	if len(commit.Shares) > 0 { // the winning results decide the setting, and the dispatcher's report was only a forecast
 		b.Menu, b.Level = commit.Shares[0].Menu, commit.Shares[0].Level
@@ -151,5 +156,10 @@ func (re *results) commitArchive(archive *seg, held *lease, commit api.Commit) {
 	if len(commit.Shares) > 1 || len(commit.Shares) == 1 && commit.Shares[0].Setting != (parcel.Setting{Menu: b.Menu, Level: b.Level}) {
 		b.Shares = commit.Shares
 	}
-	re.blocks.close(r, b)
+	for i, share := range commit.Shares[:min(len(commit.Shares), len(commit.Parts))] {
+		if share.Counts.DeadTime < share.Counts.Events() { // IDs of which nothing survives have no setting of their own
+			re.schedules.noteJudged(f, b.Block, share.Setting, commit.Parts[i].IDs.Minus(held.gone))
+		}
+	}
+	re.blocks.close(f, b)
 }

@@ -11,9 +11,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror"
+	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
-	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
 	"valmont.example/kestrel/internal/site"
 )
 

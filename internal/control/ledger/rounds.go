@@ -10,17 +10,18 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// A provisional verdict may win only once any released result on its IDs has been offered.
-// Such a result was on two racks. So it has been offered once every rack has finished a round,
-// or once all but one have and none of those can have lost data. A timeout cannot replace this:
-// a rack that is gone looks like one that is paused, and a rolled-back disk like a sound one.
+// In a *round*, a store seals and offers everything that it holds. A provisional verdict may win only after every
+// released result on the same IDs has been offered. Such a result was on two racks. So it has been offered once every
+// rack has finished a round, or once all racks but one have, provided that none of those can have lost data. A timeout
+// cannot replace this rule, because a destroyed rack looks like a paused one, and a rolled-back disk looks like a sound
+// one.
 
 // stalledAfter is how long a store may take over a round before the operator is told.
 // One whose disk is full or failing cannot seal, and so cannot offer, its open segments.
 const stalledAfter = 30 * time.Second
 
-// mayHold reports whether a store may have parcels of a run. Builders may go on writing
-// to a retired store for the rest of the run in which it was retired.
+// mayHold reports whether a store may have parcels of a fill. Builders may go on writing
+// to a retired store for the rest of the fill in which it was retired.
 func (st *store) mayHold(run uint32) bool {
 	return st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= run
 }
@@ -38,7 +39,7 @@ type rounds struct {
 	asked uint64 // serial after which every store is to begin a round
 }
 
-// ask has every store offer all that it holds, and returns a serial that those rounds will be above.
+// ask requests a round from every store, and returns a serial that is lower than the serials of those rounds.
 func (ro *rounds) ask() uint64 {
 	ro.askAfter(ro.next())
 	return ro.asked
@@ -46,10 +47,10 @@ func (ro *rounds) ask() uint64 {
 
 func (ro *rounds) askAfter(serial uint64) { ro.asked = serial }
 
-// offeredUpTo returns a serial: every result of the run that was on two racks before it
-// has been offered. It returns 0 while a store that is needed does not answer.
+// offeredUpTo returns a serial such that every result of the fill that was on two racks before that serial has been
+// offered. It returns 0 while a store that is needed does not answer.
 func (ro *rounds) offeredUpTo(run uint32) uint64 {
-	offered := map[int]uint64{} // by rack: the least of its stores
+	offered := map[int]uint64{} // by rack: the oldest round that one of its stores has finished last
 	for _, st := range ro.members.stores {
 		if !st.mayHold(run) {
 			continue

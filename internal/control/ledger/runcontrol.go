@@ -1,18 +1,20 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/profile"
 )
 
 // runControl starts and stops runs.
 type runControl struct {
 	*txn
-	runs      *runs
+	fills     *fills
 	members   *members
 	answers   *answers
 	history   *history
@@ -21,107 +23,130 @@ type runControl struct {
 	schedules *schedules
 }
 
-// StartRun starts a run whose Rate and Block the caller has filled in. notReady
-// is why the nodes cannot start one, if they cannot; it does not keep a repeated
-// request from getting the run that it started.
+// StartRun starts a fill, whose Rate and Block the caller has filled in. With request.Next it starts a further run of
+// the current fill instead. notReady says why the nodes cannot start a fill, or is nil. A repeated request gets the run
+// that its first try started, whatever notReady says.
 func (rc *runControl) StartRun(who string, request api.StartRun, notReady error, now time.Time) (api.Run, error) {
 	rc.now = now
-	defer rc.answers.awaitAnnouncements(true)
-	for _, r := range rc.runs.list {
-		if r.Token == request.Token && r.Token != "" {
-			return r.Run, nil
-		}
+	at := slices.IndexFunc(rc.fills.runs, func(r *run) bool { return r.Token == request.Token && r.Token != "" })
+	var err error
+	switch {
+	case at >= 0:
+	case request.Next:
+		at, err = len(rc.fills.runs), rc.beginNext(origin{Token: request.Token, StartedBy: who})
+	default:
+		at, err = len(rc.fills.runs), rc.beginFill(who, request, notReady)
 	}
-	if err := rc.checkStart(request); err != nil {
-		return api.Run{}, err
-	}
-	if _, err := rc.menus.Menu(request.Menu); err != nil {
-		return api.Run{}, err
-	}
-	if notReady != nil {
-		return api.Run{}, notReady
-	}
-	if err := rc.answers.announce(uint64(len(rc.runs.list)) + 1); err != nil {
-		return api.Run{}, err
-	}
-	menu, err := rc.schedules.SwitchMenu(who, request.Menu, now)
 	if err != nil {
+		rc.answers.awaitRuns(uint32(len(rc.fills.runs))) // the error may name the newest run
 		return api.Run{}, err
 	}
-	started := rc.newRun(who, request)
-	started.Number, started.Menu = uint32(len(rc.runs.list))+1, menu.Version
-	r := rc.runs.add(runRecord{Token: request.Token, StartedBy: who, Run: started, Schedule: rc.schedules.first()})
-	rc.noteAbsent(r)
-	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", r.Number, menu.Version))
-	rc.orders.revise()
-	return r.Run, nil
+	r := rc.fills.runs[at]
+	rc.answers.confirmRun(r.Number)
+	return r.describe(), nil
 }
 
-// checkStart refuses a new run while another is being taken, unless it is to follow on from that one.
-func (rc *runControl) checkStart(request api.StartRun) error {
-	open := rc.runs.open()
-	switch {
-	case len(open) > 0 && (!request.Next || len(open) > 1 || open[0].Stop):
-		if open[0].Stop {
-			return api.ErrConflict.With("run %d has not ended yet; it is stopping", open[0].Number)
-		}
-		return api.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].Number)
-	case !request.Next:
-		return nil
-	case len(open) == 0:
-		return api.ErrConflict.With("no run is being taken; start one with `kestrel run start`")
-	case len(open[0].Beam) > 0:
-		return api.ErrConflict.With("run %d has a set length, and ends by itself", open[0].Number)
+// checkNotStopping refuses a new run while a fill that was told to stop has not ended.
+func checkNotStopping(open []*fill) error {
+	if len(open) > 0 && open[0].Stop {
+		return api.ErrConflict.With("run %d has not ended yet; it is stopping", open[0].lastRun().Number)
 	}
 	return nil
 }
 
-// newRun is the run that a request starts. One that follows on is like the one before
-// it, and starts at the very block boundary at which that one is told to stop.
-func (rc *runControl) newRun(who string, request api.StartRun) api.Run {
-	if !request.Next {
-		return api.Run{
-			Start: rc.now.Add(rc.members.startLead()).UTC(), Block: request.Block, External: request.External, Detector: request.Detector,
-			Rate: request.Rate, Beam: request.Beam, Faults: request.Faults, Scenario: request.Scenario,
-		}
+func (rc *runControl) beginFill(who string, request api.StartRun, notReady error) error {
+	if open := rc.fills.open(); len(open) > 0 {
+		return cmp.Or(checkNotStopping(open),
+			error(api.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].lastRun().Number)))
 	}
-	last := rc.runs.open()[0]
-	next := last.Run
-	beamTime, _ := rc.runs.ahead(last, rc.members.startLead())
-	beamTime = max(beamTime, rc.now.Sub(last.Start)+rc.members.startLead()) // the boards keep to the clock while dispatch stands still
-	last.Stop, last.StopBlock = true, uint64(max(beamTime, 0)/last.Block)+1
-	rc.runs.save(last)
-	rc.history.record(who, "run stop", fmt.Sprintf("run %d at block %d, for the next", last.Number, last.StopBlock))
-	next.Start, next.Faults = last.Start.Add(time.Duration(last.StopBlock)*last.Block), nil
-	return next
+	if _, err := rc.menus.Menu(request.Menu); err != nil {
+		return err
+	}
+	if notReady != nil {
+		return notReady
+	}
+	if err := rc.answers.announce(uint64(rc.fills.nextNumber())); err != nil {
+		return err
+	}
+	menu, err := rc.schedules.SwitchMenu(who, request.Menu, rc.now)
+	if err != nil {
+		return err
+	}
+	f := rc.fills.add(fillRecord{
+		Run: api.Run{
+			Number: rc.fills.nextNumber(), Start: rc.now.Add(rc.members.startLead()).UTC(), Block: request.Block, External: request.External,
+			Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Faults: request.Faults, Scenario: request.Scenario,
+		},
+		origin:   origin{Token: request.Token, StartedBy: who, Absent: rc.members.indexes(site.Readout, false)},
+		Schedule: rc.schedules.first(),
+	})
+	rc.fills.save(f)
+	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", f.Number, menu.Version))
+	rc.orders.revise()
+	return nil
 }
 
-// StopRun asks a run, or with 0 the newest, to end.
+// beginNext labels the fill's blocks from the next boundary on as a new run. The orders do not change, so it needs no notice.
+func (rc *runControl) beginNext(by origin) error {
+	open := rc.fills.open()
+	if len(open) == 0 {
+		return api.ErrConflict.With("no run is being taken; start one with `kestrel run start`")
+	} else if err := checkNotStopping(open); err != nil {
+		return err
+	}
+	f, schedule := open[0], open[0].schedule()
+	last := f.lastRun()
+	beamTime := rc.fills.reached(f)
+	first := max(uint64(max(beamTime, 0)/f.Block)+1, f.count(), last.First+1)
+	if len(f.Beam) > 0 && time.Duration(first)*f.Block >= profile.Length(f.Beam) {
+		return api.ErrConflict.With("run %d has a set length, and ends by itself before another could begin", last.Number)
+	}
+	if err := rc.answers.refuseUnsafeChange(); err != nil {
+		return err
+	}
+	by.Absent = rc.members.indexes(site.Readout, false)
+	r := rc.fills.beginRun(runRecord{Fill: f.Number, First: first, Marked: first, Menu: schedule.Menus[schedule.MenuAt(first)].Menu, origin: by})
+	rc.history.record(by.StartedBy, "run stop", fmt.Sprintf("run %d at block %d, for the next", last.Number, first-last.First))
+	rc.history.record(by.StartedBy, "run start", fmt.Sprintf("run %d with menu %s", r.Number, r.Menu))
+	return nil
+}
+
+// StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes
+// nothing, since it has already ended.
 func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run, error) {
 	rc.now = now
+	r := rc.fills.run(number)
 	if number == 0 {
-		number = uint32(len(rc.runs.list))
+		r = currentOf(rc.fills.runs)
+	}
+	if r != nil && r.next == nil && !r.fill.Ended {
+		// The stop is recorded even if the run's label is not safe yet, so it never waits for a `run next`.
+		f := r.fill
+		if rc.answers.confirm(); !f.Stop {
+			f.Stop, f.BlocksAtStop = true, f.count()
+			rc.fills.save(f)
+			rc.history.record(who, "run stop", fmt.Sprintf("run %d", r.Number))
+			rc.orders.revise()
+		}
 	}
 	r, err := rc.answers.findRun(number)
 	if err != nil {
 		return api.Run{}, err
 	}
-	if r.Ended {
-		return r.Run, nil
-	}
-	if rc.answers.confirm(); !r.Stop {
-		r.Stop, r.BlocksAtStop = true, r.count()
-		rc.runs.save(r)
-		rc.history.record(who, "run stop", fmt.Sprintf("run %d", number))
-		rc.orders.revise()
-	}
-	return r.Run, nil
+	rc.answers.confirmRun(r.Number)
+	return r.describe(), nil
 }
 
-// noteAbsent adds the readouts that are absent now to the run's record.
-func (rc *runControl) noteAbsent(r *run) {
-	absent := slices.Concat(r.Absent, rc.members.indexes(site.Readout, false))
-	slices.Sort(absent)
-	r.Absent = slices.Compact(absent)
-	rc.runs.save(r)
+// noteAbsent records the readouts that are absent or skipped now, in each run of a fill that is still being built.
+func (rc *runControl) noteAbsent(f *fill, skipped []int) {
+	for _, r := range slices.Backward(f.runs) {
+		if r.ended() && (f.Ended || f.claimed.Covers(r.span())) {
+			return
+		}
+		absent := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Absent, skipped, rc.members.indexes(site.Readout, false)))))
+		if len(absent) > len(r.Absent) {
+			r.Absent = absent
+			rc.fills.saveRun(r)
+		}
+	}
 }

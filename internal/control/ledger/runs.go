@@ -1,129 +1,194 @@
 package ledger
 
+// Boards know fills, and control knows runs. The readouts cut a fill into blocks, and the ledger
+// claims and archives those blocks by the fill's number. A run is only a label: it begins at one of
+// a fill's blocks, and reaches to the next run of that fill, or else to the fill's end.
+//
+// Every block is thus in exactly one run. A run begins at a block that the ledger does not have
+// yet, so no block ever changes its run, and a run that has ended never grows.
+
 import (
-	"iter"
-	"maps"
-	"slices"
+	"sort"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// runs is the table of runs, each with its blocks.
-type runs struct {
-	*txn
-	commits *commits
-
-	list []*run // run n is list[n-1]
+// origin is who started a run, and the readouts that some of it was built without.
+type origin struct {
+	Token     string `json:"token"`
+	StartedBy string `json:"started_by"`
+	Absent    []int  `json:"absent,omitempty"`
 }
 
-func (rs *runs) add(record runRecord) *run {
-	r := &run{runRecord: record, start: record.StartOn(rs.now), blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{}}
-	rs.list = append(rs.list, r)
+// runRecord is a run as it is stored. A fill's first run is derived from the fill's record, and gets a record of its
+// own only when it changes.
+type runRecord struct {
+	Number uint32 `json:"run"`
+	Fill   uint32 `json:"fill"`
+	// First is the fill's block, as the ledger numbers it, that is the run's block 0.
+	First uint64 `json:"first"`
+	// Marked is the number that the boards' marks give to that block. It differs from First only in
+	// a late run (late.go), and in an empty run whose fill ended before it could begin.
+	Marked uint64 `json:"marked"`
+	Menu   string `json:"menu"` // of its first block
+	Late   bool   `json:"late,omitempty"`
+	origin
+	// Moves is as in the fill's record, which has those of the fill's first run.
+	Moves map[string]string `json:"moves,omitempty"`
+}
+
+type run struct {
+	runRecord
+	fill *fill
+	next *run // in the same fill
+
+	// These fields add up the run's closed blocks.
+	complete, damaged uint64
+	closedSum
+}
+
+// blocks is the run's blocks so far, by their numbers in the fill.
+func (r *run) blocks() ids.Range {
+	end := r.fill.count()
+	if r.next != nil {
+		end = min(end, r.next.First)
+	}
+	return ids.Range{First: r.First, End: max(r.First, end)}
+}
+
+// span is the IDs of the run's blocks so far.
+func (r *run) span() ids.Range {
+	return ids.Range{First: r.fill.firstID(r.First), End: r.fill.firstID(r.blocks().End)}
+}
+
+// ended reports whether the ledger has the range of the run's last block.
+func (r *run) ended() bool {
+	if r.next == nil {
+		return r.fill.final()
+	}
+	return r.next.First <= r.fill.count()
+}
+
+func (r *run) openBlocks() uint64 { return r.blocks().Len() - r.complete - r.damaged }
+
+func (r *run) drained() bool { return r.ended() && r.openBlocks() == 0 }
+
+// offset is the fill's beam time at the run's start.
+func (r *run) offset() time.Duration { return time.Duration(r.Marked) * r.fill.Block }
+
+// describe returns the run as users see it, with the detector and beam of its fill.
+func (r *run) describe() api.Run {
+	run := r.fill.Run
+	run.Number, run.Start, run.Menu = r.Number, run.Start.Add(r.offset()), r.Menu
+	run.Stop, run.Ended = run.Stop || r.next != nil && !r.next.Late, r.ended()
+	return run
+}
+
+// masks lists the fill's changes of mask that affect this run. A mask that began in an earlier run is listed from this
+// run's first ID.
+func (r *run) masks() (masks []api.MaskChange) {
+	span := r.span()
+	for _, change := range r.fill.Schedule.Masks {
+		if r.Number != r.Fill && change.Begins() < span.First {
+			if masks, change.FromID, change.BeganID = nil, span.First, 0; change.Boards.Empty() {
+				continue
+			}
+		}
+		if r.next == nil || r.next.Late || !r.ended() || change.FromID < span.End {
+			masks = append(masks, change)
+		}
+	}
+	return masks
+}
+
+// firstID is the first ID of a block with which a run begins. For a block that is not known yet, it is the end of the known ones.
+func (f *fill) firstID(number uint64) uint64 {
+	if number >= f.count() {
+		return f.span().End
+	} else if v := f.volumeOf(number); v != nil {
+		return v.IDs.First // no volume has blocks of two runs
+	}
+	return f.blocks[number].First
+}
+
+func (f *fill) lastRun() *run { return f.runs[len(f.runs)-1] }
+
+// runOfBlock returns the run that has one of the fill's blocks, or that will have it.
+func (f *fill) runOfBlock(number uint64) *run {
+	return f.runs[sort.Search(len(f.runs), func(i int) bool { return f.runs[i].First > number })-1]
+}
+
+// runOfID returns the run that has an ID. For an ID past the known blocks, that is the run of the next block.
+func (f *fill) runOfID(id uint64) *run {
+	if id >= f.span().End {
+		return f.runOfBlock(f.count())
+	}
+	return f.runs[max(sort.Search(len(f.runs), func(i int) bool { return f.firstID(f.runs[i].First) > id }), 1)-1]
+}
+
+// marked is the number that the boards' marks give to one of the fill's blocks.
+func (f *fill) marked(number uint64) uint64 {
+	r := f.runOfBlock(number)
+	return r.Marked + number - r.First
+}
+
+// place converts a fill's block number into the run and block number that users see.
+func (f *fill) place(number uint64) (run uint32, block uint64) {
+	r := f.runOfBlock(number)
+	return r.Number, number - r.First
+}
+
+// addRun puts a run after its fill's others.
+func (fs *fills) addRun(record runRecord) *run {
+	r := &run{runRecord: record, fill: fs.get(record.Fill)}
+	if len(r.fill.runs) > 0 {
+		r.fill.lastRun().next = r
+	}
+	r.fill.runs = append(r.fill.runs, r)
+	for len(fs.runs) < int(r.Number) { // only a load adds runs out of order
+		fs.runs = append(fs.runs, nil)
+	}
+	fs.runs[r.Number-1] = r
 	return r
 }
 
-// get returns the run with this number, or nil.
-func (rs *runs) get(number uint32) *run {
-	if number == 0 || int(number) > len(rs.list) {
+// beginRun adds a further run to a fill. Users hear of it once its commit is safe, and nodes never do.
+func (fs *fills) beginRun(record runRecord) *run {
+	record.Number = fs.nextNumber()
+	r := fs.addRun(record)
+	fs.saveRun(r)
+	fs.commits.noteDecision(blockKey{labels, uint64(r.Number)})
+	return r
+}
+
+// nextNumber is the number of the next run. A new fill takes that number too.
+func (fs *fills) nextNumber() uint32 { return uint32(len(fs.runs)) + 1 }
+
+// run returns the run with this number, or nil.
+func (fs *fills) run(number uint32) *run {
+	if number == 0 || int(number) > len(fs.runs) {
 		return nil
 	}
-	return rs.list[number-1]
+	return fs.runs[number-1]
 }
 
-func (rs *runs) newest() *run { return rs.get(uint32(len(rs.list))) }
-
-// open lists the runs that have not ended, oldest first. There are two while one gives way to the next.
-func (rs *runs) open() []*run {
-	return slices.DeleteFunc(slices.Clone(rs.list), func(r *run) bool { return r == nil || r.Ended })
-}
-
-// announced is the runs whose numbers may be told now.
-func (rs *runs) announced() []*run {
-	if seq, first := rs.commits.unsafe(0); seq != 0 && first != noRun {
-		return rs.list[:first-1]
-	}
-	return rs.list
-}
-
-func (rs *runs) hasBlock(k blockKey) bool {
-	r := rs.get(k.run())
-	return r != nil && k.block() < r.count()
-}
-
-// allClaimed reports whether no segment can win anything, whatever it holds.
-func (rs *runs) allClaimed() bool {
-	return !slices.ContainsFunc(rs.list, func(r *run) bool { return !r.final() || !r.claimed.Covers(r.span()) })
-}
-
-func (rs *runs) volumes() iter.Seq[*volume] {
-	return func(yield func(*volume) bool) {
-		for _, r := range rs.list {
-			for _, v := range r.volumes {
-				if !yield(v) {
-					return
-				}
-			}
+// announced lists the runs whose commits are safe, and which users may therefore be shown.
+func (fs *fills) announced() []*run {
+	told := fs.runs
+	for _, kind := range [...]uint32{0, labels} {
+		if seq, first := fs.commits.unsafe(kind); seq != 0 && first <= uint64(len(told)) {
+			told = told[:first-1]
 		}
 	}
+	return told
 }
 
-// ahead estimates a run's beam time and next ID some time from now, from the dispatcher's last report.
-// If that gives no time, or one that is past, it takes the clock's: the boards keep to it while marks or reports
-// stand still. The ID never goes by the clock, so a mask covers the events that wait for a lost readout.
-func (rs *runs) ahead(r *run, after time.Duration) (beamTime time.Duration, nextID uint64) {
-	clock := rs.now.Sub(r.start)
-	if r.front.BeamNs == 0 {
-		return max(clock+after, time.Duration(r.count())*r.Block), max(r.span().End, r.claimed.Span().End)
-	}
-	sinceReport := min(rs.now.Sub(r.front.heard), time.Second) + after
-	if beamTime = time.Duration(r.front.BeamNs) + sinceReport; beamTime < clock {
-		beamTime = clock + after
-	}
-	return beamTime, r.front.NextID + uint64(r.front.Rate*sinceReport.Seconds())
+// currentOf returns the run that is meant where none is named, or nil if there is none. It follows the rule of [api.CurrentRun].
+func currentOf(runs []*run) *run {
+	r, _ := api.CurrentRun(runs, func(r *run) (late bool, start time.Time) { return r.Late, r.fill.Start })
+	return r
 }
 
-// movesFor is those of the runs in a segment.
-func (rs *runs) movesFor(s *seg) (moves []api.Move) {
-	for i, k := range s.Blocks {
-		if r := rs.get(k.run()); r != nil && (i == 0 || s.Blocks[i-1].run() != k.run()) {
-			for _, from := range slices.Sorted(maps.Keys(r.Moves)) {
-				moves = append(moves, api.Move{Run: r.Number, From: from, To: r.Moves[from]})
-			}
-		}
-	}
-	return moves
-}
-
-// eachWork calls fn for each open block that a segment belongs to.
-func (rs *runs) eachWork(s *seg, fn func(r *run, w *work, i int)) {
-	for i, k := range s.Blocks {
-		r := rs.get(k.run())
-		if w := r.open[k.block()]; w != nil {
-			fn(r, w, i)
-		}
-	}
-}
-
-// joinWork makes a segment a source of its open blocks.
-func (rs *runs) joinWork(s *seg) {
-	for i, k := range s.Blocks {
-		r := rs.get(k.run())
-		if !r.takes(k.block()) {
-			continue
-		}
-		w := r.work(k.block())
-		at := len(w.segments)
-		if at > 0 && w.segments[at-1].Order > s.Order {
-			at, _ = slices.BinarySearchFunc(w.segments, s, byOrder)
-		}
-		w.segments = slices.Insert(w.segments, at, s)
-		if len(s.IDs) > 0 && !s.Gone {
-			w.covered.AddSet(s.IDs[i])
-		}
-	}
-}
-
-func (rs *runs) save(r *run) { rs.dirty[numberedKey(runPrefix, uint64(r.Number))] = &r.runRecord }
-
-func (rs *runs) saveBlock(r *run, b *block) { rs.dirty[blockRecordKey(r.Number, b.Block)] = b }
+func (fs *fills) saveRun(r *run) { fs.dirty[numberedKey(runPrefix, uint64(r.Number))] = &r.runRecord }

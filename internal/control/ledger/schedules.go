@@ -7,15 +7,17 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// schedules fixes where in the open runs a change of menu or mask begins.
+// schedules decides where in the open fill a change of menu or mask begins.
 type schedules struct {
 	*txn
-	runs    *runs
+	fills   *fills
 	members *members
 	answers *answers
 	history *history
 	menus   *menus
 	orders  *orders
+
+	frontAwaited time.Time // when AwaitFront last began to wait
 }
 
 // SwitchMenu puts a stored menu in force.
@@ -24,21 +26,37 @@ func (sd *schedules) SwitchMenu(who, version string, now time.Time) (api.Menu, e
 	menu, err := sd.menus.Menu(version)
 	if err != nil {
 		return menu, err
-	} else if menu.InForce {
+	} else if menu.InForce && (version == "" || !sd.head.MenuOffered) {
 		return menu, sd.answers.beginChange()
 	} else if err := sd.answers.announce(noRun); err != nil {
 		return api.Menu{}, err
 	}
-	sd.head.Menu = menu.Version
+	sd.head.Menu, sd.head.MenuOffered = menu.Version, false
 	sd.saveHead()
-	sd.scheduleMenu()
+	if !menu.InForce {
+		sd.scheduleMenu()
+	}
 	sd.history.record(who, "menu switch", menu.Name+" "+menu.Version)
 	sd.orders.revise()
 	return sd.menus.get(menu.Version), nil
 }
 
-// SwitchLines puts in force a menu that is from with other lines off, unless from is no
-// longer in force. failing is the algorithm that is the cause, if one is.
+// OfferMenu puts a stored menu in force only if none is in force yet, so a default can never replace an operator's
+// choice.
+func (sd *schedules) OfferMenu(who, version string, now time.Time) (api.Menu, error) {
+	if sd.head.Menu != "" {
+		return sd.menus.Menu("")
+	}
+	menu, err := sd.SwitchMenu(who, version, now)
+	sd.head.MenuOffered = err == nil
+	return menu, err
+}
+
+// MenuChosen reports whether a menu is in force, and not merely by OfferMenu.
+func (sd *schedules) MenuChosen() bool { return sd.head.Menu != "" && !sd.head.MenuOffered }
+
+// SwitchLines replaces the menu from with the menu to, which differs only in the lines that are off. It fails if from
+// is no longer in force. failing names the algorithm whose failures caused the switch, if any.
 func (sd *schedules) SwitchLines(who, from string, to api.Menu, failing, detail string, now time.Time) (api.Menu, error) {
 	sd.now = now
 	switch sd.head.Menu {
@@ -61,16 +79,19 @@ func (sd *schedules) SwitchLines(who, from string, to api.Menu, failing, detail 
 	return sd.SwitchMenu(who, sd.menus.PutMenu(who, to, now).Version, now)
 }
 
-// scheduleMenu has the open runs change to the menu in force, at the first boundary of which the dispatcher will hear in time.
+// scheduleMenu makes the open fill change to the menu in force, at the first block boundary that the order can reach
+// the dispatcher before.
 func (sd *schedules) scheduleMenu() {
-	for _, r := range sd.runs.open() {
-		change, s := api.MenuChange{Menu: sd.head.Menu}, r.schedule()
-		if beamTime, _ := sd.runs.ahead(r, sd.members.notice()); beamTime > 0 {
-			change.FromBlock = max(uint64(beamTime/r.Block)+1, s.Menus[len(s.Menus)-1].FromBlock)
+	for _, f := range sd.fills.open() {
+		s := f.schedule()
+		change := api.MenuChange{Menu: sd.head.Menu, Number: s.MenuChanges() + 1}
+		sd.beginScheduling(f)
+		if beamTime := sd.dueTime(f); beamTime > 0 {
+			change.FromBlock = max(uint64(beamTime/f.Block)+1, s.Menus[len(s.Menus)-1].FromBlock)
 		}
-		kept := slices.Clone(s.Menus[s.MenuAt(r.firstOpen):])
+		kept := slices.Clone(s.Menus[s.MenuAt(f.firstOpen):])
 		kept = slices.DeleteFunc(kept, func(c api.MenuChange) bool { return c.FromBlock == change.FromBlock })
-		r.Schedule.Menus = append(kept, change)
-		sd.runs.save(r)
+		f.Schedule.Menus = append(kept, change)
+		sd.fills.save(f)
 	}
 }

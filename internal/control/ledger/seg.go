@@ -25,12 +25,12 @@ type seg struct {
 
 	danger   danger
 	queuedAs danger // its entry in the repair queue, if any
-	copier   *store // that is making a copy now
-	refuser  *store // that last failed to
+	copier   *store // the store that is making a copy now
+	refuser  *store // the store that last failed to make one
 }
 
-// segRecord is kept small, since millions of buffer segments can be waiting. A
-// buffer segment's own IDs are not here: its sheets have them.
+// segRecord is the stored part of a segment. It is kept small, since millions of buffer segments can be waiting. So a
+// buffer segment's IDs are not here, but only in its sheets.
 type segRecord struct {
 	Order  uint64 // serial of its arrival; older ones are served first
 	Blocks []blockKey
@@ -74,16 +74,19 @@ func (s *seg) onTwoRacks(counts func(replica) bool) bool {
 	})
 }
 
-// bestFirst lists the stores with a copy: usable, then damaged, then silent.
+// bestFirst lists the stores with a copy, in the order in which readers should try them: usable copies, then the
+// standby's, then damaged ones, then those on silent stores.
 func (s *seg) bestFirst() []*store {
 	rank := func(c replica) int {
 		switch {
-		case c.usable():
+		case c.usable() && !s.id.Standby(c.store.Node.Index):
 			return 0
-		case c.store.live:
+		case c.usable():
 			return 1
+		case c.store.live:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	copies := slices.Clone(s.copies)
 	slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(rank(a), rank(b)) })
@@ -108,7 +111,7 @@ func (s *seg) source() api.Source {
 	return source
 }
 
-// attach records a copy in memory, or that one is still there.
+// attach records in memory that a store has a copy, or still has it.
 func (s *seg) attach(st *store) (c *replica, isNew bool) {
 	if c = s.replicaOn(st); c == nil {
 		s.copies = append(s.copies, replica{store: st})

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -11,7 +12,7 @@ import (
 type segments struct {
 	*txn
 	commits     *commits
-	runs        *runs
+	fills       *fills
 	members     *members
 	history     *history
 	tasks       *tasks
@@ -27,7 +28,7 @@ func (sg *segments) addOffer(s *seg) {
 	sg.byID[s.id], sg.offers[s] = s, struct{}{}
 }
 
-// endOffer is for one that has won IDs, and is about to be admitted.
+// endOffer takes a segment that has won IDs off the list of offers. The caller then admits it.
 func (sg *segments) endOffer(s *seg) {
 	s.offer = nil
 	delete(sg.offers, s)
@@ -45,9 +46,20 @@ func (sg *segments) admit(s *seg) {
 		sg.tasks.add(&task{seg: s})
 	}
 	if s.id.Kind == segment.Buffer || len(s.IDs) > 0 {
-		sg.runs.joinWork(s)
+		sg.fills.joinWork(s)
 	}
 	sg.repairQueue.review(s)
+}
+
+// adopt admits and stores a new segment whose copies were gathered before the ledger had a record of it.
+func (sg *segments) adopt(s *seg) {
+	copies := s.copies
+	s.copies = nil
+	for _, c := range copies {
+		s.attach(c.store)
+	}
+	sg.admit(s)
+	sg.save(s)
 }
 
 func (sg *segments) save(s *seg) {
@@ -65,8 +77,8 @@ func (sg *segments) setCopy(s *seg, st *store, damaged bool) {
 	}
 }
 
-// forgetCopy records that a store has no copy. That is not stored by itself: a
-// whole disk's worth can go at once, and the next leader's inventory will tell.
+// forgetCopy records in memory that a store has no copy. The change is not committed, because a whole disk's copies can
+// vanish at once, and a new leader learns the same from the store's inventory.
 func (sg *segments) forgetCopy(s *seg, st *store) {
 	s.copies = slices.DeleteFunc(s.copies, func(c replica) bool { return c.store == st })
 	delete(st.held, s)
@@ -77,7 +89,7 @@ func (sg *segments) forgetCopy(s *seg, st *store) {
 	}
 }
 
-// deleteCopy has a store delete a segment once all that the ledger has done so far is safe.
+// deleteCopy orders a store to delete a segment, once all the ledger's changes so far are safe.
 func (sg *segments) deleteCopy(st *store, id segment.ID) { st.orderDelete(id, sg.commits.nextCommit()) }
 
 func (sg *segments) cancelCopies(st *store) {
@@ -112,7 +124,7 @@ func (sg *segments) forget(s *seg) {
 	if delete(sg.gone, s); s.id.Kind == segment.Buffer && !s.Gone {
 		sg.unjudged--
 	}
-	sg.runs.eachWork(s, func(_ *run, w *work, _ int) {
+	sg.fills.eachWork(s, func(_ *fill, w *work, _ int) {
 		if at, ok := slices.BinarySearchFunc(w.segments, s, byOrder); ok {
 			w.segments = slices.Delete(w.segments, at, at+1)
 		}
@@ -130,14 +142,15 @@ func (sg *segments) writeOff(s *seg) {
 	case segment.Buffer:
 		sg.unjudged--
 	case segment.Archive:
-		sg.runs.get(s.Blocks[0].run()).recountDue = true
+		sg.fills.get(s.Blocks[0].fill()).recountDue = true
 	}
-	sg.history.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, s.Blocks[0].run(), s.Blocks[0].block()))
-	sg.runs.eachWork(s, func(r *run, w *work, i int) {
+	run, block := sg.fills.get(s.Blocks[0].fill()).place(s.Blocks[0].block())
+	sg.history.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, run, block))
+	sg.fills.eachWork(s, func(f *fill, w *work, i int) {
 		if len(s.IDs) > 0 {
 			w.covered = w.covered.Minus(s.IDs[i])
 		}
-		sg.tasks.considerArchive(r, s.Blocks[i].block())
+		sg.tasks.considerArchive(f, s.Blocks[i].block())
 	})
 }
 
@@ -162,11 +175,4 @@ func (sg *segments) hasGone(k blockKey) bool {
 	return false
 }
 
-func (sg *segments) sortedOffers() []*seg {
-	offers := make([]*seg, 0, len(sg.offers))
-	for s := range sg.offers {
-		offers = append(offers, s)
-	}
-	slices.SortFunc(offers, byOrder)
-	return offers
-}
+func (sg *segments) sortedOffers() []*seg { return slices.SortedFunc(maps.Keys(sg.offers), byOrder) }

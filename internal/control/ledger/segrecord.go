@@ -52,7 +52,7 @@ func (r *segRecord) append(dst []byte, copies []storedCopy) []byte {
 	number(uint64(len(r.Blocks)))
 	var last uint64
 	for _, k := range r.Blocks {
-		number(uint64(k.run()))
+		number(uint64(k.fill()))
 		number(k.block() - last)
 		last = k.block()
 	}

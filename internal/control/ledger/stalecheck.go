@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // storeReport is a store's report of the ledger that it last knew.
 type storeReport struct {
-	mirror.Report
+	mirrorwire.Report
 	ledger string
 	boot   uint64
 }
@@ -25,8 +25,9 @@ type staleCheck struct {
 	reports map[int]storeReport // by store; kept only until the ledger is current
 }
 
-// knowsOf reports whether the ledger has every commit that a store knows of. Until the ledger is current,
-// that includes the commits in the store's mirror beyond its mark: they may have become safe without its being told.
+// knowsOf reports whether the ledger has every commit that a store knows of. Until the ledger is current, that includes
+// commits in the store's mirror beyond the last one marked safe, since they may have become safe before the store was
+// told.
 func (sc *staleCheck) knowsOf(word storeReport) bool {
 	return sc.hasMark(word) && (sc.commits.current() || word.Copy.Compare(sc.commits.At) <= 0)
 }
@@ -37,10 +38,10 @@ func (sc *staleCheck) hasMark(word storeReport) bool {
 
 // unheard lists the stores that must answer before the ledger counts as current.
 //
-// Any later safe commit is in two racks, so one rack may be silent or have lost its
-// disks. A store that the ledger has recorded as silent is excused once it has had time to call, since it may
-// have returned after a backup. One that has restarted may have an old disk, so the others are then given time to answer.
-// On a new site every store is empty, so all must answer: it looks just like a used one whose only mirror is silent.
+// Any later safe commit is in two racks, so one rack may be silent or may have lost its disks. A store that the ledger
+// has recorded as silent is still given time to call, since it may have returned after the backup that this ledger came
+// from. If a store has restarted, it may have an old disk, so all the others are given time to answer. On a new site
+// all stores must answer, because a new site looks just like a used one whose only mirror is silent.
 func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
 	doubtful, restarted := map[int]bool{}, false
 	for _, st := range sc.members.stores {
@@ -77,5 +78,5 @@ func (sc *staleCheck) note(st *store, word storeReport) {
 	sc.reports[st.Node.Index] = word
 }
 
-// passed forgets the reports.
+// passed drops the stores' reports, once the ledger is known to be current.
 func (sc *staleCheck) passed() { sc.reports = map[int]storeReport{} }

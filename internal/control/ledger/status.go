@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 )
 
 // Status fills in the parts of a status that come from the ledger.
@@ -13,32 +15,52 @@ func (qu *queries) Status(now time.Time) api.Status {
 		Backlog: qu.backlog(now), Storage: qu.allClear.storage(),
 	}
 	status.Buffer = qu.buffer()
-	if r := qu.runs.get(uint32(len(qu.runs.announced()))); r != nil {
+	if r := currentOf(qu.fills.announced()); r != nil {
 		status.Run = new(qu.info(r))
 		status.DeadTimeEvents = r.Totals.DeadTime
 	}
 	return status
 }
 
-// buffer adds up the stores that take writes.
+// RunsBefore describes those of the numbered runs that are older than newest.
+func (qu *queries) RunsBefore(newest uint32, numbers []uint32) (list []api.RunInfo) {
+	for _, r := range qu.fills.announced() {
+		if r.Number < newest && slices.Contains(numbers, r.Number) {
+			list = append(list, qu.info(r))
+		}
+	}
+	return list
+}
+
+// buffer adds up the stores that take writes. Each event is parked on two racks, so its fill is of the
+// room that can be paired: one rack's free room is of no use once all the others are full.
 func (qu *queries) buffer() (b api.Buffer) {
+	const usable = api.ParkingStopsAtPercent / 100.0
+	room, free := site.RackRoom{}, site.RackRoom{}
 	for _, st := range qu.members.stores {
 		if st.takesWrites() {
 			b.Bytes += st.room.BufferBytes
 			b.UsedBytes += st.room.UsedBytes
+			room[st.Node.Rack] += usable * float64(st.room.BufferBytes)
+			free[st.Node.Rack] += max(usable*float64(st.room.BufferBytes)-float64(st.room.UsedBytes), 0)
 		}
 	}
 	b.Fill = min(float64(b.UsedBytes)/float64(max(b.Bytes, 1)), 1)
+	if all := room.Usable(); all > 0 {
+		b.Fill = max(b.Fill, usable*(1-free.Usable()/all))
+	}
 	return b
 }
 
 func (qu *queries) backlog(now time.Time) api.Backlog {
 	b := api.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
 	qu.leases.describe(&b)
-	for _, r := range qu.runs.list {
-		if open := r.count() - r.complete - r.damaged; open > 0 {
-			b.OpenBlocks += open
-			ended := r.Start.Add(time.Duration(r.firstOpen+1) * r.Block)
+	for _, r := range qu.fills.runs {
+		b.OpenBlocks += r.openBlocks()
+	}
+	for _, f := range qu.fills.list {
+		if f.firstOpen < f.count() {
+			ended := f.Start.Add(time.Duration(f.marked(f.firstOpen)+1) * f.Block)
 			b.OldestOpenS = max(b.OldestOpenS, now.Sub(ended).Seconds())
 		}
 	}

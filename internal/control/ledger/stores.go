@@ -16,42 +16,42 @@ func namesOf(stores []*store) (names []string) {
 
 // SilentAfter is how long a store may go unheard before its copies are made
 // again elsewhere. Silence alone never writes data off.
-const SilentAfter = 5 * time.Second
+const SilentAfter = api.SilentAfter
 
 type store struct {
 	*member
 	held  map[*seg]struct{}
-	filed holding // archives that it holds besides
+	filed holding // its archives in volumes, which are not in held
 	heard time.Time
 	live  bool
 	room  api.Room
 	// foreign means that its last call was refused, since it holds the data of another ledger.
 	foreign bool
-	// restarted is the serial at which this leader first heard of its present process, if that was news.
+	// restarted is the serial at which this leader noticed that the store has a new process, or 0.
 	restarted uint64
 	session
 }
 
-// session is what the ledger has said to one start of a store's process.
+// session is the state of the ledger's exchange with one process of a store. It is reset when the store restarts.
 type session struct {
 	begun bool
 	seq   uint64
-	// fresh means that the store has answered this leader. Until then a request
-	// may be an old one that was long on its way, and is not believed.
+	// fresh means that the store has replied to an order of this leader. Until then a report may be an old one that was
+	// delayed, so it is not believed.
 	fresh bool
 
-	inventory   uint64 // the newest asked for
+	inventory   uint64 // serial of the newest inventory asked for
 	nextPage    int
 	unrecorded  []segment.ID // the archives in its pages so far that have no record, and may be filed
 	inventoried bool
 	began       uint64 // serial of the session's start
 	refusing    uint64 // serial at which it was first heard to refuse writes
 
-	round, offered uint64    // the full offer last asked for, and last finished
-	asked          time.Time // when that was asked for
+	round, offered uint64    // serials of the round last asked for, and of the one last finished
+	asked          time.Time // when the round was asked for
 
-	damaged  map[segment.ID]bool   // in no record, and already reported
-	unknown  map[segment.ID]bool   // it has yet to say what these hold
+	damaged  map[segment.ID]bool   // damaged segments with no record that the store has already reported
+	unknown  map[segment.ID]bool   // segments whose contents the store has yet to describe
 	toDelete map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
 	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
 	copying  []*seg
@@ -63,7 +63,7 @@ func newStore(m *member, now time.Time) *store {
 	return &store{member: m, held: map[*seg]struct{}{}, heard: now, live: m.Standing != api.Absent}
 }
 
-// takesWrites reports whether the store is a lasting home for data.
+// takesWrites reports whether the store is live and present, so that new copies may be put on it.
 func (st *store) takesWrites() bool { return st.live && st.Standing == api.Present }
 
 func (st *store) segments() int { return len(st.held) + st.filed.Count }
@@ -97,7 +97,7 @@ func (st *store) nextDeletes(safe uint64) []segment.ID {
 	return next
 }
 
-// askAbout has the store describe a segment that is in no record.
+// askAbout asks the store to describe a segment of which the ledger has no record.
 func (st *store) askAbout(id segment.ID) {
 	if st.begun {
 		st.unknown[id] = true

@@ -78,6 +78,12 @@ type storeSync struct {
 // the protocol.
 func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrders, error) {
 	sy.now = now
+	if err := checkSync(sync); err != nil {
+		return api.StoreOrders{}, err
+	}
+	if number := sy.members.numberForEmpty(sync.Node); sync.Ledger == "" && number != sync.Node.Index {
+		return api.StoreOrders{Held: true, Renumber: &number}, nil
+	}
 	st, err := sy.identify(sync)
 	if err != nil {
 		return api.StoreOrders{}, err
@@ -117,12 +123,10 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 	return reply, nil
 }
 
-// identify checks a request, and returns its store. A ledger that may be lost listens to any.
+// identify returns the store that a report comes from. It refuses a store of another ledger, unless this ledger is new
+// and so may itself be the wrong one.
 func (sy *storeSync) identify(sync api.StoreSync) (*store, error) {
 	name := sync.Node.Name()
-	if err := checkSync(sync); err != nil {
-		return nil, err
-	}
 	foreign := sync.Ledger != "" && sync.Ledger != sy.head.ID && !sy.commits.New
 	if m := sy.members.byName[name]; m != nil {
 		m.store.foreign = foreign
@@ -130,13 +134,16 @@ func (sy *storeSync) identify(sync api.StoreSync) (*store, error) {
 	if foreign {
 		return nil, api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", name, sync.Ledger, sy.head.ID)
 	}
+	if err := sy.membership.followDisk(sync.Node); err != nil {
+		return nil, err
+	}
 	if err := sy.membership.Join(sync.Node, sy.now); err != nil {
 		return nil, err
 	}
 	return sy.members.byName[name].store, nil
 }
 
-// takeReport applies all that a store says, and returns what is accepted.
+// takeReport applies a store's report, and returns the segments that the store may stop offering.
 func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.InventoryPage) (accepted []segment.ID) {
 	for _, id := range sync.Deleted {
 		delete(st.toDelete, id)
@@ -152,7 +159,7 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 	if page != nil {
 		accepted = append(accepted, sy.takeInventory(st, page)...)
 	}
-	deferred := false // a scrub is not finished until all that it found is on record
+	deferred := false // a scrub is not finished until all the damage that it found is on record
 	for _, id := range sync.Damaged {
 		deferred = sy.takeDamage(st, id) || deferred
 	}
@@ -179,7 +186,8 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 	s := sy.segments.known(st, o.Segment)
 	switch {
 	case s != nil:
-	case sy.deletions.kept[o.Segment]:
+	case sy.deletions.kept[o.Segment] != nil:
+		sy.deletions.kept[o.Segment].addHolder(st)
 		return true
 	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
 		return false // the store will offer it again
@@ -225,7 +233,7 @@ func (sy *storeSync) takeInventory(st *store, page *api.InventoryPage) (accepted
 			sy.finishInventory(st)
 		}
 	}
-	return append(accepted, unrecorded...) // the store is asked about those that turn out not to be filed
+	return append(accepted, unrecorded...) // the store is asked later about the archives that turn out not to be filed
 }
 
 func (sy *storeSync) takeListed(s *seg, st *store) {
@@ -267,7 +275,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 		return false
 	case st.isToDelete(id) || sy.leases.byNumber[id.Name] != nil:
 		return false
-	case !st.damaged[id] && sy.volumes.mayBeFiled(id): // the store tells of it again once it is unfiled
+	case !st.damaged[id] && sy.volumes.mayBeFiled(id): // the store reports the damage again after the volume is unfiled
 		return true
 	case id.Kind == segment.Buffer && !st.damaged[id]:
 		sy.allClear.noteRisk(st)
@@ -285,7 +293,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
-	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == api.Retired
+	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == api.Retired || st.returning()
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), api.MaxOffers)]
 	sy.filing.orderDraft(st, reply)

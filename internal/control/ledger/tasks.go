@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"time"
-
-	"valmont.example/kestrel/internal/format/segment"
 )
 
 // task is a segment to judge, or else a block to archive.
@@ -11,8 +9,10 @@ type task struct {
 	seg      *seg
 	block    blockKey
 	failures int
-	menus    []string // that it needs and some node has refused
-	// How often it has stopped advancing, and where and when last.
+	holders  []*lease // oldest first; none while it is queued
+	bytes    int64    // the size of its inputs, plus fixedBytes
+	menus    []string // the menus that it needs and that some node has refused
+	// These fields say how often the task has stalled, and where and when it last did.
 	stalls    int
 	stalledOn string
 	stalledAt time.Time
@@ -33,41 +33,35 @@ type tasks struct {
 	later                      timers[*task]
 }
 
-func (ts *tasks) add(t *task) {
-	switch {
-	case t.seg == nil:
-		ts.archives.add(t)
-	case t.seg.id.Kind == segment.Buffer:
-		ts.judges.add(t)
-	default:
-		ts.suspects.add(t)
-	}
+func (ts *tasks) queueOf(j job) *queue[*task] {
+	return [jobs]*queue[*task]{archiveJob: &ts.archives, judgeJob: &ts.judges, suspectsJob: &ts.suspects}[j]
 }
 
-func (ts *tasks) considerArchive(r *run, number uint64) {
-	if w := r.open[number]; w != nil && w.hasTask {
+func (ts *tasks) add(t *task) { ts.queueOf(t.job()).add(t) }
+
+func (ts *tasks) considerArchive(f *fill, number uint64) {
+	if w := f.open[number]; w != nil && w.hasTask {
 		return
 	}
-	if _, ok := r.archivable(number); ok {
-		r.work(number).hasTask = true
-		ts.add(&task{block: keyOf(r.Number, number)})
+	if _, ok := f.archivable(number); ok {
+		f.work(number).hasTask = true
+		ts.add(&task{block: keyOf(f.Number, number)})
 	}
 }
 
-// nextQueue is the queue to serve, or nil. Archiving goes first: it is what
-// completes blocks, and there is little of it.
+// nextQueue returns the queue to serve next, or nil. Archiving goes first, because it completes blocks and is little
+// work.
 func (ts *tasks) nextQueue(suspects bool) *queue[*task] {
-	switch {
-	case !ts.commits.established():
-	case suspects && ts.suspects.Len() > 0 && !ts.head.Held:
-		return &ts.suspects
-	case suspects:
-	case ts.archives.Len() > 0:
-		return &ts.archives
-	case ts.judges.Len() > 0 && !ts.head.Held:
-		return &ts.judges
+	for j := range jobs {
+		if suspects == (j == suspectsJob) && ts.queueOf(j).Len() > 0 && ts.mayLease(j) {
+			return ts.queueOf(j)
+		}
 	}
 	return nil
+}
+
+func (ts *tasks) mayLease(j job) bool {
+	return ts.commits.established() && (j == archiveJob || !ts.head.Held)
 }
 
 // HasTasks reports whether Lease may have something other than suspects for some node.

@@ -7,26 +7,30 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// termShift puts the leader's term above the count in a serial number.
+// termShift is the bit at which the leader's term begins in a serial number. The bits below it count within the term.
 const termShift = 40
 
-// head is the record of what belongs to no run, node or segment. Each field is set by one part.
+// head is the record of the state that belongs to no run, node or segment. Each field is set by one part, which its
+// comment names.
 type head struct {
 	ID            string `json:"id"`
-	Term          uint64 `json:"term"`           // how many leaders there have been
-	OrdersVersion uint64 `json:"orders_version"` // orders
-	OrdersSum     uint64 `json:"orders_sum"`     // orders
-	Menu          string `json:"menu"`           // schedules: the version in force
-	Held          bool   `json:"held"`           // tasks: stage two is on hold
-	Scrub         uint64 `json:"scrub"`          // allClear: the last one asked for
+	Term          uint64 `json:"term"`                   // how many leaders there have been
+	OrdersVersion uint64 `json:"orders_version"`         // orders
+	OrdersSum     uint64 `json:"orders_sum"`             // orders
+	Menu          string `json:"menu"`                   // schedules: the version in force
+	MenuOffered   bool   `json:"menu_offered,omitempty"` // schedules: nobody has chosen it
+	Held          bool   `json:"held"`                   // tasks: stage two is on hold
+	Scrub         uint64 `json:"scrub"`                  // allClear: the last one asked for
 	risk
-	Masked  parcel.Set  `json:"masked,omitempty"`  // schedules
-	Moved   []site.Node `json:"moved,omitempty"`   // membership: readouts on spare machines
-	Revoked []string    `json:"revoked,omitempty"` // orders: users
+	Masked      parcel.Set          `json:"masked,omitempty"`      // schedules
+	Unconfirmed []unconfirmedChange `json:"unconfirmed,omitempty"` // schedules
+	Moved       []site.Node         `json:"moved,omitempty"`       // membership: readouts on spare machines
+	Hosts       []int               `json:"hosts,omitempty"`       // orders: the farm nodes that host the dispatcher
+	Revoked     []string            `json:"revoked,omitempty"`     // orders: users
 }
 
-// txn gathers the changes for the next commit. Every part of the ledger has it, and with it the time,
-// the serial numbers and the head record.
+// txn gathers the changes for the next commit. Every part of the ledger embeds it, and so shares the time, the serial
+// numbers and the head record.
 type txn struct {
 	now    time.Time
 	serial uint64

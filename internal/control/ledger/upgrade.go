@@ -25,8 +25,8 @@ const (
 
 var errBadRows = errors.New("its rows are malformed")
 
-// Upgrade gives the batches that must be stored before records of an earlier version
-// can be opened. read fetches a cold record. If they are cut short, the next call repeats them.
+// Upgrade returns the batches that must be stored before a ledger of an earlier format version can be opened. read
+// fetches a record under ColdPrefix. If storing the batches is interrupted, the next call returns them again.
 func Upgrade(stored map[string][]byte, read func(key string) ([]byte, error)) ([]Batch, error) {
 	u := upgrade{read: read, puts: map[string][]byte{}}
 	for key, value := range stored {

@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// mostRevoked bounds the list, which goes to every node with each change of orders.
+// mostRevoked bounds the list of revoked users, which goes to every node with each change of orders.
 const mostRevoked = 4096
 
 // Revoked reports whether a user is shut out.

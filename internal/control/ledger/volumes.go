@@ -13,22 +13,23 @@ import (
 
 type volume struct {
 	volumeRecord
-	run      *run
+	fill     *fill
 	manifest *manifest // if it is in memory
-	// doubts has, for each store whose inventory does not add up, its archives in Names.
+	// doubts has an entry for each store whose inventory disagrees with the volume's record of what that store holds
+	// (Holdings). The entry lists the archives that the store really has in the volume's range of names (Names).
 	doubts   map[*store][]segment.ID
 	isDue    bool
 	isUrgent bool  // a block in it is to be reopened
-	failure  error // why its manifest is of no use
+	failure  error // why its manifest cannot be read
 }
 
-// fetch is the wait for a manifest.
+// fetch is a pending request for a volume's manifest.
 type fetch struct {
 	*volume
 	asked time.Time
 }
 
-func volumeKey(v *volume) string { return runRecordKey(volumePrefix, v.run.Number, v.Blocks.First) }
+func volumeKey(v *volume) string { return runRecordKey(volumePrefix, v.fill.Number, v.Blocks.First) }
 
 // ErrAgain means that a call must be made again after the next commit, as when a manifest is on its way from a store.
 var ErrAgain = errors.New("the ledger cannot answer yet")
@@ -36,25 +37,25 @@ var ErrAgain = errors.New("the ledger cannot answer yet")
 // volumes looks after the blocks that are filed: it fetches their manifests for readers, and queues them to be unfiled.
 type volumes struct {
 	*txn
-	runs     *runs
+	fills    *fills
 	members  *members
 	history  *history
 	segments *segments
 
 	due     []*volume // to be unfiled, oldest request first
-	kept    []*volume // whose manifests are in memory, the last used last
+	kept    []*volume // the volumes whose manifests are in memory, least recently used first
 	fetches []*fetch
 }
 
 func (vs *volumes) add(v *volume) {
-	at, _ := v.run.findVolume(v.Blocks.First)
-	v.run.volumes = slices.Insert(v.run.volumes, at, v)
+	at, _ := v.fill.findVolume(v.Blocks.First)
+	v.fill.volumes = slices.Insert(v.fill.volumes, at, v)
 	vs.countHoldings(v, 1)
 }
 
 func (vs *volumes) remove(v *volume) {
 	isIt := func(o *volume) bool { return o == v }
-	vs.due, vs.kept, v.run.volumes = slices.DeleteFunc(vs.due, isIt), slices.DeleteFunc(vs.kept, isIt), slices.DeleteFunc(v.run.volumes, isIt)
+	vs.due, vs.kept, v.fill.volumes = slices.DeleteFunc(vs.due, isIt), slices.DeleteFunc(vs.kept, isIt), slices.DeleteFunc(v.fill.volumes, isIt)
 	vs.countHoldings(v, -1)
 }
 
@@ -76,7 +77,7 @@ func (vs *volumes) queue(v *volume) {
 func (vs *volumes) unfiled(blocks ...blockKey) bool {
 	all := true
 	for _, k := range blocks {
-		if v := vs.runs.get(k.run()).volumeOf(k.block()); v != nil {
+		if v := vs.fills.get(k.fill()).volumeOf(k.block()); v != nil {
 			vs.queue(v)
 			v.isUrgent, all = true, false
 		}
@@ -84,7 +85,7 @@ func (vs *volumes) unfiled(blocks ...blockKey) bool {
 	return all
 }
 
-// keep holds a volume's manifest in memory, in place of the one least lately used.
+// keep holds a volume's manifest in memory, and evicts the least recently used one if there are too many.
 func (vs *volumes) keep(v *volume, m *manifest) {
 	v.manifest = m
 	vs.kept = append(slices.DeleteFunc(vs.kept, func(o *volume) bool { return o == v }), v)
@@ -125,7 +126,7 @@ func (vs *volumes) takeManifest(sent api.Manifest) {
 	v := vs.fetches[at].volume
 	vs.fetches = slices.Delete(vs.fetches, at, at+1)
 	m, err := decodeManifest(sent.Text)
-	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Run.Number != v.run.Number || m.Blocks[0].Block != v.Blocks.First) {
+	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Run.Number != v.fill.Number || m.Blocks[0].Block != v.Blocks.First) {
 		err = errOutOfPlace
 	}
 	if err != nil {
@@ -136,18 +137,15 @@ func (vs *volumes) takeManifest(sent api.Manifest) {
 	vs.keep(v, m)
 }
 
-// blockWith returns the block that has an ID, or else the number of blocks.
-func (vs *volumes) blockWith(r *run, id uint64) (uint64, error) {
-	if !r.span().Has(id) {
-		return r.count(), nil
-	}
-	number := uint64(sort.Search(int(r.count()), func(n int) bool {
-		if v := r.volumeOf(uint64(n)); v != nil {
+// blockWith returns the block that has one of a fill's IDs.
+func (vs *volumes) blockWith(f *fill, id uint64) (uint64, error) {
+	number := uint64(sort.Search(int(f.count()), func(n int) bool {
+		if v := f.volumeOf(uint64(n)); v != nil {
 			return v.IDs.End > id
 		}
-		return r.blocks[uint64(n)].End > id
+		return f.blocks[uint64(n)].End > id
 	}))
-	v := r.volumeOf(number)
+	v := f.volumeOf(number)
 	if v == nil {
 		return number, nil
 	}
@@ -160,11 +158,12 @@ func (vs *volumes) filedBlocks(v *volume) ([]filedBlock, error) {
 	case v.manifest == nil && v.failure != nil:
 		return nil, api.ErrConflict.With("%v", v.failure)
 	case v.manifest == nil && !vs.canFetch(v):
+		run, first := v.fill.place(v.Blocks.First)
 		return nil, api.ErrNotReady.With("blocks %d to %d of run %d are listed in %v, and no store that has it answers: %v",
-			v.Blocks.First, v.Blocks.End-1, v.run.Number, v.Manifest, vs.segments.byID[v.Manifest].source().Stores)
+			first, first+v.Blocks.Len()-1, run, v.Manifest, vs.segments.byID[v.Manifest].source().Stores)
 	case vs.manifestOf(v) == nil:
-		at, _ := v.run.findVolume(v.Blocks.First)
-		for _, next := range v.run.volumes[at:min(at+api.MaxManifests, len(v.run.volumes))] { // most readers go on
+		at, _ := v.fill.findVolume(v.Blocks.First)
+		for _, next := range v.fill.volumes[at:min(at+api.MaxManifests, len(v.fill.volumes))] { // read ahead, since most readers go on to the next blocks
 			if vs.canFetch(next) {
 				vs.manifestOf(next)
 			}
@@ -174,11 +173,12 @@ func (vs *volumes) filedBlocks(v *volume) ([]filedBlock, error) {
 	return v.manifest.Blocks, nil
 }
 
-// findBlock returns a block and its archive. If the block is filed, changes to them are not stored.
-func (vs *volumes) findBlock(r *run, number uint64) (b *block, archive *seg, _ error) {
+// findBlock returns a block and its archive. For a block that is filed in a volume they are only copies, so changing
+// them does not change the ledger.
+func (vs *volumes) findBlock(f *fill, number uint64) (b *block, archive *seg, _ error) {
 	var stores []int
-	if v := r.volumeOf(number); v == nil {
-		b = r.blocks[number]
+	if v := f.volumeOf(number); v == nil {
+		b = f.blocks[number]
 	} else if blocks, err := vs.filedBlocks(v); err != nil {
 		return nil, nil, err
 	} else {

@@ -21,8 +21,8 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 const (
@@ -35,13 +35,12 @@ const (
 
 	// MaxCommitBytes bounds the keys and values of one Commit.
 	MaxCommitBytes = 32 << 20
-	// AdvisedBytes is the largest database that etcd is made for. It is no quota: past
-	// one, no member could become leader, and nothing could even be read.
-	AdvisedBytes = 8 << 30
 	// shrinkAboveBytes is the least size of file that is worth defragmenting.
 	shrinkAboveBytes = 1 << 30
 	// Nobody reads old revisions, so they are kept only briefly.
 	keepRevisions = 30 * time.Second
+	// A compaction walks every key, and syncs and sleeps for 10 ms after each batch. Commits wait during a batch.
+	compactionBatchKeys = 10_000
 	// Log entries are large and the database small, so little log is kept: a member
 	// that falls further behind is sent the database.
 	entriesPerSnapshot = 2000
@@ -81,8 +80,7 @@ func (m *Member) serverConfig() (config.ServerConfig, error) {
 		SnapshotCatchUpEntries:            entriesForCatchUp,
 		MaxSnapFiles:                      2,
 		MaxWALFiles:                       2,
-		AutoCompactionMode:                "periodic",
-		AutoCompactionRetention:           keepRevisions,
+		CompactionBatchLimit:              compactionBatchKeys,
 		QuotaBackendBytes:                 -1,
 		BackendFreelistType:               bolt.FreelistMapType,
 		BootstrapDefragThresholdMegabytes: 256,

@@ -35,6 +35,8 @@ type report struct {
 	Log   position `json:"log"` // when waiting or leaderless
 	// Identity is nil if the member has no log, and has not yet joined a cluster.
 	Identity *identity `json:"identity,omitempty"`
+	// Shrinking means that the member is defragmenting its database, or is about to.
+	Shrinking bool `json:"shrinking,omitempty"`
 }
 
 // String is for logs.

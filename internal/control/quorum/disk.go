@@ -28,7 +28,7 @@ type disk struct{ config config.ServerConfig }
 // logInfo is what a write-ahead log says about its member.
 type logInfo struct {
 	end     position
-	term    uint64 // the latest in which it may have voted
+	term    uint64 // the latest term in which the member may have voted
 	cluster uint64
 }
 
@@ -106,8 +106,8 @@ func (d disk) read() (info logInfo, err error) {
 	return info, nil
 }
 
-// found gives a member with no log the state in which every member of a cluster
-// begins: one entry of the first term for each member, all applied.
+// found gives a member with no log the state in which every member of a new cluster begins: one applied entry of term 1
+// for each member.
 func (d disk) found(id identity) error {
 	return d.replace(func(draft config.ServerConfig) error {
 		if err := os.MkdirAll(draft.SnapDir(), 0o700); err != nil {
@@ -176,8 +176,8 @@ func writeLog(draft config.ServerConfig, id identity, at position, term uint64) 
 		w.Close())
 }
 
-// replace has fill make a new folder, and then puts that in place of the member's.
-// A crash at any point leaves the old state or the new for openDisk.
+// replace has fill write a new folder, and then puts that folder in place of the member's. A crash at any point leaves
+// either the old state or the new one for openDisk to find.
 func (d disk) replace(fill func(draft config.ServerConfig) error) error {
 	dir, draft := d.config.DataDir, d.config
 	draft.DataDir += ".draft"

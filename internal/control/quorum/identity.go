@@ -19,8 +19,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 // identity is how raft knows a cluster and its members. It is fixed when the

@@ -12,7 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"valmont.example/kestrel/internal/proto/credentials"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // The peer port carries etcd's own traffic and these two calls.
@@ -59,8 +59,8 @@ func (m *Member) tell(r report) {
 	m.before = r
 }
 
-// report says what this member is doing. Without a leader its log stands still,
-// so the end can be read from the disk.
+// report says what this member is doing. Without a leader its log does not grow, so the log's end can be read from the
+// disk.
 func (m *Member) report(d disk) report {
 	m.mu.Lock()
 	before, server := m.before, m.server
@@ -69,7 +69,7 @@ func (m *Member) report(d disk) report {
 		return before
 	}
 	if server.Lead() != 0 {
-		return report{State: led, Identity: before.Identity}
+		return report{State: led, Identity: before.Identity, Shrinking: m.shrinking.Load()}
 	}
 	log, err := d.read()
 	if err != nil {

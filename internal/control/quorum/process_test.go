@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // TestMain doubles as a member process. While it leads, a member commits a counter

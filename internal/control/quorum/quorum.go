@@ -1,8 +1,9 @@
-// Package quorum keeps control's state on one, three or five members, with an
-// embedded etcd server, and tells a member when it leads.
+// Package quorum keeps control's state on one, three or five members, with an embedded etcd server, and tells a member
+// when it leads. Its invariant is that a committed change is never lost while a majority of members keep their disks,
+// even if the others return with old or empty ones.
 //
-// It adds one thing to etcd: a member trusts nothing about its own disk when it
-// starts, since it cannot tell an old disk from a current one. See decide.
+// For that it adds one rule to etcd: a starting member does not trust its own disk, since it cannot tell an old disk
+// from a current one. The function decide has the rule.
 package quorum
 
 import (
@@ -23,9 +24,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -43,12 +44,14 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
-	// Tests change these two.
-	listen      func(addr string, config *tls.Config) (net.Listener, error)
-	shrinkAbove int64
+	// Tests replace these three fields.
+	listen        func(addr string, config *tls.Config) (net.Listener, error)
+	shrinkAbove   int64
+	keepRevisions time.Duration
 
 	patience      time.Duration // see awaitStale
 	databaseBytes atomic.Int64
+	shrinking     atomic.Bool  // it is defragmenting, or asking whether it may
 	donating      sync.RWMutex // keeps the database open while a copy is begun
 
 	mu       sync.Mutex
@@ -65,7 +68,7 @@ func New(c Config) *Member {
 	}
 	return &Member{
 		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
-		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, patience: firstPatience,
+		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, keepRevisions: keepRevisions, patience: firstPatience,
 	}
 }
 
@@ -90,7 +93,7 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 		return err
 	}
 	for {
-		// The disk was this process's own a moment ago, so it needs no rejoining.
+		// This process wrote the disk itself a moment ago, so a restart of the server needs no rejoining.
 		if err := m.runServer(ctx, d, lead); !errors.Is(err, errRedial) {
 			return err
 		}
@@ -109,6 +112,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	defer m.stopServer(server)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.tendFile(ctx, server); return nil })
+	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
 	group.Go(func() error { return m.serve(ctx, server, lead) })
@@ -184,7 +188,7 @@ func leads(server *etcdserver.EtcdServer) bool {
 	}
 }
 
-// leadOnce runs lead once, behind a new fence.
+// leadOnce raises a new fence, which shuts out earlier leaders, and runs lead for one term.
 func (m *Member) leadOnce(parent context.Context, server *etcdserver.EtcdServer, lead func(context.Context, Store) error) error {
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)

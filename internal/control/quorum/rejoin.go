@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 )
 

@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // trio is three members in this process, whose terms are handed to the test.
@@ -80,9 +78,9 @@ func TestAnEmptyCommitNeedsAQuorum(t *testing.T) {
 }
 
 // Compaction never shrinks a file, and no size of file stops commits.
-func TestEveryMemberShrinksItsFile(t *testing.T) {
+func TestEveryFollowerShrinksItsFileAndTheLeaderGoesOn(t *testing.T) {
 	const large = 6 << 20
-	c := startTrio(t, func(m *Member) { m.shrinkAbove = large })
+	c := startTrio(t, func(m *Member) { m.shrinkAbove, m.keepRevisions = large, 50*time.Millisecond })
 	s := c.next()
 	for range 16 {
 		must(t, s.Commit(t.Context(), map[string][]byte{"key": make([]byte, 1<<20)}, nil))
@@ -93,15 +91,44 @@ func TestEveryMemberShrinksItsFile(t *testing.T) {
 		}
 	}
 	for m := range c.stops {
+		if m == s.leader {
+			continue
+		}
 		for deadline := time.Now().Add(30 * time.Second); m.running() == nil || m.running().Backend().Size() > large; time.Sleep(100 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("the file of %s never shrinks", m.config.Node.Name())
 			}
-			// As the ledger and the periodic compaction will. Pages count as free only after later commits.
+			// As the ledger will. Pages count as free only after later commits.
 			must(t, s.Commit(t.Context(), map[string][]byte{"other": {1}}, nil))
-			server := s.leader.running()
-			_, _ = server.Compact(t.Context(), &pb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})
 		}
 	}
 	must(t, s.Commit(t.Context(), map[string][]byte{"key": {1}}, nil))
+	if s.leader.shrink(t.Context(), s.leader.running()) {
+		t.Error("the leader stopped to defragment")
+	}
+}
+
+func TestAFollowerShrinksOnlyWhileAllOthersServe(t *testing.T) {
+	c := startTrio(t, func(*Member) {})
+	s := c.next()
+	var followers []*Member
+	for m := range c.stops {
+		for deadline := time.Now().Add(90 * time.Second); !m.InQuorum() && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if m != s.leader {
+			followers = append(followers, m)
+		}
+	}
+	shrinks := func() bool { return followers[0].shrink(t.Context(), followers[0].running()) }
+	if !shrinks() {
+		t.Error("it does not shrink in a whole quorum")
+	}
+	if followers[1].shrinking.Store(true); shrinks() {
+		t.Error("two followers shrink at once")
+	}
+	followers[1].shrinking.Store(false)
+	if c.stops[followers[1]](); shrinks() {
+		t.Error("the only follower stopped to shrink")
+	}
 }

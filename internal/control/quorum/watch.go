@@ -15,39 +15,22 @@ const (
 	watchPause = 250 * time.Millisecond
 	// proofLife is how long a member counts as in the quorum after proving it.
 	proofLife = 3 * time.Second
-	// firstPatience is longer than an election. It doubles at each redial in vain.
+	// firstPatience is how long a member waits outside the quorum before it redials, and is longer than an election.
+	// The wait doubles after each redial that does not help, up to lastPatience.
 	firstPatience, lastPatience = 3 * time.Second, 24 * time.Second
 )
 
 var errRedial = errors.New("a majority answers, and yet this member is no part of a quorum")
 
-// InQuorum reports whether this member could stand in for another: it has lately
-// been heard by a leader, heard it, and applied all that it had committed.
+// InQuorum reports whether this member is a working part of the quorum: it has lately exchanged messages with a leader,
+// and applied all that the leader had committed.
 func (m *Member) InQuorum() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return time.Since(m.provedAt) < proofLife
 }
 
-// DatabaseBytes is the size of this member's database file, as last seen.
-func (m *Member) DatabaseBytes() int64 { return m.databaseBytes.Load() }
-
-// tendFile measures the database file, and defragments it if it is large and mostly unused.
-func (m *Member) tendFile(ctx context.Context, server *etcdserver.EtcdServer) {
-	for pace.Sleep(ctx, watchPause) {
-		db := server.Backend()
-		m.databaseBytes.Store(db.Size())
-		if db.Size() < m.shrinkAbove || db.SizeInUse() > db.Size()/2 {
-			continue
-		}
-		if err := server.Defragment(); err != nil {
-			m.config.Log.Warn("cannot defragment the database", "err", err)
-			pace.Sleep(ctx, time.Minute)
-		}
-	}
-}
-
-// prove makes linearizable reads, which need all that InQuorum promises.
+// prove keeps making linearizable reads, which succeed only if all that InQuorum promises is true.
 func (m *Member) prove(ctx context.Context, server *etcdserver.EtcdServer) {
 	for ok := true; ok; ok = pace.Sleep(ctx, watchPause) {
 		limited, cancel := context.WithTimeout(ctx, proofLife)
@@ -61,9 +44,9 @@ func (m *Member) prove(ctx context.Context, server *etcdserver.EtcdServer) {
 	}
 }
 
-// awaitStale returns errRedial once new connections reach a majority of voters
-// and etcd's own do not. Those have no deadlines, so after a long cut they would
-// wait out TCP's backoff, which is as long again. It returns nil when ctx ends.
+// awaitStale returns errRedial once new connections reach a majority of voters while etcd's own connections do not.
+// Those have no deadlines, so after a long partition they would wait out TCP's backoff, which lasts about as long as
+// the partition did. It returns nil when ctx ends.
 func (m *Member) awaitStale(ctx context.Context, server *etcdserver.EtcdServer) error {
 	wasCut := false
 	for since := time.Now(); pace.Sleep(ctx, watchPause); {

@@ -1,5 +1,6 @@
-// Package term decides when a leader commits, and when it may answer a call. It has no I/O
-// and no clock: its owner stores each batch in the quorum, one at a time, and says how that went.
+// Package term decides when a leader commits, and when it may answer a call. Its invariant is that an answer is sent
+// only after the commit behind it is stored, so no later leader can contradict it. It has no I/O and no clock: its
+// owner stores each batch in the quorum, one at a time, and reports the outcome.
 package term
 
 import (
@@ -12,13 +13,14 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// Wait is what an answer waits for. Refusals and reads wait too, since they may rest on a change.
+// Wait is the point that an answer waits for. Refusals and reads wait too, since they may depend on a change that is
+// not stored yet.
 type Wait int
 
 const (
-	// Committed means that no later leader can contradict it.
+	// Committed waits for the quorum, so that no later leader can contradict the answer.
 	Committed Wait = iota
-	// Mirrored means that not even the loss of all control's disks can take it back.
+	// Mirrored also waits for the stores' mirrors, so that the answer survives the loss of all control's disks.
 	Mirrored
 )
 
@@ -39,8 +41,8 @@ type call struct {
 	withdrawn bool
 }
 
-// Ask runs fn on the ledger, perhaps more than once, and calls done with its last result once that may
-// be told. If the term ends first, the error is api.ErrNotLeader. After withdraw, fn is run no more.
+// Ask runs fn on the ledger, perhaps more than once, and calls done with the last result once that may be sent. If the
+// term ends first, the error is api.ErrNotLeader. After withdraw is called, fn is not run again.
 func Ask[Reply any](t *Term, now time.Time, wait Wait, fn func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) (withdraw func()) {
 	var reply Reply
 	c := &call{done: func(err error) { done(reply, err) }}
@@ -83,8 +85,8 @@ func (t *Term) BeginCommit() (batch ledger.Batch) {
 	return batch
 }
 
-// EndCommit takes the commit's outcome. The term is over if that is in doubt, or if a recovery
-// has records to take the stored ones' place. The next term, on this member or another, opens those.
+// EndCommit is called with the outcome of the commit. The term ends if the commit is in doubt, or if a recovery has
+// produced records to replace the stored ones. The next term, on this member or another, opens those records.
 func (t *Term) EndCommit(now time.Time, stored bool) (recovered map[string][]byte) {
 	if stored {
 		t.held, t.committing = append(t.held, t.committing...), nil
@@ -100,7 +102,7 @@ func (t *Term) EndCommit(now time.Time, stored bool) (recovered map[string][]byt
 	return recovered
 }
 
-// release gives the answers that may be given, and makes afresh those that it is no use to wait with.
+// release sends the answers whose commits are safe, and runs again the calls whose commits are not worth waiting for.
 func (t *Term) release(now time.Time) {
 	held := t.held
 	t.held = nil

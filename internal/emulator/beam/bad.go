@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // BadKind is a way in which an event is spoiled on purpose.
@@ -93,7 +93,7 @@ func (s *spoiler) bad(id uint64) Bad {
 	return Bad{kind, s.pick(id, drawBoard, s.boards)}
 }
 
-// spoil applies bad to the fragment data[at:end], of an event that ends data.
+// spoil applies bad to the fragment data[at:end]. The fragment belongs to the last event in data.
 func (s *spoiler) spoil(data []byte, at, end int, bad Bad, run uint32, id uint64, beamNs int64) []byte {
 	trap := collision.TrapPanic
 	switch bad.Kind {

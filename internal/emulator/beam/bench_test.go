@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // ring is a sink that cycles through far more memory than any cache holds.

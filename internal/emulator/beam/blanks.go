@@ -23,8 +23,6 @@ var (
 const (
 	// identityBytes is the tail without its CRC: ID, time and run.
 	identityBytes = event.TailBytes - 4
-	// trapBytes is kept free in each fragment for collision.Trap to add.
-	trapBytes = 64
 	// margin lies before and after the records, for wide loads that overhang them.
 	margin = 256
 )
@@ -48,8 +46,8 @@ func newBlanks(collisions, firstBoard, boards int, payload func(collision, board
 		size := 0
 		for board := firstBoard; board < firstBoard+boards; board++ {
 			n := len(payload(c, board))
-			if size += event.MinFragmentBytes + (n+7)&^7; n > event.MaxPayloadBytes-trapBytes || size > event.MaxEventBytes-event.MaxFragmentBytes {
-				return nil, fmt.Errorf("collision %d is too large at board %d: a fragment may have %d bytes, and an event %d", c, board, event.MaxFragmentBytes, event.MaxEventBytes)
+			if size += event.MinFragmentBytes + (n+7)&^7; size > event.MaxEventBytes {
+				return nil, fmt.Errorf("collision %d is too large at board %d: an event may have %d bytes", c, board, event.MaxEventBytes)
 			}
 		}
 		b.starts = append(b.starts, b.starts[c]+size)
@@ -58,7 +56,7 @@ func newBlanks(collisions, firstBoard, boards int, payload func(collision, board
 	b.bytes, b.tails = allocateHuge(total), make([]byte, total/64+1)
 	var filling errgroup.Group
 	filling.SetLimit(runtime.GOMAXPROCS(0))
-	// Long stretches, so that workers seldom wait for one another's huge page to be cleared.
+	// Each worker takes a long stretch, so that workers seldom wait for the same huge page to be cleared.
 	for first := 0; first < collisions; first += 64 {
 		filling.Go(func() error {
 			filled := b.bytes[:b.starts[first]]

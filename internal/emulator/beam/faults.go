@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
-// WithFaults is the same source with boards that fail. A fault goes by the beam
-// time of a collision, not by the clock, so an audit knows just which events it hit.
+// WithFaults returns the same source with boards that fail. A fault is timed by each collision's beam time and not by
+// the clock, so an audit knows exactly which events it hit.
 func (s *Source) WithFaults(faults []profile.BoardFault, schedule Schedule) *Source {
 	sick := *s
 	sick.schedule = schedule
@@ -42,7 +42,7 @@ func (s *Source) Sick(id uint64) (boards []uint16) {
 	return boards
 }
 
-// sicken applies a fault to the fragment data[at:end], of an event that ends data.
+// sicken applies a fault to the fragment data[at:end]. The fragment belongs to the last event in data.
 func (s *Source) sicken(data []byte, at, end int, f profile.BoardFault, run uint32, id uint64) []byte {
 	switch scenario.Action(f.Do) {
 	case scenario.GarbleBoard:

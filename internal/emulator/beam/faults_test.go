@@ -8,8 +8,8 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func TestABoardsFaultHitsJustThatBoardAndItsStretchOfBeam(t *testing.T) {

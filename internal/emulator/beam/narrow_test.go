@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func TestOneBoardCanBeGeneratedWithNoMenu(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/profile"
 )
 
 const (
@@ -28,7 +28,6 @@ type Schedule struct {
 	length   time.Duration
 	beamTime time.Duration
 	events   uint64
-	peakRate float64
 }
 
 // step is a stretch of time with evenly spaced events, at least one.
@@ -77,7 +76,6 @@ func (s *Schedule) addPhase(length time.Duration, from, to, owed float64) float6
 		done = until
 	}
 	s.length += length
-	s.peakRate = max(s.peakRate, from, to)
 	if from > 0 || to > 0 {
 		s.beamTime += length
 	}
@@ -119,6 +117,3 @@ func (s Schedule) Length() time.Duration { return s.length }
 
 // BeamTime is Length without the phases that have no beam.
 func (s Schedule) BeamTime() time.Duration { return s.beamTime }
-
-// PeakRate is the highest rate, in events a second.
-func (s Schedule) PeakRate() float64 { return s.peakRate }

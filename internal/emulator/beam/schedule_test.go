@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/emulator/beam"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/profile"
 )
 
 var fill = []profile.Phase{
@@ -28,8 +28,8 @@ func TestScheduleFollowsItsPhases(t *testing.T) {
 			t.Errorf("%d events before %v, want %d", got, at, want)
 		}
 	}
-	if s.Events() != 2161865000 || s.Length() != 12*time.Hour+23*time.Second || s.BeamTime() != 12*time.Hour+20*time.Second || s.PeakRate() != 100000 {
-		t.Errorf("events %d, length %v, beam %v, peak %v", s.Events(), s.Length(), s.BeamTime(), s.PeakRate())
+	if s.Events() != 2161865000 || s.Length() != 12*time.Hour+23*time.Second || s.BeamTime() != 12*time.Hour+20*time.Second {
+		t.Errorf("events %d, length %v, beam %v", s.Events(), s.Length(), s.BeamTime())
 	}
 }
 

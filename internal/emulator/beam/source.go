@@ -8,8 +8,9 @@ import (
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/emulator/recording"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // Source makes the fragments of a range of boards. They depend only on the
@@ -25,17 +26,44 @@ type Source struct {
 	schedule           Schedule             // set with faults
 }
 
-// NewSource simulates the scenario's collisions for these boards.
+// library is the collisions that a source draws on.
+type library struct {
+	collisions int
+	payload    func(collision, board int) []byte
+	pick       func(id uint64) int
+}
+
+// libraryOf simulates the scenario's collisions for some boards, or reads the export that it plays.
+func libraryOf(sc scenario.Scenario, firstBoard, boards int) (library, error) {
+	if !sc.Plays() {
+		l, err := collision.NewLibrary(simulated(sc), firstBoard, boards)
+		if err != nil {
+			return library{}, err
+		}
+		return library{l.Len(), l.Payload, l.Picker()}, nil
+	}
+	r, err := recording.Read(sc.Play.Folder, firstBoard, boards)
+	if err != nil {
+		return library{}, err
+	}
+	if r.Sum != sc.Play.Sum {
+		return library{}, fmt.Errorf("%s no longer has just the events that it had when the fill began", sc.Play.Folder)
+	}
+	events := uint64(r.Events)
+	return library{r.Events, r.Payload, func(id uint64) int { return int(id % events) }}, nil
+}
+
+// NewSource lays out the scenario's collisions for these boards.
 func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
-	library, err := collision.NewLibrary(simulated(sc), firstBoard, boards)
+	library, err := libraryOf(sc, firstBoard, boards)
 	if err != nil {
 		return nil, err
 	}
-	blanks, err := newBlanks(library.Len(), firstBoard, boards, library.Payload)
+	blanks, err := newBlanks(library.collisions, firstBoard, boards, library.payload)
 	if err != nil {
 		return nil, fmt.Errorf("scenario %q: %w", sc.Name, err)
 	}
-	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.Picker(), blanks: blanks, spoiler: newSpoiler(sc)}
+	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.pick, blanks: blanks, spoiler: newSpoiler(sc)}
 	debug.FreeOSMemory() // the library's payloads, which are as large as their copy in blanks
 	const sample = 1 << 16
 	for id := range uint64(sample) {
@@ -44,8 +72,8 @@ func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
 	return s, nil
 }
 
-// simulated is the scenario whose collisions are used. A detector with too few boards
-// for its layers can still be built, if not judged: it is the first boards of a wider one.
+// simulated returns the scenario whose collisions are used. A detector with too few boards for its layers can still be
+// built, although not judged. It is simulated as the first boards of a wider detector.
 func simulated(sc scenario.Scenario) scenario.Scenario {
 	if d := &sc.Detector; sc.Menu.None && d.Boards < detector.MinBoards {
 		times := scenario.Default().Detector.Boards / d.Boards
@@ -110,9 +138,9 @@ type Place struct {
 	Room []byte
 }
 
-// Emit writes the records that Append makes, and is the faster where nothing will read
-// them soon. It takes up to MaxPlaces. Those of one collision are written one after another,
-// so that the library is read from memory once for all of them.
+// Emit writes the same records as Append, and is faster if nothing will read them soon. It takes up to MaxPlaces
+// places. The records of one collision are written one after another, so that the collision is read from memory only
+// once.
 func (s *Source) Emit(places []Place, schedule Schedule, run uint32) {
 	var memory [MaxPlaces]uint64
 	order := memory[:len(places)]
@@ -141,9 +169,9 @@ func (s *Source) Emit(places []Place, schedule Schedule, run uint32) {
 const (
 	// MaxPlaces is the most records that one Emit writes.
 	MaxPlaces = 4096
-	// leastSortedBytes is the size of record from which a saved read pays for the sorting.
+	// leastSortedBytes is the record size from which the reads that sorting saves outweigh its cost.
 	leastSortedBytes = 4 << 10
-	// loadedTogether is how many smaller records are waited for at once.
+	// loadedTogether is how many smaller records are loaded from memory at once.
 	loadedTogether = 16
 )
 

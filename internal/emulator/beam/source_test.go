@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/emulator/collision"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 const testBoards = 24

@@ -10,7 +10,7 @@ import (
 
 var hasStream = cpu.X86.HasAVX512F && cpu.X86.HasSSE42 && cpu.X86.HasBMI2
 
-// minStreamBytes is where whole cache lines outweigh the two ragged ones at the ends.
+// minStreamBytes is the record size from which the whole cache lines outweigh the two partial ones at the ends.
 const minStreamBytes = 1024
 
 // stream does what fillIn does, in one pass and without reading dst into the
@@ -21,7 +21,7 @@ func (b *blanks) stream(dst []byte, collision, next int, run uint32, id uint64, 
 		fillIn(dst, b.record(collision), run, id, beamNs)
 		return
 	}
-	// The kernel works in the cache lines of dst, so all else starts as much earlier.
+	// The assembly routine works in the cache lines of dst, so the source's positions move back by the same amount.
 	from := b.starts[collision] - place
 	word := from/8 - 2 // a tail that began two words before a line reaches into it
 	streamAVX512(&dst[0], len(dst), &b.bytes[from], &b.tails[word/8], word%8, &b.bytes[b.starts[next]], run, id, beamNs)

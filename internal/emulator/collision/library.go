@@ -12,7 +12,7 @@ import (
 	"sync"
 
 	"valmont.example/kestrel/internal/emulator/trap"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // Library holds some boards' payloads for every collision. It never changes,
@@ -26,8 +26,8 @@ type Library struct {
 type collision struct {
 	Truth
 	payloads
-	// base is the collision under a signal from a file, whose payloads stand
-	// wherever the signal's own are empty.
+	// base is the collision on which a signal from a file is overlaid. Its payloads are used for the boards that the
+	// signal does not hit.
 	base *collision
 }
 

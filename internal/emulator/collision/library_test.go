@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func sized(boards, eventBytes int) scenario.Scenario {

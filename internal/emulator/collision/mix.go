@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/exact"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // recipe gives each process its collisions in the library, and its part of
@@ -55,7 +55,8 @@ func shares(m scenario.Mix, fromFiles bool) (s [processes]float64) {
 // span is a run of collisions in the library.
 type span struct {
 	first, count int
-	// bounds is nil if all are equally likely. Otherwise a hash selects the first whose bound lies above it.
+	// bounds is nil if all collisions are equally likely. Otherwise a hash selects the first collision whose bound lies
+	// above it.
 	bounds []uint64
 }
 

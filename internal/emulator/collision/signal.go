@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/emulator/particles"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/exact"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // maxSignals bounds the library's memory, at about 7 KB for each signal.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // withSignals has a file for each list of weights. The nth collision of all is a muon with a pT of 10+n GeV.

@@ -7,9 +7,9 @@ import (
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/exact"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 const (

@@ -25,8 +25,8 @@ const (
 
 type stage struct {
 	cost time.Duration
-	// typical follows the events that were judged whole by every line, and any follows
-	// the others too, for a node that has seen none of those.
+	// typical is the median of the events that every line judged whole. any also counts the other events, and is used
+	// by a node that has seen no typical event.
 	typical, any median
 }
 
@@ -76,7 +76,8 @@ var shared = sync.OnceValue(func() *[2]stage {
 	return stages
 })
 
-// Pay computes until a stage, 1 or 2, has used what that much work costs. It is a judge.AfterStage.
+// Pay keeps the processor busy until a stage, 1 or 2, has used the time that the given work should cost. It is a
+// judge.AfterStage.
 func Pay(number int, work uint64, typical bool, used func() time.Duration) {
 	s := &shared()[number-1]
 	if s.cost == 0 {

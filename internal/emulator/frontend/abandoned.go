@@ -10,17 +10,17 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// How long boards wait for their readout. In a run they add half of the readout buffer.
+// These say how long the boards wait for their readout. During a run they add half of the readout buffer.
 const (
 	idlePatience = 2 * time.Second
-	// sitePatience is for a run of which no control node answers either.
+	// sitePatience applies during a run if no control node answers either.
 	sitePatience = 10 * time.Second
 	runPatience  = time.Minute
 	probePeriod  = time.Second
 )
 
-// Abandoned is a GiveUp for boards that their readout started in its folder. They
-// end when that is deleted, when replaced says so, or when the readout stays away.
+// Abandoned returns a GiveUp function for boards that their readout started in its folder. The boards end when that
+// folder is deleted, when replaced returns true, or when the readout stays away.
 func Abandoned(s *site.Site, replaced func() bool) func(away time.Duration, inRun bool) bool {
 	began := time.Now()
 	var probed, answered atomic.Int64 // since began

@@ -9,13 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"valmont.example/kestrel/feeder"
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/harness/boardtest"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func must(t testing.TB, err error) {
@@ -32,70 +33,81 @@ var twoBoards = sync.OnceValues(func() (*beam.Source, error) {
 	return beam.NewSource(sc, 0, 2)
 })
 
-// rig is a generator with no readout. It must be made in a synctest bubble.
+// rig is a generator that feeds a pipe. It must be made in a synctest bubble.
 type rig struct {
-	*testing.T
-	*frontend
+	*boardtest.Readout
+	source *beam.Source
+}
+
+// welcomed is a run, as the test knows it.
+type welcomed struct {
+	api.Run
+	schedule beam.Schedule
 }
 
 func newRig(t *testing.T, ringBytes int64) rig {
 	source, err := twoBoards()
 	must(t, err)
-	f := &frontend{Config: Config{Source: source, Buffer: 2 * time.Second}, began: time.Now(), changed: make(chan struct{})}
-	f.ring, err = ring.Private(ringBytes)
-	must(t, err)
+	g := rig{&boardtest.Readout{TB: t}, source}
+	c := Config{Config: feeder.Config{Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second}
 	ctx, cancel := context.WithCancel(t.Context())
 	var generating sync.WaitGroup
-	generating.Go(func() { _ = f.generate(ctx, func(d time.Duration) error { time.Sleep(d); return nil }) })
+	generating.Go(func() {
+		if err := c.serve(ctx, func(d time.Duration) error { time.Sleep(d); return nil }); err != nil {
+			t.Error(err)
+		}
+	})
 	t.Cleanup(func() {
 		cancel()
 		generating.Wait()
-		must(t, f.ring.Close())
 	})
-	return rig{t, f}
+	synctest.Wait()
+	return g
 }
 
-func (g rig) welcome(number uint32, in time.Duration, rate float64, phases ...profile.Phase) (r *run) {
+func (g rig) welcome(number uint32, in time.Duration, rate float64, phases ...profile.Phase) *welcomed {
 	settings := api.Run{Number: number, Start: time.Now().Add(in), Block: time.Second, Rate: rate, Beam: phases,
 		Faults: []profile.BoardFault{{Do: string(scenario.SilenceBoard), Board: 1, At: time.Millisecond, For: 20 * time.Millisecond}}}
-	g.update(func() {
-		r = g.admit(settings, board.Welcome{Run: number, StartUnixNs: settings.Start.UnixNano()}, g.runs)
-	})
-	return r
+	g.Welcome(settings, board.Status{})
+	return &welcomed{settings, beam.NewSchedule(rate, phases)}
 }
 
-func (g rig) mark(r *run) time.Duration {
-	synctest.Wait()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return time.Duration(r.markNs)
-}
-
-// written is the events of a run that the ring has, which are compared with the source.
-func (g rig) written(r *run) (events ids.Set) {
-	synctest.Wait()
-	for position := g.ring.Tail(); ; {
-		message, next, err := g.ring.Packet(position)
-		if must(g, err); message == nil {
-			return events
+// mark is the newest mark. All must agree with the schedule.
+func (g rig) mark(r *welcomed) (newest time.Duration) {
+	got := g.Got()
+	for _, m := range slices.Concat(got.Marks, got.Ends) {
+		if m.Run != uint64(r.Number) {
+			continue
 		}
-		p, err := board.ParsePacket(message)
-		if must(g, err); p.Run == r.Number {
-			for i := range p.Len() {
-				if id := p.First + i; !bytes.Equal(p.Data[p.Offsets[i]:p.Offsets[i+1]], r.source.Append(nil, r.Number, id, r.schedule.TimeOf(id))) || events.Has(id) {
-					g.Fatalf("event %d has the wrong bytes, or came twice", id)
-				}
-			}
-			events.Add(p.Range)
+		if newest = time.Duration(m.BeamNs); m.NextID != r.schedule.IDAt(m.BeamNs) {
+			g.Fatalf("the mark %+v is wrong", m)
 		}
-		position = next
 	}
+	return newest
 }
 
-func (g rig) want(r *run, first, end uint64) {
+// written is the events of a run that have come, which are compared with the source.
+func (g rig) written(r *welcomed) (events ids.Set) {
+	source := g.source.WithFaults(r.Faults, r.schedule)
+	for _, p := range g.Got().Packets {
+		if p.Run != r.Number {
+			continue
+		}
+		for i := range p.Len() {
+			if id := p.First + i; !bytes.Equal(p.Data[p.Offsets[i]:p.Offsets[i+1]], source.Append(nil, r.Number, id, r.schedule.TimeOf(id))) || events.Has(id) {
+				g.Fatalf("event %d has the wrong bytes, or came twice", id)
+			}
+		}
+		events.Add(p.Range)
+	}
+	return events
+}
+
+func (g rig) want(r *welcomed, first, end uint64) {
 	g.Helper()
-	if got := g.written(r); !slices.Equal(got, ids.Of(ids.Range{First: first, End: end})) || !r.written() {
-		g.Errorf("run %d is at %d ns, with the events %v; want [%d,%d)", r.Number, r.markNs, got, first, end)
+	ended := slices.ContainsFunc(g.Got().Ends, func(m board.Mark) bool { return m.Run == uint64(r.Number) && m.NextID == end })
+	if got, mark := g.written(r), g.mark(r); !slices.Equal(got, ids.Of(ids.Range{First: first, End: end})) || !ended {
+		g.Errorf("run %d is at %v, with the events %v; want [%d,%d) and its end", r.Number, mark, got, first, end)
 	}
 }
 
@@ -152,14 +164,17 @@ func TestAGeneratorCatchesUpAsFarAsTheBufferAndItsOwnLifeReach(t *testing.T) {
 
 func TestAFullRingNeverHoldsUpTheBeam(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newRig(t, 256<<10)
-		r := g.welcome(3, 0, 1000, profile.Phase{For: 2200 * time.Millisecond, Rate: 1})
+		g := newRig(t, 2<<20-4096)
+		r := g.welcome(3, 0, 8000, profile.Phase{For: 2200 * time.Millisecond, Rate: 1})
 		time.Sleep(2 * time.Second)
-		if kept := g.written(r); !kept.Covers(ids.Range{End: 100}) || kept.Len() > 1000 || g.mark(r) != 2*time.Second {
+		kept := g.written(r)
+		if !kept.Covers(ids.Range{End: 800}) || kept.Len() > 8000 || g.mark(r) != 2*time.Second {
 			t.Errorf("at %v the ring has %v", g.mark(r), kept)
 		}
-		g.ring.Free(g.ring.Head())
+		g.Tell(3, board.Status{ReleasedBelow: 16000}) // the room is freed at the next mark
 		time.Sleep(time.Second)
-		g.want(r, 2000, 2200)
+		if got := g.written(r).Minus(kept); !got.Covers(ids.Range{First: 16160, End: 17600}) || got.Overlaps(ids.Range{End: 16000}) {
+			t.Errorf("with room again, %v came", got)
+		}
 	})
 }

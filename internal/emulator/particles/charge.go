@@ -13,11 +13,12 @@ func (p Particle) elementary() (kind int, ok bool) {
 	return code % 100, code < 10_000_000 && code%10_000 < 100 && !heppdt.PID(code).IsDyon()
 }
 
-// darkMatter is the kinds that the Particle Data Group keeps for it and its mediators.
+// darkMatter reports whether a code is one of those that the Particle Data Group reserves for dark matter and its
+// mediators.
 func darkMatter(kind int) bool { return kind >= 51 && kind <= 60 }
 
-// ChargeSign is -1, 0 or 1. It asks go-hep only about hadrons and the plain
-// elementary codes: that misreads other elementary ones, and panics on some.
+// ChargeSign returns -1, 0 or 1. It asks go-hep only about hadrons and the common elementary codes, because go-hep
+// misreads other elementary codes and panics on some.
 func (p Particle) ChargeSign() int {
 	code, sign := max(p.PDG, -p.PDG), cmp.Compare(p.PDG, 0)
 	switch kind, elementary := p.elementary(); {

@@ -25,7 +25,7 @@ type Particle struct {
 // Collision is one entry of a file.
 type Collision struct {
 	Particles []Particle
-	// Weight is the generator's nominal one, or 1 if the file gives none.
+	// Weight is the generator's nominal weight, or 1 if the file gives none.
 	Weight float64
 }
 

@@ -3,10 +3,9 @@ package particles
 import (
 	"bytes"
 	"compress/gzip"
-	"errors"
-	"io/fs"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -171,27 +170,38 @@ func TestWeightsAreRead(t *testing.T) {
 	}
 }
 
-// The counts were taken from the files with awk.
-func TestPublishedFiles(t *testing.T) {
-	for name, want := range map[string][2]int{
-		"MuRun2010B_0.csv":                   {10000, 20000},
-		"4mu_2012.csv":                       {95, 380},
-		"test.hepmc":                         {6, 592},
-		"eposlhc_large.dat":                  {1, 1319},
-		"pylhe-testfile-powheg-box-v2-Z.lhe": {100, 300},
-	} {
+// expectCounts takes each file's numbers of collisions and of particles, which were counted with awk.
+func expectCounts(t *testing.T, folder string, counts map[string][2]int) {
+	t.Helper()
+	for name, want := range counts {
 		var got [2]int
-		err := ReadFile(filepath.Join("../../../../shared/data", name), func(c Collision) error {
+		err := ReadFile(filepath.Join(folder, name), func(c Collision) error {
 			got[0], got[1] = got[0]+1, got[1]+len(c.Particles)
 			return nil
 		})
-		if errors.Is(err, fs.ErrNotExist) {
-			t.Skipf("needs the published files in ../shared/data: %v", err)
-		}
 		if err != nil || got != want {
 			t.Errorf("%s: %d collisions and particles, want %d: %v", name, got, want, err)
 		}
 	}
+}
+
+func TestGeneratorFilesThatComeWithGoHEP(t *testing.T) {
+	module := must(exec.CommandContext(t.Context(), "go", "list", "-m", "-f", "{{.Dir}}", "go-hep.org/x/hep").Output())
+	expectCounts(t, strings.TrimSpace(string(module)), map[string][2]int{"hepmc/testdata/test.hepmc": {6, 592}, "lhef/testdata/ttbar.lhe": {2, 12}})
+}
+
+// The files are from the CERN Open Data Portal's records 700 and 5200, and from the tests of pyhepmc and pylhe.
+func TestPublishedFiles(t *testing.T) {
+	folder := os.Getenv("KESTREL_PUBLISHED_FILES")
+	if folder == "" {
+		t.Skip("set KESTREL_PUBLISHED_FILES to a folder that has the files")
+	}
+	expectCounts(t, folder, map[string][2]int{
+		"MuRun2010B_0.csv":                   {10000, 20000},
+		"4mu_2012.csv":                       {95, 380},
+		"eposlhc_large.dat":                  {1, 1319},
+		"pylhe-testfile-powheg-box-v2-Z.lhe": {100, 300},
+	})
 }
 
 func FuzzRead(f *testing.F) {

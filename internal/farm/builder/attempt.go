@@ -6,11 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -19,7 +20,7 @@ const Ended = wire.Stages
 
 // Limits is what all of a builder's attempts share.
 type Limits struct {
-	Timing dispatch.Timing
+	Timing timing.Timing
 	// SliceBytes is the largest slice that it asks for. No store could take a parcel of more than MostBytes.
 	SliceBytes int
 	MostBytes  int64
@@ -33,8 +34,14 @@ type Room struct {
 	Data     []byte
 	From, To int
 	Table    func(entries int) []uint32
-	// Held is where the parcel's events are gathered.
-	Held *[]byte
+	*Scratch
+}
+
+// Scratch is memory that one slice leaves to the next. Outcomes hold pointers, so the collector would
+// otherwise spend more on a small event than building it takes.
+type Scratch struct {
+	outcomes []parcel.Outcome
+	held     []byte // the parcel's events, end to end
 }
 
 // Attempt is this builder's try at one slice: fetch and judge, perhaps twice, and write. It is a state
@@ -69,19 +76,21 @@ type Attempt struct {
 
 // NewAttempt prepares an attempt under a setup, whose readouts have the given boards.
 func (l *Limits) NewAttempt(now time.Duration, assign wire.Assign, setup *wire.Setup, readouts []site.Node) *Attempt {
-	last := readouts[len(readouts)-1]
 	a := &Attempt{Assign: assign, limits: l, since: now, Result: wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped}}
-	a.Setting.Masked = a.Setting.Masked.Intersect(parcel.SetBelow(last.FirstBoard + last.Boards))
+	a.Setting.Masked = a.Setting.Masked.Intersect(parcel.SetBelow(boardsOf(readouts)))
 	a.heading = parcel.Sheet{Run: setup.Run, Block: a.Block, Setting: a.Setting}
 	a.Job = fetch.Job{
 		Term: setup.Session, Run: setup.Run, Range: a.Range, Release: a.Release, Readouts: readouts, Absent: assign.Skip, Masked: a.Setting.Masked,
+		HoldSpill: a.HoldSpill,
 	}
 	return a
 }
 
 // Boards is the size of the detector.
-func (a *Attempt) Boards() int {
-	last := a.Job.Readouts[len(a.Job.Readouts)-1]
+func (a *Attempt) Boards() int { return boardsOf(a.Job.Readouts) }
+
+func boardsOf(readouts []site.Node) int {
+	last := readouts[len(readouts)-1]
 	return last.FirstBoard + last.Boards
 }
 
@@ -98,7 +107,8 @@ func (a *Attempt) Begin(now time.Duration, room Room, start parcel.Set) wire.Sta
 	}
 	j := &a.Job
 	a.room, j.Data, j.From, j.To, j.Offsets = room, room.Data, room.From+(4*entries+63)&^63, room.To, room.Table(entries)
-	a.Outcomes, a.Skip = make([]parcel.Outcome, a.Range.Len()), make([]bool, a.Range.Len())
+	room.outcomes = append(room.outcomes[:0], make([]parcel.Outcome, a.Range.Len())...)
+	a.Outcomes, a.Skip = room.outcomes, make([]bool, a.Range.Len())
 	if a.Setting.Early && !start.Empty() {
 		a.Partly = j.AskFor(start)
 	} else {
@@ -132,7 +142,11 @@ func (a *Attempt) enter(now time.Duration, next wire.Stage) wire.Stage {
 	a.stage, a.since = next, now
 	r := &a.Result
 	r.Bytes, r.Released, r.GivenUp = 4*int(a.Range.Len())*a.Boards()+a.Job.Bytes, a.Job.Released, a.Job.GivenUp
-	r.Fetching, r.Judging, r.Waited = a.took[wire.Fetching], a.took[wire.Judging], a.Job.Waited
+	r.Fetching, r.Judging, r.Writing = a.took[wire.Fetching], a.took[wire.Judging], a.took[wire.Writing]
+	if next == Ended {
+		r.Slowest, r.Waited = a.Job.Slowest()
+		r.Waited = min(r.Waited, r.Fetching)
+	}
 	return next
 }
 
@@ -148,9 +162,13 @@ func (a *Attempt) tooLarge() wire.Stage {
 
 func (a *Attempt) fetched() wire.Stage {
 	j := &a.Job
-	if a.Partly { // only the whole event can show what is wrong with it
+	if a.coverLostBoards(); a.Partly { // only the whole event can show what is wrong with it
 		for i := range a.Skip {
-			a.Skip[i] = !j.Clocks[i].Agrees()
+			e := eventOf(j, a.Range.First+uint64(i))
+			if !a.Setting.Masked.Empty() { // a line that starts from a masked board must find it absent, and not wait for it
+				a.Setting.Mask(e.Offsets)
+			}
+			a.Skip[i] = !j.Clocks[i].Agrees() && outOfStep(e)
 		}
 		for _, f := range j.Flaws {
 			a.Skip[f.ID-a.Range.First] = true
@@ -158,7 +176,7 @@ func (a *Attempt) fetched() wire.Stage {
 	} else {
 		a.built = newSlice(j, j.Readouts, a.heading)
 		for i, lost := range a.built.unjudgeable() {
-			a.Skip[i] = lost || a.Outcomes[i].Reason.Final()
+			a.Skip[i] = lost || a.Setting.Early && a.Outcomes[i].Reason.Final() // a first step may have rejected it
 		}
 	}
 	if a.ParkBusy && a.Partly {
@@ -181,6 +199,12 @@ func (a *Attempt) fetched() wire.Stage {
 	return wire.Judging
 }
 
+// outOfStep reports whether the boards that an event has so far disagree on its beam time. It leaves the event as it is.
+func outOfStep(e event.Event) bool {
+	e.Offsets = slices.Clone(e.Offsets)
+	return len(e.Outvote()) > 0
+}
+
 func (a *Attempt) judged(took time.Duration) wire.Stage {
 	// If this process was itself stopped when the time ran out, stage one has not had it, and gets it again.
 	if a.JudgeFor > 0 && took > a.JudgeFor+a.limits.Timing.Patience/2 {
@@ -198,7 +222,8 @@ func (a *Attempt) judged(took time.Duration) wire.Stage {
 }
 
 func (a *Attempt) pack() wire.Stage {
-	a.Parcel = a.built.pack(a.Outcomes, a.room.Held, &a.limits.samples)
+	a.Parcel = a.built.pack(a.Outcomes, &a.room.held, &a.limits.samples)
+	a.Result.ParkedBytes = len(a.room.held)
 	for _, v := range a.Parcel.Sheet.Verdicts {
 		if v.Reason == parcel.Unjudged {
 			a.Result.Unjudged += int(v.Len())

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -12,8 +13,8 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -34,17 +35,18 @@ type driver struct {
 	stopped         time.Duration // once, after the first event
 	spoil           func(id uint64, board int, fragment []byte) []byte
 	answer          wire.Answer
+	start           parcel.Set // by default board 7
 	judgedWhole     []uint64
 	fetches, passes int
 }
 
 func (d *driver) run(assign wire.Assign) *driver {
-	limits := &Limits{Timing: dispatch.TimingFor(480, 2*time.Second), SliceBytes: 1 << 20, MostBytes: 1 << 20}
+	limits := &Limits{Timing: timing.For(480, 2*time.Second), SliceBytes: 1 << 20, MostBytes: 1 << 20}
 	assign.Range = ids.Range{End: sliceEvents}
 	d.Attempt = limits.NewAttempt(0, assign, &wire.Setup{Run: 1}, twoReadouts)
-	room := Room{Data: make([]byte, 1<<16), To: 1 << 16, Table: func(n int) []uint32 { return make([]uint32, n) }, Held: new([]byte)}
+	room := Room{Data: make([]byte, 1<<16), To: 1 << 16, Table: func(n int) []uint32 { return make([]uint32, n) }, Scratch: new(Scratch)}
 	var err error
-	for stage := d.Begin(0, room, parcel.SetOf(7)); stage != Ended; stage = d.Next(d.now, err) {
+	for stage := d.Begin(0, room, cmp.Or(d.start, parcel.SetOf(7))); stage != Ended; stage = d.Next(d.now, err) {
 		switch stage {
 		case wire.Fetching:
 			err = d.serve()
@@ -244,8 +246,9 @@ func TestOnlyTheDispatcherNamesDeadTime(t *testing.T) {
 
 func TestABuilderWhoseStoresDoNotAnswerOffersNoCreditAndShowsNoProgress(t *testing.T) {
 	var last wire.Report
-	timing := dispatch.TimingFor(8, 2*time.Second)
-	s := NewSession(0, timing, Link{
+	times := timing.For(8, 2*time.Second)
+	s := NewSession(0, times, Link{
+		Last:      new(LastSlice),
 		Obstacles: func() wire.Obstacles { return wire.Obstacles{} }, Hinder: func(wire.Obstacles) {},
 		Able: func() bool { return true }, BufferFill: func() float64 { return 0.5 }, Send: func(r wire.Report) { last = r }, Ping: func() {},
 	})
@@ -253,7 +256,7 @@ func TestABuilderWhoseStoresDoNotAnswerOffersNoCreditAndShowsNoProgress(t *testi
 	s.Open(0, a)
 	s.Enter(0, a, wire.Writing)
 	first := last
-	if s.Tick(3 * timing.Patience); first.Credit != dispatch.Depth+1 || last.Credit != 0 || !slices.Equal(last.Progress, first.Progress) || last.BufferFill != 0.5 {
+	if s.Tick(3 * times.Patience); first.Credit != timing.Depth+1 || last.Credit != 0 || !slices.Equal(last.Progress, first.Progress) || last.BufferFill != 0.5 {
 		t.Errorf("it reported %+v, and then %+v", first, last)
 	}
 }

@@ -3,6 +3,9 @@
 // nothing of its own, and needs no control node.
 //
 // Session and Attempt are the protocol, as state machines; connection and work put them on sockets and processes.
+//
+// Invariant: a builder reports an attempt as durable only after its parcel is synced on two racks, and the parcel
+// has a verdict on every ID of the slice.
 package builder
 
 import (
@@ -14,15 +17,15 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/farm/tally"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
-	"valmont.example/kestrel/internal/store/storeclient"
-	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -36,12 +39,17 @@ type Builder struct {
 	slots    *slots
 	pool     *judge.Pool
 	stores   *storeclient.Client
+	contents tally.Contents
 	writer   *storeclient.Writer
+	last     LastSlice
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
 	menus map[string]*menu.Menu
 
-	ready  atomic.Bool
-	orders atomic.Pointer[api.Orders]
+	// current is the connection that is being served, or nil. Earlier ones may still be ending their attempts.
+	current   atomic.Pointer[connection]
+	orders    atomic.Pointer[api.Orders]
+	summonses chan *summons
+	lateUntil atomic.Int64 // by now
 
 	events, bytes, parked, unjudged *telemetry.Counter
 	stageUs                         [wire.Stages]*telemetry.Histogram
@@ -51,17 +59,17 @@ type Builder struct {
 func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
 		Env: env, readouts: env.Site.Of(site.Readout), fetcher: fetcher, stores: stores,
-		start:  time.Now(),
+		start: time.Now(), summonses: make(chan *summons),
 		events: env.Metrics.Counter("events_built"), bytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),
 		stageUs: [wire.Stages]*telemetry.Histogram{
 			env.Metrics.Histogram("slice_fetch_us"), env.Metrics.Histogram("slice_judge_us"), env.Metrics.Histogram("slice_write_us"),
 		},
 	}
-	b.limits.Timing = dispatch.TimingFor(len(b.readouts), env.Site.ReadoutBuffer)
-	b.limits.SliceBytes, b.limits.MostBytes = min(dispatch.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
+	b.limits.Timing = timing.For(len(b.readouts), env.Site.ReadoutBuffer)
+	b.limits.SliceBytes, b.limits.MostBytes = min(timing.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
 	var err error
-	if b.slots, err = newSlots(b.limits.SliceBytes, min(b.limits.SliceBytes, dispatch.SliceBytes(len(b.readouts)))); err != nil {
+	if b.slots, err = newSlots(b.limits.SliceBytes, min(b.limits.SliceBytes, timing.SliceBytes(len(b.readouts)))); err != nil {
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{
@@ -70,14 +78,31 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())
 	}
-	b.writer = stores.NewWriter(dispatch.SealAfter(len(env.Site.Of(site.Farm))))
+	b.writer = stores.NewWriter(timing.SealAfter(len(env.Site.Of(site.Farm))))
 	return b, nil
 }
 
 func (b *Builder) now() time.Duration { return time.Since(b.start) }
 
 // Ready reports whether the builder is offering credit to a dispatcher.
-func (b *Builder) Ready() bool { return b.ready.Load() }
+func (b *Builder) Ready() bool {
+	c := b.current.Load()
+	return c != nil && c.offering.Load()
+}
+
+// noteAge takes the age at which a slice was given to this builder. Gathering its events and marking them take
+// a little time, and much more than that means that the slice has waited.
+func (b *Builder) noteAge(age time.Duration) {
+	if t := b.limits.Timing; age > t.Gather+t.Buffer/20 {
+		b.lateUntil.Store(int64(b.now() + t.Park))
+	}
+}
+
+// Late reports whether slices have lately had to wait before they were given out.
+func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
+
+// BufferFill is that of the fuller of the stores in use, from 0 to 1.
+func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
 // Obey takes control's orders.
 func (b *Builder) Obey(orders api.Orders) { b.orders.Store(&orders) }
@@ -85,14 +110,13 @@ func (b *Builder) Obey(orders api.Orders) { b.orders.Store(&orders) }
 // MayTake reports whether a farm node's last orders, if it has any, let it take more slices of a run. It takes none
 // once it is retired, and none of a run that has ended: a readout with an old disk would take that up again.
 func MayTake(orders *api.Orders, farmNode int, run uint32) bool {
-	return orders == nil || !slices.Contains(orders.Retired, farmNode) && !orders.Epoch().Over(run)
+	return orders == nil || !slices.Contains(orders.Retired, farmNode) && !orders.Finished(run)
 }
 
 // Run builds until ctx ends, and then stops the builder's processes.
 func (b *Builder) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
-	next := b.readouts[0]
-	pace.Repeat(ctx, b.limits.Timing.Gather, func(ctx context.Context) { next = b.workFor(ctx, next, &attempts) })
+	b.findWork(ctx, &attempts)
 	b.writer.Close()
 	attempts.Wait()
 	return errors.Join(b.pool.Close(), b.slots.arena.Close())

@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -18,7 +21,8 @@ import (
 // connection puts a Session on a socket.
 type connection struct {
 	*Builder
-	out *wire.Outbox
+	out      *wire.Outbox
+	offering atomic.Bool // whether its last report offered credit
 
 	mu      sync.Mutex
 	session *Session
@@ -27,29 +31,47 @@ type connection struct {
 	cancels map[uint64]context.CancelFunc
 }
 
-// workFor serves the dispatcher at the given readout, and returns the readout to try next.
-func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync.WaitGroup) site.Node {
-	following := b.fetcher.Address((readout.Index + 1) % len(b.readouts))
-	next, silent := following, new(atomic.Bool)
-	hello := wire.Hello{Purpose: wire.ForSlices, SliceBytes: b.limits.SliceBytes}
-	conn, err := wire.Dial(ctx, b.Node, readout, b.Credentials.DataKey, hello)
-	if err != nil {
-		return next
+func (b *Builder) hello() wire.Hello {
+	return wire.Hello{Purpose: wire.ForSlices, SliceBytes: b.limits.SliceBytes}
+}
+
+// after is the readout to ask for the dispatcher once a node has failed this builder.
+func (b *Builder) after(failed site.Node) site.Node {
+	if failed.Role == site.Farm { // a readout sent the builder there, and may itself be cut off from the rest
+		return b.fetcher.Address(rand.N(len(b.readouts)))
 	}
+	return b.fetcher.Address((failed.Index + 1) % len(b.readouts))
+}
+
+// workFor dials a node, works for it if it dispatches, and returns the node to try next.
+func (b *Builder) workFor(ctx context.Context, host site.Node, attempts *sync.WaitGroup) site.Node {
+	conn, err := wire.Dial(ctx, b.Node, host, b.Credentials.DataKey, b.hello())
+	if err != nil {
+		return b.after(host)
+	}
+	return b.serve(ctx, host, conn, wire.NewReader(conn), attempts)
+}
+
+// serve works for the dispatcher on a connection, and returns the node to try next.
+func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *wire.Reader, attempts *sync.WaitGroup) site.Node {
+	following := b.after(host)
+	next, silent := following, new(atomic.Bool)
 	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn), cancels: map[uint64]context.CancelFunc{}}
 	c.session = NewSession(b.now(), b.limits.Timing, Link{
-		Able: c.able, BufferFill: b.writer.Fill,
+		Able: c.able, BufferFill: b.writer.Fill, Last: &b.last,
 		Close:     func() { silent.Store(true); c.out.Close() },
 		Obstacles: func() wire.Obstacles { return wire.Obstacles{Menus: c.refused, Unreached: b.fetcher.Unreached()} },
 		Hinder:    func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
 		Ping:      func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
 		Send: func(r wire.Report) {
-			b.ready.Store(r.Credit > 0)
+			c.offering.Store(r.Credit > 0)
 			c.out.Post(r.Append(nil))
 		},
 	})
+	b.current.Store(c)
+	defer b.current.Store(nil)
 	attempts.Go(func() { c.keepTime(ctx) })
-	for in := wire.NewReader(conn); ; next = readout {
+	for ; ; next = host {
 		kind, body, err := in.Next()
 		if silent.Load() { // to dial it again would take until the timeout
 			return following
@@ -57,10 +79,10 @@ func (b *Builder) workFor(ctx context.Context, readout site.Node, attempts *sync
 			return next
 		}
 		if kind == wire.KindRedirect {
-			if err := json.Unmarshal(body, &readout); err != nil || readout.Index < 0 {
+			if err := json.Unmarshal(body, &host); err != nil || host.Index < 0 {
 				return next
 			}
-			return readout
+			return host
 		}
 		if err := c.receive(ctx, kind, body, attempts); err != nil {
 			b.Log.Error("left the dispatcher", "error", err)
@@ -84,11 +106,15 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 	switch kind {
 	case wire.KindPing:
 		return nil
+	case wire.KindEpoch: // the dispatcher's orders are older than those that this node named
+		c.out.Post(wire.JSON(wire.KindOrders, c.orders.Load()))
+		return nil
 	case wire.KindSetup:
 		s, refused, err := c.prepare(ctx, body)
+		costs := s.costs()
 		c.locked(func(now time.Duration) {
 			c.setup, c.refused = s, refused
-			c.session.Report(now)
+			c.session.Describe(now, costs)
 		})
 		return err
 	case wire.KindCancel:
@@ -117,6 +143,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		return
 	}
 	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menu: c.setup.menus[assign.Setting.Menu]}
+	c.noteAge(assign.Age)
 	building, cancel := context.WithCancel(ctx)
 	c.cancels[assign.Attempt] = cancel
 	c.session.Open(now, w.Attempt)
@@ -135,13 +162,16 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 func (c *connection) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(c.limits.Timing.NoteEvery() / 3)
 	defer ticker.Stop()
-	defer c.ready.Store(false)
-	for {
+	for named := (*api.Orders)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 			c.locked(c.session.Tick)
+			if orders := c.orders.Load(); orders != named { // control may not reach the dispatcher, or any readout that it calls
+				named = orders
+				c.out.Post(wire.JSON(wire.KindEpoch, orders.Epoch()))
+			}
 		}
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch"
 )
 
 const (
@@ -18,13 +18,15 @@ const (
 
 // Session is what a builder tells one dispatcher, and when. It is a state machine with no I/O and no clock.
 type Session struct {
-	timing dispatch.Timing
+	timing timing.Timing
 	link   Link
 
 	open                 []openAttempt   // oldest first
 	offered              int             // the last credit sent
 	told                 *wire.Obstacles // the last sent
 	spoke, heard, pinged time.Duration
+	charged              time.Duration // when the busy time was last shared out
+	busy                 time.Duration // since the last report
 }
 
 // Link is a session's view of its node and its connection.
@@ -37,16 +39,19 @@ type Link struct {
 	Send       func(wire.Report)
 	Ping       func()
 	Close      func()
+	// Last is shared by all of the node's sessions.
+	Last *LastSlice
 }
 
 type openAttempt struct {
 	*Attempt
 	stage wire.Stage
 	since time.Duration
+	busy  time.Duration
 }
 
 // NewSession starts a session. Tick must be called three times in each Timing.NoteEvery.
-func NewSession(now time.Duration, timing dispatch.Timing, link Link) *Session {
+func NewSession(now time.Duration, timing timing.Timing, link Link) *Session {
 	return &Session{timing: timing, link: link, heard: now}
 }
 
@@ -58,20 +63,43 @@ func (s *Session) Open(now time.Duration, a *Attempt) {
 	if len(s.open) == 0 {
 		s.spoke = now
 	}
+	s.charge(now)
+	s.link.Last.note(now, a)
 	s.open = append(s.open, openAttempt{Attempt: a, since: now})
 }
 
 // Enter records an attempt's next stage. The dispatcher is told if that is the end, or frees credit that it is short of.
 func (s *Session) Enter(now time.Duration, a *Attempt, stage wire.Stage) {
 	i := slices.IndexFunc(s.open, func(o openAttempt) bool { return o.Attempt == a })
+	s.charge(now)
 	s.open[i].stage, s.open[i].since = stage, now
 	switch {
 	case stage == Ended:
+		a.Result.Busy = s.open[i].busy
 		s.open = slices.Delete(s.open, i, i+1)
 		s.Report(now, a.Result)
 	case stage == wire.Writing && len(s.open) >= s.offered:
 		s.Report(now)
 	}
+}
+
+// charge shares the time since its last call among the attempts that were fetching or judging.
+func (s *Session) charge(now time.Duration) {
+	var building time.Duration
+	for _, o := range s.open {
+		if o.stage != wire.Writing {
+			building++
+		}
+	}
+	for i := range s.open {
+		if o := &s.open[i]; o.stage != wire.Writing {
+			o.busy += (now - s.charged) / building
+		}
+	}
+	if building > 0 {
+		s.busy += now - s.charged
+	}
+	s.charged = now
 }
 
 // credit is how many attempts the builder will have open. It is none while a
@@ -86,17 +114,27 @@ func (s *Session) credit(now time.Duration) int {
 			second = 1
 		}
 		if o.stage == wire.Writing {
-			if waiting++; now-o.since > 2*s.timing.Patience {
+			if waiting++; now-o.since > s.timing.SlowWrite() {
 				return 0
 			}
 		}
 	}
-	return dispatch.Depth + second + min(waiting, maxWriting)
+	return timing.Depth + second + min(waiting, maxWriting)
 }
 
 // Report sends the credit, the attempts' progress and any results.
 func (s *Session) Report(now time.Duration, results ...wire.Result) {
-	r := wire.Report{Credit: s.credit(now), BufferFill: s.link.BufferFill(), Results: results}
+	s.send(now, wire.Report{Results: results})
+}
+
+// Describe answers a setup with a report that has the costs of its menus.
+func (s *Session) Describe(now time.Duration, menus []wire.MenuCosts) {
+	s.send(now, wire.Report{Menus: menus, Recent: s.link.Last.since(now - s.timing.Buffer)})
+}
+
+func (s *Session) send(now time.Duration, r wire.Report) {
+	s.charge(now)
+	r.Credit, r.BufferFill, r.Busy, s.busy = s.credit(now), s.link.BufferFill(), s.busy, 0
 	for _, o := range s.open {
 		r.Progress = append(r.Progress, wire.Progress{Attempt: o.Assign.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})
 	}

@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"valmont.example/kestrel/internal/farm/judge"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 )
@@ -68,4 +69,22 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 	}
 	c.menus = s.menus
 	return s, nil, nil
+}
+
+// costs describes the prescale levels of the setup's menus. A nil setup has none.
+func (s *setup) costs() (all []wire.MenuCosts) {
+	if s == nil {
+		return nil
+	}
+	boards := boardsOf(s.readouts)
+	for version, m := range s.menus {
+		costs := wire.MenuCosts{Menu: version}
+		for level := 0; level < m.Levels() && len(m.Lines) > 0; level++ {
+			examined, fetched := m.EarlyShares(level, boards)
+			costs.Levels = append(costs.Levels, wire.LevelCost{Examined: examined, Fetched: fetched})
+			costs.Start = m.StartBoards(parcel.Setting{Level: level, Early: true}, boards)
+		}
+		all = append(all, costs)
+	}
+	return all
 }

@@ -21,6 +21,7 @@ type slice struct {
 	flaws    map[uint64][]fetch.Flaw
 	missing  map[uint64][]uint16 // the boards of each event that is not whole
 	faults   boardFaults
+	tooLarge []error // one for each event that is dead time for its size
 }
 
 // newSlice takes a job that has been fetched. It makes Absent, in the job's offsets,
@@ -37,7 +38,7 @@ func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice
 	for i := range job.Range.Len() {
 		id := job.Range.First + i
 		inStep := job.Clocks != nil && job.Clocks[i].Agrees()
-		if !inStep || len(s.flaws[id]) > 0 || len(job.Absent) > 0 || !heading.Masked.Empty() {
+		if !inStep || len(job.Flaws) > 0 && len(s.flaws[id]) > 0 || len(job.Absent) > 0 || !heading.Masked.Empty() {
 			s.inspect(s.event(id), inStep)
 		}
 	}
@@ -111,10 +112,15 @@ func deadParcel(heading parcel.Sheet, r ids.Range) *parcel.Parcel {
 func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte, samples *sampleBudget) *parcel.Parcel {
 	p := &parcel.Parcel{Sheet: s.sheet}
 	*held = (*held)[:0]
-	for i, outcome := range outcomes {
-		e := s.event(s.Range.First + uint64(i))
-		v := s.verdict(&e, outcome, samples)
-		if v.Held {
+	for id := s.Range.First; id < s.Range.End; {
+		e, rest := s.event(id), outcomes[id-s.Range.First:]
+		v := s.verdict(&e, rest[0], samples)
+		if !v.Held && s.ordinary(id) { // the same verdict holds for ordinary neighbours with the same outcome
+			for v.End < s.Range.End && rest[v.Len()] == rest[0] && s.ordinary(v.End) {
+				v.End++
+			}
+		}
+		if id = v.End; v.Held {
 			start := len(*held)
 			*held = s.appendEvent(*held, &e, v)
 			p.Events = append(p.Events, parcel.Stored{ID: e.ID, Data: (*held)[start:]})
@@ -127,12 +133,22 @@ func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte, samples *sampleBud
 	return p
 }
 
+// ordinary reports whether an event's verdict follows from its outcome alone.
+func (s *slice) ordinary(id uint64) bool {
+	return !s.mayBeOversized() && (len(s.flaws)+len(s.missing) == 0 || s.flaws[id] == nil && s.missing[id] == nil)
+}
+
+func (s *slice) mayBeOversized() bool { return s.Bytes-s.Spread > event.MaxEventBytes }
+
 // verdict is what the sheet says of an event. One that lacks boards is parked or
 // rejected as stage one says, unless it is parked as a sample.
 func (s *slice) verdict(e *event.Event, outcome parcel.Outcome, samples *sampleBudget) parcel.Verdict {
 	v := parcel.Verdict{Range: ids.One(e.ID), Outcome: outcome, Boards: s.missing[e.ID], Held: !outcome.Reason.Final()}
 	switch {
-	case s.lost(*e) || s.oversized(e, outcome):
+	case s.oversized(e, outcome):
+		s.tooLarge = append(s.tooLarge, event.TooLarge(e.ID, e.Size()))
+		fallthrough
+	case s.lost(*e):
 		return parcel.Verdict{Range: v.Range, Outcome: parcel.Outcome{Reason: parcel.DeadTime}}
 	case v.Held || len(v.Boards) == 0:
 	case !outcome.Partly && outcome.Reason != parcel.NoMenu && samples.spend(e):
@@ -146,7 +162,7 @@ func (s *slice) verdict(e *event.Event, outcome parcel.Outcome, samples *sampleB
 // oversized reports whether the event is too large to be parked. Stage one's rejection
 // must not count then: whether it is reached in time depends on the clock.
 func (s *slice) oversized(e *event.Event, outcome parcel.Outcome) bool {
-	return s.Bytes-s.Spread > event.MaxEventBytes && outcome.Reason != parcel.NoMenu && e.Size() > event.MaxEventBytes
+	return s.mayBeOversized() && outcome.Reason != parcel.NoMenu && e.Size() > event.MaxEventBytes
 }
 
 // appendEvent appends the event's fragments in board order. A flawed record goes

@@ -115,3 +115,26 @@ func TestAnOversizedEventGetsOneVerdictWhetherOrNotItIsJudgedInTime(t *testing.T
 		}
 	}
 }
+
+func TestAnIncompleteEventAmongNeighboursWithItsOutcomeKeepsItsOwnVerdict(t *testing.T) {
+	job := &fetch.Job{Run: 1, Range: ids.Range{First: 10, End: 16}, Offsets: make([]uint32, 12), Clocks: make([]event.Clock, 6)}
+	for i := range job.Clocks {
+		id, from := job.Range.First+uint64(i), len(job.Data)
+		if job.Data = event.AppendFragment(job.Data, 0, 1, id, 7, nil); id != 12 {
+			job.Data = event.AppendFragment(job.Data, 1, 1, id, 7, nil)
+		}
+		if !job.Clocks[i].Index(job.Data, from, len(job.Data), 1, id, 0, job.Offsets[2*i:][:2]) {
+			job.Flaws = append(job.Flaws, fetch.Flaw{ID: id, Record: job.Data[from:]})
+		}
+	}
+	outcomes := slices.Repeat([]parcel.Outcome{{Reason: parcel.Stage1}}, 6)
+	outcomes[5].Unexamined = parcel.SetOf(1)
+	sheet := newSlice(job, []site.Node{{Boards: 2}}, parcel.Sheet{Run: 1}).pack(outcomes, new([]byte), new(sampleBudget)).Sheet
+	var ends []uint64
+	for _, v := range sheet.Verdicts {
+		ends = append(ends, v.End)
+	}
+	if v, _ := sheet.Find(12); v.Reason != parcel.Incomplete || !slices.Equal(ends, []uint64{12, 13, 15, 16}) {
+		t.Errorf("verdicts %+v", sheet.Verdicts)
+	}
+}

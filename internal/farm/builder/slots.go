@@ -2,21 +2,20 @@ package builder
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/farm/judge"
-	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
 // slot is one slice's memory, in the arena that the judging processes can read.
 type slot struct {
 	from, to int
-	held     []byte // the parked events of its last slice, end to end
+	scratch  Scratch
 }
 
 // slots hands out the slot that was used last, which is likeliest to be in cache.
@@ -30,7 +29,7 @@ type slots struct {
 // newSlots makes room for slices of up to sliceBytes, with as much again for
 // uneven events and refetching. Only what usual slices need is touched, and so paid for.
 func newSlots(sliceBytes, usualBytes int) (*slots, error) {
-	const count = dispatch.Depth + 1 // a cancelled slice may linger
+	const count = timing.Depth + 1 // a cancelled slice may linger
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
 	arena, err := judge.NewArena(count * size)
 	if err != nil {
@@ -39,9 +38,7 @@ func newSlots(sliceBytes, usualBytes int) (*slots, error) {
 	s := &slots{arena: arena, count: semaphore.NewWeighted(count)}
 	for i := range count {
 		s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size})
-		if err := arena.Populate(i*size, usualBytes+usualBytes/8); err != nil {
-			return nil, errors.Join(err, arena.Close())
-		}
+		arena.Populate(i*size, usualBytes+usualBytes/8)
 	}
 	return s, nil
 }
@@ -59,7 +56,7 @@ func (s *slots) take(ctx context.Context) (*slot, error) {
 
 func (s *slots) room(in *slot) Room {
 	table := func(entries int) []uint32 { return s.arena.Offsets(in.from, entries) }
-	return Room{Data: s.arena.Bytes, From: in.from, To: in.to, Table: table, Held: &in.held}
+	return Room{Data: s.arena.Bytes, From: in.from, To: in.to, Table: table, Scratch: &in.scratch}
 }
 
 func (s *slots) give(taken *slot) {

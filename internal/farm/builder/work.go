@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -77,11 +80,15 @@ func (w *work) judge(ctx context.Context) error {
 	for i := range batch.IDs {
 		batch.IDs[i] = w.Range.First + uint64(i)
 	}
-	_, err := w.pool.Judge(inTime, batch, w.Outcomes)
+	cpu, err := w.pool.Judge(inTime, batch, w.Outcomes)
+	w.Result.JudgingCPU += cpu
 	return cmp.Or(err, ctx.Err())
 }
 
 func (w *work) write(ctx context.Context) error {
+	if w.built != nil {
+		w.contents.Sample(w.Metrics, time.Now(), w.Job.Data, w.Job.Offsets, w.Boards())
+	}
 	w.Parcel.Sheet.JudgedBy(program.ID())
 	durable := w.writer.Write(w.Parcel)
 	w.freeSlot()
@@ -105,7 +112,7 @@ func (w *work) record(err error) {
 	if w.Log.Enabled(context.Background(), slog.LevelDebug) {
 		w.Log.Debug("slice", "first", w.Range.First, "events", w.Range.Len(), "durable", w.Result.Ending == wire.Durable, "age_ms", w.Age.Milliseconds(),
 			"fetch_ms", w.took[wire.Fetching].Milliseconds(), "judge_ms", w.took[wire.Judging].Milliseconds(), "write_ms", w.took[wire.Writing].Milliseconds(),
-			"slowest", w.Job.Slowest, "waited_ms", w.Job.Waited.Milliseconds(), "level", w.Setting.Level, "early", w.Setting.Early,
+			"slowest", w.Result.Slowest, "waited_ms", w.Result.Waited.Milliseconds(), "level", w.Setting.Level, "early", w.Setting.Early,
 			"bytes", w.Job.Bytes, "unjudged", w.Result.Unjudged, "given_up", w.Dead)
 	}
 }
@@ -114,9 +121,12 @@ func (w *work) count() {
 	tally.StageOne(w.Metrics, w.menu, &w.Parcel.Sheet)
 	if w.built == nil {
 		if !w.Dead {
-			w.Log.Error("an event is too large to build, and is dead time", "id", w.Range.First, "bytes", w.Job.Bytes)
+			w.noteTooLarge(fmt.Errorf("event %d has at least %d bytes and is dead time: an event may have %d MiB, and half of buffer_bytes", w.Range.First, w.Job.Bytes, event.MaxEventBytes>>20))
 		}
 		return
+	}
+	for _, err := range w.built.tooLarge {
+		w.noteTooLarge(err)
 	}
 	w.built.faults.report(w.Metrics)
 	w.events.Add(int64(w.Range.Len()))
@@ -126,4 +136,9 @@ func (w *work) count() {
 	for stage, took := range w.took {
 		w.stageUs[stage].Record(took.Microseconds(), 1)
 	}
+}
+
+func (w *work) noteTooLarge(err error) {
+	w.Metrics.Counter("oversize_events").Add(1)
+	w.Log.Error("an event is too large to build", "error", err)
 }

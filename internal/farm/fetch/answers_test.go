@@ -14,13 +14,13 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 // answer is a readout's record of an event, and what the network makes of it. With none, the event is released.

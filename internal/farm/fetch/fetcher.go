@@ -1,6 +1,9 @@
 // Package fetch builds slices: it grants each readout its turn to send, keeps
 // the bytes under way within what this node's switch port can hold, and verifies
 // every fragment as it lands.
+//
+// Invariant: a fragment gets an offset only after its checksum, run and ID have been verified. Bad bytes count as a
+// flaw only once the readout's hash shows that they were not damaged on the way.
 package fetch
 
 import (
@@ -10,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -31,8 +34,8 @@ type Fetcher struct {
 	dialing chan struct{} // bounds the handshakes under way
 	start   time.Time     // of the window's clock
 
-	windowBytes   *telemetry.Gauge
-	pieces, lossy *telemetry.Counter
+	windowBytes             *telemetry.Gauge
+	pieces, lossy, received *telemetry.Counter
 
 	mu      sync.Mutex
 	window  window
@@ -47,6 +50,7 @@ func New(env node.Env) *Fetcher {
 	f := &Fetcher{
 		env: env, dialing: make(chan struct{}, 32), start: time.Now(),
 		windowBytes: env.Metrics.Gauge("window_bytes"), pieces: env.Metrics.Counter("pieces"), lossy: env.Metrics.Counter("lossy_pieces"),
+		received: env.Metrics.Counter("bytes_received"),
 	}
 	for _, n := range env.Site.Of(site.Readout) {
 		f.sources = append(f.sources, &source{Node: n, address: n, eventBytes: env.Site.RecordBytes(n)})
@@ -110,7 +114,9 @@ func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
 	case <-ctx.Done():
 	}
 	f.change(func() {
-		j.Finish(ctx.Err())
+		if j.Finish(ctx.Err()); j.step.err != nil {
+			f.chargeUnanswered(j)
+		}
 		f.jobs = slices.DeleteFunc(f.jobs, func(other *Job) bool { return other == j })
 	})
 	j.filling.Wait()
@@ -152,11 +158,12 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 		return nil, false
 	}
 	eventBytes := s.bytesOf(&r)*j.weight() + indexEntryBytes
-	events, most := r.Events.Len(), max(1, uint64(float64(f.window.pieceBytes())/eventBytes))
+	sent := s.sentShareOf(&r)
+	events, most := r.Events.Len(), max(1, uint64(float64(f.window.pieceBytes())/(eventBytes*sent)))
 	pieces := (events + most - 1) / most
 	events = (events + pieces - 1) / pieces
 	expected, segment := int(float64(events)*eventBytes), f.window.segmentBytes()
-	r.bytes = max(expected, segment) // the smallest message is a packet too
+	r.bytes = max(int(float64(expected)*sent), segment) // the smallest message is a packet too
 	if !f.window.take(r.bytes) {
 		return nil, false
 	}

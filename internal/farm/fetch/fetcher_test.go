@@ -31,6 +31,38 @@ func TestDamageInTransitIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestPackedPiecesAreRestoredWhicheverByteIsDamagedOnTheWay(t *testing.T) {
+	var damageAt atomic.Int64
+	r := startRig(t, 2, ids.Range{First: 3, End: 4}, func(e *exchange) {
+		if e.grant.WantHash {
+			return
+		}
+		if e.pack(); e.readout == 1 && damageAt.Load() < int64(len(e.data)) {
+			e.data[damageAt.Load()] ^= 0x81
+		}
+	})
+	for at := range int64(500) { // which reaches into the second record
+		damageAt.Store(at)
+		r.build(r.job(0, 5), nil)
+	}
+	damageAt.Store(1 << 30)
+	r.build(r.job(0, 2000), nil)
+	r.recovers()
+}
+
+func TestTheWindowCountsOnPackingOnlyWhileAReadoutPacks(t *testing.T) {
+	var s source
+	for range 10 {
+		s.notePacking(&wire.Piece{Bytes: 1000, PackedBytes: 700})
+	}
+	if share := s.sentShareOf(&Request{}); share < 0.7 || share > 0.71 || s.sentShareOf(&Request{wantHash: true}) != 1 {
+		t.Errorf("after packed pieces, %v of the bytes are expected", share)
+	}
+	if s.notePacking(&wire.Piece{Bytes: 1000}); s.sentShareOf(&Request{}) != 1 {
+		t.Errorf("after a plain piece, %v of the bytes are expected", s.sentShareOf(&Request{}))
+	}
+}
+
 func TestOnlyAHashedFlawCounts(t *testing.T) {
 	var hashed atomic.Bool
 	r := startRig(t, 3, noneBusy, func(e *exchange) {

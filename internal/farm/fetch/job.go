@@ -39,6 +39,8 @@ type Job struct {
 	Run     uint32
 	Range   ids.Range
 	Release wire.Release
+	// HoldSpill goes out on each grant.
+	HoldSpill bool
 	// Readouts says which boards each has, and Absent lists those that are not asked.
 	Readouts []site.Node
 	Absent   []int
@@ -62,14 +64,12 @@ type Job struct {
 	Spread int
 	// Released and GivenUp come with ErrReleased.
 	Released, GivenUp ids.Set
-	// Slowest is the readout that took longest from a grant to its answer, and Waited is how long.
-	Slowest int
-	Waited  time.Duration
 
 	// The fetcher's lock guards the rest, and the results above until the step is over.
 	step    *step
 	waiting []Request
 	partly  []int // the readouts that the first step did not ask for all their boards
+	waits   waits
 	// What its pieces have brought, and what as many average events would have.
 	brought, average float64
 	filling          sync.WaitGroup // readers that are writing to Data and Offsets
@@ -120,7 +120,7 @@ func (j *Job) AskFor(boards parcel.Set) (partly bool) {
 
 func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 	j.begin()
-	j.Clocks = make([]event.Clock, j.Range.Len())
+	j.Clocks, j.waits = make([]event.Clock, j.Range.Len()), make(waits, len(j.Readouts))
 	all, blank := ids.Set{j.Range}, slices.Repeat([]uint32{event.Unfetched}, len(j.Offsets)/int(j.Range.Len()))
 	for _, r := range j.Readouts {
 		if slices.Contains(j.Absent, r.Index) {
@@ -170,7 +170,7 @@ func (j *Job) Take() []Request {
 
 // Grant is the message that makes a request.
 func (r *Request) Grant() wire.Grant {
-	g := wire.Grant{Term: r.job.Term, Run: r.job.Run, Events: r.Events, WantHash: r.wantHash, Release: r.job.Release}
+	g := wire.Grant{Term: r.job.Term, Run: r.job.Run, Events: r.Events, WantHash: r.wantHash, HoldSpill: r.job.HoldSpill, Release: r.job.Release}
 	if r.boards < r.job.Readouts[r.Readout].Boards {
 		g.FirstBoard, g.Boards = r.firstBoard, r.boards
 	}

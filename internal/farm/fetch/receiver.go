@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/format/packed"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/util/uncached"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 // askAgainAfter is the pause before a readout that has not got so far is asked again.
@@ -45,12 +45,13 @@ func (r *receiver) receive() error {
 		return err
 	}
 	if at < 0 {
-		if err := r.in.Skip(r.piece.Bytes); err != nil {
+		if err := r.in.Skip(r.piece.SentBytes()); err != nil {
 			return err
 		}
 		r.change(r.answered)
 		if r.piece.Answer == wire.NotYet {
-			time.AfterFunc(askAgainAfter, func() { r.change(func() { asked.job.askAgain(asked) }) })
+			again := asked // so that only this rare case allocates a request
+			time.AfterFunc(askAgainAfter, func() { r.change(func() { again.job.askAgain(again) }) })
 		}
 		return nil
 	}
@@ -60,9 +61,10 @@ func (r *receiver) receive() error {
 	if err != nil {
 		return err
 	}
-	came := arrival{bytes: r.piece.Bytes, granted: asked.at, began: began, ended: time.Since(r.start)}
+	came := arrival{bytes: r.piece.SentBytes(), granted: asked.at, began: began, ended: time.Since(r.start)}
 	came.previous = r.loss.next(asked.at, r.socket.Path().OutOfOrder, r.piece.LostPackets)
 	r.pieces.Add(1)
+	r.received.Add(int64(r.piece.SentBytes()))
 	if came.previous.lossy {
 		r.lossy.Add(1)
 	}
@@ -80,6 +82,16 @@ var staging = sync.Pool{New: func() any { return new([]byte) }}
 func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set, err error) {
 	j, memory := asked.job, staging.Get().(*[]byte)
 	defer staging.Put(memory)
+	var unpacker packed.Unpacker
+	if r.piece.PackedBytes > 0 {
+		whole := staging.Get().(*[]byte)
+		defer staging.Put(whole)
+		*whole = slices.Grow((*whole)[:0], r.piece.PackedBytes)[:r.piece.PackedBytes]
+		if err := r.in.Fill(*whole); err != nil {
+			return nil, nil, err
+		}
+		unpacker.Rest = *whole
+	}
 	v := j.verifier(asked, &r.piece, at)
 	for index := r.piece.Index; len(index) > 0; {
 		records, bytes := 0, 0
@@ -87,15 +99,28 @@ func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set,
 			bytes += wire.RecordBytes(index[records])
 		}
 		*memory = slices.Grow((*memory)[:0], bytes)[:bytes]
-		if err := r.in.Fill(*memory); err != nil {
+		if r.piece.PackedBytes > 0 {
+			unpack(&unpacker, *memory, index[:records])
+		} else if err := r.in.Fill(*memory); err != nil {
 			return nil, nil, err
 		}
-		uncached.Copy(j.Data[v.at:], *memory)
 		v.take(*memory, index[:records])
 		index = index[records:]
 	}
 	flaws, doubtful = v.finish()
 	return flaws, doubtful, nil
+}
+
+// unpack restores records, end to end. One that cannot be restored was damaged on the way. It is
+// left blank, so it fails its check like any other such record, and is asked for again with a hash.
+func unpack(from *packed.Unpacker, records []byte, index []uint32) {
+	for _, entry := range index {
+		record := records[:wire.RecordBytes(entry)]
+		if from.Next(record) != nil {
+			clear(record)
+		}
+		records = records[len(record):]
+	}
 }
 
 // place checks the piece against its grant, and has the job find it room. It returns
@@ -113,18 +138,21 @@ func (r *receiver) place() (asked Request, at int, err error) {
 	for _, entry := range p.Index {
 		total += wire.RecordBytes(entry)
 	}
-	if total != p.Bytes || p.Answer == wire.Sent && (events == 0 || events > asked.Events.Len()) {
+	if total != p.Bytes || p.PackedBytes > packed.MostBytes(len(p.Index), total) || p.Answer == wire.Sent && (events == 0 || events > asked.Events.Len()) {
 		return asked, 0, fmt.Errorf("%w: a piece that does not match its grant", wire.ErrMalformed)
+	}
+	if !j.step.over {
+		j.waits.add(s.Index, time.Since(r.start)-asked.at)
 	}
 	if at = j.Place(&asked, p); at < 0 {
 		return asked, at, nil
 	}
-	if waited := time.Since(r.start) - asked.at; waited > j.Waited {
-		j.Slowest, j.Waited = s.Index, waited
-	}
 	j.brought, j.average = j.brought+float64(p.Bytes), j.average+float64(events)*s.bytesOf(&asked)
 	if len(j.partly) == 0 {
 		s.weigh(events, p.Bytes)
+	}
+	if !asked.wantHash && p.Bytes > 0 {
+		s.notePacking(p)
 	}
 	j.filling.Add(1)
 	return asked, at, nil

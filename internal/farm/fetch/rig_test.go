@@ -15,13 +15,14 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/format/packed"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -68,6 +69,17 @@ func (e *exchange) damage(id uint64) bool {
 		at += wire.RecordBytes(entry)
 	}
 	return false
+}
+
+// pack puts the packed records in the place of data, as a readout on another machine does.
+func (e *exchange) pack() {
+	var p packed.Packer
+	for _, entry := range e.piece.Index {
+		p.Add(e.data[:entry])
+		e.data = e.data[entry:]
+	}
+	e.data = p.Finish()
+	e.piece.PackedBytes = len(e.data)
 }
 
 func (e *exchange) refuse(p wire.Piece) { e.piece, e.data = p, nil }

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -29,6 +29,7 @@ type source struct {
 	owingSince time.Time
 	unsent     []byte
 	eventBytes float64        // the mean record
+	saved      float64        // the share of the records' bytes that packing can be expected to save
 	told       wire.ReleaseID // the last release sent on conn
 }
 
@@ -49,6 +50,22 @@ func (s *source) grant(r Request, maxBytes int) {
 // bytesOf is the mean size of what a request asks for of each event.
 func (s *source) bytesOf(r *Request) float64 {
 	return s.eventBytes * float64(r.boards) / float64(r.job.Readouts[r.Readout].Boards)
+}
+
+// sentShareOf is the share of a request's bytes that is expected to cross the port. A piece with a hash is never packed.
+func (s *source) sentShareOf(r *Request) float64 {
+	if r.wantHash {
+		return 1
+	}
+	return 1 - s.saved
+}
+
+// notePacking learns what packing saves. It expects less as soon as one piece saves less, and more only by degrees, so
+// that the window stays within the port when a readout runs out of time for packing.
+func (s *source) notePacking(p *wire.Piece) {
+	const mostSaved = 1.0 / 3 // which bounds the bytes that come beyond the window if the next piece is not packed
+	saved := min(max(1-float64(p.SentBytes())/float64(p.Bytes), 0), mostSaved)
+	s.saved = min(saved, (s.saved+saved)/2)
 }
 
 // weigh moves the mean record towards a piece's, further the more events it has.
@@ -122,10 +139,12 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn}
 	segmentBytes := conn.Path().SegmentBytes
 	f.change(func() { f.window.linked(segmentBytes) })
-	if !s.exercised && r.exercise(ctx) != nil {
-		return false
+	if !s.exercised {
+		// It is tried only once. A readout that is too busy to answer a whole farm in time would otherwise be asked by all of it again.
+		if s.exercised = true; r.exercise(ctx) != nil {
+			return false
+		}
 	}
-	s.exercised = true
 	f.change(func() {
 		if s.conn, s.told = conn, (wire.ReleaseID{}); s.address != address {
 			_ = conn.Close()

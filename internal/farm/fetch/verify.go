@@ -13,7 +13,7 @@ import (
 // index is in a checksummed frame, and a hash covers the bytes.
 func (j *Job) Verify(r *Request, p *wire.Piece, at int) (flaws []Flaw, doubtful ids.Set) {
 	v := j.verifier(r, p, at)
-	v.take(j.Data[at:], p.Index)
+	v.take(j.Data[at:][:p.Bytes], p.Index)
 	return v.finish()
 }
 
@@ -36,34 +36,42 @@ func (j *Job) verifier(r *Request, p *wire.Piece, at int) verifier {
 	return verifier{job: j, request: r, piece: p, from: at, at: at}
 }
 
-// take verifies the next records, from a copy of what is in their place.
+// take verifies the next records, and copies them to their place.
 func (v *verifier) take(records []byte, index []uint32) {
-	j, r, base := v.job, v.request, v.at
-	boards := len(j.Offsets) / int(j.Range.Len())
-	for _, entry := range index {
-		end := v.at + wire.RecordBytes(entry)
+	j, r := v.job, v.request
+	arrival := event.Arrival{Run: j.Run, FirstBoard: r.firstBoard, Boards: r.boards, FirstID: j.Range.First, Offsets: j.Offsets, Clocks: j.Clocks}
+	arrival.Begin(j.Data, v.at, records)
+	defer arrival.Finish()
+	for len(index) > 0 {
 		if v.skipped == r.Events[v.inRange].Len() {
 			v.inRange, v.skipped = v.inRange+1, 0
 		}
 		id := r.Events[v.inRange].First + v.skipped
-		i := int(id - j.Range.First)
-		row := j.Offsets[i*boards+r.firstBoard:][:r.boards]
-		whole := j.Clocks[i].Index(records, v.at-base, end-base, j.Run, id, r.firstBoard, row)
-		for board, at := range row {
-			if at != event.Absent {
-				row[board] = at + uint32(base)
-			}
+		consecutive := min(len(index), int(r.Events[v.inRange].End-id))
+		done, bytes := arrival.IndexRegular(v.at, id, index[:consecutive])
+		if v.at += bytes; done < consecutive {
+			arrival.Finish()
+			v.takeIrregular(id+uint64(done), index[done])
+			done++
 		}
-		if !whole && !j.onlyMasked(row, r.firstBoard) {
-			flaw := Flaw{ID: id, Readout: r.Readout, Entry: entry, Record: j.Data[v.at:end]}
-			if intact := (event.Event{Data: j.Data, Offsets: row}); intact.Size() == len(flaw.Record) {
-				v.flaws = append(v.flaws, flaw)
-			} else {
-				v.unproven = append(v.unproven, flaw)
-			}
-		}
-		v.at, v.skipped = end, v.skipped+1
+		index, v.skipped = index[done:], v.skipped+uint64(done)
 	}
+}
+
+// takeIrregular verifies the next record in its place, whatever is wrong with it.
+func (v *verifier) takeIrregular(id uint64, entry uint32) {
+	j, r, end := v.job, v.request, v.at+wire.RecordBytes(entry)
+	i, boards := int(id-j.Range.First), len(j.Offsets)/int(j.Range.Len())
+	row := j.Offsets[i*boards+r.firstBoard:][:r.boards]
+	if !j.Clocks[i].Index(j.Data, v.at, end, j.Run, id, r.firstBoard, row) && !j.onlyMasked(row, r.firstBoard) {
+		flaw := Flaw{ID: id, Readout: r.Readout, Entry: entry, Record: j.Data[v.at:end]}
+		if intact := (event.Event{Data: j.Data, Offsets: row}); intact.Size() == len(flaw.Record) {
+			v.flaws = append(v.flaws, flaw)
+		} else {
+			v.unproven = append(v.unproven, flaw)
+		}
+	}
+	v.at = end
 }
 
 // finish is called once all has been taken.

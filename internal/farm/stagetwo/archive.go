@@ -4,33 +4,89 @@ import (
 	"context"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
+// archive merges a block's results into one segment. To bound its memory it keeps their sheets encoded, and decodes and
+// writes one stretch of IDs at a time. It never decodes the results' verdicts on other blocks.
 func (r *Runner) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
-	inputs, parts := make([]input, len(task.Inputs)), make([][]parcel.Sheet, len(task.Inputs))
-	if err := r.readEach(ctx, len(inputs), func(ctx context.Context, i int) error {
-		source := task.Inputs[i]
-		sheets, err := r.Stores.Sheets(ctx, source.Segment, source.Stores)
-		for _, s := range counting(sheets, source) {
-			parts[i] = append(parts[i], partOf(task, s))
-		}
-		inputs[i] = input{Source: source, held: heldBy(parts[i])}
-		r.advance()
+	cursors := make([][]parcel.Cursor, len(task.Inputs))
+	if err := r.readEach(ctx, len(cursors), func(ctx context.Context, i int) (err error) {
+		defer r.advance()
+		cursors[i], err = r.Stores.Cursors(ctx, task.Inputs[i].Segment, task.Inputs[i].Stores, task.Cut.Range())
 		return err
 	}); err != nil {
 		return api.Commit{}, err
 	}
-	shares, err := blockSheets(task, slices.Concat(parts...))
-	if err != nil {
-		return api.Commit{}, err
-	}
-	return r.write(ctx, task, segment.Archive, shares, inputs)
+	r.enter(api.Writing)
+	var written archived
+	id, stores, err := r.Stores.Put(ctx, segment.Archive, task.Lease, func(add func(*parcel.Parcel) error) error {
+		written = nil // an earlier call's stores have failed
+		return parcel.Stretches(cursors, task.Cut.Range(), parcel.StretchIDs, func(stretch ids.Range, sheets [][]parcel.Sheet) error {
+			inputs, parts := partsOf(task, stretch, sheets)
+			shares, err := blockSheets(task, stretch, parts)
+			if err != nil {
+				return err
+			}
+			written.add(shares)
+			return r.writeSheets(ctx, shares, inputs, add)
+		})
+	})
+	return written.commit(task, id, stores), err
 }
 
-// counting leaves out the dead time of an earlier archive of the block that has been made good.
+// partsOf returns the verdicts that count in each input's sheets on a stretch, and the inputs that hold that stretch's
+// events.
+func partsOf(task *api.Task, stretch ids.Range, sheets [][]parcel.Sheet) (inputs []input, parts []parcel.Sheet) {
+	for i, source := range task.Inputs {
+		from := len(parts)
+		for _, s := range counting(sheets[i], source) {
+			parts = append(parts, partOf(task, stretch, s))
+		}
+		if len(parts) > from {
+			inputs = append(inputs, input{Source: source, held: heldBy(parts[from:])})
+		}
+	}
+	return inputs, parts
+}
+
+// archived adds up the shares that were really written. The commit is made from this and not from the task, so that the
+// ledger's check of the commit means something.
+type archived []archivedShare
+
+type archivedShare struct {
+	share api.Share
+	part  api.Part
+}
+
+func (a *archived) add(sheets []parcel.Sheet) {
+	for _, s := range sheets {
+		at := slices.IndexFunc(*a, func(sum archivedShare) bool { return sum.share.Setting == s.Setting })
+		if at < 0 {
+			at, *a = len(*a), append(*a, archivedShare{api.Share{Setting: s.Setting}, api.Part{Run: s.Run, Block: s.Block}})
+		}
+		(*a)[at].share.Counts.Add(s.Counts())
+		(*a)[at].part.IDs.AddSet(s.IDs())
+	}
+}
+
+func (a archived) commit(task *api.Task, id segment.ID, stores []string) api.Commit {
+	slices.SortFunc(a, func(x, y archivedShare) int {
+		return parcel.CompareShares(x.share.Counts, y.share.Counts, x.part.IDs.Span().First, y.part.IDs.Span().First)
+	})
+	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
+	for _, sum := range a {
+		commit.Parts, commit.Shares = append(commit.Parts, sum.part), append(commit.Shares, sum.share)
+	}
+	commit.Counts = api.SumOf(commit.Shares)
+	return commit
+}
+
+// counting returns the verdicts that count in an input. It leaves out dead time in a block's earlier archive that a
+// later result has replaced.
 func counting(sheets []parcel.Sheet, source api.Source) []parcel.Sheet {
 	if len(source.Lost) == 0 {
 		return sheets

@@ -10,18 +10,17 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// These bound a task's memory, whatever the size of its segments.
+// These constants bound a task's memory, whatever the size of its segments.
 const (
 	readsAtOnce  = 16
 	windowEvents = 64       // fetched and sorted together
 	parcelBytes  = 32 << 20 // of events, after which a sheet is cut
 )
 
-// byRun is a set of events of any runs.
+// byRun is a set of events that may belong to several runs.
 type byRun map[uint32]ids.Set
 
 func (b byRun) add(run uint32, more ids.Set) {
@@ -45,7 +44,7 @@ type input struct {
 	shadowed map[api.EventRef]int
 }
 
-// readEach calls read for each of so many inputs, readsAtOnce at a time, until one fails.
+// readEach calls read for each input, readsAtOnce at a time, until a call fails.
 func (r *Runner) readEach(ctx context.Context, inputs int, read func(ctx context.Context, input int) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -84,18 +83,14 @@ func (r *Runner) scan(ctx context.Context, in *input, want byRun, fn func(run ui
 	})
 }
 
-// write puts sheets, and the events that they hold, on two racks.
-func (r *Runner) write(ctx context.Context, task *api.Task, kind segment.Kind, sheets []parcel.Sheet, inputs []input) (api.Commit, error) {
-	r.enter(api.Writing)
-	id, stores, err := r.Stores.Put(ctx, kind, task.Lease, func(add func(*parcel.Parcel) error) error {
-		for i := range sheets {
-			if err := r.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
-				return err
-			}
+// writeSheets adds sheets, and the events that they hold, to a segment.
+func (r *Runner) writeSheets(ctx context.Context, sheets []parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
+	for i := range sheets {
+		if err := r.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
+			return err
 		}
-		return nil
-	})
-	return commitOf(task, sheets, id, stores), err
+	}
+	return nil
 }
 
 // writeSheet adds a sheet with its events in ID order. It makes one parcel,

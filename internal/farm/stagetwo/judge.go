@@ -5,24 +5,25 @@ import (
 	"fmt"
 	"slices"
 
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/program"
 )
 
-// crashesError ends a task that needs another node's word on these events.
+// crashesError ends a task in which these events crashed a judging process. Another node must confirm the crashes
+// before they count.
 type crashesError []api.EventRef
 
 func (c crashesError) Error() string {
 	return fmt.Sprintf("%d events killed or hung a process of their own, the first being %d of run %d", len(c), c[0].ID, c[0].Run)
 }
 
-// judging is a judge task under way. It remembers verdicts and no event's
-// bytes: the few that are kept are read again to be written.
+// judging is a judge task under way. It keeps verdicts but not events' bytes, so the few events that are saved are read
+// again to be written.
 type judging struct {
 	*Runner
 	task     *api.Task
@@ -40,6 +41,9 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 	if err != nil {
 		return api.Commit{}, err
 	}
+	for _, set := range undecided {
+		r.events.Add(set.Len())
+	}
 	r.enter(api.Judging)
 	if err := r.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
 		return api.Commit{}, err
@@ -51,12 +55,17 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 	if err != nil {
 		return api.Commit{}, err
 	}
-	commit, err := r.write(ctx, task, segment.Result, decided, []input{j.input})
-	for i := 0; i < len(decided) && err == nil; i++ {
-		r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
-		tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], new(decided[i].Final()))
+	r.count = func() {
+		for i := range decided {
+			r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
+			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], new(decided[i].Final()))
+		}
 	}
-	return commit, err
+	r.enter(api.Writing)
+	id, stores, err := r.Stores.Put(ctx, segment.Result, task.Lease, func(add func(*parcel.Parcel) error) error {
+		return r.writeSheets(ctx, decided, []input{j.input}, add)
+	})
+	return commitOf(task, decided, id, stores), err
 }
 
 // open reads the task's sheets and their menus, and lists the events to judge.
@@ -79,7 +88,7 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); err != nil {
 			return nil, err
 		}
-		if !j.task.Suspects { // they wait for a task of their own
+		if !j.task.Suspects { // suspects wait for a task of their own
 			waiting = waiting.Minus(s.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect }))
 		}
 		undecided.add(s.Run, waiting)
@@ -96,12 +105,13 @@ func (j *judging) produce(ctx context.Context, undecided byRun, add func(judge.C
 		if j.boards[run] == 0 {
 			j.boards[run] = j.sheets[i].Boards(e)
 		}
-		return add(judge.Case{Stored: e, Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: j.task.Suspects})
+		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: j.task.Suspects})
 	})
 }
 
 func (j *judging) consume(judged judge.Judged) {
 	event := api.EventRef{Run: judged.Run, ID: judged.First}
+	j.judged.Add(1)
 	if j.verdicts[event] = judged; judged.Fatal {
 		j.crashes = append(j.crashes, event)
 	}

@@ -8,23 +8,30 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/farm/judge"
+	"k8s.io/utils/lru"
+
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// menus is those that this node has met, and whether it can run each.
+// menus caches the menus that this node has met, and whether it can run each.
 type menus struct {
 	control Ledger
 	metrics *telemetry.Set
 
+	runnable *lru.Cache // of *menu.Menu, by version
+
 	mu       sync.Mutex
-	runnable map[string]*menu.Menu
-	refusals map[string]string // why not, or "", by version
+	refusals map[string]string // by version: why the menu cannot be run, or "" if it can
+	accepted int
 }
+
+// maxAnswers is how many accepted menus are remembered. It is many more than control asks about at once.
+const maxAnswers = 256
 
 // refusalError says that this program can never run a menu.
 type refusalError struct{ version, reason string }
@@ -33,10 +40,10 @@ func (r refusalError) Error() string { return r.reason }
 
 func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 	ms.mu.Lock()
-	m, refusal := ms.runnable[version], ms.refusals[version]
+	refusal, answered := ms.refusals[version]
 	ms.mu.Unlock()
-	if m != nil {
-		return m, nil
+	if m, ok := ms.runnable.Get(version); ok && answered {
+		return m.(*menu.Menu), nil
 	} else if refusal != "" {
 		return nil, refusalError{version, refusal}
 	}
@@ -44,7 +51,8 @@ func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m, err = menu.ParseStored(version, stored.Text); err == nil {
+	m, err := menu.ParseStored(version, stored.Text)
+	if err == nil {
 		if err = judge.Check(ctx, m); err != nil && !errors.As(err, new(menu.ChangedError)) {
 			return nil, err
 		}
@@ -57,7 +65,11 @@ func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 		ms.refusals[version] = err.Error()
 		return nil, refusalError{version, err.Error()}
 	}
-	ms.runnable[version], ms.refusals[version] = m, ""
+	if ms.accepted++; ms.accepted%maxAnswers == 0 { // control asks again about those that still matter
+		maps.DeleteFunc(ms.refusals, func(_, refusal string) bool { return refusal == "" })
+	}
+	ms.runnable.Add(version, m)
+	ms.refusals[version] = ""
 	return m, nil
 }
 

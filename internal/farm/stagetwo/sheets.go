@@ -14,8 +14,8 @@ import (
 
 // This file says what a task makes of its sheets. It does no I/O.
 
-// winning is the verdicts that count in one segment, as the shares of each
-// block, in order of run and block.
+// winning returns the verdicts that count in one segment. They are merged into one sheet for each block and setting, in
+// order of run and block.
 func winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, error) {
 	byBlock := map[[2]uint64][]parcel.Sheet{}
 	for _, s := range parcel.Winners(sheets, lost) {
@@ -34,7 +34,7 @@ func winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, er
 	return merged, nil
 }
 
-// sheetsToJudge is the sheets that a judge task is to decide, given all those of its input.
+// sheetsToJudge returns the sheets that a judge task is to decide, given all the sheets of its input.
 func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 	if task.Suspects {
 		all = slices.Clone(all)
@@ -54,13 +54,16 @@ func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 	return winning(moved(sheets, task.Moves), nil)
 }
 
-// moved gives the undecided verdicts the menus that their backlogs have moved to. Final ones keep theirs.
+// moved gives each undecided verdict the menu to which its backlog has been moved. Final verdicts keep their menus.
 func moved(sheets []parcel.Sheet, moves []api.Move) (out []parcel.Sheet) {
 	for _, s := range sheets {
-		if at := slices.IndexFunc(moves, func(m api.Move) bool { return m.Run == s.Run && m.From == s.Menu }); at >= 0 {
-			waiting := s.Restrict(s.Undecided())
-			waiting.Menu, s = moves[at].To, s.Final()
-			out = append(out, waiting)
+		undecided := s.Undecided()
+		for _, move := range moves {
+			if moving := move.Covers(&s).Intersect(undecided); len(moving) > 0 {
+				waiting := s.Restrict(moving)
+				waiting.Menu, s = move.To, s.Restrict(s.IDs().Minus(moving))
+				out = append(out, waiting)
+			}
 		}
 		out = append(out, s)
 	}
@@ -83,9 +86,8 @@ func shadowed(sheets []parcel.Sheet, lost map[uint32]ids.Set) map[api.EventRef]i
 	return counts
 }
 
-// decide returns the sheet with each undecided verdict replaced by what judged
-// says of the event, which must be final unless the event is or becomes Suspect.
-// Only suspects and what is saved or quarantined stay held.
+// decide returns the sheet with each undecided verdict replaced by the one that judged gives. That must be final,
+// unless the event is or becomes Suspect. Only suspects and saved or quarantined events stay held.
 func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
 	out := s
 	out.Verdicts = nil
@@ -116,18 +118,14 @@ func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 	return out, nil
 }
 
-// blockSheets is the shares that an archive task makes of its inputs' sheets. It
-// fails unless they give each ID of the block exactly one final verdict.
-func blockSheets(task *api.Task, sheets []parcel.Sheet) ([]parcel.Sheet, error) {
+// blockSheets merges the inputs' verdicts on a stretch of a block into one sheet for each setting. It fails unless they
+// give each ID of the stretch exactly one final verdict.
+func blockSheets(task *api.Task, stretch ids.Range, parts []parcel.Sheet) ([]parcel.Sheet, error) {
 	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Setting: parcel.Setting{Menu: task.Cut.Menu, Level: task.Cut.Level}}
-	for _, r := range task.Gone {
+	for _, r := range task.Gone.Within(stretch) {
 		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 	}
-	parts := []parcel.Sheet{gone}
-	for _, s := range sheets {
-		parts = append(parts, partOf(task, s))
-	}
-	shares, err := parcel.Shares(parts)
+	shares, err := parcel.Shares(append([]parcel.Sheet{gone}, parts...))
 	if err != nil {
 		return nil, err
 	}
@@ -135,21 +133,22 @@ func blockSheets(task *api.Task, sheets []parcel.Sheet) ([]parcel.Sheet, error) 
 	for _, s := range shares {
 		final.AddSet(s.Select(func(v *parcel.Verdict) bool { return v.Reason.Final() }))
 	}
-	if missing := final.Missing(task.Cut.Range()); len(missing) > 0 {
+	if missing := final.Missing(stretch); len(missing) > 0 {
 		return nil, fmt.Errorf("run %d block %d has no final verdict on %v", task.Run, task.Block, missing[0])
 	}
 	return shares, nil
 }
 
-// partOf is the part of a result's sheet that belongs in the task's block.
-func partOf(task *api.Task, s parcel.Sheet) parcel.Sheet {
+// partOf is the part of a result's sheet that belongs in a stretch of the task's block.
+func partOf(task *api.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet {
 	if s.Run != task.Run {
 		return parcel.Sheet{}
 	}
-	return s.Restrict(task.Gone.Missing(task.Cut.Range()).Minus(s.Undecided())) // another result has decided its suspects
+	s.Block = task.Block                                               // the ledger's number, which in a late run is not the boards'
+	return s.Restrict(task.Gone.Missing(stretch).Minus(s.Undecided())) // another result has decided its suspects
 }
 
-// commitOf describes a task's output from the sheets that were written, and not
+// commitOf describes a judge task's output from the sheets that were written, and not
 // from what the task was given, so that the ledger's check means something.
 func commitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []string) api.Commit {
 	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
@@ -159,11 +158,7 @@ func commitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []str
 		if len(suspects) > 0 {
 			commit.Suspects = append(commit.Suspects, api.Part{Run: s.Run, Block: s.Block, IDs: suspects})
 		}
-		if task.Kind == api.Archive {
-			commit.Shares = append(commit.Shares, api.ShareOf(&s))
-		}
 	}
-	commit.Counts = api.SumOf(commit.Shares)
 	return commit
 }
 

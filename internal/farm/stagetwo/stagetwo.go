@@ -2,8 +2,8 @@
 // ledger it judges buffer segments into results, and merges results into the
 // archive.
 //
-// It keeps nothing: a task's inputs stay where they are until its commit, so a
-// node that dies costs only the time that it had spent.
+// Its invariant is that a task changes nothing until its commit. The inputs stay where they are until then, so a node
+// that dies costs only the time that it had spent.
 package stagetwo
 
 import (
@@ -16,11 +16,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/farm/judge"
+	"k8s.io/utils/lru"
+
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
@@ -28,10 +30,12 @@ import (
 )
 
 const (
-	// tasksAtOnce counts the ordinary tasks. While one waits for a disk or the
-	// ledger, the other keeps the workers busy. One more runner takes suspect events,
-	// one at a time, so they never have more than a core.
+	// tasksAtOnce is the number of ordinary tasks that run at once. While one waits for a disk or the ledger, the other
+	// keeps the workers busy. One more runner takes suspect events, one at a time, so they never use more than a core.
 	tasksAtOnce = 2
+	// stepEvents is the number of events in one step of a task's progress. The pipeline gives verdicts on up to that
+	// many at once.
+	stepEvents = judge.ChunkEvents
 	// troublePause keeps a node that cannot work from failing every task in turn.
 	troublePause = 200 * time.Millisecond
 )
@@ -49,6 +53,7 @@ type Ledger interface {
 // Stores is the part of a store client that stage two uses.
 type Stores interface {
 	Sheets(ctx context.Context, id segment.ID, stores []string) ([]parcel.Sheet, error)
+	Cursors(ctx context.Context, id segment.ID, stores []string, want ids.Range) ([]parcel.Cursor, error)
 	Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(run uint32, e parcel.Stored) error) error
 	Put(ctx context.Context, kind segment.Kind, name uint64, write func(add func(*parcel.Parcel) error) error) (segment.ID, []string, error)
 }
@@ -60,9 +65,11 @@ type Config struct {
 	Stores  Stores
 	Workers int
 	Metrics *telemetry.Set
+	// AwaitTurn, if set, is called before each request for an ordinary lease.
+	AwaitTurn func(context.Context)
 }
 
-// Menus is those that a node can run, and those that it cannot.
+// Menus gives a node the menus that it can run, and lists those that it cannot.
 type Menus interface {
 	Get(ctx context.Context, version string) (*menu.Menu, error)
 	Refused() (versions []string)
@@ -74,10 +81,14 @@ type Runner struct {
 	Clock    pace.Clock
 	Menus    Menus
 	Pipeline *judge.Pipeline // its Progress counts the runner's reading and writing too
-	// Judge is the pipeline's.
+	// Judge is normally Pipeline.Judge. The simulation replaces it.
 	Judge func(ctx context.Context, produce func(add func(judge.Case) error) error, consume func(judge.Judged)) error
 
 	step atomic.Value // an api.Step
+	// events is how many events the current task has to judge, and judged how many it has done.
+	events, judged atomic.Uint64
+	// count adds the task's verdicts to the node's metrics, once they are committed.
+	count func()
 }
 
 // Run does tasks until ctx ends, and then returns nil. It fails only if it
@@ -89,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("stage two: %w", err)
 	}
 	pipelines.All[tasksAtOnce].Isolate = true
-	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: map[string]*menu.Menu{}, refusals: map[string]string{}}
+	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: lru.New(menu.CachedMenus), refusals: map[string]string{}}
 	var running sync.WaitGroup
 	running.Go(func() { ms.answerControl(ctx) })
 	for _, pipeline := range pipelines.All {
@@ -103,11 +114,14 @@ func Run(ctx context.Context, config Config) error {
 // Run takes leases until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
 	for ctx.Err() == nil {
+		if r.AwaitTurn != nil && !r.Pipeline.Isolate {
+			r.AwaitTurn(ctx)
+		}
 		task, err := r.Control.Lease(ctx, api.LeaseRequest{Node: r.Node.Name(), Suspects: r.Pipeline.Isolate, Refused: r.Menus.Refused()})
 		if task != nil && err == nil {
 			err = r.doLeased(ctx, task)
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, api.ErrLeaseLost) { // another node has the task
 			slog.Warn("stage two will try again", "error", err)
 			r.Clock.Wait(ctx, troublePause, nil)
 		}
@@ -118,14 +132,20 @@ func (r *Runner) Run(ctx context.Context) {
 func (r *Runner) doLeased(ctx context.Context, task *api.Task) error {
 	leased, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	r.events.Store(0)
+	r.judged.Store(0)
+	r.count = func() {}
 	r.enter(api.Reading)
 	r.Clock.Group().Go(func() { end(r.renew(leased, task.Lease)) })
 
 	commit, err := r.do(leased, task)
 	if err == nil {
 		r.enter(api.Committing)
-		// Not under leased: the commit itself ends the lease.
-		return r.Control.Commit(ctx, commit)
+		// This call does not use leased, because the commit itself ends the lease.
+		if err = r.Control.Commit(ctx, commit); err == nil {
+			r.count()
+		}
+		return err
 	}
 	if leased.Err() != nil {
 		return fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, context.Cause(leased))
@@ -164,6 +184,8 @@ func (r *Runner) advance() { r.Pipeline.Progress.Add(1) }
 func (r *Runner) renew(ctx context.Context, lease uint64) error {
 	for r.Clock.Wait(ctx, api.RenewPeriod, nil) {
 		renewal := api.Renewal{Lease: lease, Progress: r.Pipeline.Progress.Load(), Step: r.step.Load().(api.Step)}
+		judged := r.judged.Load()
+		renewal.Done, renewal.Left = judged/stepEvents, (max(r.events.Load(), judged)-judged)/stepEvents
 		if renewal.Step == api.Judging && !r.Pipeline.Waiting() {
 			renewal.Step = api.Reading
 		}

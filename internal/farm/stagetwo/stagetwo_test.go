@@ -11,16 +11,16 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/storeclient"
 	"valmont.example/kestrel/internal/store/storetest"
+	"valmont.example/kestrel/internal/storeclient"
 )
 
 func TestMain(m *testing.M) {

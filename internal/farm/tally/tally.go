@@ -25,7 +25,7 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 		if len(v.Boards) > 0 || v.Reason == parcel.Incomplete {
 			incomplete += v.Len()
 		}
-		if !v.Failed.Empty() || v.Reason == parcel.Suspect {
+		if !v.Failed.Empty() { // a suspect event may only be slow, so it counts if stage two sends it to debug
 			failed += v.Len()
 		}
 		if v.Reason != parcel.Unjudged && v.Reason != parcel.Suspect && v.Reason != parcel.DeadTime {
@@ -38,13 +38,12 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 	counts := sheet.Counts()
 	t.add("events_failed", failed)
 	t.add("events_incomplete", incomplete)
-	t.add("events_dead", counts.DeadTime)
-	t.addInRun("run_built", sheet.Run, counts.Events()-counts.DeadTime)
 	t.addByStream("stream_unexamined", counts.Unexamined)
-	if sheet.Early { // or else it is a line that is switched off
+	if sheet.Early { // otherwise the cause is a line that is switched off
 		t.addByStream("stream_prescaled_early", counts.Unexamined)
+		t.unexamined = t.byStream(counts.Unexamined)
 	}
-	t.finish(sheet.Menu, counts)
+	t.finish(sheet, counts)
 }
 
 // StageTwo counts what stage two has decided: the verdicts in after that were not final in before.
@@ -61,27 +60,29 @@ func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet)
 		}
 		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
 			t.events[api.StageTwoJudged] += int64(v.Len())
+			addAll(t.reached, v.Passed, v.Len())
 		}
 		if v.Reason.Decision() == parcel.DecisionSaved && !v.Fired.Empty() {
 			t.events[api.StageTwoSaved] += int64(v.Len())
 			addAll(t.fired, v.Fired, v.Len())
 		}
 	}
-	t.finish(after.Menu, decided.Counts())
+	t.finish(after, decided.Counts())
 }
 
 // tally gathers one sheet's counts, so that the shared instruments are touched once for each.
 type tally struct {
-	metrics                       *telemetry.Set
-	menu                          *menu.Menu
-	events, passed, fired, failed map[int]int64
+	metrics                                *telemetry.Set
+	menu                                   *menu.Menu
+	events, passed, reached, fired, failed map[int]int64
+	unexamined                             map[string]uint64 // because of early prescales
 }
 
 func newTally(metrics *telemetry.Set, m *menu.Menu) *tally {
 	if m == nil {
 		m = &menu.Menu{}
 	}
-	return &tally{metrics, m, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}}
+	return &tally{metrics, m, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, nil}
 }
 
 func (t *tally) stageOne(v *parcel.Verdict) {
@@ -99,7 +100,9 @@ func addAll(counts map[int]int64, members parcel.Set, n uint64) {
 	}
 }
 
-func (t *tally) finish(version string, counts parcel.Counts) {
+func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
+	version, loss := sheet.Menu, api.BlockLoss{Block: sheet.Block, Prescaled: t.byStream(counts.Prescaled), Unexamined: t.unexamined}
+	loss.Report(t.metrics, sheet.Run)
 	t.add("events_saved", counts.Saved)
 	t.add("events_debug", counts.Debug)
 	t.addByStream("stream_saved", counts.Streams)
@@ -111,6 +114,7 @@ func (t *tally) finish(version string, counts parcel.Counts) {
 	}
 	t.metrics.AddTally(telemetry.Labelled(api.TallyEvents, version), t.events)
 	t.metrics.AddTally(telemetry.Labelled(api.TallyPassed, version), t.passed)
+	t.metrics.AddTally(telemetry.Labelled(api.TallyReached, version), t.reached)
 	t.metrics.AddTally(telemetry.Labelled(api.TallyFired, version), t.fired)
 }
 
@@ -121,13 +125,15 @@ func (t *tally) add(counter string, n uint64) {
 }
 
 func (t *tally) addByStream(family string, counts []uint64) {
-	for stream, n := range counts[:min(len(counts), len(t.menu.Streams))] {
-		t.add(telemetry.Labelled(family, t.menu.Streams[stream].Name), n)
+	for stream, n := range t.byStream(counts) {
+		t.add(telemetry.Labelled(family, stream), n)
 	}
 }
 
-// addInRun also forgets the run before last, so that a year's runs do not pile up in every heartbeat.
-func (t *tally) addInRun(family string, run uint32, n uint64) {
-	t.add(telemetry.Labelled(family, strconv.Itoa(int(run))), n)
-	t.metrics.Forget(telemetry.Labelled(family, strconv.Itoa(int(run)-2)))
+func (t *tally) byStream(counts []uint64) map[string]uint64 {
+	byName := map[string]uint64{}
+	for stream, n := range counts[:min(len(counts), len(t.menu.Streams))] {
+		byName[t.menu.Streams[stream].Name] = n
+	}
+	return byName
 }

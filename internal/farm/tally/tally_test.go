@@ -32,22 +32,22 @@ func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 	add(2, o{Reason: parcel.Parked, Passed: z}, o{Reason: parcel.Incomplete, Passed: z, Fired: z, Streams: muons}, 7, 9)
 	add(3, o{Reason: parcel.Unjudged}, o{Reason: parcel.Stage2, Passed: d0})
 	add(1, o{Reason: parcel.Parked, Failed: d0}, o{Reason: parcel.Debug, Failed: d0})
+	add(6, o{Reason: parcel.Suspect}, o{Reason: parcel.Suspect}) // which has not failed yet
 	add(40, o{Reason: parcel.DeadTime}, o{})
 
 	metrics := telemetry.NewSet()
-	metrics.Counter("run_built/1").Add(9)
 	StageOne(metrics, m, &before)
 	StageTwo(metrics, m, &before, &after)
 	report := metrics.Report()
 	if want := map[string]int64{
-		"events_incomplete": 2, "board_incomplete/7": 2, "board_incomplete/9": 2, "events_dead": 40, "events_failed": 1, "line_failed/d0": 1,
-		"run_built/3": 131, "events_saved": 6, "events_debug": 1,
+		"events_incomplete": 2, "board_incomplete/7": 2, "board_incomplete/9": 2, "events_failed": 1, "line_failed/d0": 1,
+		"events_saved": 6, "events_debug": 1,
 		"stream_unexamined/charm": 100, "stream_prescaled/charm": 20, "stream_saved/muons": 5,
 	}; !reflect.DeepEqual(report.Counters, want) {
 		t.Errorf("the counters are\n%v, want\n%v", report.Counters, want)
 	}
 	if want := map[string]telemetry.Tally{
-		"line_passed/v": {0, 7, 1, 23}, "line_fired/v": {0, 5},
+		"line_passed/v": {0, 7, 1, 23}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
 		"menu_events/v": {api.StageOneJudged, 131, api.StageOnePassed, 30, api.StageTwoJudged, 8, api.StageTwoSaved, 5},
 	}; !reflect.DeepEqual(report.Tallies, want) {
 		t.Errorf("the tallies are\n%v, want\n%v", report.Tallies, want)

@@ -1,5 +1,5 @@
-// Package packed shrinks an event for the buffer, without loss and at gigabytes a
-// second. It drops what all fragments repeat, and gives each field of a
+// Package packed shrinks an event for the buffer, or a readout's records for the network, without
+// loss and at gigabytes a second. It drops what all fragments repeat, and gives each field of a
 // [detector.Hit] only the bits that its fragment needs. Little endian:
 //
 //	event:    | unpacked length u32 | event ID u64 | beam time u64 | run u32 | fragment ... | 0 u64 |
@@ -35,33 +35,61 @@ const (
 
 var le = binary.LittleEndian
 
-// ErrMalformed means that the bytes are not what Append makes.
+// ErrMalformed means that the bytes are not what this package makes.
 var ErrMalformed = errors.New("malformed packed event")
 
 // Append appends an event's packed form, which is never longer than the event. If data is
 // not a row of fragments with one ID, time and run, it reports false and appends nothing.
 func Append(dst, data []byte) (_ []byte, ok bool) {
 	start := len(dst)
-	if len(data) > event.MaxEventBytes {
+	if len(data) < event.MinFragmentBytes || len(data) > event.MaxEventBytes {
 		return dst, false
 	}
 	// A fragment saves at least 16 bytes, which pays for the head and the slack from the second on.
 	out := slices.Grow(dst, len(data)+headBytes+slackBytes)[:start+len(data)+headBytes+slackBytes]
 	le.PutUint32(out[start:], uint32(len(data)))
-	identity, at, board := (*[identityBytes]byte)(out[start+4:]), start+headBytes, uint16(0)
+	shared := identityAt(data[len(data)-event.TailBytes:])
+	n, ok := packFragments(out[start+headBytes:], data, shared)
+	end := start + headBytes + n + slackBytes
+	if !ok || end-start > len(data) {
+		return dst, false
+	}
+	shared.put(out[start+4:])
+	clear(out[end-slackBytes : end])
+	return out[:end], true
+}
+
+// identity is what all of an event's fragments have at the start of their tails.
+type identity struct {
+	id, beamNs uint64
+	run        uint32
+}
+
+func identityAt(tail []byte) identity {
+	return identity{le.Uint64(tail), le.Uint64(tail[8:]), le.Uint32(tail[16:])}
+}
+
+func (i identity) put(tail []byte) {
+	le.PutUint64(tail, i.id)
+	le.PutUint64(tail[8:], i.beamNs)
+	le.PutUint32(tail[16:], i.run)
+}
+
+// packFragments writes a row of fragments, which must all have that identity, and returns the length of that.
+// It needs as much room as data has, and the slack.
+func packFragments(out, data []byte, shared identity) (at int, ok bool) {
+	board := uint16(0)
 	for rest := data; len(rest) > 0; {
 		if len(rest) < event.MinFragmentBytes || rest[0] != event.Magic || rest[1] != event.Version {
-			return dst, false
+			return 0, false
 		}
 		n := uint64(le.Uint32(rest[4:]))
 		if n%8 != 0 || n < event.MinFragmentBytes || n > uint64(min(len(rest), event.MaxFragmentBytes)) {
-			return dst, false
+			return 0, false
 		}
 		words, tail := rest[event.HeadBytes:n-event.TailBytes], rest[n-event.TailBytes:n]
-		if len(rest) == len(data) {
-			*identity = [identityBytes]byte(tail)
-		} else if *identity != [identityBytes]byte(tail) {
-			return dst, false
+		if shared != identityAt(tail) {
+			return 0, false
 		}
 		at += binary.PutUvarint(out[at:], uint64(le.Uint16(rest[2:])-board))
 		at += binary.PutUvarint(out[at:], uint64(len(words)/8))
@@ -69,11 +97,7 @@ func Append(dst, data []byte) (_ []byte, ok bool) {
 		at += 4 + packWords(out[at+4:], words)
 		board, rest = le.Uint16(rest[2:]), rest[n:]
 	}
-	if at+slackBytes-start > len(data) {
-		return dst, false
-	}
-	clear(out[at:][:slackBytes])
-	return out[:at+slackBytes], true
+	return at, true
 }
 
 // widths is the bits that each field keeps.
@@ -81,7 +105,7 @@ type widths struct{ amplitude, time, z, rise uint }
 
 func (w widths) bits() uint { return w.amplitude + w.time + w.z + w.rise }
 
-// valid is false for widths that no packed words have.
+// valid reports whether packing could have produced these widths.
 func (w widths) valid() bool {
 	return w.bits() <= mostBits && w.amplitude <= timeAt && w.time-1 < zAt-timeAt && w.z-1 < phiAt-zAt && w.rise <= 64-phiAt
 }
@@ -91,8 +115,9 @@ func (w widths) bytes(words []byte) int { return (len(words)/8*int(w.bits()) + 7
 
 func below(bit uint) uint64 { return 1<<(bit&63) - 1 }
 
-// surveyPortably returns the bits that are set in any word, with the rise in the place of phi, and those
-// that differ from the next higher in any. Here and below, phi is the one before the words, in its place in a hit.
+// surveyPortably returns two masks. plain has the bits that are set in any word, after the word's phi is replaced by
+// its rise from the previous word. edges has the bits that differ from the next higher bit in any word. Here and below,
+// the argument phi is the phi that precedes the first word, shifted to its position in a hit.
 func surveyPortably(words []byte, phi uint64) (plain, edges uint64) {
 	for ; len(words) >= 8; words = words[8:] {
 		w := le.Uint64(words)
@@ -101,14 +126,14 @@ func surveyPortably(words []byte, phi uint64) (plain, edges uint64) {
 	return plain, edges
 }
 
-// measure finds the widths of some words. A signed field needs one bit above its highest edge.
+// measure finds the field widths that the words need. A signed field needs one bit above its highest edge.
 func measure(words []byte, phi uint64) widths {
 	plain, edges := survey(words, phi)
 	length := func(set uint64, from, to uint) uint { return uint(bits.Len64(set >> from & below(to-from))) }
 	return widths{length(plain, 0, timeAt), length(edges, timeAt, zAt-1) + 1, length(edges, zAt, phiAt-1) + 1, length(plain, phiAt, 64)}
 }
 
-// packWords writes a fragment from its first phi on, and returns the length of that.
+// packWords writes a fragment's first phi, widths and words, and returns the number of bytes written.
 func packWords(out, words []byte) int {
 	var phi uint64
 	if len(words) > 0 {
@@ -145,32 +170,36 @@ func Unpack(dst, in []byte) ([]byte, error) {
 	if len(in) < headBytes+slackBytes || le.Uint32(in) > event.MaxEventBytes {
 		return dst, ErrMalformed
 	}
-	start, size, identity := len(dst), int(le.Uint32(in)), [identityBytes]byte(in[4:])
+	start, size := len(dst), int(le.Uint32(in))
 	all := slices.Grow(dst, size)[:start+size]
-	out, board := all[start:], uint16(0)
-	for in = in[headBytes:]; len(out) > 0; {
-		step, stepBytes := binary.Uvarint(in)
-		count, countBytes := binary.Uvarint(in[max(stepBytes, 0):])
-		if stepBytes <= 0 || countBytes <= 0 || count > event.MaxPayloadBytes/8 {
-			return dst, ErrMalformed
-		}
-		n := event.MinFragmentBytes + 8*int(count)
-		if in, board = in[stepBytes+countBytes:], board+uint16(step); n > len(out) || len(in) < fixedBytes+slackBytes {
-			return dst, ErrMalformed
-		}
-		le.PutUint64(out, event.Magic|event.Version<<8|uint64(board)<<16|uint64(n)<<32)
-		*(*[identityBytes]byte)(out[n-event.TailBytes:]) = identity
-		le.PutUint32(out[n-4:], le.Uint32(in))
-		used, ok := unpackWords(out[event.HeadBytes:n-event.TailBytes], in[4:])
-		if !ok {
-			return dst, ErrMalformed
-		}
-		in, out = in[4+used:], out[n:]
-	}
-	if len(in) != slackBytes {
+	if rest, ok := unpackFragments(all[start:], in[headBytes:], identityAt(in[4:])); !ok || len(rest) != slackBytes {
 		return dst, ErrMalformed
 	}
 	return all, nil
+}
+
+// unpackFragments undoes packFragments until out is full, and returns what is left of in.
+func unpackFragments(out, in []byte, shared identity) (rest []byte, ok bool) {
+	for board := uint16(0); len(out) > 0; {
+		step, stepBytes := binary.Uvarint(in)
+		count, countBytes := binary.Uvarint(in[max(stepBytes, 0):])
+		if stepBytes <= 0 || countBytes <= 0 || count > event.MaxPayloadBytes/8 {
+			return nil, false
+		}
+		n := event.MinFragmentBytes + 8*int(count)
+		if in, board = in[stepBytes+countBytes:], board+uint16(step); n > len(out) || len(in) < fixedBytes+slackBytes {
+			return nil, false
+		}
+		le.PutUint64(out, event.Magic|event.Version<<8|uint64(board)<<16|uint64(n)<<32)
+		shared.put(out[n-event.TailBytes:])
+		le.PutUint32(out[n-4:], le.Uint32(in))
+		used, ok := unpackWords(out[event.HeadBytes:n-event.TailBytes], in[4:])
+		if !ok {
+			return nil, false
+		}
+		in, out = in[4+used:], out[n:]
+	}
+	return in, true
 }
 
 // unpackWords undoes packWords.

@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/packed"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // roundTrip returns the packed form, or nil if the data was refused.

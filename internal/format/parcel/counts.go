@@ -1,8 +1,7 @@
 package parcel
 
-// Counts sums up verdicts. Rejected, Saved, Undecided and DeadTime share out
-// the events between them. The lists are indexed by the menu's bits and end at
-// their last entry that is not zero.
+// Counts sums up verdicts. Each event is counted in exactly one of Rejected, Saved, Undecided and DeadTime. The lists
+// are indexed by the menu's line and stream numbers, and have no trailing zeros.
 type Counts struct {
 	Rejected     uint64   `json:"rejected,omitempty"` // Incomplete included
 	Saved        uint64   `json:"saved,omitempty"`    // Debug included

@@ -21,16 +21,34 @@ var everything = ids.Range{End: math.MaxUint64}
 // DecodeRange is DecodeSheet for the verdicts that overlap want, each with its
 // whole range. It builds no others, which makes a lookup in a large sheet cheap.
 func DecodeRange(src []byte, want ids.Range) (Sheet, error) {
-	body, err := unwrap(src)
+	s, d, err := decodeHeading(src)
 	if err != nil {
 		return Sheet{}, err
+	}
+	if want == everything && d.count > 0 {
+		s.Verdicts = make([]Verdict, 0, d.count)
+	}
+	for v := (Verdict{}); d.nextIn(want, &v); {
+		s.Verdicts = append(s.Verdicts, v)
+	}
+	if d.failed = d.failed || d.count > 0 && want == everything; d.err() != nil {
+		return Sheet{}, d.err()
+	}
+	return s, nil
+}
+
+// decodeHeading returns a sheet without its verdicts, and a decoder that stands before them.
+func decodeHeading(src []byte) (Sheet, decoder, error) {
+	body, err := unwrap(src)
+	if err != nil {
+		return Sheet{}, decoder{}, err
 	}
 	d := decoder{src: body, tagBits: tagBits}
 	if d.v1 = src[len(magic)] == 1; d.v1 {
 		d.tagBits = v1TagBits
 	}
-	flags := d.next(isProvisional | isEarly | hasPrograms)
-	s := Sheet{Provisional: flags&isProvisional != 0, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
+	flags := d.next(isProvisional | isEarly | hasPrograms | flag(src[len(magic)] >= 3, isCovered))
+	s := Sheet{Provisional: flags&isProvisional != 0, Covered: flags&isCovered != 0, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
 	s.Setting = Setting{Early: flags&isEarly != 0, Level: int(d.next(math.MaxInt32)), Menu: string(d.bytes(d.next(math.MaxUint8)))}
 	if !d.v1 {
 		s.Masked = SetOf(d.members()...)
@@ -40,20 +58,8 @@ func DecodeRange(src []byte, want ids.Range) (Sheet, error) {
 			s.Programs = append(s.Programs, string(d.bytes(d.next(uint64(d.left())))))
 		}
 	}
-	count := d.next(uint64(d.left()))
-	if want == everything && count > 0 {
-		s.Verdicts = make([]Verdict, 0, count)
-	}
-	for ; count > 0 && !d.failed && d.end < want.End; count-- {
-		count -= d.skip(count-1, want.First)
-		if v := d.verdict(); !d.failed && !v.Clip(want).Empty() {
-			s.Verdicts = append(s.Verdicts, v)
-		}
-	}
-	if d.failed || count == 0 && d.left() > 0 || count > 0 && want == everything {
-		return Sheet{}, fmt.Errorf("%w: bad value before byte %d", ErrMalformed, len(magic)+1+d.at)
-	}
-	return s, nil
+	d.count = d.next(uint64(d.left()))
+	return s, d, nil
 }
 
 // unwrap checks magic, version and checksum, and returns what lies between them.
@@ -79,6 +85,25 @@ type decoder struct {
 	tagBits int
 	kinds   []Verdict // with no range
 	end     uint64    // of the last verdict
+	count   uint64    // of the verdicts that are still to come
+}
+
+// nextIn sets v to the next verdict that overlaps want, if there is one.
+func (d *decoder) nextIn(want ids.Range, v *Verdict) bool {
+	for d.count > 0 && !d.failed && d.end < want.End {
+		d.count -= d.skip(d.count-1, want.First) + 1
+		if d.verdict(v); !d.failed && !v.Clip(want).Empty() {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *decoder) err() error {
+	if d.failed || d.count == 0 && d.left() > 0 {
+		return fmt.Errorf("%w: bad value before byte %d", ErrMalformed, len(magic)+1+d.at)
+	}
+	return nil
 }
 
 func (d *decoder) left() int { return len(d.src) - d.at }
@@ -147,13 +172,13 @@ func (d *decoder) kind() (v Verdict) {
 	return v
 }
 
-func (d *decoder) verdict() Verdict {
+func (d *decoder) verdict(v *Verdict) {
 	tag := d.next(uint64(len(d.kinds)+1)<<d.tagBits - 1)
 	number := int(tag >> d.tagBits)
 	if number == len(d.kinds) {
 		d.kinds = append(d.kinds, d.kind())
 	}
-	v := d.kinds[number]
+	*v = d.kinds[number]
 	v.First = d.end
 	if tag&hasGap != 0 {
 		v.First += d.next(math.MaxUint64 - v.First)
@@ -166,5 +191,4 @@ func (d *decoder) verdict() Verdict {
 		v.Boards = d.v1Boards()
 	}
 	d.end, d.failed = v.End, d.failed || v.Empty()
-	return v
 }

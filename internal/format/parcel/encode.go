@@ -3,11 +3,13 @@ package parcel
 import (
 	"encoding/binary"
 	"hash/crc32"
+
+	"valmont.example/kestrel/internal/format/uvarint"
 )
 
 // An encoded sheet; every number without a size is a uvarint.
 //
-//	"KSHT" | version u8 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
+//	"KSHT" | version u8 | covered<<3 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
 //	[count, and len, name of each program] | count | verdicts | CRC-32C u32
 //
 //	verdict: kind<<2 | hasGap<<1 | hasLength
@@ -19,10 +21,10 @@ import (
 // event and the run of rejections after it take about three bytes together.
 const (
 	magic   = "KSHT"
-	version = 2
+	version = 3 // only a covered sheet needs it, and all others are written as version 2
 
 	isProvisional, isEarly   = 1, 2
-	hasPrograms              = 4
+	hasPrograms, isCovered   = 4, 8
 	hasLength, hasGap        = 1, 2
 	tagBits                  = 2
 	isLate, isHeld, isPartly = 1, 2, 4
@@ -47,7 +49,7 @@ type kinds struct {
 	}
 }
 
-// number is that of the verdict's kind, and whether an earlier verdict had it.
+// number returns the number of the verdict's kind, and reports whether an earlier verdict had that kind.
 func (k *kinds) number(v *Verdict) (number uint64, known bool) {
 	if r := k.recent[1]; r.verdict != nil && r.verdict.saysTheSame(v) {
 		number, known = r.number, true
@@ -73,13 +75,14 @@ func flag(set bool, bit uint64) uint64 {
 // Append encodes the sheet onto dst.
 func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), version, byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)))
+	dst = append(append(dst, magic...), byte(version-flag(!s.Covered, 1)),
+		byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)|flag(s.Covered, isCovered)))
 	dst = appendUvarints(dst, uint64(s.Run), s.Block, uint64(s.Level), uint64(len(s.Menu)))
 	dst = appendSet(append(dst, s.Menu...), s.Masked)
 	if len(s.Programs) > 0 {
 		dst = binary.AppendUvarint(dst, uint64(len(s.Programs)))
 		for _, program := range s.Programs {
-			dst = append(binary.AppendUvarint(dst, uint64(len(program))), program...)
+			dst = uvarint.AppendBytes(dst, program)
 		}
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(s.Verdicts)))

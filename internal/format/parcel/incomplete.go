@@ -7,8 +7,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
-// Mask makes the masked boards of an event Absent, and lists the other boards that
-// are. The event is whole if there are none.
+// Mask marks the masked boards of an event as Absent in its offsets, and returns the other boards that are absent. The
+// event is whole if it returns none.
 func (s Setting) Mask(offsets []uint32) (missing []uint16) {
 	for board, at := range offsets {
 		if s.Masked.Has(board) {
@@ -20,9 +20,9 @@ func (s Setting) Mask(offsets []uint32) (missing []uint16) {
 	return missing
 }
 
-// Boards is the size of the detector that made a held event. Each board is in the
-// event's bytes, named by its verdict or masked, so this needs no record of the run.
-// It verifies the event: ask once for a sheet, not for each event.
+// Boards returns the number of boards of the detector that made a held event. Every board either has a fragment in the
+// event, is named in its verdict or is masked, so no record of the run is needed. Boards verifies the whole event, so
+// call it once for a sheet and not for each event.
 func (s *Sheet) Boards(stored Stored) (boards int) {
 	v, _ := s.Find(stored.ID)
 	known := s.Masked.Union(SetOf(v.Boards...))
@@ -35,8 +35,8 @@ func (s *Sheet) Boards(stored Stored) (boards int) {
 	return 0
 }
 
-// Finish turns what the menu finally made of an event into the verdict that is recorded.
-// One that lacks boards is Incomplete, and goes to quarantine if it would have been saved.
+// Finish turns the menu's final outcome for an event into the verdict that is recorded. An event that lacks boards
+// becomes Incomplete, and goes to quarantine if the menu would have saved it.
 func (v *Verdict) Finish() {
 	if v.Held = v.Reason.Decision() == DecisionSaved; len(v.Boards) == 0 {
 		return
@@ -46,9 +46,9 @@ func (v *Verdict) Finish() {
 	}
 }
 
-// WithSamples is a judged sheet that also quarantines incomplete events which the
-// menu did not select, for those who repair the boards. They take no more bytes than
-// its saved events do. bytes is the size of an event, or 0 if it was not kept so far.
+// WithSamples returns a judged sheet that also quarantines some incomplete events which the menu did not select, as
+// samples for the people who repair the boards. The samples take no more bytes than the sheet's saved events. The
+// function bytes gives an event's size, or 0 if its data has not been kept.
 func (s *Sheet) WithSamples(bytes func(id uint64) int) Sheet {
 	if !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Reason == Incomplete && !v.Held }) {
 		return *s
@@ -74,4 +74,25 @@ func (s *Sheet) WithSamples(bytes func(id uint64) int) Sheet {
 		out.Add(v)
 	}
 	return out
+}
+
+// formerFragmentBytes is the largest fragment that the first three releases took for intact.
+const formerFragmentBytes = 64 << 10
+
+// AsBuilt returns a held event as its builder saw it. Early releases treated a large fragment as damaged, but stored it
+// with the rest of the incomplete event. AsBuilt blanks such a fragment in a copy, so that the event still agrees with
+// its verdict.
+func (s *Sheet) AsBuilt(stored Stored) Stored {
+	v, _ := s.Find(stored.ID)
+	if len(v.Boards) == 0 || len(stored.Data) <= formerFragmentBytes {
+		return stored
+	}
+	e, _ := event.Parse(slices.Clone(stored.Data), s.Run, stored.ID, int(slices.Max(v.Boards))+1)
+	for _, board := range v.Boards {
+		if fragment := e.Fragment(int(board)); len(fragment) > formerFragmentBytes {
+			clear(fragment)
+			stored.Data = e.Data
+		}
+	}
+	return stored
 }

@@ -78,8 +78,9 @@ type Outcome struct {
 	Passed Set // lines that passed stage one
 	Fired  Set // lines that passed both stages
 	Failed Set // lines that could not judge it, since an algorithm of theirs failed
-	// Streams is those that it is saved to; if Prescaled, dropped from; if Incomplete, selected by.
+	// Streams holds the streams to which the event is saved. For a Prescaled event it holds the streams that dropped
+	// it, and for an Incomplete event the streams that selected it.
 	Streams Set
-	// Unexamined is the streams with a line that was kept from seeing it.
+	// Unexamined holds the streams that have a line which was not allowed to see the event.
 	Unexamined Set
 }

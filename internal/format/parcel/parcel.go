@@ -3,7 +3,7 @@
 // slice, a stage-two result and a whole archived block.
 package parcel
 
-// Stored is a whole event's bytes or, for an Incomplete one, whatever arrived.
+// Stored holds the bytes of a whole event. For an Incomplete event it holds the fragments that arrived.
 type Stored struct {
 	ID   uint64
 	Data []byte

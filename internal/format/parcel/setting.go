@@ -2,14 +2,14 @@ package parcel
 
 import "fmt"
 
-// Setting is all that a decision depends on, besides the event's bytes and identity.
-// The dispatcher stamps one on each slice, and the result that wins has the last word on it.
+// Setting is everything that a decision depends on, besides the event's bytes and identity. The dispatcher gives each
+// slice a setting. If several attempts judge a slice, the setting of the winning result is the one that is recorded.
 type Setting struct {
 	Menu  string `json:"menu"` // its version
 	Level int    `json:"prescale_level"`
 	// Early means that prescales act before their streams' lines run, and that events may be built in two steps.
 	Early bool `json:"early_prescales,omitempty"`
-	// Masked is the boards that are no part of the detector.
+	// Masked holds the boards that are not counted as part of the detector.
 	Masked Set `json:"masked,omitempty"`
 }
 

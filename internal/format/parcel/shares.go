@@ -8,8 +8,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
-// Shares joins sheets of one block into one for each setting, its shares.
-// The one with most judged events comes first. It fails if an ID has two verdicts.
+// Shares joins the sheets of one block into one sheet for each setting. These sheets are called the block's shares. The
+// share with the most judged events comes first. Shares fails if an ID has two verdicts.
 func Shares(sheets []Sheet) ([]Sheet, error) {
 	var groups [][]Sheet
 	for _, s := range sheets {
@@ -34,16 +34,14 @@ func Shares(sheets []Sheet) ([]Sheet, error) {
 	if len(shares) < 2 {
 		return shares, nil
 	}
-	slices.SortFunc(shares, func(a, b Sheet) int {
-		return cmp.Or(cmp.Compare(b.judged(), a.judged()), cmp.Compare(a.first(), b.first()))
-	})
+	slices.SortFunc(shares, func(a, b Sheet) int { return CompareShares(a.Counts(), b.Counts(), a.first(), b.first()) })
 	return shares, checkApart(shares)
 }
 
-// judged is the number of events that the menu judged.
-func (s *Sheet) judged() uint64 {
-	c := s.Counts()
-	return c.Events() - c.Incomplete - c.DeadTime
+// CompareShares gives the order of two shares of a block, from their counts and their first IDs.
+func CompareShares(a, b Counts, aFirst, bFirst uint64) int {
+	judged := func(c Counts) uint64 { return c.Events() - c.Incomplete - c.DeadTime }
+	return cmp.Or(cmp.Compare(judged(b), judged(a)), cmp.Compare(aFirst, bFirst))
 }
 
 func checkApart(shares []Sheet) error {

@@ -27,13 +27,16 @@ type Sheet struct {
 	// Provisional marks a sheet that says Incomplete or DeadTime because a readout
 	// restarted or is absent. A real result for those IDs may exist elsewhere.
 	Provisional bool
+	// Covered marks a builder's sheet whose mask was extended backwards in time, to cover boards that the readouts
+	// could not supply. It serves only to rank attempts, so Merge drops it.
+	Covered bool
 	// Programs names, in order, the programs that judged its events. It is empty in sheets of version 1.
 	Programs []string
 	Verdicts []Verdict // sorted, disjoint and not empty
 }
 
-// continues reports whether v starts where before ends and says the same.
-func (v *Verdict) continues(before *Verdict) bool {
+// Continues reports whether v starts where before ends and says the same.
+func (v *Verdict) Continues(before *Verdict) bool {
 	return before.End == v.First && before.saysTheSame(v)
 }
 
@@ -41,7 +44,7 @@ func (v *Verdict) saysTheSame(o *Verdict) bool {
 	return v.Outcome == o.Outcome && v.Held == o.Held && v.Late == o.Late && slices.Equal(v.Boards, o.Boards)
 }
 
-// firstEndingAfter is the place of the first verdict that holds id or a later ID.
+// firstEndingAfter returns the index of the first verdict that holds id or a later ID.
 func (s *Sheet) firstEndingAfter(id uint64) int {
 	return sort.Search(len(s.Verdicts), func(i int) bool { return s.Verdicts[i].End > id })
 }
@@ -54,7 +57,7 @@ func (s *Sheet) Add(v Verdict) {
 	case v.Empty():
 	case n > 0 && v.First < s.Verdicts[n-1].End:
 		s.insert(v)
-	case n > 0 && v.continues(&s.Verdicts[n-1]):
+	case n > 0 && v.Continues(&s.Verdicts[n-1]):
 		s.Verdicts[n-1].End = v.End
 	default:
 		s.Verdicts = append(s.Verdicts, v)
@@ -67,10 +70,10 @@ func (s *Sheet) insert(v Verdict) {
 	to := from
 	if next := &s.Verdicts[to]; next.First < v.End {
 		panic(fmt.Sprintf("parcel: verdicts on %v and %v overlap", v.Range, next.Range))
-	} else if next.continues(&v) {
+	} else if next.Continues(&v) {
 		v.End, to = next.End, to+1
 	}
-	if from > 0 && v.continues(&s.Verdicts[from-1]) {
+	if from > 0 && v.Continues(&s.Verdicts[from-1]) {
 		from--
 		v.First = s.Verdicts[from].First
 	}
@@ -123,7 +126,9 @@ func (s *Sheet) Restrict(keep ids.Set) Sheet {
 	out := *s
 	out.Verdicts = nil
 	for _, r := range keep {
-		for _, v := range s.Verdicts[s.firstEndingAfter(r.First):] {
+		from := s.firstEndingAfter(r.First)
+		out.Verdicts = slices.Grow(out.Verdicts, s.firstEndingAfter(r.End)-from)
+		for _, v := range s.Verdicts[from:] {
 			if v.First >= r.End {
 				break
 			}
@@ -149,6 +154,7 @@ func Merge(sheets []Sheet) (Sheet, error) {
 		return Sheet{}, errors.New("no sheets to merge")
 	}
 	out, total := sheets[0], 0
+	out.Covered = false
 	for _, s := range sheets {
 		if s.Run != out.Run || s.Block != out.Block || s.Setting != out.Setting {
 			return Sheet{}, fmt.Errorf("cannot merge a sheet of %s with one of %s", s.label(), out.label())

@@ -2,14 +2,15 @@ package parcel
 
 import "valmont.example/kestrel/internal/format/ids"
 
-// Grade ranks the verdicts that attempts may give one event. An attempt made
-// after a readout has lost the event can only do worse than one made before,
-// which may have been released, so the lowest grade must win.
+// Grade ranks the verdicts that different attempts may give one event, and the lowest grade wins. An attempt that began
+// after a readout lost the event has less data than an earlier attempt, whose result may already have been released, so
+// it must never replace that result.
 type Grade uint8
 
-// The grades. A provisional sheet can have all three.
+// The grades. One sheet can have verdicts of several.
 const (
 	Firm                  Grade = iota // it rests on no readout's restart or absence
+	ProvisionalMasked                  // it is whole only by a mask that reached back, on a provisional sheet
 	ProvisionalIncomplete              // it lacks boards, on a provisional sheet
 	ProvisionalDead                    // DeadTime, on any sheet: an attempt may have done without the readout that had no room
 	Grades                             // how many there are
@@ -17,7 +18,7 @@ const (
 
 // Graded is the set of IDs whose verdict has the grade.
 func (s *Sheet) Graded(g Grade) ids.Set {
-	if !s.Provisional && g == ProvisionalIncomplete {
+	if !s.Provisional && g == ProvisionalIncomplete || !s.Covered && g == ProvisionalMasked {
 		return nil
 	}
 	return s.Select(func(v *Verdict) bool {
@@ -26,14 +27,16 @@ func (s *Sheet) Graded(g Grade) ids.Set {
 			return g == ProvisionalIncomplete
 		case v.Reason == DeadTime:
 			return g == ProvisionalDead
+		case s.Provisional && s.Covered:
+			return g == ProvisionalMasked
 		}
 		return g == Firm
 	})
 }
 
-// Winners restricts each sheet of one segment to the IDs on which it counts,
-// and returns them in the same order. Those in lost, by run, count on none. Of
-// several verdicts on an ID, the first of the lowest grade counts.
+// Winners resolves the overlaps between the sheets of one segment. It returns the sheets in the same order, each
+// restricted to the IDs on which its verdict counts. If an ID has several verdicts, the first one of the lowest grade
+// counts. No verdict counts for the IDs in lost, which is indexed by run.
 func Winners(sheets []Sheet, lost map[uint32]ids.Set) []Sheet {
 	beaten := make([]ids.Set, len(sheets))
 	taken := make(map[uint32]ids.Set)

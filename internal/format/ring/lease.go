@@ -1,22 +1,25 @@
 package ring
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// Reader lends out a ring's messages, which come back in any order, and moves the
-// tail past those that have. It is safe for concurrent use.
+// Reader lends out a ring's messages. They may be returned in any order, and the reader moves the tail past those that
+// have been returned. It is safe for concurrent use.
 type Reader struct {
 	ring   *Ring
 	frozen *atomic.Bool
+	tail   atomic.Uint64 // the ring's own can be overwritten by its driver
 
 	mu     sync.Mutex
 	leases []*Lease // oldest first
 	next   uint64   // the position after the newest
+	former []*Lease // from before the driver began the ring afresh
 }
 
-// Lease keeps one message from being overwritten while it has users. It starts with one.
+// Lease keeps one message from being overwritten while the message has users. A new lease has one user.
 type Lease struct {
 	reader   *Reader
 	at, next uint64
@@ -25,21 +28,12 @@ type Lease struct {
 	Reserved bool
 }
 
-// NewReader starts at the ring's tail, and takes the ring over. Once frozen is set
-// the tail stays, so that the next process finds all that this one had.
+// NewReader takes a ring over, starting at its tail. Once frozen is set, the tail no longer moves, so that the next
+// process finds every message that this one held.
 func NewReader(r *Ring, frozen *atomic.Bool) *Reader {
-	return &Reader{ring: r, frozen: frozen, next: r.Tail()}
-}
-
-// Next lends the next packet's message, if there is one and want accepts it.
-func (r *Reader) Next(want func(message []byte) bool) ([]byte, *Lease, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	message, next, err := r.ring.Packet(r.next)
-	if message == nil || err != nil || !want(message) {
-		return nil, nil, err
-	}
-	return message, r.lend(next), nil
+	reader := &Reader{ring: r, frozen: frozen, next: r.Tail() &^ 7}
+	reader.tail.Store(reader.next)
+	return reader
 }
 
 // Reserve lends room for n bytes of a ring that has no other writer, or nothing if it is full.
@@ -70,18 +64,39 @@ func (r *Reader) lend(next uint64) *Lease {
 // Head is the position after the ring's newest message.
 func (r *Reader) Head() uint64 { return r.ring.Head() }
 
-// Fill is the share of the ring that the writer cannot use.
-func (r *Reader) Fill() float64 { return r.fillFrom(r.ring.Tail()) }
+// Tail is the position of the oldest message that is still needed.
+func (r *Reader) Tail() uint64 { return r.tail.Load() }
 
+// Ring is the ring that is read.
+func (r *Reader) Ring() *Ring { return r.ring }
+
+// Fill is the share of the ring that the writer cannot use.
+func (r *Reader) Fill() float64 { return r.fillFrom(r.tail.Load()) }
+
+// fillFrom returns the share of the ring between a position and the head. It returns 0 if the head is impossible, so
+// that a damaged ring is not mistaken for an overload.
 func (r *Reader) fillFrom(position uint64) float64 {
-	return min(float64(r.ring.Head()-position)/float64(r.ring.Size()), 1)
+	if used := r.ring.Head() - position; used <= r.ring.Size() {
+		return float64(used) / float64(r.ring.Size())
+	}
+	return 0
 }
 
-// CloseIfIdle unmaps the ring, unless some of it is lent.
-func (r *Reader) CloseIfIdle() bool {
+// CloseIfIdle unmaps the ring if at most unused of its messages are lent, and reports whether it did. Those messages
+// stay in the ring.
+func (r *Reader) CloseIfIdle(unused int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.leases) == 0 && r.ring.Close() == nil
+	for _, l := range slices.Concat(r.former, r.leases) {
+		if l.users.Load() > 0 {
+			unused--
+		}
+	}
+	if unused < 0 {
+		return false
+	}
+	r.former, r.leases = nil, nil
+	return r.ring.Close() == nil
 }
 
 func (r *Reader) sweep() {
@@ -91,13 +106,25 @@ func (r *Reader) sweep() {
 }
 
 func (r *Reader) freeUnused() {
+	r.former = slices.DeleteFunc(r.former, func(l *Lease) bool { return l.users.Load() == 0 })
 	for len(r.leases) > 0 && r.leases[0].users.Load() == 0 {
-		if !r.frozen.Load() {
-			r.ring.Free(r.leases[0].next)
-		}
+		r.free(r.leases[0].next)
 		r.leases[0], r.leases = nil, r.leases[1:]
 	}
 }
+
+func (r *Reader) free(tail uint64) {
+	if !r.frozen.Load() {
+		r.tail.Store(tail)
+		r.ring.Free(tail)
+	}
+}
+
+// At returns the position in the ring at which the lease begins.
+func (l *Lease) At() uint64 { return l.at }
+
+// Before reports whether the lease begins before a position.
+func (l *Lease) Before(position uint64) bool { return int64(l.at-position) < 0 }
 
 // Pin adds a user. The lease must have one already.
 func (l *Lease) Pin() { l.users.Add(1) }
@@ -109,13 +136,15 @@ func (l *Lease) Unpin() {
 	}
 }
 
-// Renew trades a reserved lease that holds up the tail for one at the head, and moves data there from the
-// old one's room. That needs no spare room. It returns nothing if the lease is not the oldest, or has other users.
+// Renew replaces a reserved lease that holds up the tail with a new lease at the head, and moves data to the new
+// lease's room. It needs no spare room in the ring. It changes nothing and returns nil if the lease is not the oldest,
+// has other users, or would not free enough room for the data.
 func (l *Lease) Renew(data []byte) ([]byte, *Lease) {
 	r := l.reader
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !l.Reserved || r.leases[0] != l || !l.users.CompareAndSwap(1, 0) {
+	fits := !r.frozen.Load() && r.ring.after(r.next, len(data))-l.next <= r.ring.Size()
+	if !l.Reserved || !fits || len(r.leases) == 0 || r.leases[0] != l || !l.users.CompareAndSwap(1, 0) {
 		return nil, nil
 	}
 	r.freeUnused()
@@ -124,7 +153,7 @@ func (l *Lease) Renew(data []byte) ([]byte, *Lease) {
 	return room, lease
 }
 
-// Fill is the share of its ring that the lease keeps from the writer: all from it to the head.
+// Fill returns the share of the ring from the lease to the head, which the writer cannot reuse while the lease is held.
 func (l *Lease) Fill() float64 { return l.reader.fillFrom(l.at) }
 
 // RingBytes is the size of the lease's ring.

@@ -8,6 +8,9 @@
 //
 // Head and tail count bytes for ever, and position p lies at 4096 + p mod size.
 // No message crosses the end: a zero kind stands in for the rest of the lap.
+//
+// Invariant: a reader trusts nothing in a ring. Whatever a driver writes there, or does to the file, the reader
+// survives, loses only what was damaged, and finds the packets that follow.
 package ring
 
 import (
@@ -20,7 +23,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
@@ -41,6 +43,7 @@ type Ring struct {
 	mapping    *hugepage.Mapping
 	messages   []byte
 	head, tail *atomic.Uint64
+	shrunk     atomic.Bool
 }
 
 func over(m *hugepage.Mapping, size uint64) *Ring {
@@ -62,12 +65,10 @@ func Create(size int64) (*Ring, *os.File, error) {
 	if err = file.Truncate(int64(bytes)); err == nil {
 		m, err = hugepage.Map(fd, bytes, readWrite)
 	}
-	if err == nil {
-		err = m.Populate(0, bytes)
-	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("a ring of %d bytes: %w", bytes, err), file.Close())
 	}
+	m.Populate(0, bytes)
 	le.AppendUint64(le.AppendUint32(append(m.Bytes[:0], magic...), version), uint64(bytes-headerBytes))
 	return over(m, uint64(bytes-headerBytes)), file, nil
 }
@@ -86,8 +87,9 @@ func OnHeap(size int) *Ring {
 	return over(&hugepage.Mapping{Bytes: make([]byte, headerBytes+size)}, uint64(size)&^7)
 }
 
-// Populate takes all of a private ring's pages, so that the beam waits for none. The ring may be in use.
-func (r *Ring) Populate() error { return r.mapping.Populate(0, len(r.mapping.Bytes)) }
+// Populate makes the kernel allocate all of a private ring's pages, so that no page fault delays the beam. The ring may
+// be in use.
+func (r *Ring) Populate() { r.mapping.Populate(0, len(r.mapping.Bytes)) }
 
 // Open maps a ring that another process made. The file may then be closed.
 func Open(file *os.File) (*Ring, error) {
@@ -105,45 +107,71 @@ func Open(file *os.File) (*Ring, error) {
 	} else if size == 0 || size%8 != 0 || size > uint64(max(info.Size()-headerBytes, 0)) {
 		return nil, fmt.Errorf("a ring's size is %d: it must be a multiple of 8 that fits, after a header of %d, in its file of %d bytes", size, headerBytes, info.Size())
 	}
-	m, err := hugepage.Map(int(file.Fd()), int(info.Size()), readWrite)
+	own, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, os.NewSyscallError("fcntl", err)
 	}
-	return over(m, size), nil
+	file = os.NewFile(uintptr(own), "ring")
+	m, err := hugepage.Map(own, int(info.Size()), readWrite)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r := over(m, size)
+	opened.Lock()
+	defer opened.Unlock()
+	opened.rings[r] = file
+	return r, nil
 }
 
 // Close unmaps the ring.
-func (r *Ring) Close() error { return r.mapping.Close() }
+func (r *Ring) Close() (err error) {
+	opened.Lock()
+	if file := opened.rings[r]; file != nil {
+		delete(opened.rings, r)
+		err = file.Close()
+	}
+	opened.Unlock()
+	return errors.Join(err, r.mapping.Close())
+}
+
+// Current reports whether the ring is still what its file describes. A driver may make a new ring in the same file.
+func (r *Ring) Current() bool {
+	var size uint64
+	return Guard(func() { size = le.Uint64(r.mapping.Bytes[8:]) }) == nil && size == r.Size() && !r.Shrunk()
+}
 
 // Size is the room for messages, in bytes.
 func (r *Ring) Size() uint64 { return uint64(len(r.messages)) }
 
 // Head is the position up to which there are whole messages.
-func (r *Ring) Head() uint64 { return r.head.Load() }
+func (r *Ring) Head() uint64 { return load(r.head) }
 
 // Tail is the position of the oldest message that is still needed.
-func (r *Ring) Tail() uint64 { return r.tail.Load() }
+func (r *Ring) Tail() uint64 { return load(r.tail) }
 
-// Publish moves the head, once all before it is written.
+func load(word *atomic.Uint64) (value uint64) {
+	_ = Guard(func() { value = word.Load() }) // a ring that has shrunk reads as zeros
+	return value
+}
+
+// Publish moves the head. Everything before the new head must already be written.
 func (r *Ring) Publish(head uint64) { r.head.Store(head) }
 
 // Free moves the tail.
-func (r *Ring) Free(tail uint64) { r.tail.Store(tail) }
+func (r *Ring) Free(tail uint64) {
+	_ = Guard(func() { r.tail.Store(tail) }) // a ring that has shrunk has no writer to tell
+}
 
 // FileOffset is where a position lies in the ring's file.
 func (r *Ring) FileOffset(position uint64) int64 { return headerBytes + int64(position%r.Size()) }
 
-// Reserve finds room for a message of n bytes, a multiple of 8, at or after a
-// position. It returns the position after it, or no room and the one given.
+// Reserve finds room for a message of n bytes, a multiple of 8, at or after a position. It returns the room and the
+// position after it. If the ring is full, it returns nil and the position that it was given.
 func (r *Ring) Reserve(position uint64, n int) (room []byte, next uint64) {
-	rest := r.messages[position%r.Size():]
-	next = position + uint64(n)
-	if n > len(rest) {
-		next += uint64(len(rest))
-	}
-	if next-r.Tail() > r.Size() {
+	if next = r.after(position, n); next-r.Tail() > r.Size() {
 		return nil, position
 	}
+	rest := r.messages[position%r.Size():]
 	if n > len(rest) {
 		le.PutUint64(rest, kindSkip)
 		rest = r.messages
@@ -151,23 +179,11 @@ func (r *Ring) Reserve(position uint64, n int) (room []byte, next uint64) {
 	return rest[:n:n], next
 }
 
-// Packet returns the message at a position and the position after it, or nil at the head.
-func (r *Ring) Packet(position uint64) (message []byte, next uint64, err error) {
-	for head := r.Head(); position != head; {
-		if position%8 != 0 || head-position > r.Size() {
-			return nil, 0, board.Refuse(board.CodeMalformed, "the ring of %d bytes is read at %d, and its head is at %d", r.Size(), position, head)
-		}
-		rest := r.messages[position%r.Size():]
-		kind, body := board.Header(rest)
-		n := board.HeaderBytes + body
-		switch {
-		case kind == kindSkip:
-			position += uint64(len(rest))
-			continue
-		case kind != board.KindPacket || n > len(rest) || uint64(n) > head-position:
-			return nil, 0, board.Refuse(board.CodeMalformed, "at %d the ring has kind %d and %d bytes: it must be a packet that crosses neither the ring's end nor its head, %d", position, kind, n, head)
-		}
-		return rest[:n:n], position + uint64(n), board.CheckPacketBytes(n)
+// after returns the position after a message of n bytes. The message is written at the given position if it fits before
+// the ring's end, and otherwise at the start of the next lap.
+func (r *Ring) after(position uint64, n int) uint64 {
+	if rest := r.Size() - position%r.Size(); uint64(n) > rest {
+		position += rest
 	}
-	return nil, position, nil
+	return position + uint64(n)
 }

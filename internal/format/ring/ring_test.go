@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/board"
 )
 
 var update = flag.Bool("update", false, "write the golden file of a new format version")
@@ -37,12 +37,9 @@ func put(r *Ring, id uint64, size int) bool {
 	return room != nil
 }
 
-func intact(message []byte) (id uint64, good bool) {
-	p, err := board.ParsePacket(message)
-	return p.First, err == nil && bytes.Count(p.Data, []byte{byte(p.First)}) == len(p.Data)
+func intact(p board.Packet) (id uint64, good bool) {
+	return p.First, !p.Empty() && bytes.Count(p.Data, []byte{byte(p.First)}) == len(p.Data)
 }
-
-func all([]byte) bool { return true }
 
 func openCopy(t testing.TB, data []byte) (*Ring, error) {
 	path := filepath.Join(t.TempDir(), "ring")
@@ -68,12 +65,13 @@ func TestALentPacketOutlivesLapsAndReaders(t *testing.T) {
 		memory, err := Open(file)
 		must(t, err)
 		var frozen atomic.Bool
-		reader, lent, messages := NewReader(memory, &frozen), []*Lease{}, [][]byte{}
+		reader, lent, messages := NewReader(memory, &frozen), []*Lease{}, []board.Packet{}
 		for range 400 {
 			if put(writer, written, 8*random.IntN(40000)) {
 				written++
 			}
-			if message, lease, err := reader.Next(all); message != nil {
+			if message, lease, err := reader.Next(); lease != nil {
+				must(t, err)
 				if id, good := intact(message); !good || id != next {
 					t.Fatalf("packet %d where %d was due; intact: %v", id, next, good)
 				}
@@ -96,7 +94,7 @@ func TestALentPacketOutlivesLapsAndReaders(t *testing.T) {
 		for _, lease := range lent {
 			lease.Unpin()
 		}
-		if !reader.CloseIfIdle() {
+		if !reader.CloseIfIdle(0) {
 			t.Fatal("a reader with nothing lent stayed open")
 		}
 	}
@@ -121,7 +119,7 @@ func TestGoldenRing(t *testing.T) {
 	must(t, err)
 	reader := NewReader(r, new(atomic.Bool))
 	for _, want := range []uint64{2, 3} {
-		message, _, err := reader.Next(all)
+		message, _, err := reader.Next()
 		must(t, err)
 		if id, good := intact(message); id != want || !good {
 			t.Errorf("packet %d where %d was due; intact: %v", id, want, good)
@@ -147,19 +145,42 @@ func FuzzRing(f *testing.F) {
 	f.Fuzz(func(t *testing.T, head, tail uint64, messages []byte) {
 		copy(r.messages, messages)
 		r.Publish(head)
-		for position, read := tail, 0; ; {
-			message, next, err := r.Packet(position)
-			if message == nil || err != nil {
-				return
+		r.Free(tail)
+		reader := NewReader(r, new(atomic.Bool))
+		for read := 0; ; {
+			p, lease, _ := reader.Next()
+			if lease == nil {
+				break
 			}
-			if p, err := board.ParsePacket(message); err == nil && (!slices.IsSorted(p.Offsets) || int(p.Offsets[p.Len()]) != len(p.Data)) {
+			if !slices.IsSorted(p.Offsets) || int(p.Offsets[p.Len()]) != len(p.Data) {
 				t.Fatalf("offsets %v in %d bytes", p.Offsets, len(p.Data))
 			}
-			if position, read = next, read+len(message); read > len(r.messages) {
+			if read += board.PacketBytes(int(p.Len()), len(p.Data)); read > len(r.messages) {
 				t.Fatal("more was read than the ring holds")
+			}
+			lease.Unpin()
+		}
+		// Whatever it was, the ring is empty now, and the next packet gets through.
+		if head%8 == 0 && head < 1<<63 {
+			written := put(r, 7, 8)
+			p, _, err := reader.Next()
+			if id, good := intact(p); !written || id != 7 || !good || err != nil {
+				t.Fatalf("written: %v; then %+v, %v", written, p, err)
 			}
 		}
 	})
+}
+
+func TestARenewalThatWouldFindNoRoomLeavesTheLease(t *testing.T) {
+	var frozen atomic.Bool
+	r := NewReader(OnHeap(512), &frozen)
+	room, oldest := r.Reserve(64)
+	r.Reserve(448)
+	_, longer := oldest.Renew(make([]byte, 72))
+	frozen.Store(true)
+	if _, same := oldest.Renew(room); longer != nil || same != nil || oldest.users.Load() != 1 || r.Tail() != 0 {
+		t.Errorf("renewed as %v and %v; the old lease has %d users, and the tail is at %d", longer, same, oldest.users.Load(), r.Tail())
+	}
 }
 
 func TestAFullRingsOldestMessageCanAlwaysBeRenewed(t *testing.T) {

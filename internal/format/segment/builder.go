@@ -8,14 +8,13 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// Builder turns a writer's records into the bytes of a file, where they lie.
-// What it makes depends only on the records, never on how they were split up
-// on the way, which is why both copies of a segment come out the same.
+// Builder turns a writer's records into the bytes of a segment's file, in place. Its output depends only on the
+// records, and never on how the network split them up, so both copies of a segment are identical.
 type Builder struct {
 	// OnSheet, if set, is called for each parcel when it is whole.
 	OnSheet func(*parcel.Sheet)
-	// Admit, if set, may refuse each record before any of it is taken. It is told
-	// the most by which the record will lengthen the sealed segment.
+	// Admit may refuse a record before the builder takes any of it. It is given the most bytes by which the record will
+	// lengthen the sealed segment. It may be nil.
 	Admit func(bytes int, event bool) error
 
 	kind  Kind
@@ -42,10 +41,9 @@ func NewBuilder(kind Kind, name uint64) *Builder {
 	return &Builder{kind: kind, name: name, offset: HeaderBytes, committed: HeaderBytes}
 }
 
-// Feed verifies and stamps the next bytes of the writer's stream, and returns
-// how many are now ready for the file. It leaves a head that is not all there,
-// to be fed again, and takes nothing from the writer's end mark on. After an
-// error the parcels before the bad record can still be sealed.
+// Feed verifies and stamps the next bytes of the writer's stream, and returns how many of them are ready for the file.
+// It does not take an incomplete record head, which must be fed again, or anything from the writer's end mark on. After
+// an error, the parcels before the bad record can still be sealed.
 func (b *Builder) Feed(stream []byte) (int, error) {
 	n := 0
 	for !b.ended {

@@ -14,7 +14,7 @@ import (
 type Reader struct {
 	ID     ID
 	Copies []io.ReaderAt // best first
-	// OnDamage, if set, is told the place in Copies of one that gave bad bytes.
+	// OnDamage is called with the index in Copies of a copy that gave bad bytes. It may be nil.
 	OnDamage func(copy int)
 	// Window is what was read ahead. Set it to reuse another Reader's memory.
 	Window []byte
@@ -23,7 +23,7 @@ type Reader struct {
 	first               int // the copy that filled the window; it is asked first next time
 }
 
-// fetch returns size bytes at offset that pass check. On a miss it reads all
+// fetch returns the size bytes at offset, once they pass check. If the window does not hold them, fetch reads the range
 // from..to, which must enclose them. The bytes are valid until the next call.
 func (r *Reader) fetch(offset int64, size int, from, to int64, check func([]byte) bool) ([]byte, error) {
 	end := offset + int64(size)

@@ -5,6 +5,8 @@ package segment
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strconv"
@@ -44,13 +46,29 @@ type ID struct {
 	Bytes int64  // the length of the sealed file
 }
 
+// WithStandby changes a buffer segment's random name so that it identifies one store, by its index, as the holder of
+// the standby copy.
+func WithStandby(name uint64, store int) uint64 { return name&^0xff | uint64(uint8(store)) }
+
+// Standby reports whether a store holds the standby copy, which is read last. Stage two needs only one copy, so the
+// standby copy is written without the page cache. Both copies hold the same bytes, so the choice affects only speed.
+func (id ID) Standby(store int) bool {
+	return id.Kind == Buffer && id.Name == WithStandby(id.Name, store)
+}
+
 // Compare orders IDs by kind, then name, then length.
 func (id ID) Compare(o ID) int {
 	return cmp.Or(cmp.Compare(id.Kind, o.Kind), cmp.Compare(id.Name, o.Name), cmp.Compare(id.Bytes, o.Bytes))
 }
 
 // String has the form buffer-00000000000000ff-4096.
-func (id ID) String() string { return fmt.Sprintf("%s-%016x-%d", id.Kind, id.Name, id.Bytes) }
+func (id ID) String() string {
+	// A new leader writes or checks this text a dozen times for each of millions of segments, so it does without package fmt.
+	var name [8]byte
+	binary.BigEndian.PutUint64(name[:], id.Name)
+	text := append(append(make([]byte, 0, 64), id.Kind.String()...), '-')
+	return string(strconv.AppendInt(append(hex.AppendEncode(text, name[:]), '-'), id.Bytes, 10))
+}
 
 // ParseID reads what String wrote, and nothing else.
 func ParseID(text string) (ID, error) {

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
@@ -19,15 +18,16 @@ const (
 	// tailGuessBytes is read with the trailer. It nearly always holds the sheets
 	// and index of a buffer segment, which saves two round trips.
 	tailGuessBytes = 32 << 10
-	// windowBytes is how far a Reader reads ahead among records that are wanted. They are still in cache when used.
-	windowBytes = 512 << 10
+	// windowBytes is how far a Reader reads ahead among records that are wanted. They are still in cache
+	// when used, and a store can send them through one pipe of 512 KiB wherever they begin.
+	windowBytes = 504 << 10
 	// skipBytes is the longest stretch of unwanted bytes, in practice a sheet,
 	// that is cheaper to read than to skip.
 	skipBytes = 4 << 10
 )
 
-// record returns the verified record of the given type and payload length at
-// offset; an event's may be packed. On a miss it reads on to until.
+// record returns the verified record of the given type and payload length at offset. An event's record may be packed.
+// If the window does not hold the record, it reads ahead as far as until.
 func (r *Reader) record(offset int64, typ recordType, length int, until int64) ([]byte, error) {
 	size := HeadBytes + length
 	return r.fetch(offset, size, offset, max(until, offset+int64(size)), func(b []byte) bool {
@@ -66,21 +66,36 @@ func (r *Reader) malformed(part string) error {
 
 // Sheets returns every sheet in file order, each cut down to the verdicts that overlap want.
 func (r *Reader) Sheets(want ids.Range) ([]parcel.Sheet, error) {
+	return readSheets(r, func(encoded []byte) (parcel.Sheet, bool, error) {
+		sheet, err := parcel.DecodeRange(encoded, want)
+		return sheet, true, err
+	})
+}
+
+// Cursors returns, in file order and still encoded, the sheets that have verdicts in want.
+func (r *Reader) Cursors(want ids.Range) ([]parcel.Cursor, error) {
+	return readSheets(r, func(encoded []byte) (parcel.Cursor, bool, error) { return parcel.NewCursor(encoded, want) })
+}
+
+// readSheets calls read with each encoded sheet, and returns the results that read says to keep.
+func readSheets[T any](r *Reader, read func(encoded []byte) (made T, keep bool, err error)) ([]T, error) {
 	rest, err := r.tail(sheetsRecord)
 	if err != nil {
 		return nil, err
 	}
-	var sheets []parcel.Sheet
-	for len(rest) > 0 {
-		length, n := binary.Uvarint(rest)
-		if n <= 0 || length > uint64(len(rest)-n) {
+	var sheets []T
+	for in := (uvarint.Reader{Rest: rest}); len(in.Rest) > 0; {
+		encoded := in.Bytes()
+		if in.Bad {
 			return nil, r.malformed("list of sheets")
 		}
-		sheet, err := parcel.DecodeRange(rest[n:][:length], want)
+		sheet, keep, err := read(encoded)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, r.ID, err)
 		}
-		sheets, rest = append(sheets, sheet), rest[n+int(length):]
+		if keep {
+			sheets = append(sheets, sheet)
+		}
 	}
 	return sheets, nil
 }
@@ -163,7 +178,7 @@ func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) 
 	return nil
 }
 
-// runEnd is where one read that starts with the first place should end.
+// runEnd returns the offset at which a single read should end, if it starts with the first of the places.
 func runEnd(places []place) int64 {
 	end := places[0].end()
 	for _, p := range places[1:] {

@@ -156,7 +156,7 @@ func appendParcel(dst []byte, p *parcel.Parcel, add func([]byte, parcel.Stored) 
 	return dst
 }
 
-// AppendEnd adds a writer's word that the segment is whole: a bare trailer.
+// AppendEnd adds the end mark, a bare trailer by which a writer says that the segment is complete.
 func AppendEnd(dst []byte) []byte { return appendRecord(dst, trailerRecord, 0, nil) }
 
 // AppendHeader adds the first bytes of a segment's file.

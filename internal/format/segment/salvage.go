@@ -26,8 +26,8 @@ const MaxUnsyncedBytes = 4 << 20
 type Salvaged struct {
 	Parcels [][]byte // unstamped; they share the file's memory
 	Ending  Ending
-	// Gaps is set if a parcel is missing before one that was kept. The result is
-	// then no prefix of the other copy, and must be sealed under a new name.
+	// Gaps is set if a parcel is missing before one that was kept. The result is then not a prefix of the other copy,
+	// and must be sealed under a new name.
 	Gaps bool
 }
 
@@ -69,16 +69,26 @@ func Salvage(name uint64, file []byte) Salvaged {
 	return s
 }
 
-// classify judges a record at from..to that failed its checksum. An interrupted
-// write leaves the file short, or leaves sectors that end in zeros near its end.
+// An interrupted write leaves some sectors as they were, with the zeros that followed the write before it.
+// Fewer than tornZeros are no sign of that, since many records have a few zeros of their own.
+const sectorBytes, tornZeros = 512, 32
+
+// WriteEnd is how far to write a file that has so many bytes, of which those before committed are in whole parcels.
+// It holds back the few bytes that would leave too few zeros in the last sector for Salvage to recognize a torn write.
+func WriteEnd(bytes, committed int64) int64 {
+	return max(min(bytes, bytes&^(sectorBytes-1)+sectorBytes-tornZeros), committed)
+}
+
+// classify judges a record at from..to that failed its checksum. An interrupted write leaves the file
+// short, or leaves a sector near its end that has zeros in its last tornZeros, or from the record's start on.
 func classify(file []byte, written, from, to int) Ending {
-	const sectorBytes = 512
-	var zeros [32]byte
+	var zeros [tornZeros]byte
 	if to > len(file) || to > written+len(zeros) {
 		return Torn
 	}
-	for end := (from/sectorBytes + 1) * sectorBytes; end < to+sectorBytes && end <= len(file); end += sectorBytes {
-		if written-end <= MaxUnsyncedBytes && bytes.HasSuffix(file[:end], zeros[:]) {
+	for sector := from &^ (sectorBytes - 1); sector < to; sector += sectorBytes {
+		end := min(sector+sectorBytes, len(file))
+		if last := file[max(sector, from, end-tornZeros):end]; written-end <= MaxUnsyncedBytes && bytes.Equal(last, zeros[:len(last)]) {
 			return Torn
 		}
 	}

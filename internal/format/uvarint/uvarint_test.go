@@ -27,3 +27,14 @@ func TestABadNumberReadsAsZeroAndIsRemembered(t *testing.T) {
 		}
 	}
 }
+
+func TestAByteStringIsReadWholeOrNotAtAll(t *testing.T) {
+	whole := AppendBytes(nil, "muons")
+	for length := range len(whole) + 1 {
+		r := Reader{Rest: whole[:length]}
+		got, fits := r.Bytes(), length == len(whole)
+		if r.Bad == fits || fits && (string(got) != "muons" || len(r.Rest) > 0) || !fits && got != nil {
+			t.Errorf("from %d of %d bytes, read %q with Bad %v", length, len(whole), got, r.Bad)
+		}
+	}
+}

@@ -89,12 +89,12 @@ func (b Tab) Await(name string, conditions ...string) {
 	}
 }
 
-// Says is the condition that an element shows a text.
+// Says is the condition that an element shows a text. It does not hold while a page that is loading lacks the element.
 func Says(id, text string) string {
-	return fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text)
+	return fmt.Sprintf("document.getElementById(%q)?.innerText.includes(%q)", id, text)
 }
 
-// Has is the condition that so many elements match a selector.
+// Has returns the condition that exactly count elements match a selector.
 func Has(selector string, count int) string {
 	return fmt.Sprintf("document.querySelectorAll(%q).length === %d", selector, count)
 }

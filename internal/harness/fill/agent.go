@@ -11,13 +11,15 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/harness/fill/firewall"
+	"valmont.example/kestrel/internal/launch"
+	"valmont.example/kestrel/internal/launch/firewall"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -28,7 +30,9 @@ const savePeriod = 5 * time.Second
 // agent is what every machine does in a run, the lead included: it applies its
 // own faults, measures its own nodes, and answers the lead's questions.
 type agent struct {
-	*host
+	*launch.Machine
+	// stale lists the metrics files of the processes that ran here before.
+	stale    []string
 	fill     string // fingerprint of the scenario and the site
 	plan     fault.Plan
 	firewall *firewall.Firewall
@@ -39,7 +43,7 @@ type agent struct {
 	seen    measurements
 	cpuZero cpuSeconds // what to take from the host's CPU time; nil outside the run and its drain
 	before  map[site.Node]telemetry.Snapshot
-	leader  string // of control, as last heard
+	leaders map[site.Role]string // control's, and the node that dispatches, as last heard
 }
 
 // memo is what a machine of a site keeps on disk during a run, so that the same
@@ -50,7 +54,7 @@ type memo struct {
 	Seen measurements `json:"seen"`
 }
 
-func (a *agent) memoPath() string { return a.file(a.site, "fill.json") }
+func (a *agent) memoPath() string { return a.File(a.Layout, "fill.json") }
 
 // recall returns the memo of an unfinished run of this fill, if there is one.
 func (a *agent) recall() (m memo, found bool) {
@@ -58,8 +62,8 @@ func (a *agent) recall() (m memo, found bool) {
 	return m, err == nil && json.Unmarshal(text, &m) == nil && m.Fill == a.fill
 }
 
-// save needs the lock. Without its memo a machine still rejoins, but forgets what
-// it had measured.
+// save writes the memo, and the caller must hold the lock. A machine that has lost its memo still rejoins the run, but
+// forgets what it had measured.
 func (a *agent) save() {
 	if a.Site == nil {
 		return
@@ -89,13 +93,13 @@ func (a *agent) begin(ctx context.Context, run api.Run) {
 	a.seen.TCP, a.cpuZero = readTCPCounts(), a.cpu().plus(-1, a.seen.CPU)
 	a.save()
 	injector := fault.Injector{
-		Site: a.site, Processes: a.processes, Firewall: a.firewall,
-		Scratch: a.file(a.site, "rollback"), Leader: a.askLeader, Record: a.record,
+		Site: a.Layout, Processes: a.Processes, Firewall: a.firewall,
+		Scratch: a.File(a.Layout, "rollback"), Leader: a.askLeader, Record: a.record,
 	}
 	a.work.Go(func() { injector.Run(ctx, a.plan, run.Start) })
 	a.work.Go(func() { a.meter(ctx) })
-	if len(a.ownOf(site.Control)) > 0 {
-		a.work.Go(func() { a.askLeader(ctx) })
+	if len(a.OwnOf(site.Control)) > 0 {
+		a.work.Go(func() { a.askLeader(ctx, site.Control) })
 	}
 }
 
@@ -121,7 +125,7 @@ func (a *agent) meter(ctx context.Context) {
 	}
 }
 
-func (a *agent) beamEnd() time.Time { return a.run.Start.Add(a.site.Scenario.Length()) }
+func (a *agent) beamEnd() time.Time { return a.run.Start.Add(a.Layout.Scenario.Length()) }
 
 // sample brings CPU times up to date, for the last time once the run has drained.
 func (a *agent) sample(drained bool) {
@@ -148,22 +152,44 @@ func (a *agent) record(applied fault.Applied) {
 	a.save()
 }
 
-// status is control's, and notes who leads.
+// status returns control's status, and records which control node leads. Its Run covers the whole fill, because an
+// operator may give `run next` while a scenario is running.
 func (a *agent) status(ctx context.Context) (api.Status, error) {
-	status, err := a.control.Status(ctx)
+	status, err := a.Control.Status(ctx)
 	if err == nil {
 		a.mu.Lock()
-		a.leader = status.Leader
+		silentS := 0.0
+		a.leaders = map[site.Role]string{site.Control: status.Leader}
+		for _, n := range status.Nodes {
+			if n.Alive && n.Metrics["dispatching"] > 0 && (a.leaders[n.Role] == "" || n.SilentS < silentS) {
+				a.leaders[n.Role], silentS = n.Name, n.SilentS // one that has just died still seems to dispatch
+			}
+		}
 		a.mu.Unlock()
+	}
+	if run := status.Run; run != nil && (run.Number != run.Fill || run.Ended) { // a late run follows only one that has ended
+		runs, err := a.runsOf(ctx, run.Fill)
+		if err != nil {
+			return status, err
+		}
+		status.Run = new(api.JoinRuns(runs))
 	}
 	return status, err
 }
 
-func (a *agent) askLeader(ctx context.Context) string {
+func (a *agent) runsOf(ctx context.Context, fill uint32) ([]api.RunInfo, error) {
+	runs, err := a.Control.Runs(ctx)
+	if runs = api.RunsOfFill(runs, fill); err == nil && len(runs) == 0 {
+		err = api.ErrNotFound.With("control no longer knows of run %d", fill)
+	}
+	return runs, err
+}
+
+func (a *agent) askLeader(ctx context.Context, role site.Role) string {
 	_, _ = a.status(ctx) // with no leader now, the last one known is hit
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.leader
+	return a.leaders[role]
 }
 
 // answer does this machine's part of a question.
@@ -183,7 +209,7 @@ func (a *agent) answer(ctx context.Context, q question) answer {
 
 func (a *agent) collect(ctx context.Context) (*measurements, error) {
 	a.sample(true)
-	for _, process := range a.processes {
+	for _, process := range a.Processes {
 		process.FreeDisk() // or its last metrics would stay unwritten
 	}
 	pace.Sleep(ctx, metricsAge)
@@ -192,21 +218,35 @@ func (a *agent) collect(ctx context.Context) (*measurements, error) {
 	seen, tcp := a.seen, readTCPCounts()
 	seen.Faults = slices.Clone(seen.Faults)
 	seen.TCP.Retransmits, seen.TCP.Timeouts = tcp.Retransmits-seen.TCP.Retransmits, tcp.Timeouts-seen.TCP.Timeouts
-	return &seen, seen.addNodes(a.host, a.run.Start, a.before)
+	return &seen, seen.addNodes(a, a.run.Start, a.before)
 }
 
 func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
 	// An audit shows no progress, so it gets far longer than it should ever need.
-	ctx, cancel := context.WithTimeout(ctx, 10*(time.Minute+a.site.Scenario.Length()))
+	ctx, cancel := context.WithTimeout(ctx, 10*(time.Minute+a.Layout.Scenario.Length()))
 	defer cancel()
-	reader, err := archive.NewReader(ctx, a.site.Site, api.NewClient(a.site.Site, a.creds, site.Node{}), storeclient.ForReader(a.site.Site, a.creds))
+	reader, err := archive.NewReader(ctx, a.Layout.Site, api.NewClient(a.Layout.Site, a.Credentials, site.Node{}), storeclient.ForReader(a.Layout.Site, a.Credentials))
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	result, err := audit.Run(ctx, audit.Config{
-		Reader: reader, Scenario: &a.site.Scenario, Run: a.run.Number,
-		Shard: q.Hosts[a.name()], Shards: q.Shards, ReadoutLost: q.ReadoutLost,
-	})
-	return &result, err
+	runs, err := a.runsOf(ctx, a.run.Number)
+	if err != nil {
+		return nil, err
+	}
+	source, err := beam.NewSource(a.Layout.Scenario, 0, a.Layout.Scenario.Detector.Boards)
+	if err != nil {
+		return nil, err
+	}
+	total := audit.Result{Violations: []string{}}
+	for _, run := range runs {
+		result, err := audit.Run(ctx, audit.Config{
+			Reader: reader, Scenario: &a.Layout.Scenario, Source: source, Run: run.Number,
+			Shard: q.Hosts[a.Name()], Shards: q.Shards, ReadoutLost: q.ReadoutLost,
+		})
+		if total.Add(result); err != nil {
+			return &total, err
+		}
+	}
+	return &total, nil
 }

@@ -40,7 +40,7 @@ func (l *lead) publish(ctx context.Context) {
 	}
 }
 
-// postBulletin posts one at a time, so that an old one cannot overtake the verdict.
+// postBulletin posts one bulletin at a time, so that an old one cannot overtake the verdict.
 func (l *lead) postBulletin(ctx context.Context) error {
 	l.posting.Lock()
 	defer l.posting.Unlock()
@@ -57,12 +57,12 @@ func (l *lead) ask(ctx context.Context, q question) map[string]answer {
 	q.ID = rand.Text()
 	answers := map[string]answer{}
 	var own chan answer
-	if q.asks(l.name()) {
+	if q.asks(l.Name()) {
 		own = l.startAnswer(ctx, q)
 	}
 	waiting, posted := maps.Clone(q.Hosts), map[string]time.Time{}
-	delete(waiting, l.name())
-	period := l.pollPeriod()
+	delete(waiting, l.Name())
+	period := l.PollPeriod()
 	for heard := time.Now(); len(waiting) > 0 && time.Since(heard) < 5*period+l.config.Patience/8; {
 		pending := q
 		pending.Hosts = maps.Clone(waiting)
@@ -70,7 +70,7 @@ func (l *lead) ask(ctx context.Context, q question) map[string]answer {
 		if !pace.Sleep(ctx, period/2) {
 			break
 		}
-		notes, _ := readNotes[answer](ctx, l.host, answerTopic) // none counts as silence
+		notes, _ := readNotes[answer](ctx, l.Machine, answerTopic) // none counts as silence
 		for host, reply := range notes {
 			if !pending.asks(host) || reply.Question != q.ID || reply.Posted.Equal(posted[host]) {
 				continue
@@ -83,7 +83,7 @@ func (l *lead) ask(ctx context.Context, q question) map[string]answer {
 	}
 	l.announce(func(b *bulletin) { b.Question = nil })
 	if own != nil {
-		answers[l.name()] = <-own
+		answers[l.Name()] = <-own
 	}
 	return answers
 }
@@ -91,7 +91,7 @@ func (l *lead) ask(ctx context.Context, q question) map[string]answer {
 // collectAll gathers every machine's measurements.
 func (l *lead) collectAll(ctx context.Context) map[string]measurements {
 	q := question{Hosts: map[string]int{}}
-	for _, host := range l.hosts() {
+	for _, host := range l.Hosts() {
 		q.Hosts[host] = 0
 	}
 	seen := map[string]measurements{}
@@ -109,13 +109,13 @@ func (l *lead) collectAll(ctx context.Context) map[string]measurements {
 // auditors returns the farm machines that answered, or else this one.
 func (l *lead) auditors(seen map[string]measurements) []string {
 	var hosts []string
-	for _, n := range l.site.Of(site.Farm) {
-		if _, answered := seen[l.hostOf(n)]; answered && !slices.Contains(hosts, l.hostOf(n)) {
-			hosts = append(hosts, l.hostOf(n))
+	for _, n := range l.Layout.Of(site.Farm) {
+		if _, answered := seen[l.HostOf(n)]; answered && !slices.Contains(hosts, l.HostOf(n)) {
+			hosts = append(hosts, l.HostOf(n))
 		}
 	}
 	if len(hosts) == 0 {
-		return []string{l.name()}
+		return []string{l.Name()}
 	}
 	return hosts
 }

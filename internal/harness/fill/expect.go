@@ -5,7 +5,7 @@ import (
 	"math"
 	"reflect"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 const (

@@ -17,22 +17,23 @@ import (
 	"os"
 	"time"
 
-	"valmont.example/kestrel/internal/control/web"
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/harness/fill/firewall"
-	"valmont.example/kestrel/internal/harness/fill/janitor"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch"
+	"valmont.example/kestrel/internal/launch/firewall"
+	"valmont.example/kestrel/internal/launch/janitor"
+	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 // Config describes a fill.
 type Config struct {
 	Scenario scenario.Scenario
-	// Place is where it runs. If it is zero, that is a temporary folder, which is
-	// kept only if the fill fails and KeepFailed is set.
-	Place
+	// Place says where the fill runs. If it is zero, the fill runs in a temporary folder, which is kept only if the
+	// fill fails and KeepFailed is set.
+	launch.Place
 	KeepFailed bool
 	// Menus, if there are any, are the texts that take the place of the reference menu and its variants, in turn.
 	Menus [][]byte
@@ -43,7 +44,13 @@ type Config struct {
 	// PartialAfter, if set, is how long to wait for the last farm nodes and stores
 	// before starting without them.
 	PartialAfter time.Duration
-	Progress     io.Writer
+	// NewSite is the user's statement that no store has ever held data. Without it, an empty ledger waits for every
+	// store.
+	NewSite bool
+	// Turn, if set, numbers this fill in a series that every machine takes. The run then waits until all
+	// have reached that turn, since the nodes that a slower machine still runs are about to be stopped.
+	Turn     int
+	Progress io.Writer
 }
 
 func (c *Config) setDefaults() {
@@ -71,7 +78,7 @@ type Result struct {
 type fill struct {
 	agent
 	config Config
-	screen *screen
+	screen *launch.Screen
 	// asked means that a request to start the run went unanswered, so the newest
 	// run may be this fill's own.
 	asked bool
@@ -82,7 +89,7 @@ type fill struct {
 // the calling process if that is killed.
 func Run(ctx context.Context, config Config) (result Result, err error) {
 	config.setDefaults()
-	sweeper, err := startJanitor()
+	sweeper, err := launch.StartJanitor()
 	if err != nil {
 		return result, err
 	}
@@ -94,62 +101,67 @@ func Run(ctx context.Context, config Config) (result Result, err error) {
 		}
 		sweeper.Set(janitor.Item{Folder: config.Dir}, true)
 	}
-	f := &fill{config: config, screen: newScreen(config.Progress)}
-	defer f.screen.clear()
+	f := &fill{config: config, screen: launch.NewScreen(config.Progress)}
+	defer f.screen.Clear()
 	if err := f.start(sweeper); err != nil {
 		return result, err
 	}
-	defer f.close()
+	defer f.Close()
 	result, err = f.take(ctx)
-	// Only a machine that was cut down resumes its run; one that was told to stop starts afresh.
+	// Only a machine that lost power or was killed resumes its run. One that was told to stop starts afresh.
 	err = errors.Join(err, os.RemoveAll(f.memoPath()))
 	if keep := !result.Passed && config.KeepFailed && ctx.Err() == nil; !temporary || keep {
 		sweeper.Set(janitor.Item{Folder: config.Dir}, false)
-		result.Dir = f.site.Dir
+		result.Dir = f.Layout.Dir
 	}
 	return result, err
 }
 
-func startJanitor() (*janitor.Janitor, error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	return janitor.Start(program)
-}
+var errOwnBoards = errors.New("this site has its own board_program, which a fill cannot steer: " +
+	"rehearse with --play and a raw export, or take real beam with `kestrel up` and `kestrel run start`")
 
 // start refuses what cannot work before it starts anything.
 func (f *fill) start(sweeper *janitor.Janitor) error {
 	place, table := f.config.Place, fmt.Sprintf("kestrel_%d_%d", os.Getpid(), time.Now().UnixNano())
-	s, err := place.layOut(f.config.Scenario)
+	s, err := place.LayOut(f.config.Scenario)
+	if err == nil {
+		err = place.Recognize(s)
+	}
 	if err != nil {
 		return err
+	}
+	if !s.Synthetic() {
+		return errOwnBoards
 	}
 	if f.plan, err = fault.NewPlan(s.Scenario, s.Site); err != nil {
 		return err
 	}
 	f.firewall = firewall.New(table)
-	if err := errors.Join(f.plan.CheckCuts(s, f.firewall), checkMemory(s, place.nodes(s), availableMemory())); err != nil {
+	if err := errors.Join(f.plan.CheckCuts(s, f.firewall), launch.CheckMemory(s, place.Nodes(s), launch.AvailableMemory())); err != nil {
 		return err
 	}
 	if f.fill, err = fingerprint(s); err != nil {
 		return err
 	}
-	if f.host, err = startHost(place, s, sweeper); err != nil {
+	for _, n := range place.Nodes(s) {
+		f.stale = append(f.stale, metricsFiles(s.NodeDir(n))...)
+	}
+	if f.Machine, err = launch.Start(place, s, sweeper); err != nil {
 		return err
 	}
 	sweeper.Set(janitor.Item{Table: table}, len(f.plan.Of(scenario.Cut)) > 0)
-	sweeper.Set(janitor.Item{Folder: place.file(s, "rollback")}, true)
-	f.screen.say("Fill %s: %s, on %s.", s.Scenario.Name, describeBeam(s.Scenario), describeCluster(s.Scenario))
-	f.screen.say("Files: %s", s.Dir)
-	f.screen.say("Control room: %s", web.URL(s.Of(site.Control)[0]))
+	sweeper.Set(janitor.Item{Folder: place.File(s, "rollback")}, true)
+	f.screen.Say("Fill %s: %s, on %s.", s.Scenario.Name, describeBeam(s.Scenario), launch.DescribeCluster(s.Scenario))
+	f.screen.Say("Files: %s", s.Dir)
+	f.screen.Say("Control room: %s", web.URL(s.Of(site.Control)[0]))
 	return nil
 }
 
-// fingerprint is equal on machines that mean the same fill.
+// fingerprint hashes the scenario and the site, so that machines can check that they mean the same fill.
 func fingerprint(s *sitefile.File) (string, error) {
 	sc := s.Scenario
 	sc.Signal = make([]string, len(sc.Signal)) // the files may lie elsewhere on each machine
+	sc.Play.Folder = ""
 	text, err := json.Marshal([]any{sc, s.Nodes})
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8]), err
@@ -165,24 +177,24 @@ func (f *fill) take(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	f.begin(ctx, run)
-	if leading != f.name() {
-		f.screen.say("In run %d, which %s leads.", run.Number, leading)
+	if leading != f.Name() {
+		f.screen.Say("In run %d, which %s leads.", run.Number, leading)
 		v, err := f.follow(ctx)
 		if !errors.Is(err, errLeadSilent) {
 			return Result{Passed: err == nil && v.Violations == 0, Lead: v.Lead}, err
 		}
-		f.screen.say("%s is silent, so this machine leads from now on.", leading)
+		f.screen.Say("%s is silent, so this machine leads from now on.", leading)
 	}
 	report, err := newLead(f).finish(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Passed: len(report.Violations) == 0, Lead: f.name(), Report: report}, nil
+	return Result{Passed: len(report.Violations) == 0, Lead: f.Name(), Report: report}, nil
 }
 
 // join returns the fill's run, and the machine that leads it.
 func (f *fill) join(ctx context.Context) (run api.Run, leading string, err error) {
-	if f.name() == f.leads()[0] {
+	if f.Name() == f.Leads()[0] {
 		return f.startOrResume(ctx)
 	}
 	b, err := f.awaitBulletin(ctx)

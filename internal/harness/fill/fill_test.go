@@ -10,9 +10,10 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -29,8 +30,8 @@ func goodFill(t *testing.T) evidence {
 			Blocks: 30, Complete: 30, Drained: true, LastClosed: start.Add(32 * time.Second),
 			Totals: api.Totals{Rejected: 299_970, Saved: 30, Stage1Passed: 10_000},
 		},
-		hosts: []string{localHost},
-		seen:  map[string]measurements{localHost: {Metrics: metrics.Snapshot()}},
+		hosts: []string{launch.LocalHost},
+		seen:  map[string]measurements{launch.LocalHost: {Metrics: metrics.Snapshot()}},
 	}
 }
 
@@ -40,9 +41,9 @@ func TestEachExpectationCanFail(t *testing.T) {
 		e.site.Scenario.Expect.Shed = scenario.Required
 		e.run.Totals.Prescaled, e.run.Block = map[string]uint64{"charm": 5}, time.Second
 		e.blocks = []api.Block{{}, {BlockCut: api.BlockCut{Block: 10, Level: 1}}}
-		seen := e.seen[localHost]
+		seen := e.seen[launch.LocalHost]
 		seen.Metrics.Gauges = map[string]float64{"buffer_fill_peak": peak}
-		e.seen[localHost] = seen
+		e.seen[launch.LocalHost] = seen
 		for at := range 30 {
 			e.fills = append(e.fills, fillSample{time.Duration(at) * time.Second, fill})
 		}
@@ -144,45 +145,5 @@ func TestSearchReportsOnlyARateThatAlwaysPassed(t *testing.T) {
 	never := func(float64) (bool, error) { return false, nil }
 	if _, _, err := (Search{Start: 1000, Repeats: 3, Precision: 0.05, Try: never}).Run(); !errors.Is(err, ErrNoRate) {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestMemoryIsCheckedAgainstThePeakRate(t *testing.T) {
-	s := sitefile.Local(scenario.Default(), t.TempDir()) // 2.4 GB of buffers
-	if err := checkMemory(s, s.Nodes, 8<<30); err != nil {
-		t.Error(err)
-	}
-	s.Scenario.Beam[0].To = new(4.0)
-	if err := checkMemory(s, s.Nodes, 8<<30); !errors.Is(err, ErrMemory) {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestBuiltInScenariosFitSmallAndLargeMachines(t *testing.T) {
-	for _, cores := range []int{1, 2, 32, 256} {
-		sc := modest("test", cores, 2<<30)
-		s := sitefile.Local(sc, t.TempDir())
-		if err := errors.Join(sc.Check(), checkMemory(s, s.Nodes, 2<<30)); err != nil {
-			t.Errorf("%d cores: %v", cores, err)
-		}
-	}
-}
-
-func TestUpWaitsForReadinessOnlyOfNodesThatArePresent(t *testing.T) {
-	node := site.Node{Role: site.Readout}
-	for _, c := range []struct {
-		status api.NodeStatus
-		want   error
-	}{
-		{api.NodeStatus{Standing: api.Present, Alive: true, Ready: true}, nil},
-		{api.NodeStatus{Standing: api.Present, Alive: true}, api.ErrNotReady},
-		{api.NodeStatus{Standing: api.Absent, Alive: true}, nil},
-		{api.NodeStatus{Standing: api.Retired, Alive: true}, nil},
-		{api.NodeStatus{Standing: api.Absent}, api.ErrNotReady},
-	} {
-		c.status.Name = node.Name()
-		if err := checkNodesUp([]site.Node{node}, api.Status{Nodes: []api.NodeStatus{c.status}}); !errors.Is(err, c.want) {
-			t.Errorf("%+v: %v", c.status, err)
-		}
 	}
 }

@@ -18,9 +18,12 @@ var errLeadSilent = errors.New("the lead is silent")
 
 // awaitBulletin waits until a lead announces a run that is not over.
 func (f *fill) awaitBulletin(ctx context.Context) (*bulletin, error) {
-	f.screen.say("Waiting for %s to start the run.", f.leads()[0])
-	period := f.pollPeriod()
+	f.screen.Say("Waiting for %s to start the run.", f.Leads()[0])
+	period := f.PollPeriod()
 	for deadline := time.Now().Add(f.config.StartWait); ; {
+		if f.config.Turn > 0 {
+			_ = f.post(ctx, turnTopic, f.config.Turn) // repeated until the run starts
+		}
 		b, err := f.readBulletin(ctx)
 		switch {
 		case b != nil && b.Verdict == nil && b.Fill != f.fill:
@@ -28,10 +31,10 @@ func (f *fill) awaitBulletin(ctx context.Context) (*bulletin, error) {
 		case b != nil && b.Verdict == nil:
 			return b, nil
 		case time.Now().After(deadline):
-			return nil, errors.Join(fmt.Errorf("%s started no run within %v", f.leads()[0], f.config.StartWait), err)
+			return nil, errors.Join(fmt.Errorf("%s started no run within %v", f.Leads()[0], f.config.StartWait), err)
 		}
 		pace.Sleep(ctx, jitter(period))
-		if err := errors.Join(f.checkStarts(), ctx.Err()); err != nil {
+		if err := errors.Join(f.CheckStarts(), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
@@ -43,8 +46,8 @@ func (f *fill) follow(ctx context.Context) (verdict, error) {
 		return verdict{}, ctx.Err()
 	}
 	var (
-		period   = f.pollPeriod()
-		rank     = slices.Index(f.leads(), f.name())
+		period   = f.PollPeriod()
+		rank     = slices.Index(f.Leads(), f.Name())
 		last     bulletin
 		heard    = time.Now() // from the lead
 		reached  = time.Now() // control, without a break since
@@ -63,14 +66,14 @@ func (f *fill) follow(ctx context.Context) (verdict, error) {
 		case last.Verdict != nil:
 			f.linger(ctx)
 			return *last.Verdict, nil
-		case rank > slices.Index(f.leads(), last.Lead) && silence > time.Duration(rank+1)*f.config.Patience/4:
+		case rank > slices.Index(f.Leads(), last.Lead) && silence > time.Duration(rank+1)*f.config.Patience/4:
 			return verdict{}, errLeadSilent
 		case time.Since(heard) > 2*f.config.Patience:
 			return verdict{}, errors.Join(fmt.Errorf("no word from the lead for %v", 2*f.config.Patience), err)
 		case last.Drained:
 			f.sample(true)
 		}
-		if q := last.Question; q.asks(f.name()) {
+		if q := last.Question; q.asks(f.Name()) {
 			if reply.Question != q.ID {
 				reply, finished = answer{Question: q.ID}, f.startAnswer(ctx, *q)
 			}
@@ -87,8 +90,8 @@ func (f *fill) follow(ctx context.Context) (verdict, error) {
 
 // linger keeps this machine's control nodes up until all have heard the verdict.
 func (f *fill) linger(ctx context.Context) {
-	if len(f.ownOf(site.Control)) > 0 {
-		pace.Sleep(ctx, 2*time.Second+3*f.pollPeriod())
+	if len(f.OwnOf(site.Control)) > 0 {
+		pace.Sleep(ctx, 2*time.Second+3*f.PollPeriod())
 	}
 }
 

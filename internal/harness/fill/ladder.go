@@ -6,11 +6,12 @@ import (
 	"time"
 )
 
-// These are not taken from the dispatcher, which they are there to check.
+// These constants are deliberately not shared with the dispatcher, because they are there to check it.
 const (
 	// shedAbove is the fill of the buffer below which prescales must not rise for its sake.
 	shedAbove = 0.6
-	// They must be down at shedBelow. That leaves room for stores that are fuller than the mean, which is what control gives.
+	// Prescales must be back at level 0 when the fill is down to shedBelow. Control reports the mean fill, so this
+	// leaves room for stores that are fuller than the mean.
 	shedBelow = 0.45
 	// earlyAbove is the share of the readout buffer that events must have used before prescales act early.
 	earlyAbove = 0.4
@@ -24,8 +25,8 @@ type fillSample struct {
 	fill float64
 }
 
-// checkPrescales holds the settings that the blocks record against what the stores and
-// readouts measured. That the level is back at 0 after the drain has been waited for.
+// checkPrescales compares the settings that the blocks record with what the stores and readouts measured. The wait for
+// the drain has already checked that the level returns to 0.
 func (e evidence) checkPrescales(f *findings, r *Report) {
 	var early, late bool
 	before := 0 // the highest level of the block before
@@ -50,7 +51,8 @@ func (e evidence) checkPrescales(f *findings, r *Report) {
 	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
 }
 
-// mostFill is the buffer's highest fill between two times, and whether it fell at every look, if control answered throughout.
+// mostFill returns the buffer's highest fill between two times, and whether the fill fell at every sample. known is
+// false unless control answered throughout.
 func (e evidence) mostFill(from, to time.Duration) (most float64, falling, known bool) {
 	last, previous, falling := from, math.Inf(1), true
 	for _, s := range e.fills[sort.Search(len(e.fills), func(i int) bool { return e.fills[i].at >= from }):] {

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // scrubPerSegment is added to the patience with a scrub, which shows no progress
@@ -25,6 +25,7 @@ type lead struct {
 	*fill
 	last       api.Status // the newest that control gave
 	fills      []fillSample
+	loads      []api.Load
 	absent     []site.Node
 	violations []string
 
@@ -35,7 +36,7 @@ type lead struct {
 }
 
 func newLead(f *fill) *lead {
-	return &lead{fill: f, bulletin: bulletin{Fill: f.fill, Lead: f.name(), Run: f.run}, changed: make(chan struct{}, 1)}
+	return &lead{fill: f, bulletin: bulletin{Fill: f.fill, Lead: f.Name(), Run: f.run}, changed: make(chan struct{}, 1)}
 }
 
 func (l *lead) violate(format string, args ...any) {
@@ -45,13 +46,13 @@ func (l *lead) violate(format string, args ...any) {
 // finish sees the run through. It fails only if ctx ends or a file cannot be
 // written: any trouble with the cluster is a violation in the report.
 func (l *lead) finish(ctx context.Context) (*Report, error) {
-	alone := len(l.hosts()) == 1
+	alone := len(l.Hosts()) == 1
 	if !alone {
 		l.work.Go(func() { l.publish(ctx) })
 	}
 	l.work.Go(func() { l.holdStageTwo(ctx) })
 	l.work.Go(func() { l.switchMenus(ctx) })
-	l.screen.say("Run %d starts at %s.", l.run.Number, l.run.Start.Local().Format(time.TimeOnly))
+	l.screen.Say("Run %d starts at %s.", l.run.Number, l.run.Start.Local().Format(time.TimeOnly))
 
 	drained := l.await(ctx, "drain", l.config.Patience, l.undrained)
 	l.sample(true)
@@ -63,7 +64,7 @@ func (l *lead) finish(ctx context.Context) (*Report, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if l.announce(func(b *bulletin) { b.Verdict = &verdict{l.name(), len(report.Violations)} }); !alone {
+	if l.announce(func(b *bulletin) { b.Verdict = &verdict{l.Name(), len(report.Violations)} }); !alone {
 		_ = l.postBulletin(ctx) // if control is down, the others give up by themselves
 		l.linger(ctx)
 	}
@@ -72,7 +73,7 @@ func (l *lead) finish(ctx context.Context) (*Report, error) {
 
 // scrub has every store verify all it holds, and waits for any repair.
 func (l *lead) scrub(ctx context.Context) {
-	number, err := l.control.Scrub(ctx)
+	number, err := l.Control.Scrub(ctx)
 	if err != nil {
 		l.violate("no scrub could be started: %v", err)
 		return
@@ -81,15 +82,15 @@ func (l *lead) scrub(ctx context.Context) {
 	l.await(ctx, "repair", patience, func(s api.Status) string { return unsound(s.Storage, number) })
 }
 
-// examine gathers the evidence, and holds it against promises and expectations.
+// examine gathers the evidence, and checks it against the promises and the scenario's expectations.
 func (l *lead) examine(ctx context.Context, drained bool) *Report {
-	l.screen.progress("audit", "collecting measurements")
-	e := evidence{site: l.site, plan: l.plan, run: api.RunInfo{Run: l.run}, hosts: l.hosts(), seen: l.collectAll(ctx), ownMenus: len(l.config.Menus) > 0}
+	l.screen.Progress("audit", "collecting measurements")
+	e := evidence{site: l.Layout, plan: l.plan, run: api.RunInfo{Run: l.run}, hosts: l.Hosts(), seen: l.collectAll(ctx), ownMenus: len(l.config.Menus) > 0}
 	if run := l.last.Run; run != nil && run.Number == l.run.Number {
 		e.run = *run
 	}
 	if drained {
-		l.screen.progress("audit", "reading both copies of every event, and judging again")
+		l.screen.Progress("audit", "reading both copies of every event, and judging again")
 		started := time.Now()
 		e.audit, e.audited = l.auditAll(ctx, l.auditors(e.seen), e.run.Blocks, l.readoutLost(e))
 		e.auditTime = time.Since(started)
@@ -111,8 +112,8 @@ func (l *lead) readoutLost(e evidence) bool {
 	for _, f := range l.plan.Of(scenario.CorruptDisk) { // spill has one copy
 		lost = lost || f.Role == string(site.Readout)
 	}
-	for _, n := range l.site.Of(site.Readout) {
-		mark, measured := e.seen[l.hostOf(n)].Readouts[n.Name()]
+	for _, n := range l.Layout.Of(site.Readout) {
+		mark, measured := e.seen[l.HostOf(n)].Readouts[n.Name()]
 		lost = lost || mark.Restarted || mark.Overflowed || !measured
 	}
 	return lost
@@ -120,18 +121,23 @@ func (l *lead) readoutLost(e evidence) bool {
 
 // readLedger fetches the blocks, with their settings.
 func (l *lead) readLedger(ctx context.Context, e *evidence) error {
-	e.fills = l.fills
-	return l.control.EachBlock(ctx, api.BlockQuery{Run: l.run.Number}, func(b api.Block) error {
-		e.blocks = append(e.blocks, b)
-		return nil
-	})
+	e.fills, e.loads = l.fills, l.loads
+	runs, err := l.runsOf(ctx, l.run.Number)
+	for _, run := range runs {
+		err = errors.Join(err, l.Control.EachBlock(ctx, api.BlockQuery{Run: run.Number}, func(b api.Block) error {
+			b.Block += uint64(run.OffsetNs / int64(run.Block)) // the report counts through the fill
+			e.blocks = append(e.blocks, b)
+			return nil
+		}))
+	}
+	return err
 }
 
 // keep leaves the run's scenario and report beside the nodes' folders, since the
 // next fill there replaces the scenario in the site file.
 func (l *lead) keep(report *Report) error {
-	path := KeptScenario(l.site.Site, l.run.Number)
-	text, err := l.site.Scenario.Marshal()
+	path := KeptScenario(l.Layout.Site, l.run.Number)
+	text, err := l.Layout.Scenario.Marshal()
 	if err != nil {
 		return err
 	}

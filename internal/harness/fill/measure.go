@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/harness/fill/supervise"
+	"valmont.example/kestrel/internal/launch/supervise"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -38,15 +38,15 @@ func (c cpuSeconds) plus(sign float64, other cpuSeconds) cpuSeconds {
 }
 
 // cpu returns what the nodes have used since they were first started.
-func (h *host) cpu() cpuSeconds {
-	processes := make([]*supervise.Process, len(h.own))
-	for i, n := range h.own {
-		processes[i] = h.processes[n]
+func (a *agent) cpu() cpuSeconds {
+	processes := make([]*supervise.Process, len(a.Own))
+	for i, n := range a.Own {
+		processes[i] = a.Processes[n]
 	}
 	times, _ := supervise.CPU(processes) // none without /proc
-	seconds := cpuSeconds{generator: h.boards.CPU().Seconds()}
+	seconds := cpuSeconds{generator: a.Boards.CPU().Seconds()}
 	for i, spent := range times {
-		seconds[h.own[i].Role] += spent.Seconds()
+		seconds[a.Own[i].Role] += spent.Seconds()
 	}
 	return seconds
 }
@@ -92,18 +92,18 @@ func startedAfter(dir string, t time.Time) bool {
 }
 
 // readMetrics returns each node's metrics, over all its lives.
-func (h *host) readMetrics() (map[site.Node]telemetry.Snapshot, error) {
+func (a *agent) readMetrics() (map[site.Node]telemetry.Snapshot, error) {
 	all := map[site.Node]telemetry.Snapshot{}
 	var err error
-	for _, n := range h.own {
-		metrics, nodeErr := node.ReadMetrics(h.site.NodeDir(n))
+	for _, n := range a.Own {
+		metrics, nodeErr := node.ReadMetrics(a.Layout.NodeDir(n))
 		all[n], err = metrics, errors.Join(err, nodeErr)
 	}
 	return all, err
 }
 
-// since takes from now what had been counted before the run, as when the nodes
-// first had to finish an interrupted one.
+// since subtracts from now what had been counted before the run, for example while the nodes finished an interrupted
+// run.
 func since(now, before telemetry.Snapshot) telemetry.Snapshot {
 	for name, n := range now.Counters {
 		now.Counters[name] = n - before.Counters[name]
@@ -117,13 +117,13 @@ func since(now, before telemetry.Snapshot) telemetry.Snapshot {
 }
 
 // addNodes fills in what the nodes themselves counted.
-func (m *measurements) addNodes(h *host, start time.Time, before map[site.Node]telemetry.Snapshot) error {
-	all, err := h.readMetrics()
+func (m *measurements) addNodes(a *agent, start time.Time, before map[site.Node]telemetry.Snapshot) error {
+	all, err := a.readMetrics()
 	m.Readouts, m.Deaths = map[string]readoutMark{}, map[string][]string{}
 	for n, metrics := range all {
 		metrics = since(metrics, before[n])
 		m.Metrics.Merge(metrics)
-		if deaths := h.processes[n].Deaths(); len(deaths) > 0 {
+		if deaths := a.Processes[n].Deaths(); len(deaths) > 0 {
 			m.Deaths[n.Name()] = deaths
 		}
 		if n.Role == site.Readout {
@@ -131,7 +131,7 @@ func (m *measurements) addNodes(h *host, start time.Time, before map[site.Node]t
 				ResidenceUs: metrics.Histograms["residence_us"].Max,
 				Spilled:     metrics.Counters["spilled_events"],
 				Overflowed:  metrics.Counters["dead_time_events"] > 0,
-				Restarted:   startedAfter(h.site.NodeDir(n), start),
+				Restarted:   startedAfter(a.Layout.NodeDir(n), start),
 			}
 		}
 	}

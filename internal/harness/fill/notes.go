@@ -3,12 +3,11 @@ package fill
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/site"
 )
 
 // The machines of a site talk through notes in the control leader's memory. The
@@ -21,9 +20,10 @@ import (
 const (
 	bulletinTopic = "fill/bulletin"
 	answerTopic   = "fill/answer"
+	turnTopic     = "fill/turn" // the Config.Turn at which a machine waits for the run
 )
 
-// bulletin is the lead's word on the fill.
+// bulletin is what the lead announces about the fill.
 type bulletin struct {
 	Fill     string    `json:"fill"` // fingerprint of the scenario and the site
 	Lead     string    `json:"lead"`
@@ -42,7 +42,7 @@ type question struct {
 	ReadoutLost bool           `json:"readout_lost,omitempty"`
 }
 
-// answer is a host's reply, or until Done its word that it is still at work.
+// answer is a host's reply. Until Done is set, it only says that the host is still working.
 type answer struct {
 	Question string        `json:"question"`
 	Posted   time.Time     `json:"posted"`
@@ -58,17 +58,17 @@ type verdict struct {
 	Violations int    `json:"violations"`
 }
 
-func (h *host) post(ctx context.Context, topic string, note any) error {
+func (a *agent) post(ctx context.Context, topic string, note any) error {
 	data, err := json.Marshal(note)
 	if err != nil {
 		return err
 	}
-	return h.control.PutNote(ctx, api.Note{Topic: topic, Host: h.name(), Data: data})
+	return a.Control.PutNote(ctx, api.Note{Topic: topic, Host: a.Name(), Data: data})
 }
 
 // readNotes returns a topic's notes by host, without those that do not parse.
-func readNotes[T any](ctx context.Context, h *host, topic string) (map[string]T, error) {
-	notes, err := h.control.Notes(ctx, topic)
+func readNotes[T any](ctx context.Context, h *launch.Machine, topic string) (map[string]T, error) {
+	notes, err := h.Control.Notes(ctx, topic)
 	byHost := map[string]T{}
 	for _, note := range notes {
 		var value T
@@ -81,41 +81,13 @@ func readNotes[T any](ctx context.Context, h *host, topic string) (map[string]T,
 
 // readBulletin returns the bulletin that counts, or nil: that of the newest run,
 // and of the last lead to take over.
-func (h *host) readBulletin(ctx context.Context) (*bulletin, error) {
-	all, err := readNotes[bulletin](ctx, h, bulletinTopic)
+func (a *agent) readBulletin(ctx context.Context) (*bulletin, error) {
+	all, err := readNotes[bulletin](ctx, a.Machine, bulletinTopic)
 	var newest *bulletin
-	for _, lead := range h.leads() {
+	for _, lead := range a.Leads() {
 		if b, posted := all[lead]; posted && (newest == nil || b.Run.Number >= newest.Run.Number) {
 			newest = &b
 		}
 	}
 	return newest, err
-}
-
-// hosts lists the fill's machines.
-func (h *host) hosts() []string {
-	var names []string
-	for _, n := range h.site.Nodes {
-		names = append(names, h.hostOf(n))
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// leads lists the machines that may lead, in order of succession. The first
-// readout's comes first, since a fill is meant to outlive any other.
-func (h *host) leads() []string {
-	var names []string
-	for _, role := range []site.Role{site.Readout, site.Store, site.Control} {
-		if name := h.hostOf(h.site.Of(role)[0]); !slices.Contains(names, name) {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// pollPeriod keeps all hosts together to about 500 requests a second. They poll
-// before and after the beam only.
-func (h *host) pollPeriod() time.Duration {
-	return max(200*time.Millisecond, time.Duration(len(h.hosts()))*2*time.Millisecond)
 }

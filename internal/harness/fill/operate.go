@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // holdStageTwo applies the plan's holds. They may overlap, so at each edge it
@@ -35,7 +35,7 @@ func (l *lead) holdStageTwo(ctx context.Context) {
 		}
 		err := insist(ctx, func() error {
 			now := max(e.at, time.Since(l.run.Start))
-			return l.control.HoldStageTwo(ctx, slices.ContainsFunc(holds, func(h fault.Fault) bool { return h.InForce(now) }))
+			return l.Control.HoldStageTwo(ctx, slices.ContainsFunc(holds, func(h fault.Fault) bool { return h.InForce(now) }))
 		})
 		switch record, begun := l.recorded(e.hold); {
 		case begun && e.at > e.hold.At && record.UndoneS == 0:
@@ -57,7 +57,7 @@ func (l *lead) switchMenus(ctx context.Context) {
 		var stored api.Menu
 		err := insist(ctx, func() (err error) {
 			if stored, err = l.putMenu(ctx, i+1, l.config.Menus...); err == nil {
-				_, err = l.control.SwitchMenu(ctx, stored.Version)
+				_, err = l.Control.SwitchMenu(ctx, stored.Version)
 			}
 			return err
 		})
@@ -118,7 +118,7 @@ func (l *lead) writeOffSilent(ctx context.Context, status api.Status) bool {
 	var silent []site.Node
 	racks := map[int]bool{}
 	for _, state := range status.Nodes {
-		if n, listed := l.site.Find(state.Name); listed && !state.Alive && l.hostOf(n) != l.name() {
+		if n, listed := l.Layout.Find(state.Name); listed && !state.Alive && l.HostOf(n) != l.Name() {
 			if silent = append(silent, n); n.Role == site.Store {
 				racks[n.Rack] = true
 			}
@@ -132,10 +132,10 @@ func (l *lead) writeOff(ctx context.Context, nodes []site.Node) (recorded bool) 
 		if n.Role != site.Readout && n.Role != site.Store || slices.Contains(l.absent, n) {
 			continue
 		}
-		if l.control.SetStanding(ctx, n.Name(), api.Absent) != nil {
+		if l.Control.SetStanding(ctx, n.Name(), api.Absent) != nil {
 			break // the wait calls again, or gives up
 		}
-		l.screen.say("Recorded %s as absent.", n.Name())
+		l.screen.Say("Recorded %s as absent.", n.Name())
 		l.absent, recorded = append(l.absent, n), true
 	}
 	return recorded

@@ -63,6 +63,10 @@ type Report struct {
 	BufferPeak         float64               `json:"buffer_peak"`
 	Counters           map[string]int64      `json:"counters"` // all that the nodes keep, summed
 
+	// Bottleneck is the first of Loads. Its resource is empty if control never told of any.
+	Bottleneck api.Load   `json:"bottleneck"`
+	Loads      []api.Load `json:"loads"`
+
 	Audit      Audited             `json:"audit"`
 	Hosts      int                 `json:"hosts"`
 	HostsLost  []string            `json:"hosts_lost"` // whose measurements are missing
@@ -104,6 +108,7 @@ type evidence struct {
 	run    api.RunInfo
 	blocks []api.Block
 	fills  []fillSample
+	loads  []api.Load // of each status under beam
 	hosts  []string
 	seen   map[string]measurements // by host
 
@@ -140,6 +145,9 @@ func (e evidence) report() *Report {
 			r.MaxPrescaleLevel = max(r.MaxPrescaleLevel, share.Level)
 		}
 		r.Menus = slices.Compact(append(r.Menus, b.Menu))
+	}
+	if r.Loads, r.Bottleneck.Nodes = peakLoads(e.loads), []string{}; len(r.Loads) > 0 {
+		r.Bottleneck = r.Loads[0]
 	}
 	e.addMeasurements(r)
 	return r
@@ -179,15 +187,14 @@ func (e evidence) addMeasurements(r *Report) {
 	r.BufferPeak, r.Counters = round(metrics.Gauges["buffer_fill_peak"]), metrics.Counters
 }
 
-// spread gives a distribution in units of a thousand of its own.
+// spread summarises a distribution in a unit that is a thousand times larger, such as milliseconds for microseconds.
 func spread(d telemetry.Distribution) Spread {
 	return Spread{float64(d.Quantile(0.5)) / 1000, float64(d.Quantile(0.99)) / 1000, float64(d.Max) / 1000}
 }
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
 
-// faults joins what each machine did of each fault. A fault that no machine did
-// is listed too, with no nodes.
+// faults joins the machines' records of each fault. A fault that no machine applied is listed too, with no nodes.
 func (e evidence) faults() []fault.Applied {
 	byNumber := map[int]fault.Applied{}
 	for _, host := range e.hosts {
@@ -210,7 +217,7 @@ func (e evidence) faults() []fault.Applied {
 	return faults
 }
 
-// skipped explains a fault that no machine applied. Short of a reason, that is an error.
+// skipped explains why no machine applied a fault. If there is no known reason, the entry has an error.
 func (e evidence) skipped(f fault.Fault) fault.Applied {
 	entry := fault.Applied{Number: f.Number, TimeS: f.At.Seconds(), Action: f.Do, Nodes: []string{}}
 	switch {

@@ -4,22 +4,18 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/selection/menu"
-	"valmont.example/kestrel/internal/selection/reco"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 // startOrResume starts the fill's run once every node is ready, unless this
 // machine has been restarted in the middle of it.
 func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, err error) {
-	sc, began := f.site.Scenario, time.Now()
+	sc, began := f.Layout.Scenario, time.Now()
 	request := api.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam, Faults: sc.BoardFaults()}
-	err = f.retryStart(ctx, f.screen, f.config.StartWait, func(ctx context.Context) error {
+	err = f.RetryStart(ctx, f.screen, f.config.StartWait, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {
 			return err
@@ -27,7 +23,10 @@ func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, 
 		if run, leading, err = f.unfinished(ctx, status); err != nil || leading != "" {
 			return err
 		}
-		leading = f.name()
+		if err := f.checkTurns(ctx); err != nil {
+			return err
+		}
+		leading = f.Name()
 		request.Partial = f.config.PartialAfter > 0 && time.Since(began) > f.config.PartialAfter
 		run, err = f.startRun(ctx, status, request)
 		return err
@@ -35,30 +34,18 @@ func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, 
 	return run, leading, err
 }
 
-// retryStart calls try until the cluster is ready for it. Only a node that cannot start cuts a try
-// short: a slow one would be begun again in vain, or leave a run going that nobody knows of.
-func (h *host) retryStart(ctx context.Context, screen *screen, wait time.Duration, try func(context.Context) error) error {
-	trying, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	go func() {
-		defer giveUp()
-		for h.checkStarts() == nil && pace.Sleep(trying, h.pollPeriod()) {
-		}
-	}()
-	for deadline := time.Now().Add(wait); ; {
-		err := try(trying)
-		if !errors.Is(err, api.ErrUnavailable) && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrConflict) {
-			return err
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("the cluster was not ready within %v: %v", wait, err)
-		}
-		screen.progress("starting", "%v", err)
-		pace.Sleep(ctx, h.pollPeriod()/2)
-		if err := errors.Join(h.checkStarts(), ctx.Err()); err != nil {
-			return err
+// checkTurns is ErrNotReady until every other machine has started its nodes for this turn of a series.
+func (f *fill) checkTurns(ctx context.Context) error {
+	if f.config.Turn == 0 {
+		return nil
+	}
+	turns, err := readNotes[int](ctx, f.Machine, turnTopic)
+	for _, name := range f.Hosts() {
+		if err == nil && name != f.Name() && turns[name] != f.config.Turn {
+			err = api.ErrNotReady.With("%s has yet to begin fill %d of the search", name, f.config.Turn)
 		}
 	}
+	return err
 }
 
 // unfinished finds the run that this fill had begun before, and its lead.
@@ -75,7 +62,7 @@ func (f *fill) unfinished(ctx context.Context, status api.Status) (run api.Run, 
 		return run, "", nil
 	}
 	if m, found := f.recall(); found && m.Run.Start.Equal(run.Start) && !status.Run.Drained {
-		return run, f.name(), err
+		return run, f.Name(), err
 	}
 	return run, "", err
 }
@@ -86,8 +73,8 @@ func (f *fill) startRun(ctx context.Context, status api.Status, request api.Star
 			return api.Run{}, err
 		}
 	}
-	if request.Partial {
-		if _, err := f.control.Recover(ctx, api.Recover{NewSite: true}); err != nil {
+	if request.Partial && f.config.NewSite {
+		if _, err := f.Control.Recover(ctx, api.Recover{NewSite: true}); err != nil {
 			return api.Run{}, err
 		}
 	}
@@ -96,7 +83,7 @@ func (f *fill) startRun(ctx context.Context, status api.Status, request api.Star
 		return api.Run{}, err
 	}
 	request.Menu = stored.Version
-	run, err := f.control.StartRun(ctx, request)
+	run, err := f.Control.StartRun(ctx, request)
 	f.asked = errors.Is(err, api.ErrUnavailable)
 	return run, err
 }
@@ -106,11 +93,11 @@ func (f *fill) startRun(ctx context.Context, status api.Status, request api.Star
 func (f *fill) tidy(ctx context.Context, status api.Status) error {
 	var err error
 	if status.Backlog.Held {
-		err = f.control.HoldStageTwo(ctx, false)
+		err = f.Control.HoldStageTwo(ctx, false)
 	}
 	for _, n := range status.Nodes {
 		if n.Alive && n.Standing == api.Absent {
-			err = errors.Join(err, f.control.SetStanding(ctx, n.Name, api.Present))
+			err = errors.Join(err, f.Control.SetStanding(ctx, n.Name, api.Present))
 		}
 	}
 	last := status.Run
@@ -118,7 +105,7 @@ func (f *fill) tidy(ctx context.Context, status api.Status) error {
 		return err
 	}
 	if !last.Ended && !last.Stop {
-		if _, err := f.control.StopRun(ctx, last.Number); err != nil {
+		if _, err := f.Control.StopRun(ctx, 0); err != nil {
 			return err
 		}
 	}
@@ -126,19 +113,9 @@ func (f *fill) tidy(ctx context.Context, status api.Status) error {
 }
 
 // putMenu stores a variant of the scenario's menu, or one of those given. Variant 0 starts the run.
-func (h *host) putMenu(ctx context.Context, variant int, given ...[]byte) (api.Menu, error) {
+func (a *agent) putMenu(ctx context.Context, variant int, given ...[]byte) (api.Menu, error) {
 	if len(given) > 0 {
-		return h.control.PutMenu(ctx, "--menu", given[variant%len(given)])
+		return a.Control.PutMenu(ctx, "--menu", given[variant%len(given)])
 	}
-	return h.control.PutMenu(ctx, "the scenario's menu", menuText(h.site.Scenario, variant))
-}
-
-func menuText(sc scenario.Scenario, variant int) []byte {
-	switch {
-	case !sc.Menu.None:
-		return reco.ReferenceMenu(variant, sc.Bad.Traps())
-	case variant == 0:
-		return menu.None
-	}
-	return fmt.Appendf(nil, "name: none-%d\n", variant)
+	return a.Control.PutMenu(ctx, "the scenario's menu", launch.MenuText(a.Layout.Scenario, variant))
 }

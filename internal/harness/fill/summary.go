@@ -9,7 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // shortList is how many faults, or nodes of one, the summary names.
@@ -35,6 +36,13 @@ func (r *Report) Summary() string {
 		count(r.RetriedEvents), count(r.SpilledEvents), count(total(r.Prescaled)), byName(": ", r.Prescaled), 100*r.BufferPeak)
 	if len(r.Unexamined) > 0 || r.PartlyBuilt > 0 {
 		row("", "%s partly built%s", count(r.PartlyBuilt), byName("; unexamined: ", r.Unexamined))
+	}
+	if len(r.Loads) > 0 {
+		var others []string
+		for _, l := range r.Loads[1:] {
+			others = append(others, fmt.Sprintf("; %s %.0f%%", l.Resource, 100*l.Load))
+		}
+		row("bottleneck", "%.0f%% of %s%s", 100*r.Bottleneck.Load, view.Resource(r.Bottleneck), strings.Join(others, ""))
 	}
 	row("residence", "%s", r.ResidenceMs.describe("ms"))
 	if r.Stage1Us.Max > 0 {

@@ -14,8 +14,8 @@ import (
 // statusTimeout keeps the progress line alive while control is down.
 const statusTimeout = 3 * time.Second
 
-// headway tells whether the cluster is getting anywhere. Each measure can improve
-// only finitely often, so a cluster that goes round in circles makes none.
+// headway tells whether the cluster is making progress. Each measure can improve only a finite number of times, so a
+// cluster that goes round in circles makes no progress.
 type headway struct {
 	blocks, closed uint64
 	backlog        int   // the last count; only newly decided IDs can raise it
@@ -60,7 +60,12 @@ func (l *lead) await(ctx context.Context, phase string, patience time.Duration, 
 		beamOn, lacking := time.Now().Before(l.beamEnd()), "control does not answer"
 		if err == nil {
 			l.last, lacking = status, missing(status)
-			l.fills = append(l.fills, fillSample{time.Since(l.run.Start), status.Buffer.Fill})
+			if status.Buffer.Bytes > 0 { // a leader that has heard from no store yet does not know the fill
+				l.fills = append(l.fills, fillSample{time.Since(l.run.Start), status.Buffer.Fill})
+			}
+			if beamOn {
+				l.loads = append(l.loads, status.Loads...)
+			}
 			if lacking == "" {
 				return true
 			}
@@ -79,7 +84,7 @@ func (l *lead) await(ctx context.Context, phase string, patience time.Duration, 
 			}
 			lastProgress = time.Now()
 		}
-		pause := l.pollPeriod() / 2
+		pause := l.PollPeriod() / 2
 		if beamOn {
 			pause = min(time.Second, time.Until(l.beamEnd()))
 		}
@@ -115,7 +120,7 @@ func (l *lead) unsettled(s api.Status) string {
 	expected := map[string]bool{}
 	for _, f := range l.plan {
 		for _, n := range f.Nodes {
-			if back, hit := expected[n.Name()]; f.Halts() && l.hostOf(n) == l.name() {
+			if back, hit := expected[n.Name()]; f.Halts() && l.HostOf(n) == l.Name() {
 				expected[n.Name()] = !f.Permanent() && (back || !hit)
 			}
 		}

@@ -3,12 +3,12 @@ package production
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 
@@ -50,19 +50,21 @@ func newTaking(number uint32, farm dispatchtest.Config, length, sealAfter time.D
 	for i := range t.unsealed {
 		t.unsealed[i].due = sealAfter * time.Duration(i) / time.Duration(farm.Builders)
 	}
-	farm.Durable = t.park
+	farm.Durable, farm.BufferBytes = t.park, int64(len(d.stores))*d.bufferBytes/2
 	t.Run = dispatchtest.NewRun(farm, dispatchtest.Beam{Rate: d.blockIDs, Length: length})
 	return t
 }
 
-func (t *taking) park(builder int, a wire.Assign) {
+func (t *taking) park(builder int, a wire.Assign) (bytes int64) {
 	open := &t.unsealed[builder]
 	if open.file == nil {
 		open.file, open.stores = &file{run: t.number}, t.disks.pair()
 	}
 	open.file.ids.Add(a.Range)
 	half := int64(a.Range.Len()) * parkedPerEvent / 2
-	open.bytes += half + half>>a.Setting.Level // each level halves the low-priority half
+	bytes = half + half>>a.Setting.Level // each level halves the low-priority half
+	open.bytes += bytes
+	return bytes
 }
 
 // advanceTo runs the beam, and seals the segments that are due.

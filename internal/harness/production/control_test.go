@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -144,7 +144,7 @@ func (l *load) startBeam(b *testing.B, client *api.Client) {
 	}
 	t := newTaking(1, dispatchtest.Config{
 		Builders: production.Farm, EventBytes: dispatchtest.EventBytes, Step: 5 * time.Millisecond, FaultEvery: time.Second,
-	}, time.Hour, dispatch.SealAfter(production.Farm), l.disks)
+	}, time.Hour, timing.SealAfter(production.Farm), l.disks)
 	began, told := time.Now(), uint64(0)
 	l.every(beamStep, func() {
 		t.advanceTo(time.Duration(float64(time.Since(began)) * *speed))

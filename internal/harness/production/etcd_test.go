@@ -12,9 +12,9 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func must[T any](value T, err error) T {

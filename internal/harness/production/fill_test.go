@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 var fillLength = flag.Duration("fill", 12*time.Hour, "beam time of the first fill in BenchmarkTwoFills")
@@ -75,7 +75,7 @@ func (f *fills) must(err error) {
 
 func newFills(t testing.TB, cluster scenario.Cluster, length time.Duration) *fills {
 	f := &fills{
-		TB: t, site: localSite(cluster, t.TempDir()), length: length, sealAfter: dispatch.SealAfter(production.Farm),
+		TB: t, site: localSite(cluster, t.TempDir()), length: length, sealAfter: timing.SealAfter(production.Farm),
 		start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), stored: map[string][]byte{},
 	}
 	rate := uint64(cluster.Farm) * eventsPerBuilderS

@@ -13,10 +13,10 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/control"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/node"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // memberVariable makes the test binary the control member with that index, of the site on its input.

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror"
+	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirror"
-	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
-	"valmont.example/kestrel/internal/readout/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/syncstate"
 )

@@ -8,8 +8,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 var pastFills = flag.Int("fills", 256, "how many fills BenchmarkManyFills takes")

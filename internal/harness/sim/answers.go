@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/store/segfiles"
 )
 
-// counted takes segments that the ledger counts on.
+// counted records segments that the ledger relies on.
 func (c *checker) counted(sources []api.Source) {
 	for _, source := range sources {
 		if s := c.segments[source.Segment]; s == nil || !s.racks.two() {
@@ -22,7 +22,8 @@ func (c *checker) counted(sources []api.Source) {
 	}
 }
 
-// shown takes segments whose verdicts a reader has been given. Past the readouts' end, dead time may yet be made good.
+// shown records segments whose verdicts a reader has been given. Beyond the readouts' end, dead time may still be
+// replaced by a real verdict.
 func (c *checker) shown(sources []api.Source, pastEnd bool) {
 	c.counted(sources)
 	for _, source := range sources {
@@ -52,7 +53,7 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 	case v.Reason.Final() && lossOf(v) == nothingLost && asIfWhole(v.Outcome) != decision(s.Run, id, s.Setting):
 		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Run, v.Reason)
 	case v.Reason.Final():
-		e.decided, e.outcome, e.setting = true, v.Outcome, s.Setting
+		e.decided, e.outcome, e.setting, e.lost = true, v.Outcome, s.Setting, lossOf(v)
 	}
 }
 
@@ -72,41 +73,28 @@ func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
 // surveyed takes control's answer to a reader.
 func (c *checker) surveyed(s survey) {
 	for _, run := range s.runs {
-		if start, told := c.starts[run.Number]; told && !start.Equal(run.Start) {
-			c.w.failf("number used again: run %d began at %v, and now at %v", run.Number, start, run.Start)
-		}
-		c.starts[run.Number] = run.Start
-	}
-	if len(s.runs) < len(c.starts) {
-		c.w.failf("not final: there were %d runs, and now are %d", len(c.starts), len(s.runs))
-	}
-	for _, run := range s.runs {
 		if _, told := c.blocks[blockRef{run.Number, run.Blocks}]; told {
 			c.w.failf("not final: run %d had more than %d blocks", run.Number, run.Blocks)
-		}
-		// Drawn faults can leave a result past the end on a silent store, which then extends the run.
-		if end, done := c.doneAt[run.Number]; done && c.w.scripted && run.IDs.End != end {
-			c.w.failf("not final: run %d was done at ID %d, and now has %v", run.Number, end, run.IDs)
-		} else if run.Drained {
-			c.doneAt[run.Number] = run.IDs.End
 		}
 	}
 	for _, b := range s.blocks {
 		ref := blockRef{b.Run, b.Block}
 		before, known := c.blocks[ref]
+		marked := c.rangeOf(c.markedAs(b.Run, b.Block))
 		if known || b.State != api.Open || len(b.Sources) > 0 { // a range alone is no decision
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open && (!c.mayEndShort(b.Run, c.rangeOf(b.Block).First) || before.State == api.Complete || reflect.DeepEqual(b.Archive, before.Archive)):
+		case known && before.State != api.Open && (!c.mayEndShort(b.Run, marked.First) || before.State == api.Complete || reflect.DeepEqual(b.Archive, before.Archive)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
 				c.w.seen["freed block"]++
 				c.closed(b)
 			}
-		case b.Range() != c.rangeOf(b.Block) && (!c.mayEndShort(b.Run, c.rangeOf(b.Block).First) || !b.Range().Empty() && b.End > c.rangeOf(b.Block).End):
-			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), c.rangeOf(b.Block))
+		case b.Range() == ids.Range{First: marked.End, End: marked.End} && c.markedAs(b.Run, b.Block) != b.Block: // a late run begins with the rest of a block
+		case b.Range() != marked && (!c.mayEndShort(b.Run, marked.First) || !b.Range().Empty() && b.End > marked.End):
+			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), marked)
 		case !b.Range().Empty():
 			if c.shown(b.Sources, false); b.State != api.Open {
 				c.closed(b)
@@ -115,7 +103,8 @@ func (c *checker) surveyed(s survey) {
 	}
 }
 
-// wherever is a closed block's record without its stores, which alone may change. Freeing must name the archive that it replaces.
+// wherever returns a closed block's record without its list of stores, which is the only part that may change. A freed
+// block must name the archive that it replaces.
 func wherever(b api.Block) api.Block {
 	if b.Freed != nil {
 		b.Archive, b.Freed = &api.Source{Segment: b.Freed.Segment}, nil
@@ -131,7 +120,7 @@ func (c *checker) closed(b api.Block) {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
-	if c.shown([]api.Source{*b.Archive}, c.mayEndShort(b.Run, c.rangeOf(b.Block).First)); c.w.failure != nil {
+	if c.shown([]api.Source{*b.Archive}, c.mayEndShort(b.Run, c.rangeOf(c.markedAs(b.Run, b.Block)).First)); c.w.failure != nil {
 		return
 	}
 	var (
@@ -161,8 +150,8 @@ func (c *checker) closed(b api.Block) {
 	c.w.seen[string(b.State)+" block"]++
 }
 
-// untidy says how the disks differ from the end that they must come to: every
-// archive on two racks, just where the ledger says, and nothing else left.
+// untidy says how the disks differ from their required final state: every archive on two racks, exactly where the
+// ledger says, and nothing else left.
 func (c *checker) untidy(s survey) string {
 	archives := map[segment.ID]bool{}
 	for _, b := range s.blocks {
@@ -211,6 +200,9 @@ func (c *checker) untidy(s survey) string {
 
 // finish checks that every event that was released has been given its decision.
 func (c *checker) finish(s survey) {
+	if c.w.losses = c.lossesOf(s.runs[0].Number, s.runs[0].IDs); c.w.lossless && len(c.w.losses.lost) > 0 {
+		c.w.failf("needless loss: %v are incomplete or dead time", c.w.losses.lost)
+	}
 	for _, run := range s.runs {
 		end := run.IDs.End
 		for ref, e := range c.events {
@@ -224,6 +216,7 @@ func (c *checker) finish(s survey) {
 			}
 			c.maskRecorded(run, id)
 		}
+		c.followed(run)
 	}
 }
 
@@ -231,5 +224,8 @@ func (c *checker) finish(s survey) {
 // the boards stayed off, or they went on without each other. What was released must be decided all the same.
 func (c *checker) mayEndShort(run uint32, id uint64) bool {
 	stop, ended := c.stops[run]
+	if first, known := c.firstStops[run]; known {
+		stop = min(stop, first)
+	}
 	return ended && id >= c.rangeOf(stop).First || c.w.isDark(run)
 }

@@ -25,7 +25,7 @@ func (c *connection) begin(assign wire.Assign) {
 	c.works = append(c.works, w)
 	c.session.Open(c.now, w.Attempt)
 	data := make([]byte, int(assign.Range.Len())*len(c.readouts)*256)
-	room := builder.Room{Data: data, To: len(data), Table: func(entries int) []uint32 { return make([]uint32, entries) }, Held: new([]byte)}
+	room := builder.Room{Data: data, To: len(data), Table: func(entries int) []uint32 { return make([]uint32, entries) }, Scratch: new(builder.Scratch)}
 	w.enter(w.Begin(c.now, room, startBoards))
 }
 

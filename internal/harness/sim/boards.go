@@ -13,8 +13,9 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -27,6 +28,7 @@ type boards struct {
 	ring     *ring.Reader
 	missedNs int64 // what came before this is lost
 	openedAt time.Duration
+	lag      time.Duration // of a feeder's marks behind the clock
 	// For the checker: the events that the buffer must have, unless they are excused since a process had no room for them or freed them.
 	taken, excused ids.Set
 	doubtful       ids.Set // a failed disk may have only seemed to spill these
@@ -40,6 +42,10 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 		r.readoutDisks[run.Number] = disktest.New()
 	}
 	b := &boards{readoutNode: r, openedAt: r.now, run: run, schedule: beam.NewSchedule(run.Rate, run.Beam)}
+	if run.External {
+		b.lag = r.between(0, 250*time.Millisecond)
+		r.seen["fed beam"]++
+	}
 	b.ring = ring.NewReader(ring.OnHeap(int(r.memoryEvents)*fragmentBytes), new(atomic.Bool))
 	// Each sync of the spill takes a whole block of the disk, for as little as one mark's events.
 	syncs := min(r.spillEvents, r.spillEvents/r.memoryEvents*uint64(readoutBuffer/r.markEvery))
@@ -97,35 +103,47 @@ func (b *boards) resume(last *boards) {
 // mostSpillSyncs is more than a run has marks.
 const mostSpillSyncs = 256
 
-func (b *boards) nowNs() int64 { return int64(b.wallClock().Sub(b.run.Start)) }
+func (b *boards) nowNs() int64 { return int64(b.wallClock().Sub(b.run.Start) - b.lag) }
 
 func (b *boards) generate() {
 	head, _ := b.buffer.Head()
 	switch {
-	case b.nowNs() < 0 || head.Ended:
+	case !b.mayMark(head) || b.nowNs() < 0 || head.Ended:
 	case b.isDark(b.run.Number):
 		if b.run.StopBlock != 0 {
-			b.buffer.EndAt(b.run.StopBlock)
 			b.buffer.End()
 		}
 	default:
 		if !head.Started {
 			b.mark(0, nil, nil)
 		}
-		for head.BeamNs < b.nowNs() && !head.Ended && b.failure == nil && b.advance(head) {
+		for head.BeamNs < b.nowNs() && !head.Ended && b.failure == nil && b.mayMark(head) && b.advance(head) {
 			head, _ = b.buffer.Head()
 		}
 	}
+}
+
+// mayMark asks the readout where the run stops, and reports whether a mark may follow the head.
+func (b *boards) mayMark(head buffer.Head) bool {
+	stopBlock, mayMark := b.duty.StopOf(b.wallClock(), b.run.Number, head.BeamNs)
+	b.run.StopBlock = max(b.run.StopBlock, stopBlock)
+	return mayMark
 }
 
 // advance ends the run at its stop, or moves the mark towards the present, but not past a block boundary.
 // It returns false if it has to wait for room.
 func (b *boards) advance(head buffer.Head) bool {
 	block := head.BeamNs / int64(b.run.Block)
-	if stop := b.run.StopBlock; stop != 0 && uint64(block) >= stop {
-		b.buffer.EndAt(stop)
-		b.logf("ends run %d at block %d", b.run.Number, stop)
-		b.checker.ended(b.run, stop)
+	if stop := b.run.StopBlock; stop != 0 && uint64(block) >= stop && head.BeamNs%int64(b.run.Block) == 0 {
+		b.buffer.End()
+		b.logf("ends run %d at block %d", b.run.Number, block)
+		if b.state.Load().Orders.Epoch().Over(b.run.Number) { // the end of a leftover says nothing about the fill's
+			return true
+		}
+		if end, _ := b.buffer.Head(); end.BeamNs%int64(b.run.Block) != 0 { // an earlier process had marked this far
+			b.checker.stops[b.run.Number] = uint64(end.BeamNs / int64(b.run.Block))
+		}
+		b.checker.ended(b.run, uint64(block))
 		return true
 	}
 	toNs := min(b.nowNs(), (block+1)*int64(b.run.Block))
@@ -145,6 +163,9 @@ func (b *boards) advance(head buffer.Head) bool {
 		b.mark(toNs, nil, ids.Of(events))
 	} else {
 		b.taken.Add(events)
+		if slices.ContainsFunc(b.state.Load().Fills, func(f follower.Fill) bool { return f.Number == b.run.Number }) { // or it is being closed
+			b.entered[b.run.Number] = events.End
+		}
 		b.mark(toNs, []*eventindex.Batch{packet}, nil)
 		packet.Unpin()
 	}

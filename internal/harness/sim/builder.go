@@ -8,7 +8,8 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/storeclient"
 )
 
 // farmNode is a farm node's process.
@@ -19,6 +20,7 @@ type farmNode struct {
 	limits  *builder.Limits
 	lost    []bool // by readout: it has no connection to it
 	current *connection
+	last    builder.LastSlice
 	orders  *api.Orders
 
 	// Stage one is sometimes slow or hung.
@@ -29,12 +31,12 @@ type farmNode struct {
 // connection puts the product's builder.Session on a socket.
 type connection struct {
 	*farmNode
-	readout, next int // the one that it works for, and the one to try afterwards
-	socket        *socket
-	link          *builderLink // the other end, to which messages are addressed
-	session       *builder.Session
-	setup         *wire.Setup
-	works         []*work
+	at, next *machine // the one that it works for, and the one to try afterwards
+	socket   *socket
+	link     *builderLink // the other end, to which messages are addressed
+	session  *builder.Session
+	setup    *wire.Setup
+	works    []*work
 }
 
 func startFarm(p *process) {
@@ -43,8 +45,9 @@ func startFarm(p *process) {
 		limits: &builder.Limits{Timing: p.timing, SliceBytes: pick(p.world, 2, 5, 20) * fragmentBytes * len(p.readouts), MostBytes: p.bufferBytes / 2},
 	}
 	p.builder, f.writer = f, f.stores.NewWriter(p.sealAfter)
-	f.workFor(0)
-	f.heartbeat(0, func(orders *api.Orders) { f.orders = orders })
+	startHost(p)
+	f.workFor(p.readouts[p.node.Index%len(p.readouts)])
+	f.heartbeat(0, func(orders *api.Orders) { f.orders = orders; p.host.obey(orders); f.current.passOn() })
 	f.every(30*time.Millisecond, func() bool {
 		f.current.session.Tick(f.now)
 		return true
@@ -84,19 +87,37 @@ func (f *farmNode) stageOneCost(begins time.Duration, run uint32, id uint64, s p
 	return cost
 }
 
-func (f *farmNode) workFor(readout int) {
-	c := &connection{farmNode: f, readout: readout, next: (readout + 1) % len(f.readouts)}
+// summoned leaves the present dispatcher for another.
+func (f *farmNode) summoned(to *machine) {
+	old := f.current
+	f.workFor(to)
+	old.socket.close()
+}
+
+func (f *farmNode) workFor(at *machine) {
+	following := f.readouts[(at.node.Index+1)%len(f.readouts)]
+	if at.node.Role == site.Farm {
+		following = pick(f.world, f.readouts...)
+	}
+	c := &connection{farmNode: f, at: at, next: following}
 	f.current = c
-	c.socket = f.connect(f.readouts[readout], func(far *socket) { far.owner.readout.accept(far, c) })
-	c.socket.onClosed = func() { f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() { f.workFor(c.next) }) }
+	c.socket = f.connect(at, func(far *socket) { far.owner.host.accept(far, c) })
+	c.socket.onClosed = func() {
+		f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() {
+			if f.current == c {
+				f.workFor(c.next)
+			}
+		})
+	}
 	c.session = builder.NewSession(f.now, f.timing, builder.Link{
-		Able: c.able, BufferFill: f.bufferFill,
-		Close:     func() { c.next = (readout + 1) % len(f.readouts); c.socket.close() },
+		Able: c.able, BufferFill: f.bufferFill, Last: &f.last,
+		Close:     func() { c.next = following; c.socket.close() },
 		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
 		Obstacles: c.obstacles,
 		Hinder:    func(o wire.Obstacles) { c.socket.send(func() { c.link.hinder(o) }) },
-		Ping:      func() { c.socket.send(func() { c.socket.peer.send(func() { c.session.Heard(c.now) }) }) },
+		Ping:      func() { c.socket.send(func() { c.link.ping() }) },
 	})
+	c.passOn()
 }
 
 func (f *farmNode) bufferFill() float64 {
@@ -125,15 +146,33 @@ func (c *connection) obstacles() (o wire.Obstacles) {
 	return o
 }
 
-func (l *builderLink) hinder(o wire.Obstacles) { l.readout.duty.Hinder(l.builder, o) }
+// passOn gives the dispatcher this node's orders, in case its own are older.
+func (c *connection) passOn() {
+	if orders := c.orders; orders != nil {
+		c.socket.send(func() { c.link.passOn(orders) })
+	}
+}
 
 func (c *connection) adopt(setup *wire.Setup) {
-	c.next, c.setup = c.readout, setup
+	c.next, c.setup = c.at, setup
 	if len(setup.Stores) > 0 {
 		c.stores.SetStores(setup.Stores)
 	}
 	c.session.Heard(c.now)
-	c.session.Report(c.now)
+	var costs []wire.MenuCosts
+	for _, m := range menus {
+		costs = append(costs, levelCosts(m))
+	}
+	c.session.Describe(c.now, costs)
+}
+
+// levelCosts halves the low-priority stream at each level, as examinesLow does.
+func levelCosts(m api.Menu) wire.MenuCosts {
+	costs := wire.MenuCosts{Menu: m.Version}
+	for level := range m.Levels {
+		costs.Levels = append(costs.Levels, wire.LevelCost{Examined: 1 / float64(int(1)<<level), Fetched: 0.6})
+	}
+	return costs
 }
 
 func (c *connection) obey(assign wire.Assign, cancel bool) {

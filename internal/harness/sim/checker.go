@@ -22,15 +22,19 @@ type checker struct {
 	w          *world
 	schedule   beam.Schedule
 	events     map[api.EventRef]*history
+	changes    map[uint32]int      // by fill: how many of menu or mask any leader has recorded
+	sessions   map[uint32][]uint64 // by fill: the dispatchers for which something was built
+	masksGiven map[sessionEvent]parcel.Set
+	moves      map[move]bool
 	menus      map[sessionBlock]string
 	masks      map[uint32][]api.MaskChange // by run
 	parcels    map[string]*parcelHistory   // by their records
 	segments   map[segment.ID]*segmentHistory
 	blocks     map[blockRef]api.Block // as last seen
+	absent     []int                  // the readouts, in the last orders
 	stopAsked  map[uint32]time.Time   // by run
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
-	doneAt     map[uint32]uint64      // by run: its end when a reader was told that it had drained
-	starts     map[uint32]time.Time   // of the runs that a reader was told of
+	told       []api.RunInfo          // the runs, as a reader was last told
 	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
 
@@ -86,19 +90,26 @@ func lossOf(v parcel.Verdict) loss {
 type history struct {
 	durable  bool // some verdict has been synced on two racks
 	released bool
-	// worst is over the attempts that were built before the release. No later one may make it worse.
+	// worst is the greatest loss among the attempts that were built before the event's release. No later attempt may
+	// have a greater one.
 	worst       loss
 	decided     bool
 	transferred bool           // it is at the destination of a `transfer --free`, so the stores need keep only its verdict
 	outcome     parcel.Outcome // that a reader was given
 	setting     parcel.Setting // likewise
+	lost        loss           // likewise
+	// lacksAbsent means that it was built without a readout while the operator had one recorded as absent. That
+	// order waits behind the operator's others, so the shifter's commands can bring it forward.
+	lacksAbsent bool
+	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
 }
 
 func newChecker(w *world) *checker {
 	return &checker{
+		changes: map[uint32]int{}, sessions: map[uint32][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
-		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, starts: map[uint32]time.Time{}, stops: map[uint32]uint64{},
-		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{}, doneAt: map[uint32]uint64{},
+		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, stops: map[uint32]uint64{},
+		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{},
 	}
 }
 
@@ -124,7 +135,7 @@ func (c *checker) rangeOf(block uint64) ids.Range {
 	return ids.Range{First: c.schedule.IDAt(int64(block) * length), End: c.schedule.IDAt(int64(block+1) * length)}
 }
 
-// built takes a parcel as it leaves a builder. Only two dispatchers can give one block two menus.
+// built is called with each parcel as it leaves a builder. One block can get two menus only from two dispatchers.
 func (c *checker) built(p *parcel.Parcel, session uint64) {
 	s := &p.Sheet
 	at := sessionBlock{session, blockRef{s.Run, s.Block}}
@@ -133,11 +144,12 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	}
 	c.menus[at] = s.Menu
 	c.masked(s)
+	c.stamped(s, session)
 	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Run)
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
-		if !e.released {
+		if e.lacksAbsent = e.lacksAbsent || len(c.absent) > 0 && lossOf(v) == fragmentsLost; !e.released {
 			e.worst = max(e.worst, lossOf(v))
 		} else if lossOf(v) > e.worst {
 			c.w.seen["released event reported lost"]++
@@ -148,14 +160,14 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	}
 }
 
-// written takes a parcel's records as they leave a builder.
+// written is called with a parcel's records as they leave a builder.
 func (c *checker) written(records []byte, sheet *parcel.Sheet) {
 	if c.parcels[string(records)] == nil {
 		c.parcels[string(records)] = &parcelHistory{sheet: sheet}
 	}
 }
 
-// synced takes all of a buffer segment's file that a power cut would leave.
+// synced is called with the part of a buffer segment's file that would survive a power cut.
 func (c *checker) synced(name uint64, file []byte, rack int) {
 	for _, records := range segment.Salvage(name, slices.Clone(file)).Parcels {
 		p := c.parcels[string(records)]
@@ -170,7 +182,7 @@ func (c *checker) synced(name uint64, file []byte, rack int) {
 	}
 }
 
-// sealed takes a sealed segment's file, once a power cut would leave its name.
+// sealed is called with a sealed segment's file, once its name would survive a power cut.
 func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 	if id.Kind == segment.Buffer {
 		c.synced(id.Name, file, rack)
@@ -193,8 +205,8 @@ func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 	}
 }
 
-// deleted takes a store's removal of a segment. Some other file must still have a verdict on
-// each of its events that was released or decided, and hold each that is saved.
+// deleted is called when a store removes a segment. Some other file must still have a verdict on each of its events
+// that was released or decided, and must hold each saved event.
 func (c *checker) deleted(id segment.ID) {
 	if c.segments[id] == nil || slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.storeDisk.sealed[id] }) {
 		return

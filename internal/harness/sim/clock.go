@@ -48,7 +48,14 @@ func (c *clock) takeFirst() step {
 }
 
 // after schedules a step that no crash or pause can stop.
-func (w *world) after(wait time.Duration, do func()) { w.schedule(w.now+wait, nil, do) }
+// A fault's later steps go on drawing from its stream.
+func (w *world) after(wait time.Duration, do func()) {
+	if stream := w.random; stream != w.delays && w.delays != nil {
+		w.schedule(w.now+wait, nil, func() { defer w.drawFrom(stream)(); do() })
+	} else {
+		w.schedule(w.now+wait, nil, do)
+	}
+}
 
 // step takes the next step. Those that a pause held up come in any order afterwards.
 func (w *world) step() {

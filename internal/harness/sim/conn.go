@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/storeclient"
 )
 
-// conn is a net.Conn on a socket. Reads hold their thread, and writes never do.
+// conn is a net.Conn on a simulated socket. A read blocks its thread, and a write never does.
 type conn struct {
 	net.Conn // nil: nothing asks for the addresses
 	socket   *socket

@@ -87,7 +87,7 @@ func (l *leader) commitIfDue() {
 		if landed {
 			batch.Apply(l.quorum.records)
 		}
-		if landed && len(batch.Puts) > 0 && l.now < l.calmAt && l.oneIn(100) {
+		if landed && len(batch.Puts) > 0 && l.now < l.calmAt && l.oneIn(100) && !l.mild() {
 			landed = false
 			l.seen["commit of unknown outcome"]++
 		}
@@ -125,13 +125,13 @@ func (w *world) mayRefuse(err error) bool {
 	return errors.Is(err, api.ErrNotReady) || w.quorum.tampered && errors.Is(err, api.ErrConflict) && strings.Contains(err.Error(), "kestrel recover")
 }
 
-// ask has the leader run a request, and gives the reply once that is durable. Like
-// the client, it repeats the same request until some leader answers.
+// ask has the leader run a request, and calls done with the reply once that is durable. Like the real client, it
+// repeats the same request until some leader answers.
 func ask[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
 	askLeader(from, term.Committed, request, done)
 }
 
-// askDurably is ask for an answer that must outlive control's disks.
+// askDurably is like ask, for an answer that must survive the loss of control's disks.
 func askDurably[Reply any](from *process, request func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) {
 	askLeader(from, term.Mirrored, request, done)
 }
@@ -166,7 +166,14 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 
 // heartbeat passes on each new version of control's orders.
 func (p *process) heartbeat(seen uint64, obey func(*api.Orders)) {
-	ask(p, func(l *ledger.Ledger, _ time.Time) (*api.Orders, error) { return l.OrdersFor(seen), nil }, func(orders *api.Orders, _ error) {
+	beat := api.Heartbeat{Node: p.node}
+	if p.readout != nil {
+		beat.Leftovers = p.readout.state.Load().Leftovers()
+	}
+	ask(p, func(l *ledger.Ledger, now time.Time) (*api.Orders, error) {
+		l.Heard(&beat, now)
+		return l.OrdersFor(seen), nil
+	}, func(orders *api.Orders, _ error) {
 		if orders != nil {
 			seen = orders.Version
 			obey(orders)

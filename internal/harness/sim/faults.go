@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -85,8 +86,8 @@ var archiveFaults = []fault{
 	{"power loss to everything", powerLoss},
 }
 
-// drawFaults plans the schedule. Each one draws from a few kinds only, and often
-// bunches its faults, since that finds more than an even mix does.
+// drawFaults plans the schedule's faults. Each schedule draws from only a few kinds, and often bunches its faults
+// together, since that finds more bugs than an even mix.
 func (w *world) drawFaults() {
 	kinds := make([]fault, 1+w.random.IntN(6))
 	for i := range kinds {
@@ -122,10 +123,13 @@ func (w *world) drawAftermath() {
 	w.calmAt += time.Second
 }
 
-// plan has a fault begin some time from now.
+// plan has a fault begin some time from now. It draws from a stream of its own, so it is the same fault whatever has happened before it.
 func (w *world) plan(f fault, in, lasts time.Duration) {
 	w.calmAt = max(w.calmAt, w.now+in+lasts)
+	w.faultEdges = append(w.faultEdges, w.now+in, w.now+in+lasts)
+	stream := rand.New(rand.NewPCG(w.random.Uint64(), 0))
 	w.after(in, func() {
+		defer w.drawFrom(stream)()
 		w.logf("FAULT %s for %v", f.name, lasts)
 		w.seen[f.name]++
 		f.begin(w, lasts)
@@ -337,10 +341,7 @@ func cutOffReadout(w *world, lasts time.Duration) {
 
 func switchMenu(w *world, _ time.Duration) {
 	version := pick(w, menus...).Version
-	w.operator.command("menu "+version, func(l *ledger.Ledger, now time.Time) error {
-		_, err := l.SwitchMenu("sim", version, now)
-		return err
-	})
+	w.operator.command("menu "+version, w.menuCommand("sim", version))
 }
 
 func holdStageTwo(w *world, lasts time.Duration) {
@@ -348,7 +349,10 @@ func holdStageTwo(w *world, lasts time.Duration) {
 		w.operator.command("stage two: hold or resume", func(l *ledger.Ledger, now time.Time) error { l.HoldStageTwo("sim", held, now); return nil })
 	}
 	hold(true)
-	w.after(lasts, func() { hold(false) })
+	w.after(lasts, func() {
+		hold(false)
+		w.operator.resume = w.operator.given
+	})
 }
 
 // fillBuffer has something else take nearly all of every store's disk, which makes the ledger raise the prescale level.

@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 )
 
-// These faults are those that the stores alone must outlast.
+// These faults destroy or roll back control's records, so that only the stores are left to recover from.
 
 // leastRestore is longer than the machines' clocks differ by.
 const leastRestore = 200 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -40,6 +40,8 @@ type machine struct {
 	// A readout's ring outlasts its process, but not its power. It has what each run's last buffer had not freed.
 	rings     map[uint32]*boards
 	ringSince time.Duration
+	// entered is, by fill, the end of the IDs that the readout's present process has taken.
+	entered   map[uint32]uint64
 	storeDisk storeDisk
 }
 
@@ -58,6 +60,7 @@ type process struct {
 	// What it is, by its machine's role.
 	readout  *readoutNode
 	builder  *farmNode
+	host     *hostNode // a readout's or a farm node's
 	listener *listener // a store's
 	leader   *leader
 }
@@ -75,8 +78,10 @@ func (m *machine) boot() {
 // crash ends the process, and starts another after a while. A loss of power also
 // takes unsynced writes, and closes no connection until keepAlive is over.
 func (m *machine) crash(down time.Duration, powerLost bool) {
+	defer m.drawFrom(m.delays)() // how much is drawn depends on what the machine was doing
 	m.logf("is down for %v; power lost: %v", down, powerLost)
 	m.downUntil = max(m.downUntil, m.now+down)
+	clear(m.entered)
 	if powerLost {
 		m.darkUntil, m.ringSince = m.downUntil, m.downUntil
 		m.storeDisk = m.afterPowerCut()
@@ -110,7 +115,7 @@ func (m *machine) wallClock() time.Time { return epoch.Add(m.now + m.skew) }
 
 // syncTime is how long an fsync that begins now takes.
 func (m *machine) syncTime() time.Duration {
-	if m.now < m.slowDiskUntil || m.oneIn(200) {
+	if m.now < m.slowDiskUntil || m.oneIn(200) && !m.mild() {
 		return m.between(10*time.Millisecond, 1200*time.Millisecond)
 	}
 	return m.between(500*time.Microsecond, 10*time.Millisecond)

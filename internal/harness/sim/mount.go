@@ -3,8 +3,8 @@ package sim
 import (
 	"syscall"
 
-	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 // mounted is a disk as one process sees it. Only the sync of a file takes time, since a

@@ -27,6 +27,7 @@ type operator struct {
 	numbers   map[int]uint32 // of the runs that it has started, since a recovery may pass some over
 	given     uint64         // commands so far
 	done      uint64         // the last that a leader has run
+	resume    uint64         // the last that resumes stage two
 }
 
 type command func(l *ledger.Ledger, now time.Time) error
@@ -50,7 +51,13 @@ func startOperator(p *process) {
 	o := &operator{process: p, numbers: map[int]uint32{}}
 	p.operator = o
 	for _, menu := range menus {
-		o.command("menu put", func(l *ledger.Ledger, now time.Time) error { l.PutMenu("sim", menu, now); return nil })
+		moved := menu
+		moved.Version = movedMenu(menu.Version)
+		o.command("menu put", func(l *ledger.Ledger, now time.Time) error {
+			l.PutMenu("sim", menu, now)
+			l.PutMenu("sim", moved, now)
+			return nil
+		})
 	}
 	o.startRun(p.beam, false)
 	o.next()
@@ -77,7 +84,8 @@ func (o *operator) command(what string, c command) {
 	})
 }
 
-// repeatWishes gives those commands again, since a write-off is not confirmed. No other may ever need that.
+// repeatWishes gives the commands about stores again, since a write-off is not confirmed. No other command may ever
+// need repeating.
 func (o *operator) repeatWishes() {
 	o.repeating = false
 	for _, w := range slices.Clone(o.wishes) {
@@ -88,7 +96,7 @@ func (o *operator) repeatWishes() {
 func (o *operator) startRun(length time.Duration, next bool) {
 	o.started++
 	number := o.started
-	request := api.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block}
+	request := api.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block, External: o.fed}
 	o.command("run start", func(l *ledger.Ledger, now time.Time) (err error) {
 		var run api.Run
 		if next {
@@ -122,7 +130,11 @@ func nextRun(l *ledger.Ledger, request api.StartRun, now time.Time) (api.Run, er
 
 func (o *operator) stopRun(number int) {
 	o.command(fmt.Sprintf("run %d: stop", number), func(l *ledger.Ledger, now time.Time) error {
-		_, err := l.StopRun("sim", o.numbers[number], now)
+		run := o.numbers[number]
+		if open := l.Orders().Open; len(open) > 0 && open[0].Number <= run {
+			run = 0 // the shifter may have begun another run of that fill
+		}
+		_, err := l.StopRun("sim", run, now)
 		return err
 	})
 }
@@ -139,8 +151,9 @@ func maskBoard(w *world, lasts time.Duration) {
 
 func (m *machine) orderMask(masked bool) {
 	m.operator.command(fmt.Sprintf("board of %s: masked %v", m.node.Name(), masked), func(l *ledger.Ledger, now time.Time) error {
-		// The ledger refuses to mask the last board.
-		_, _ = l.MaskBoards("sim", api.MaskBoards{Boards: []int{m.node.Index}, Masked: masked}, len(m.readouts), now)
+		if err := m.maskCommand("sim", m.node.Index, masked)(l, now); !errors.Is(err, api.ErrConflict) { // it may be the last board
+			return err
+		}
 		return nil
 	})
 }
@@ -198,17 +211,21 @@ func (o *operator) give(c command, given func()) {
 			given()
 			o.next()
 		} else if o.mayRefuse(err) {
-			o.after(100*time.Millisecond, o.takeBackStores)
+			o.after(100*time.Millisecond, o.clearTheWay)
 		} else {
 			o.failf("a command is refused: %v", err)
 		}
 	})
 }
 
-// takeBackStores gives the last word on each store ahead of its turn, since a refused command may need them.
-func (o *operator) takeBackStores() {
+// clearTheWay gives the last word on each store ahead of its turn, since a refused command may need them.
+// It does the same with a resume of stage two, since a fill cannot end while a hold keeps the buffer full.
+func (o *operator) clearTheWay() {
 	wishes := slices.Clone(o.wishes)
 	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ api.None, err error) {
+		if o.resume > o.done {
+			l.HoldStageTwo("sim", false, now)
+		}
 		for _, w := range wishes {
 			err = errors.Join(err, w.command(l, now))
 		}
@@ -271,18 +288,20 @@ func (o *operator) review(s survey, err error) {
 	if o.listed = nil; s.fetching {
 		o.listed = s.blocks
 	}
-	if o.checker.surveyed(s); s.storage.Unchecked > 0 {
+	o.checker.labelled(s.runs)
+	if o.checker.surveyed(s.byFill()); s.storage.Unchecked > 0 {
 		o.seen["check of filed archives"]++
 	}
+	fills := s.byFill()
 	s.runs = slices.DeleteFunc(slices.Clone(s.runs), func(r api.RunInfo) bool { return r.StartedBy != "sim" })
-	if len(s.runs) == o.started && len(s.runs) < o.runs && s.runs[o.started-1].Ended {
+	if len(s.runs) == o.started && len(s.runs) < o.runs && !slices.ContainsFunc(o.checker.told, func(r api.RunInfo) bool { return !r.Late && !r.Ended }) {
 		o.startRun(time.Second, false)
 	}
 	unfinished := o.unfinished(s)
 	switch {
 	case unfinished == "" && o.now > o.calmAt:
-		o.checker.finish(s)
-		if o.finished = o.scripted || o.seen["faults after the drain"] > 0; !o.finished {
+		o.checker.finish(fills)
+		if o.finished = o.noAftermath || o.seen["faults after the drain"] > 0; !o.finished {
 			o.drawAftermath()
 		}
 	case o.now > o.calmAt+healWithin:
@@ -311,13 +330,14 @@ func (o *operator) unfinished(s survey) string {
 	if !s.whole {
 		return "some blocks cannot be listed"
 	}
-	if len(s.runs) < o.runs || !s.runs[o.runs-1].Drained {
+	if len(s.runs) < o.runs || slices.ContainsFunc(o.checker.told, func(r api.RunInfo) bool { return !r.Drained }) {
 		return "a run has not ended"
 	}
-	for _, m := range o.readouts {
-		if p := m.running; p != nil && p.readout != nil && len(p.readout.duty.Health(p.wallClock()).Skipped) > 0 {
-			return "a readout is still skipped"
-		}
+	if o.skipsAReadout() {
+		return "a readout is still skipped"
 	}
-	return o.checker.untidy(s)
+	if slices.ContainsFunc(o.readouts, func(m *machine) bool { return m.running != nil && len(m.running.readout.state.Load().Fills) > 0 }) {
+		return "a readout still holds a fill"
+	}
+	return cmp.Or(o.checker.stranded(), o.checker.untidy(s))
 }

@@ -8,17 +8,16 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// This file has what the checker holds against control's orders.
+// This file checks control's orders against what the nodes do.
 
-// ordered takes the masks that a leader has recorded, whether or not they will last.
+// ordered records the masks that a leader has ordered, whether or not they will last.
 func (c *checker) ordered(orders *api.Orders) {
-	if len(orders.Open) > 1 {
-		c.w.seen["two open runs"]++
-	}
+	c.absent = orders.Absent
 	for _, run := range orders.Open {
 		c.masks[run.Number] = append(c.masks[run.Number], run.Masks...)
 		if _, known := c.stopAsked[run.Number]; run.Stop && !known {
 			c.stopAsked[run.Number] = epoch.Add(c.w.now)
+			c.expectStop(run.Number)
 		}
 	}
 }
@@ -30,22 +29,33 @@ func (c *checker) masked(s *parcel.Sheet) {
 	}
 	c.w.seen["masked slice"]++
 	first := s.IDs().Span().First
-	if !slices.ContainsFunc(c.masks[s.Run], func(m api.MaskChange) bool { return m.FromID <= first && m.Boards == s.Masked }) {
+	if s.Covered {
+		c.w.seen["mask that reached back"]++
+		c.eachEvent(s, func(_ uint64, _ parcel.Verdict, e *history) { e.covered = append(e.covered, s.Masked) })
+	}
+	if !slices.ContainsFunc(c.masks[s.Run], func(m api.MaskChange) bool { return m.FromID <= first && m.Boards == s.Masked }) && !s.Covered {
 		c.w.failf("early mask: event %d of run %d was built with boards %v masked, and control recorded %v", first, s.Run, s.Masked, c.masks[s.Run])
 	}
 }
 
 // maskRecorded checks that the run's record, in the end, has the mask under which an event was decided.
 func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
-	boards := c.event(run.Number, id).setting.Masked
+	e := c.event(run.Number, id)
+	boards := e.setting.Masked
 	recorded := slices.ContainsFunc(run.Masks, func(m api.MaskChange) bool { return m.FromID <= id && m.Boards == boards })
+	if slices.Contains(e.covered, boards) {
+		for _, m := range c.masks[run.Number] { // a run lists no change that another replaced before the run began
+			boards = boards.Minus(m.Boards)
+		}
+	}
 	if !boards.Empty() && !recorded {
 		c.w.failf("early mask: event %d of run %d was decided with boards %v masked, and its run has %v", id, run.Number, boards, run.Masks)
 	}
 }
 
-// ended takes a readout's end of a run. It may drop no collision from before the order to stop. A readout
-// that ends before another drops fragments that the other keeps, which only a fault among the readouts excuses.
+// ended is called when a readout ends a run. The readout may drop no collision from before the order to stop. A readout
+// that ends before another drops fragments that the other keeps, and only a fault among the readouts or the
+// dispatcher's hosts excuses that.
 func (c *checker) ended(run api.Run, stop uint64) {
 	const clocks = time.Second / 2
 	asked, known := c.stopAsked[run.Number]
@@ -53,8 +63,10 @@ func (c *checker) ended(run api.Run, stop uint64) {
 		c.w.failf("early stop: run %d ends at block %d, before it was asked to", run.Number, stop)
 	}
 	if first, known := c.firstStops[run.Number]; !known {
-		c.firstStops[run.Number] = stop
-	} else if first != stop && !slices.ContainsFunc(c.w.readouts, func(m *machine) bool { return m.troubledSince(asked) }) {
+		if c.firstStops[run.Number] = stop; c.w.seen["readout skipped"] > 0 || c.w.skipsAReadout() {
+			c.w.seen["stop after a readout was skipped"]++
+		}
+	} else if first != stop && !slices.ContainsFunc(slices.Concat(c.w.readouts, c.w.farm), func(m *machine) bool { return m.troubledSince(asked) }) {
 		c.w.failf("two stops: run %d ends at block %d, and at block %d", run.Number, first, stop)
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"strings"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -17,6 +18,12 @@ var menus = []api.Menu{
 	{Version: "c", Streams: []string{"protected", "low"}, Levels: 2},
 }
 
+// movedMenu is a menu with the same stage one, whose stage two saves the parked events that the other rejects.
+func movedMenu(version string) string { return strings.ToUpper(version) }
+
+// stageOneOf is the menu that the dispatcher stamped on an event that was decided under this one.
+func stageOneOf(version string) string { return strings.ToLower(version) }
+
 const fragmentBytes = event.HeadBytes + 8 + event.TailBytes
 
 func appendFragment(dst []byte, board int, run uint32, id uint64) []byte {
@@ -26,13 +33,17 @@ func appendFragment(dst []byte, board int, run uint32, id uint64) []byte {
 }
 
 func hashOf(run uint32, id uint64, menu string) uint64 {
-	return rand.NewPCG(id, uint64(run)<<8|uint64(menu[0])).Uint64()
+	return rand.NewPCG(id, uint64(run)<<8|uint64(stageOneOf(menu)[0])).Uint64()
 }
 
 // decision is an event's one right outcome under a setting, were it built whole.
 func decision(run uint32, id uint64, s parcel.Setting) parcel.Outcome {
 	hash := hashOf(run, id, s.Menu)
-	switch kind := hash % 8; {
+	kind := hash % 8
+	if s.Menu != stageOneOf(s.Menu) && (kind == 0 || kind == 2) {
+		kind = 2 - kind
+	}
+	switch {
 	case kind != 0 && kind != 2 && !examinesLow(run, id, s):
 		return parcel.Outcome{Reason: parcel.Stage1, Unexamined: parcel.SetOfWord(2)}
 	case kind == 0:

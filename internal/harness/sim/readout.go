@@ -7,109 +7,61 @@ import (
 	"syscall"
 	"time"
 
-	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/link"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/readout/dispatch"
-	"valmont.example/kestrel/internal/readout/succession"
+	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
-// leastPeriod spaces a readout's steps and calls more widely than in the product, which
-// keeps schedules short, but not so widely that the dispatcher feels held up.
-const leastPeriod = 3 * dispatch.TickEvery
-
-// readoutNode puts a succession.Node on the simulated clock, disk and network.
+// readoutNode puts a follower.Follower on the simulated clock, disk and network.
 type readoutNode struct {
 	*process
-	duty     *succession.Node
-	state    atomic.Pointer[succession.State]
+	duty     *follower.Follower
+	state    atomic.Pointer[follower.State]
 	edit     uint64
 	saving   bool
-	calls    []callState // by readout
-	links    map[*dispatch.Builder]*builderLink
-	releases succession.Releases
+	releases follower.Releases
 	buffers  watchedBuffers
-	runs     []*boards // of state.Runs
-}
-
-type callState struct {
-	open, again bool
-	due         time.Duration
-}
-
-// builderLink is the dispatcher's end of a builder's connection.
-type builderLink struct {
-	readout *readoutNode
-	socket  *socket
-	builder *dispatch.Builder
-	far     *connection // the other end, to which messages are addressed
+	runs     []*boards // of state.Fills
 }
 
 func startReadout(p *process) {
-	n := len(p.readouts)
-	r := &readoutNode{process: p, calls: make([]callState, n), links: map[*dispatch.Builder]*builderLink{}}
+	r := &readoutNode{process: p}
 	r.state.Store(new(p.savedState()))
 	r.buffers = watchedBuffers{r.bufferOf, p.checker}
-	r.duty = succession.New(p.wallClock(), succession.Config{
-		Self: p.node.Index, Addr: p.node.DataAddr(), Readouts: nodesOf(p.readouts), Farm: len(p.farm), Boot: p.id, Buffers: r.buffers,
-		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes * int64(n)},
+	r.duty = follower.New(p.wallClock(), follower.Config{
+		Calls: timing.CallsFor(len(p.readouts), readoutBuffer), Buffer: readoutBuffer, Buffers: r.buffers,
 	}, *r.state.Load())
 	p.readout = r
+	startHost(p)
+	p.host.duty.Adopt(p.wallClock(), &r.state.Load().Orders)
 	r.soon(r.takeRuns)
-	r.every(leastPeriod, func() bool { r.step(); return true })
-	r.heartbeat(0, func(orders *api.Orders) { r.act(func(n *succession.Node, now time.Time) { n.Obey(now, *orders) }) })
-	r.reportBlocks()
+	r.every(follower.StepEvery, func() bool { r.duty.Step(r.wallClock()); r.follow(); return true })
+	r.heartbeat(0, func(orders *api.Orders) { r.duty.Obey(*orders); r.follow(); p.host.obey(orders) })
 }
 
-func (r *readoutNode) step() {
-	was := r.duty.Dispatching()
-	if r.act((*succession.Node).Step); r.duty.Dispatching() && !was {
-		if r.logf("dispatches"); r.node.Index != 0 {
-			r.seen["dispatch by another readout"]++
-		}
-	}
-	for peer := range r.calls {
-		if r.now >= r.calls[peer].due {
-			r.call(peer)
-		}
-	}
+func (r *readoutNode) answerCall(call *wire.Call) wire.Status {
+	defer r.follow()
+	return r.duty.Answer(r.wallClock(), call)
 }
 
-// act calls change on the node, and then does all that has become due.
-func (r *readoutNode) act(change func(*succession.Node, time.Time)) {
-	change(r.duty, r.wallClock())
+// follow does what a change of the follower's state has made due.
+func (r *readoutNode) follow() {
 	if state, edit := r.duty.State(); edit != r.edit {
 		r.edit = edit
 		r.state.Store(new(state))
-		for _, run := range state.Runs {
+		for _, run := range state.Fills {
 			r.logf("takes run %d, to block %d; ended: %v; orders %+v", run.Number, run.StopBlock, run.End != nil, state.Orders.Epoch())
+		}
+		if len(state.Orders.Late) > 0 && len(state.Leftovers()) > 0 {
+			r.seen["fill held past its end"]++
 		}
 		r.soon(r.takeRuns)
 		r.save()
-	}
-	out := r.duty.Output()
-	for _, m := range out.Messages {
-		switch l := r.links[m.To]; {
-		case m.Close:
-			l.socket.hangUp()
-		case m.Setup != nil:
-			l.socket.send(func() { l.far.adopt(m.Setup) })
-		default:
-			l.socket.send(func() { l.far.obey(m.Assign, m.Cancel) })
-		}
-	}
-	if out.Retried > 0 {
-		r.seen["retry"]++
-	}
-	if out.CallAll {
-		for peer := range r.calls {
-			r.calls[peer].again = true
-			r.soon(func() { r.call(peer) })
-		}
 	}
 }
 
@@ -136,7 +88,7 @@ func (r *readoutNode) save() {
 	})
 }
 
-func (m *machine) savedState() succession.State {
+func (m *machine) savedState() follower.State {
 	state, err := readout.DecodeState(m.stateFile)
 	if err != nil && m.stateFile != nil {
 		m.failf("%s: %v", m.node.Name(), err)
@@ -144,79 +96,9 @@ func (m *machine) savedState() succession.State {
 	return state
 }
 
-func (r *readoutNode) call(peer int) {
-	c := &r.calls[peer]
-	if peer == r.node.Index || c.open {
-		return
-	}
-	message, period, due := r.duty.CallFor(r.wallClock(), peer)
-	if !due {
-		return
-	}
-	*c = callState{open: true, due: r.now + period}
-	serve := func(p *process, reply func(succession.Status)) {
-		p.readout.act(func(n *succession.Node, now time.Time) { reply(n.Answer(now, message)) })
-	}
-	call(r.process, r.readouts[peer], succession.AnswerWithin, serve, func(status succession.Status, ok bool) {
-		if c.open = false; ok {
-			r.act(func(n *succession.Node, now time.Time) { n.Hear(now, peer, status) })
-		}
-		if ok && c.again {
-			r.call(peer)
-		}
-	})
-}
-
-func (r *readoutNode) reportBlocks() {
-	r.after(succession.ReportEvery, func() {
-		report, due := r.duty.BlockReport(r.wallClock())
-		if !due {
-			r.reportBlocks()
-			return
-		}
-		if len(report.Blocks) > 0 || report.Ended {
-			r.logf("reports %+v", report)
-		}
-		if _, known := r.checker.stops[report.Run]; report.Ended && !known {
-			r.checker.stops[report.Run] = report.Total
-		}
-		if len(report.Skipped) > 0 {
-			r.seen["readout skipped"]++
-		}
-		askDurably(r.process, func(l *ledger.Ledger, now time.Time) (uint64, error) { return l.ReportBlocks(report, now) }, func(lacking uint64, err error) {
-			if err == nil {
-				r.duty.Reported(report.Run, lacking)
-			} else if !r.mayRefuse(err) {
-				r.failf("the ledger refuses blocks: %v", err)
-			}
-			r.reportBlocks()
-		})
-	})
-}
-
-// accept takes a builder's connection, or sends it to the dispatcher.
-func (r *readoutNode) accept(far *socket, c *connection) {
-	r.act(func(n *succession.Node, now time.Time) {
-		builder := n.Join(now, c.node.Name(), c.limits.SliceBytes)
-		if builder == nil {
-			instead := n.Dispatcher(now)
-			far.send(func() { c.next = instead })
-			far.close()
-			return
-		}
-		c.link = &builderLink{readout: r, socket: far, builder: builder, far: c}
-		r.links[builder] = c.link
-		far.onClosed = func() { r.act(func(n *succession.Node, now time.Time) { n.Leave(now, builder) }) }
-	})
-}
-
-func (l *builderLink) report(report wire.Report) {
-	l.readout.act(func(n *succession.Node, now time.Time) { n.Report(now, l.builder, report) })
-}
-
 // takeRuns holds the runs that are open, and no others.
 func (r *readoutNode) takeRuns() {
-	was, runs := r.runs, r.state.Load().Runs
+	was, runs := r.runs, r.state.Load().Fills
 	r.runs = nil
 	for _, run := range runs {
 		i := slices.IndexFunc(was, func(b *boards) bool { return b.run.Number == run.Number && b.run.Start.Equal(run.Start) })

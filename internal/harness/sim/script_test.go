@@ -20,6 +20,9 @@ import (
 //
 //	site readouts=1 farm=2 stores=3 racks=3 beam=6s   store N is in rack N mod racks
 //	3s power store-0 readouts for 1.5s                a time, a verb, nodes or roles, and how long
+//	3s cut readout-0 from farm control for 2s         the one verb with two lists of nodes
+//	lossless                                          no event may be incomplete or dead time
+//	punctual                                          every mask must begin at the ID that its command gave
 //	expect recovery                                   a path that some seed must take
 //
 // The seed draws only the delays and the rest of the site. The checker says what is right.
@@ -28,6 +31,7 @@ type script struct {
 	beam     time.Duration
 	steps    []scriptStep
 	expected []string
+	demands
 }
 
 type scriptStep struct {
@@ -67,6 +71,9 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 		m.after(lasts, func() { m.wipeReadout(100 * time.Millisecond); m.stateFile = old })
 	},
 	"mask": func(m *machine, _ time.Duration) { m.orderMask(true) },
+	// The shifter's commands wait for no other.
+	"shift-mask":   func(m *machine, _ time.Duration) { m.orderBoard(m.node.Index, true) },
+	"shift-unmask": func(m *machine, _ time.Duration) { m.orderBoard(m.node.Index, false) },
 }
 
 // siteVerbs name no node. backup is control's records as last saved.
@@ -78,6 +85,8 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 		"wipe-control":      func(w *world, lasts time.Duration) { w.restartControl(lasts, map[string][]byte{}) },
 		"elect":             changeLeader,
 		"switch-menu":       switchMenu,
+		"shift-stop":        func(w *world, _ time.Duration) { w.orderStop() },
+		"shift-menus":       func(w *world, _ time.Duration) { w.orderOtherMenu() },
 		"wipe-at-all-clear": wipeAtAllClear,
 		"stop-without-boards": func(w *world, _ time.Duration) {
 			w.dark = w.operator.started
@@ -104,6 +113,10 @@ func readScript(path string) (*script, error) {
 func (s *script) add(words []string) (err error) {
 	switch {
 	case len(words) == 0:
+	case len(words) == 1 && words[0] == "lossless":
+		s.lossless = true
+	case len(words) == 1 && words[0] == "punctual":
+		s.punctual = true
 	case len(words) == 1:
 		return fmt.Errorf("%q is no step", words[0])
 	case words[0] == "expect":
@@ -130,11 +143,18 @@ func (s *script) add(words []string) (err error) {
 func (s *script) begin(w *world) {
 	w.readoutCount, w.farmCount, w.storeCount, w.racks = s.counts["readouts"], s.counts["farm"], s.counts["stores"], s.counts["racks"]
 	w.beam, w.rate, w.runs, w.bufferBytes, w.scripted = s.beam, 20, 1, 1_000_000, true
-	w.feedersResend = false
+	w.feedersResend, w.noAftermath = false, true
 	w.build()
+	if w.demands = s.demands; s.lossless {
+		w.spillEvents = 100 * w.memoryEvents
+	}
 	verbs := siteVerbs()
 	for _, step := range s.steps {
 		w.plan(fault{step.verb, func(w *world, lasts time.Duration) {
+			if at := slices.Index(step.nodes, "from"); step.verb == "cut" && at > 0 {
+				cutApart(w.named(step.nodes[:at]), w.named(step.nodes[at+1:]), lasts)
+				return
+			}
 			if len(step.nodes) == 0 {
 				verbs[step.verb](w, lasts)
 			}
@@ -144,6 +164,25 @@ func (s *script) begin(w *world) {
 		}}, step.at, step.lasts)
 	}
 	w.calmAt += time.Second
+}
+
+func cutApart(some, others []*machine, lasts time.Duration) {
+	for _, a := range some {
+		for _, b := range others {
+			if a != b {
+				a.cutUntil[b.number], b.cutUntil[a.number] = a.now+lasts, a.now+lasts
+			}
+		}
+	}
+}
+
+// orderOtherMenu has the shifter switch to a menu that is not in force.
+func (w *world) orderOtherMenu() {
+	if l := w.quorum.leader; l != nil && l.Ledger.Orders().Menu == menus[0].Version {
+		w.orderMenu(menus[1].Version)
+	} else {
+		w.orderMenu(menus[0].Version)
+	}
 }
 
 func (w *world) named(names []string) (machines []*machine) {

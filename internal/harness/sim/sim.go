@@ -16,7 +16,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -32,22 +32,35 @@ type Outcome struct {
 	Digest uint64
 	// Seen counts the faults, and the rare paths that were taken, by name.
 	Seen map[string]int
+
+	losses losses
 }
 
 // Run plays the schedule of a seed. Its error names the seed and the first
 // promise that was broken. If trace is not nil, the story is written to it.
 func Run(seed uint64, trace io.Writer) (Outcome, error) {
+	outcome, err := playDrawn(seed, variant{}, trace)
+	if err == nil && outcome.comparable() {
+		outcome.Seen["loss compared with a twin"]++
+		err = compareWithTwin(seed, outcome.losses, trace)
+	}
+	return outcome, err
+}
+
+func playDrawn(seed uint64, v variant, trace io.Writer) (Outcome, error) {
 	return play(seed, trace, func(w *world) {
+		w.variant, w.noAftermath = v, v != variant{}
 		w.build()
 		w.drawFaults()
+		w.drawCommands()
 	})
 }
 
 // play draws a site, which begin may change before it builds it and plans the faults.
 func play(seed uint64, trace io.Writer, begin func(*world)) (outcome Outcome, err error) {
-	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}}
+	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, siteStream)), trace: trace, seen: map[string]int{}}
 	defer func() {
-		outcome = Outcome{Digest: w.digest, Seen: w.seen}
+		outcome = Outcome{Digest: w.digest, Seen: w.seen, losses: w.losses}
 		if w.failure != nil {
 			err = fmt.Errorf("seed %d: %w", seed, w.failure)
 		}
@@ -55,6 +68,9 @@ func play(seed uint64, trace io.Writer, begin func(*world)) (outcome Outcome, er
 	defer w.failOnPanic()
 	w.drawShape()
 	begin(w)
+	w.logf("%+v", w.variant)
+	w.delays = rand.New(rand.NewPCG(seed, delayStream+w.replay))
+	w.random = w.delays
 	for !w.finished && w.failure == nil {
 		w.step()
 	}
@@ -75,17 +91,29 @@ type shape struct {
 	markEvery, sealAfter                time.Duration
 	memoryEvents, spillEvents           uint64
 	bufferBytes                         int64
-	timing                              dispatch.Timing
+	timing                              timing.Timing
 	feedersResend                       bool // they keep what is not released, and wait for room; or else boards write a ring
+	fed                                 bool // the beam comes from feeders, whose marks lag the clock; or else from the synthetic detector
 	volumeBlocks                        int  // so few that the ledger files during the faults; or 0, its default
 }
+
+// demands is what a script requires beyond the promises, because its faults are mild.
+type demands struct{ lossless, punctual bool }
+
+// mild reports whether syncs and commits are spared their rare chance troubles.
+func (d demands) mild() bool { return d.lossless || d.punctual }
 
 // world is everything in one schedule.
 type world struct {
 	shape
 	clock
-	seed   uint64
-	random *rand.Rand
+	seed uint64
+	variant
+	// random is the source of the next draws. It is a fault's own stream while that fault acts, and otherwise the
+	// stream delays.
+	random, delays *rand.Rand
+	faultEdges     []time.Duration // when each fault begins and ends
+	losses         losses
 
 	machines                         []*machine
 	readouts, farm, stores, controls []*machine
@@ -102,13 +130,15 @@ type world struct {
 	diskShortUntil time.Duration
 	diskRoom       int64
 
-	atGrant  func(*farmNode) // a fault that waits for the next slice to be fetched
-	scripted bool            // no fault is drawn after the drain
-	finished bool
-	panicked bool
-	failure  error
-	seen     map[string]int
-	trace    io.Writer
+	atGrant func(*farmNode) // a fault that waits for the next slice to be fetched
+	demands
+	scripted    bool
+	noAftermath bool // no fault is drawn after the drain
+	finished    bool
+	panicked    bool
+	failure     error
+	seen        map[string]int
+	trace       io.Writer
 }
 
 func (w *world) drawShape() {
@@ -119,6 +149,7 @@ func (w *world) drawShape() {
 		bufferBytes: pick[int64](w, 30_000, 1_000_000),
 	}
 	w.volumeBlocks, w.feedersResend = w.random.IntN(4), w.oneIn(4)
+	w.fed = w.feedersResend || w.oneIn(3)
 	w.readoutCount, w.farmCount, w.storeCount = pick(w, 1, 2, 3, 3, 3, 4), pick(w, 1, 2, 3), w.racks+w.random.IntN(3)
 }
 
@@ -129,7 +160,7 @@ func (w *world) build() {
 	w.farm = w.addMachines(site.Farm, w.farmCount, startFarm)
 	w.stores = w.addMachines(site.Store, w.storeCount, startStore)
 	w.controls = w.addMachines(site.Control, 3, func(*process) {})
-	w.timing = dispatch.TimingFor(len(w.readouts), readoutBuffer)
+	w.timing = timing.For(len(w.readouts), readoutBuffer)
 	w.logf("%+v", w.shape)
 	w.checker = newChecker(w)
 	w.addMachines("operator", 1, startOperator)
@@ -145,7 +176,7 @@ func (w *world) addMachines(role site.Role, count int, program func(*process)) [
 	var added []*machine
 	for i := range count {
 		m := &machine{
-			world: w, number: len(w.machines), program: program, skew: w.between(0, 60*time.Millisecond),
+			entered: map[uint32]uint64{}, world: w, number: len(w.machines), program: program, skew: w.between(0, 60*time.Millisecond),
 			node: site.Node{Role: role, Index: i, Host: "sim", Rack: i % w.racks},
 		}
 		if role == site.Readout {
@@ -164,6 +195,13 @@ func nodesOf(machines []*machine) []site.Node {
 		nodes[i] = m.node
 	}
 	return nodes
+}
+
+// drawFrom has draws come from a stream until restore is called.
+func (w *world) drawFrom(stream *rand.Rand) (restore func()) {
+	was := w.random
+	w.random = stream
+	return func() { w.random = was }
 }
 
 func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }

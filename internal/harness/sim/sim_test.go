@@ -26,10 +26,12 @@ const leastEvery = 400
 // rarePaths are each drawn in about one schedule of 25 or more, so no stretch lacks one by chance.
 var rarePaths = []string{
 	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
-	"deposed grant", "dispatch by another readout", "grant of released events", "overflow", "raised level",
+	"deposed grant", "takeover by a farm node", "takeover by a readout node", "fed beam", "grant of released events", "overflow", "raised level",
 	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "events sent again", "salvage", "spill",
 	"built in two steps", "given up", "grant of events given up", "hung stage one", "parked unjudged",
-	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "two open runs", "freed block",
+	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "run that follows on", "freed block",
+	"loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
+	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 }
 

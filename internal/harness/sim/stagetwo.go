@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/farm/stagetwo"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -95,6 +95,11 @@ func (r *runner) note(err error) error {
 func (r *runner) Sheets(ctx context.Context, id segment.ID, stores []string) ([]parcel.Sheet, error) {
 	sheets, err := r.stores.Sheets(ctx, id, stores)
 	return sheets, r.note(err)
+}
+
+func (r *runner) Cursors(ctx context.Context, id segment.ID, stores []string, want ids.Range) ([]parcel.Cursor, error) {
+	cursors, err := r.stores.Cursors(ctx, id, stores, want)
+	return cursors, r.note(err)
 }
 
 func (r *runner) Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(uint32, parcel.Stored) error) error {

@@ -67,15 +67,14 @@ func (n *storeNode) Enabled(context.Context, slog.Level) bool { return !n.dead }
 // Handle fails the schedule if the store logs an error for which it has been given no cause.
 func (n *storeNode) Handle(_ context.Context, r slog.Record) error {
 	var attrs []slog.Attr
-	conflict, torn := false, false
+	conflict := false
 	r.Attrs(func(a slog.Attr) bool {
 		err, _ := a.Value.Any().(error)
 		attrs, conflict = append(attrs, a), conflict || errors.Is(err, api.ErrConflict)
-		torn = torn || n.darkUntil > 0 && a.Key == "file" // a write that was cut short can look like damage
 		return true
 	})
 	n.logf("%s %v", r.Message, attrs)
-	if conflict && !n.writtenOff || !conflict && r.Level >= slog.LevelError && n.badDiskUntil == 0 && !n.damaged && !torn {
+	if conflict && !n.writtenOff || !conflict && r.Level >= slog.LevelError && n.badDiskUntil == 0 && !n.damaged {
 		n.failf("%s: %s %v", n.node.Name(), r.Message, attrs)
 	}
 	return nil

@@ -9,9 +9,9 @@ import (
 	"syscall"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/disk/disktest"
 	"valmont.example/kestrel/internal/store/segfiles"
+	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 // storeDisk is a store's files. The zero value is an empty disk.
@@ -42,7 +42,7 @@ func (d storeDisk) list(kind segment.Kind) []disk.Entry {
 	return entries
 }
 
-// afterPowerCut is a copy of the store's disk, with all that is synced, and of some of the rest.
+// afterPowerCut returns a copy of the store's disk with all that was synced, and a random part of the rest.
 func (m *machine) afterPowerCut() storeDisk {
 	d := m.storeDisk
 	if d.files == nil {
@@ -61,7 +61,7 @@ func (m *machine) afterPowerCut() storeDisk {
 	return after
 }
 
-// unsealedParcels is those that are synced in a file, if it is a builder's open segment.
+// unsealedParcels returns the parcels that are synced in a file, if the file is a builder's open segment.
 func (d storeDisk) unsealedParcels(file string) [][]byte {
 	name, open := openAs(file)
 	if !open {

@@ -17,7 +17,7 @@ type thread struct {
 	wake  func()
 	yield func(struct{}) bool
 	stop  func()
-	// hears is what it waits to receive from, until it has.
+	// hears is the channel that the thread waits to receive from. It is nil once it has received.
 	hears <-chan struct{}
 }
 
@@ -40,7 +40,7 @@ func (p *process) spawn(work func()) {
 	})
 }
 
-// newThread makes one that is used again and again, since growing a new stack is slow.
+// newThread makes a thread that is reused many times, because growing a new stack is slow.
 func (p *process) newThread() *thread {
 	t := &thread{}
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {

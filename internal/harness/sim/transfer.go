@@ -16,7 +16,7 @@ func transferAndFree(w *world, lasts time.Duration) {
 	follow = func() {
 		request := api.Free{Run: 1, Blocks: map[uint64]api.Freed{}}
 		for ref, b := range w.checker.blocks {
-			if ref.run != request.Run || !b.Final() {
+			if ref.run != request.Run || b.Block >= w.checker.told[0].Blocks || !b.Final() {
 				continue
 			}
 			request.Blocks[b.Block] = api.Freed{URL: "sim://far", Segment: wherever(b).Archive.Segment, SHA256: strings.Repeat("0", 64)}

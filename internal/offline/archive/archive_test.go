@@ -23,9 +23,11 @@ var everyBlock = archive.Query{Run: archivetest.Number, Blocks: archive.AllBlock
 
 func decisions(t *testing.T, r *archive.Reader, q archive.Query) (all []archive.Decision) {
 	t.Helper()
-	read := func(ctx context.Context, b api.Block) (*archive.Contents, error) { return r.Read(ctx, b, b.Range()) }
-	err := archive.Map(t.Context(), r, q, 3, read, func(c *archive.Contents) error {
-		all = slices.AppendSeq(all, c.Decisions(c.Block.Range()))
+	read := func(ctx context.Context, b api.Block) ([]archive.Decision, error) {
+		return archivetest.Decisions(ctx, r, b)
+	}
+	err := archive.Map(t.Context(), r, q, 3, read, func(block []archive.Decision) error {
+		all = append(all, block...)
 		return nil
 	})
 	if err != nil {
@@ -117,10 +119,10 @@ func TestReadFollowsABlockThatCloses(t *testing.T) {
 	c.Reopen(0, api.Source{Segment: segment.ID{Kind: segment.Result, Name: 999, Bytes: 4096}, Stores: closed.Archive.Stores})
 	read := func(ctx context.Context, b api.Block) (*archive.Contents, error) {
 		c.Set(closed)
-		return c.Reader.Read(ctx, b, b.Range())
+		return c.Reader.Read(ctx, b, archive.Choice{})
 	}
 	err := archive.MapBlocks(t.Context(), c.Reader, []api.Block{c.Block(0)}, 1, read, func(got *archive.Contents) error {
-		if got.Block.State != api.Complete || got.Shares[0].Sheet.IDs().Len() != 300 {
+		if got.Block.State != api.Complete || got.Shares[0].IDs.Len() != 300 {
 			t.Errorf("read %+v", got.Block)
 		}
 		return nil

@@ -42,11 +42,11 @@ func ParseBlocks(text string) (ids.Range, error) {
 type Query struct {
 	Run    uint32
 	Blocks ids.Range // block numbers
-	// Sources asks for the segments of open blocks too, which reading them needs.
+	// Sources asks for the segments of open blocks too. They are needed to read such blocks.
 	Sources bool
 }
 
-// sourcePage keeps pages with sources short: they are large, and soon out of date.
+// sourcePage limits the blocks in a page that lists sources, because such pages are large and soon out of date.
 const sourcePage = 256
 
 // EachBlock calls fn, in order, for the chosen blocks whose beam time is over.
@@ -71,12 +71,10 @@ func (r *Reader) EachBlock(ctx context.Context, q Query, fn func(api.Block) erro
 }
 
 // BlocksAtOnce is a width for Map that uses every core and hides the round trips.
-// The decoded sheet of a production block takes about 130 MB.
 func BlocksAtOnce() int { return max(8, runtime.GOMAXPROCS(0)) }
 
-// Map runs read on up to width of the chosen blocks at once, and passes the
-// results to emit in block order. It starts a read again if the block's
-// segments were replaced under it, so read must have no lasting half-effects.
+// Map runs read on up to width of the chosen blocks at once, and passes the results to emit in block order. It repeats
+// a read if the block's segments were replaced meanwhile, so a failed read must leave no side effects.
 func Map[T any](ctx context.Context, r *Reader, q Query, width int, read func(context.Context, api.Block) (T, error), emit func(T) error) error {
 	each := func(ctx context.Context, fn func(api.Block) error) error { return r.EachBlock(ctx, q, fn) }
 	return mapEach(ctx, r, each, width, read, emit)

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -46,7 +47,7 @@ const (
 const DebugStream = "debug"
 
 // Final reports whether the events are rejected or saved.
-func (d Decision) Final() bool {
+func (d *Decision) Final() bool {
 	return d.Decision == parcel.DecisionRejected || d.Decision == parcel.DecisionSaved
 }
 
@@ -61,70 +62,151 @@ func Streams(m *menu.Menu, o parcel.Outcome) []string {
 	return nil
 }
 
-// Decisions yields, in order, a Decision on every ID of the block that lies in want.
-func (c *Contents) Decisions(want ids.Range) iter.Seq[Decision] {
-	return func(yield func(Decision) bool) {
-		rest := want.Clip(c.Block.Range())
-		for v, share := range c.verdicts {
-			if v.Range = v.Clip(rest); v.Empty() {
-				continue
+// Span is a range of IDs with one decision. Many spans share one Outcome, in which First and Last are not set.
+type Span struct {
+	ids.Range
+	Outcome *Decision
+}
+
+// Decision is the span's outcome with its IDs.
+func (s Span) Decision() Decision {
+	d := *s.Outcome
+	d.First, d.Last = s.First, s.End-1
+	return d
+}
+
+// Decisions calls each, in order, with spans that cover every ID that was fetched.
+// Its memory does not grow with the block.
+func (e *Encoded) Decisions(ctx context.Context, each func(Span) error) error {
+	w := walk{block: &e.Block, each: each, next: e.want.First, outcomes: map[outcomeKey]*Decision{}}
+	err := e.stretches(func(bySource [][]parcel.Sheet) error {
+		shares, err := e.reader.join(ctx, e.Block, slices.Concat(bySource...))
+		if err != nil {
+			return err
+		}
+		return w.stretch(shares)
+	})
+	if err == nil {
+		err = w.flush()
+	}
+	if err != nil {
+		return err
+	}
+	return w.gap(e.want.End)
+}
+
+// walk turns a block's verdicts into spans.
+type walk struct {
+	block *api.Block
+	each  func(Span) error
+	next  uint64 // the first ID that no span has covered
+
+	// last is the final verdict of a stretch. It is held back because the next stretch may continue it.
+	last      parcel.Verdict
+	lastShare Share
+	outcomes  map[outcomeKey]*Decision // of this stretch
+}
+
+// outcomeKey is all that a verdict's Decision depends on, besides its IDs.
+type outcomeKey struct {
+	share *Share
+	parcel.Outcome
+	boards          parcel.Set
+	held, destroyed bool
+}
+
+func (w *walk) stretch(shares []Share) error {
+	var before *parcel.Verdict
+	var beforeShare *Share
+	for v, share := range inOrder(shares) {
+		var err error
+		switch {
+		case before != nil:
+			err = w.verdict(before, beforeShare)
+		case !w.last.Empty() && share.Sheet.Setting == w.lastShare.Sheet.Setting && v.Continues(&w.last):
+			v.First = w.last.First
+		default:
+			err = w.flush()
+		}
+		if before, beforeShare = v, share; err != nil {
+			return err
+		}
+	}
+	if clear(w.outcomes); before != nil {
+		w.last, w.lastShare = *before, *beforeShare
+	}
+	return nil
+}
+
+func (w *walk) flush() error {
+	if w.last.Empty() {
+		return nil
+	}
+	return w.verdict(&w.last, new(w.lastShare))
+}
+
+// inOrder yields the verdicts of all shares, in ID order.
+func inOrder(shares []Share) iter.Seq2[*parcel.Verdict, *Share] {
+	return func(yield func(*parcel.Verdict, *Share) bool) {
+		rest := make([][]parcel.Verdict, len(shares))
+		for i := range rest {
+			rest[i] = shares[i].Sheet.Verdicts
+		}
+		for {
+			next := -1
+			for i, list := range rest {
+				if len(list) > 0 && (next < 0 || list[0].First < rest[next][0].First) {
+					next = i
+				}
 			}
-			if !c.gap(ids.Range{First: rest.First, End: v.First}, yield) || !yield(c.describe(v, share)) {
+			if next < 0 || !yield(&rest[next][0], &shares[next]) {
 				return
 			}
-			rest.First = v.End
+			rest[next] = rest[next][1:]
 		}
-		c.gap(rest, yield)
 	}
 }
 
-// verdicts yields those of all shares, in ID order.
-func (c *Contents) verdicts(yield func(parcel.Verdict, *Share) bool) {
-	rest := make([][]parcel.Verdict, len(c.Shares))
-	for i := range rest {
-		rest[i] = c.Shares[i].Sheet.Verdicts
+func (w *walk) verdict(v *parcel.Verdict, share *Share) error {
+	if err := w.gap(v.First); err != nil {
+		return err
 	}
-	for {
-		next := -1
-		for i, list := range rest {
-			if len(list) > 0 && (next < 0 || list[0].First < rest[next][0].First) {
-				next = i
-			}
-		}
-		if next < 0 || !yield(rest[next][0], &c.Shares[next]) {
-			return
-		}
-		rest[next] = rest[next][1:]
+	key := outcomeKey{share, v.Outcome, parcel.SetOf(v.Boards...), v.Held, v.Reason == parcel.DeadTime && w.block.Gone.Covers(v.Range)}
+	outcome := w.outcomes[key]
+	if outcome == nil {
+		outcome = w.describe(v, share, key.destroyed)
+		w.outcomes[key] = outcome
 	}
+	w.next = v.End
+	return w.each(Span{v.Range, outcome})
 }
 
-// gap yields the IDs of r, which have no verdict.
-func (c *Contents) gap(r ids.Range, yield func(Decision) bool) bool {
-	for !r.Empty() {
-		d := c.decision(r, parcel.DecisionUndecided, ReasonInFlight)
-		switch gone := c.Block.Gone.Within(r); {
+// gap emits spans for the IDs up to end, which have no verdict.
+func (w *walk) gap(end uint64) error {
+	for w.next < end {
+		s := Span{ids.Range{First: w.next, End: end}, w.outcome(parcel.DecisionUndecided, ReasonInFlight)}
+		switch gone := w.block.Gone.Within(s.Range); {
 		case len(gone) == 0:
-		case gone[0].First > r.First:
-			d.Last = gone[0].First - 1
+		case gone[0].First > s.First:
+			s.End = gone[0].First
 		default:
-			d = c.decision(gone[0], parcel.DecisionDeadTime, ReasonDestroyed)
+			s = Span{gone[0], w.outcome(parcel.DecisionDeadTime, ReasonDestroyed)}
 		}
-		if !yield(d) {
-			return false
+		if err := w.each(s); err != nil {
+			return err
 		}
-		r.First = d.Last + 1
+		w.next = s.End
 	}
-	return true
+	return nil
 }
 
-func (c *Contents) decision(r ids.Range, decision parcel.Decision, reason string) Decision {
-	b := &c.Block
-	return Decision{Run: b.Run, Block: b.Block, First: r.First, Last: r.End - 1, Decision: decision, Reason: reason, Menu: b.Menu, Level: b.Level}
+func (w *walk) outcome(decision parcel.Decision, reason string) *Decision {
+	return &Decision{Run: w.block.Run, Block: w.block.Block, Decision: decision, Reason: reason, Menu: w.block.Menu, Level: w.block.Level}
 }
 
-func (c *Contents) describe(v parcel.Verdict, share *Share) Decision {
+func (w *walk) describe(v *parcel.Verdict, share *Share, destroyed bool) *Decision {
 	m := share.Menu
-	d := c.decision(v.Range, v.Reason.Decision(), v.Reason.String())
+	d := w.outcome(v.Reason.Decision(), v.Reason.String())
 	d.Menu, d.Level, d.Early, d.Masked = share.Sheet.Menu, share.Sheet.Level, share.Sheet.Early, share.Sheet.Masked
 	d.Failed, d.Unexamined, d.Partly, d.Boards = m.LineNames(v.Failed), m.StreamNames(v.Unexamined), v.Partly, v.Boards
 	d.Passed, d.Fired, d.Streams = m.LineNames(v.Passed), m.LineNames(v.Fired), Streams(m, v.Outcome)
@@ -136,7 +218,7 @@ func (c *Contents) describe(v parcel.Verdict, share *Share) Decision {
 	case parcel.Stage2, parcel.Saved:
 		d.Stage = 2
 	case parcel.DeadTime:
-		if c.Block.Gone.Covers(v.Range) {
+		if destroyed {
 			d.Reason = ReasonDestroyed
 		}
 	case parcel.Incomplete:
@@ -157,23 +239,29 @@ func (r *Reader) Lookup(ctx context.Context, run uint32, id uint64) (Decision, e
 		return Decision{}, err
 	}
 	if len(page.Blocks) == 0 {
-		return Decision{}, noEvent(info, id)
+		return Decision{}, r.noEvent(ctx, info, id)
 	}
 	return readCurrent(ctx, r, page.Blocks[0], func(ctx context.Context, b api.Block) (found Decision, err error) {
-		c, err := r.Read(ctx, b, ids.One(id))
-		if err != nil {
-			return found, err
+		e, err := r.Fetch(ctx, b, ids.One(id))
+		if err == nil {
+			err = e.Decisions(ctx, func(s Span) error {
+				found = s.Decision()
+				return nil
+			})
 		}
-		for d := range c.Decisions(ids.One(id)) {
-			found = d
-		}
-		return found, nil
+		return found, err
 	})
 }
 
-func noEvent(info api.RunInfo, id uint64) error {
-	run := info.Number
+// noEvent says why a run has no event with an ID. IDs go on through a fill, so another of its runs may have it.
+func (r *Reader) noEvent(ctx context.Context, info api.RunInfo, id uint64) error {
+	runs, err := r.Ledger.Runs(ctx)
+	run, other := info.Number, slices.IndexFunc(runs, func(o api.RunInfo) bool { return o.Fill == info.Fill && o.Number != info.Number && o.IDs.Has(id) })
 	switch {
+	case err != nil:
+		return err
+	case other >= 0:
+		return api.ErrNotFound.With("run %d has no event %d: it is in run %d, of the same fill", run, id, runs[other].Number)
 	case !info.Ended && id >= info.IDs.First:
 		return api.ErrNotFound.With("run %d has no block with event %d yet: it is still taking data, and its blocks so far hold %d events", run, id, info.IDs.Len())
 	case info.IDs.Empty():

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// Detector is the one with which a run was taken, whatever the site has today.
-// Runs from before it was recorded have no Cabling, and their events tell their Boards.
+// Detector returns the detector with which a run was taken, whatever the site has today. Early releases did not record
+// it. For their runs Cabling is empty, and Boards is counted from a stored event.
 func (r *Reader) Detector(ctx context.Context, number uint32) (api.Detector, error) {
 	if known, ok := r.detectors.Load(number); ok {
 		return known.(api.Detector), nil
@@ -25,15 +25,15 @@ func (r *Reader) Detector(ctx context.Context, number uint32) (api.Detector, err
 			return d, err
 		}
 	}
-	if d.Boards == 0 { // it has stored no event, so there is none to misread
+	if d.Boards == 0 { // The run stored no event, so a wrong count cannot do harm.
 		return api.Detector{Boards: r.Site.Boards()}, nil
 	}
 	r.detectors.Store(run.Number, d)
 	return d, nil
 }
 
-// storedBoards counts the boards of an event of the run, or is 0 if it has none.
-// It prefers a whole event: a quarantined one may hold any bytes.
+// storedBoards counts the boards in one stored event of the run, and returns 0 if the run stored none. It prefers a
+// whole event, because a quarantined one may hold any bytes.
 func (r *Reader) storedBoards(ctx context.Context, run uint32) (boards int, err error) {
 	found := errors.New("found")
 	var unread error
@@ -60,13 +60,14 @@ func (r *Reader) storedBoards(ctx context.Context, run uint32) (boards int, err 
 }
 
 func (r *Reader) blockBoards(ctx context.Context, b api.Block, whole bool) (boards int, err error) {
-	c, err := r.Read(ctx, b, b.Range())
+	held := Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Held && whole == (len(v.Boards) == 0) }}
+	c, err := r.Read(ctx, b, held.First(1))
 	if err != nil {
 		return 0, err
 	}
 	for _, share := range c.Shares {
-		if held := share.Sheet.Select(func(v *parcel.Verdict) bool { return v.Held && whole == (len(v.Boards) == 0) }); len(held) > 0 {
-			err := r.Scan(ctx, c, ids.Of(ids.One(held[0].First)))(func(e parcel.Stored) error {
+		if first := share.Sheet.IDs(); len(first) > 0 {
+			err := r.Scan(ctx, c, first)(func(e parcel.Stored) error {
 				boards = share.Sheet.Boards(e)
 				return nil
 			})

@@ -28,23 +28,7 @@ const QuarantineStream = "quarantine"
 // ParkedSample stands for the whole events that wait for stage two. No stream can have this name.
 const ParkedSample = "(parked)"
 
-// InStream is the events whose bytes a stream keeps. The empty name stands for
-// every saved event.
-func (s *Share) InStream(name string) ids.Set {
-	return s.Sheet.Select(func(v *parcel.Verdict) bool {
-		switch name {
-		case "":
-			return v.Reason.Decision() == parcel.DecisionSaved
-		case ParkedSample:
-			return v.Reason == parcel.Parked && len(v.Boards) == 0
-		case QuarantineStream:
-			return v.Reason == parcel.Incomplete && v.Held
-		}
-		return slices.Contains(Streams(s.Menu, v.Outcome), name)
-	})
-}
-
-// CheckStream fails unless InStream knows the name under some menu of the run.
+// CheckStream fails unless some menu of the run has the stream, or the name is one of the built-in streams.
 func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) error {
 	known, versions := []string{DebugStream, QuarantineStream}, map[string]bool{run.Menu: true}
 	if name == "" || name == ParkedSample || slices.Contains(known, name) {
@@ -97,10 +81,10 @@ type Listing struct {
 	Faults []error
 }
 
-// Events reads every copy of the events in a stream; see InStream. It fails if
+// Events reads every copy of the events in a stream; see Stream. It fails if
 // an event has no good copy, or if two copies differ.
 func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listing, error) {
-	c, err := r.Read(ctx, b, b.Range())
+	c, err := r.Read(ctx, b, Stream(stream))
 	if err != nil {
 		return Listing{}, err
 	}
@@ -111,7 +95,7 @@ func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listin
 	l := lister{reader: r, contents: c, boards: detector.Boards, found: make(map[uint64]Event)}
 	var want ids.Set
 	for _, share := range c.Shares {
-		want.AddSet(share.InStream(stream))
+		want.AddSet(share.Sheet.IDs())
 	}
 	for _, p := range c.parts {
 		l.readCopies(ctx, p.Source, p.held.Intersect(want))
@@ -141,8 +125,8 @@ type lister struct {
 	conflict error
 }
 
-// silentPause is how long a store that timed out is passed over, as long as
-// another copy serves. Otherwise every block would wait for it in turn.
+// silentPause is how long a store that timed out is skipped, as long as another store has the events. Otherwise every
+// block would wait for the same timeout.
 const silentPause = time.Minute
 
 func (l *lister) readCopies(ctx context.Context, source api.Source, want ids.Set) {
@@ -170,11 +154,11 @@ func (l *lister) readCopies(ctx context.Context, source api.Source, want ids.Set
 	}
 }
 
-// readCopy reads want from one store. After damage it reads the rest one by
-// one, since the other copy may be damaged in another place.
+// readCopy reads the events in want from one store. If it meets damage, it reads the remaining events one by one, since
+// the other copy may be damaged in another place.
 func (l *lister) readCopy(ctx context.Context, id segment.ID, store string, want ids.Set) error {
 	source := api.Source{Segment: id, Stores: []string{store}}
-	missed, err := l.reader.scan(ctx, l.contents.Block.Run, source, want, func(e parcel.Stored) error { return l.add(store, e) })
+	missed, err := l.reader.scan(ctx, l.contents.Block.Fill, source, want, func(e parcel.Stored) error { return l.add(store, e) })
 	if errors.Is(err, segment.ErrDamaged) && want.Len() > 1 {
 		for _, r := range missed {
 			for one := r.First; one < r.End; one++ {
@@ -194,7 +178,7 @@ func (l *lister) add(store string, stored parcel.Stored) error {
 		sum := sha256.Sum256(stored.Data)
 		v, share := l.contents.find(stored.ID)
 		b, m := &l.contents.Block, share.Menu
-		parsed, _ := event.Parse(stored.Data, b.Run, stored.ID, l.boards)
+		parsed, _ := event.Parse(share.Sheet.AsBuilt(stored).Data, b.Fill, stored.ID, l.boards)
 		e = Event{
 			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
 			Failed: m.LineNames(v.Failed), Menu: share.Sheet.Menu, Boards: share.Sheet.Mask(parsed.Offsets), Masked: share.Sheet.Masked,

@@ -19,7 +19,7 @@ func BenchmarkLookupInProductionFill(b *testing.B) {
 	ledger := make([]api.Block, blocks)
 	for i := range ledger {
 		n := uint64(i)
-		ledger[i] = api.Block{Run: archivetest.Number, State: api.Complete, BlockCut: api.BlockCut{Block: n, First: n * events, End: (n + 1) * events, Menu: c.Block(0).Menu}}
+		ledger[i] = api.Block{Run: archivetest.Number, Fill: archivetest.Number, FillBlock: n, State: api.Complete, BlockCut: api.BlockCut{Block: n, First: n * events, End: (n + 1) * events, Menu: c.Block(0).Menu}}
 	}
 	last := &ledger[blocks-1]
 	sheet := parcel.Sheet{Run: last.Run, Block: last.Block, Setting: parcel.Setting{Menu: last.Menu}}

@@ -12,8 +12,8 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// EventSource is the segment that has the events on which source has the verdicts. That is
-// source itself, unless the block is freed: then its one place is a URL, and not a store.
+// EventSource returns the segment that holds the events whose verdicts are in source. That is source itself, unless the
+// block has been freed from the stores. The segment's only place is then a URL, and not a store.
 func EventSource(b api.Block, source api.Source) api.Source {
 	if b.Freed == nil {
 		return source
@@ -21,7 +21,8 @@ func EventSource(b api.Block, source api.Source) api.Source {
 	return api.Source{Segment: b.Freed.Segment, Stores: []string{b.Freed.URL}}
 }
 
-// ReadSegment lends use a reader of a segment, on the stores or where it was transferred.
+// ReadSegment calls use with a reader of a segment, which may be on the stores or at the destination to which it was
+// transferred.
 func (r *Reader) ReadSegment(ctx context.Context, source api.Source, use func(*segment.Reader) error) error {
 	if len(source.Stores) != 1 || !strings.Contains(source.Stores[0], "://") {
 		return r.Stores.Read(ctx, source.Segment, source.Stores, use)
@@ -31,7 +32,7 @@ func (r *Reader) ReadSegment(ctx context.Context, source api.Source, use func(*s
 		err = use(destination.Segment(ctx, place, source.Segment))
 	}
 	if err != nil {
-		return fmt.Errorf("reading events that were freed from the stores, at %s: %w", source.Stores[0], err)
+		return fmt.Errorf("reading events that were transferred or freed from the stores, at %s: %w", source.Stores[0], err)
 	}
 	return nil
 }
@@ -41,7 +42,7 @@ func (r *Reader) ScanSegment(ctx context.Context, source api.Source, want ids.Se
 	return r.ReadSegment(ctx, source, func(s *segment.Reader) error { return s.Scan(want, fn) })
 }
 
-// destination opens each once, so that its connections are used again.
+// destination opens each URL only once, so that its connections are reused.
 func (r *Reader) destination(url string) (destination.Destination, error) {
 	place, known := r.destinations.Load(url)
 	if !known {

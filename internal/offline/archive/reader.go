@@ -8,15 +8,18 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
+
+	"k8s.io/utils/lru"
 
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/credentials"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
-// Ledger is what a Reader asks of control. An *api.Client is one.
+// Ledger is the part of control's API that a Reader needs. *api.Client implements it.
 type Ledger interface {
 	Runs(context.Context) ([]api.RunInfo, error)
 	Blocks(context.Context, api.BlockQuery) (api.BlockPage, error)
@@ -36,8 +39,8 @@ type Reader struct {
 	destinations sync.Map // by URL
 
 	mu    sync.Mutex
-	racks map[string]int        // by store name
-	menus map[string]*menu.Menu // by version
+	racks map[string]int // by store name
+	menus *lru.Cache     // of outlines, by version
 }
 
 // Open connects to a site over TLS with a reader's credentials, which can
@@ -57,7 +60,7 @@ func Open(ctx context.Context, s *site.Site) (*Reader, error) {
 
 // NewReader makes a Reader that owns ledger and stores, and closes them if it fails.
 func NewReader(ctx context.Context, s *site.Site, ledger Ledger, stores *storeclient.Client) (*Reader, error) {
-	r := &Reader{Site: s, Ledger: ledger, Stores: stores, menus: make(map[string]*menu.Menu)}
+	r := &Reader{Site: s, Ledger: ledger, Stores: stores, menus: lru.New(keptOutlines)}
 	if err := r.findStores(ctx); err != nil {
 		r.Close()
 		return nil, err
@@ -100,7 +103,7 @@ func (r *Reader) Racks(stores []string) int {
 	return len(seen)
 }
 
-// Run describes a run; number 0 means the newest.
+// Run describes a run; number 0 means the one that api.CurrentRun picks.
 func (r *Reader) Run(ctx context.Context, number uint32) (api.RunInfo, error) {
 	runs, err := r.Ledger.Runs(ctx)
 	if err != nil {
@@ -109,25 +112,28 @@ func (r *Reader) Run(ctx context.Context, number uint32) (api.RunInfo, error) {
 	if len(runs) == 0 {
 		return api.RunInfo{}, api.ErrNotFound.With("this cluster has taken no run yet")
 	}
-	newest := runs[len(runs)-1]
+	if current, found := api.CurrentRun(runs, func(r api.RunInfo) (bool, time.Time) { return r.Late, r.Start }); found && number == 0 {
+		return current, nil
+	}
 	for _, run := range runs {
 		if run.Number == number {
 			return run, nil
 		}
 	}
-	if number != 0 {
-		return api.RunInfo{}, api.ErrNotFound.With("there is no run %d: the newest is run %d", number, newest.Number)
-	}
-	return newest, nil
+	return api.RunInfo{}, api.ErrNotFound.With("there is no run %d: the newest is run %d", number, runs[len(runs)-1].Number)
 }
+
+// keptOutlines is the size of the cache of menus. It is enough for the blocks that are read at once, even if each has
+// its own menu.
+const keptOutlines = 64
 
 // Menu is the outline of a stored menu, which this program can read even if it
 // lacks the menu's algorithms. To judge by it, give its Text to menu.ParseStored.
 func (r *Reader) Menu(ctx context.Context, version string) (*menu.Menu, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m, ok := r.menus[version]; ok {
-		return m, nil
+	if m, ok := r.menus.Get(version); ok {
+		return m.(*menu.Menu), nil
 	}
 	stored, err := r.Ledger.Menu(ctx, version)
 	if err != nil {
@@ -136,7 +142,7 @@ func (r *Reader) Menu(ctx context.Context, version string) (*menu.Menu, error) {
 	m, err := menu.Outline(version, stored.Text)
 	if err == nil {
 		m.Text = stored.Text
-		r.menus[version] = m
+		r.menus.Add(version, m)
 	}
 	return m, err
 }

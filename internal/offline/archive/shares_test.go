@@ -22,7 +22,7 @@ func TestEachDecisionOfABlockWithTwoMenusHasItsOwn(t *testing.T) {
 	}
 	c := run.Serve(t)
 	closed := c.Block(0)
-	for _, block := range []api.Block{closed, {BlockCut: b.Cut, Run: closed.Run, State: api.Open, Sources: []api.Source{*closed.Archive}}} {
+	for _, block := range []api.Block{closed, {BlockCut: b.Cut, Run: closed.Run, Fill: closed.Fill, FillBlock: closed.FillBlock, State: api.Open, Sources: []api.Source{*closed.Archive}}} {
 		c.Set(block)
 		var next uint64
 		for _, d := range decisions(t, c.Reader, archive.Query{Run: closed.Run, Blocks: ids.One(0), Sources: true}) {
@@ -66,7 +66,7 @@ func TestAShareThatTheLedgerDoesNotRecordIsRefused(t *testing.T) {
 	c := run.Serve(t)
 	b := c.Block(0)
 	b.Shares = nil
-	if _, err := c.Reader.Read(t.Context(), b, b.Range()); err == nil {
+	if _, err := c.Reader.Read(t.Context(), b, archive.Choice{}); err == nil {
 		t.Error("it was read")
 	}
 }

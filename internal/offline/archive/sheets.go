@@ -21,19 +21,19 @@ var ErrDestroyed = errors.New("every copy has been destroyed")
 // segmentsAtOnce bounds the reads of one open block.
 const segmentsAtOnce = 16
 
-// Contents is the committed verdicts of a block, and where their events are.
+// Contents is what a reader chose of a block's committed verdicts, and where their events are.
 type Contents struct {
 	Block api.Block
-	// Shares is never empty, and nearly always one; see parcel.Shares. They leave
-	// gaps while the block is open.
+	// Shares has one entry for each setting, which nearly always means one, and is never empty; see parcel.Shares.
+	// While the block is open, some IDs are in no share.
 	Shares []Share
 	parts  []part
 }
 
 // Share is the verdicts of a block that have one setting.
 type Share struct {
-	Menu  *menu.Menu // an outline
-	Sheet parcel.Sheet
+	Menu *menu.Menu // an outline
+	parcel.Digest
 }
 
 // part is what one segment holds of a block.
@@ -42,60 +42,115 @@ type part struct {
 	held ids.Set
 }
 
-// Read fetches the verdicts of a block on the IDs in want.
-func (r *Reader) Read(ctx context.Context, b api.Block, want ids.Range) (*Contents, error) {
-	from := sources(b)
-	c := &Contents{Block: b, parts: make([]part, len(from))}
-	sheets := make([][]parcel.Sheet, len(from))
+// Encoded is the committed sheets of a block, fetched and not yet decoded. Those of a production block take 3 MB.
+type Encoded struct {
+	Block   api.Block
+	reader  *Reader
+	want    ids.Range
+	cursors [][]parcel.Cursor // for each of the block's sources
+}
+
+// Fetch reads the sheets of a block that have verdicts on the IDs in want.
+func (r *Reader) Fetch(ctx context.Context, b api.Block, want ids.Range) (*Encoded, error) {
+	if b.Fill == 0 { // The third release wrote this record, and every run was then a fill of its own.
+		b.Fill, b.FillBlock = b.Run, b.Block
+	}
+	e := &Encoded{Block: b, reader: r, want: want.Clip(b.Range()), cursors: make([][]parcel.Cursor, len(sources(b)))}
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(segmentsAtOnce)
-	for i, source := range from {
+	for i, source := range sources(b) {
 		group.Go(func() (err error) {
-			sheets[i], err = r.readSource(reading, b, source, want)
-			c.parts[i].Source = EventSource(b, source)
-			for _, s := range sheets[i] {
-				c.parts[i].held.AddSet(s.Held())
-			}
+			e.cursors[i], err = e.fetchSource(reading, source)
 			return err
 		})
 	}
-	err := group.Wait()
-	if err == nil {
-		c.Shares, err = r.join(ctx, b, slices.Concat(sheets...))
-	}
-	return c, err
+	return e, group.Wait()
 }
 
-// readSource returns the verdicts that count of one segment on one block.
-func (r *Reader) readSource(ctx context.Context, b api.Block, source api.Source, want ids.Range) ([]parcel.Sheet, error) {
+func (e *Encoded) fetchSource(ctx context.Context, source api.Source) (cursors []parcel.Cursor, err error) {
 	if len(source.Stores) == 0 {
-		source = EventSource(b, source)
+		source = EventSource(e.Block, source)
 	}
-	if len(source.Stores) == 0 && len(b.Gone) > 0 {
+	if len(source.Stores) == 0 && len(e.Block.Gone) > 0 {
 		return nil, nil
 	}
 	if len(source.Stores) == 0 {
 		return nil, fmt.Errorf("segment %v: %w", source.Segment, ErrDestroyed)
 	}
-	var all []parcel.Sheet
-	err := r.ReadSegment(ctx, source, func(s *segment.Reader) (err error) {
-		all, err = s.Sheets(want)
+	err = e.reader.ReadSegment(ctx, source, func(s *segment.Reader) (err error) {
+		cursors, err = s.Cursors(e.want)
+		return err
+	})
+	return cursors, err
+}
+
+// stretches decodes the block a stretch of IDs at a time. It calls each with the winning verdicts of every source,
+// which are valid only during the call.
+func (e *Encoded) stretches(each func(bySource [][]parcel.Sheet) error) error {
+	b, found := &e.Block, false
+	err := parcel.Stretches(e.cursors, e.want, parcel.StretchIDs, func(_ ids.Range, sheets [][]parcel.Sheet) error {
+		for i, source := range sources(*b) {
+			sheets[i] = slices.DeleteFunc(source.Counting(sheets[i]), func(s parcel.Sheet) bool { return s.Run != b.Fill || len(s.Verdicts) == 0 })
+			for j := range sheets[i] {
+				// IDs decide the block. In a late run, a sheet that is not yet archived has another block number.
+				sheets[i][j].Block, found = b.FillBlock, true
+			}
+		}
+		return each(sheets)
+	})
+	if err == nil && b.State == api.Complete && !e.want.Empty() && !found {
+		err = fmt.Errorf("it is complete, and yet its archive has no verdict on event %d of fill %d", e.want.First, b.Fill)
+	}
+	return err
+}
+
+// Read counts the verdicts of a block, and keeps those on the chosen events. It decodes a
+// stretch at a time, so its memory follows the choice and not the block's IDs.
+func (r *Reader) Read(ctx context.Context, b api.Block, choice Choice) (*Contents, error) {
+	e, err := r.Fetch(ctx, b, b.Range())
+	if err != nil {
+		return nil, err
+	}
+	c := &Contents{Block: e.Block}
+	for _, source := range sources(b) {
+		c.parts = append(c.parts, part{Source: EventSource(b, source)})
+	}
+	var digests parcel.Digests
+	err = e.stretches(func(bySource [][]parcel.Sheet) error {
+		shares, err := r.join(ctx, e.Block, slices.Concat(bySource...))
+		for _, share := range shares {
+			chosen := choice.among(&share, digests.Of(share.Sheet.Setting))
+			digests.Add(&share.Sheet, chosen)
+			for i, sheets := range bySource {
+				for _, s := range sheets {
+					c.parts[i].held.AddSet(new(s.Restrict(chosen)).Held())
+				}
+			}
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(source.Counting(all), func(s parcel.Sheet) bool { return s.Run != b.Run || s.Block != b.Block }), nil
+	if digests.Sort(); len(digests) == 0 {
+		digests = parcel.Digests{{Sheet: parcel.Sheet{Run: e.Block.Fill, Block: e.Block.FillBlock, Setting: b.EveryShare()[0].Setting}}}
+	}
+	for _, d := range digests {
+		m, err := r.Menu(ctx, d.Sheet.Menu)
+		if err != nil {
+			return nil, err
+		}
+		c.Shares = append(c.Shares, Share{m, d})
+	}
+	return c, nil
 }
 
-// join makes sheets into shares. It fails unless the record of a closed block has each one's setting.
+// join groups sheets into shares, with all their verdicts but without counts. For a closed block, it fails if a share
+// has a setting that the ledger does not record.
 func (r *Reader) join(ctx context.Context, b api.Block, sheets []parcel.Sheet) ([]Share, error) {
 	sheets, err := parcel.Shares(sheets)
 	if err != nil {
 		return nil, err
-	}
-	if len(sheets) == 0 {
-		sheets = []parcel.Sheet{{Run: b.Run, Block: b.Block, Setting: b.EveryShare()[0].Setting}}
 	}
 	shares := make([]Share, len(sheets))
 	for i, s := range sheets {
@@ -126,7 +181,7 @@ func (c *Contents) find(id uint64) (parcel.Verdict, *Share) {
 func (r *Reader) Scan(ctx context.Context, c *Contents, want ids.Set) parcel.Events {
 	return func(fn func(parcel.Stored) error) error {
 		for _, p := range c.parts {
-			missed, err := r.scan(ctx, c.Block.Run, p.Source, p.held.Intersect(want), fn)
+			missed, err := r.scan(ctx, c.Block.Fill, p.Source, p.held.Intersect(want), fn)
 			if err != nil {
 				return err
 			}
@@ -139,13 +194,13 @@ func (r *Reader) Scan(ctx context.Context, c *Contents, want ids.Set) parcel.Eve
 }
 
 // scan calls fn once for each event of want in the source, and returns those it did not reach.
-func (r *Reader) scan(ctx context.Context, run uint32, source api.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
+func (r *Reader) scan(ctx context.Context, fill uint32, source api.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
 	if len(want) == 0 {
 		return nil, nil
 	}
 	var seen ids.Set
 	err := r.ScanSegment(ctx, source, want, func(of uint32, e parcel.Stored) error {
-		if of != run || seen.Has(e.ID) {
+		if of != fill || seen.Has(e.ID) {
 			return nil
 		}
 		seen.Add(ids.One(e.ID))

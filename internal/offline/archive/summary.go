@@ -50,7 +50,7 @@ type Summary struct {
 	Prescales     map[string]uint64  `json:"prescales"`
 	LinePrescales map[string]float64 `json:"line_prescales"`
 
-	// Programs is those that judged the block, if they were asked for.
+	// Programs names the programs that judged the block. It is filled in only on request.
 	Programs []string `json:"programs,omitempty"`
 
 	// Shares is set only if the block's events were judged under more than one setting.
@@ -89,6 +89,11 @@ func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
 	return s
 }
 
+// Summary names the counts of the share, which is of block b.
+func (s *Share) Summary(b api.Block) Summary {
+	return Summarize(b, s.Menu, api.Share{Setting: s.Sheet.Setting, Counts: s.Counts})
+}
+
 func at(list []uint64, i int) uint64 {
 	if i < len(list) {
 		return list[i]
@@ -96,9 +101,9 @@ func at(list []uint64, i int) uint64 {
 	return 0
 }
 
-// Summary describes a block from the ledger alone, unless it is open and countOpen is
-// set, or has several settings, whose IDs only the stores know. IDs that the counts
-// leave out are undecided while the block is open, and dead time once it is not.
+// Summary describes a block. It reads the stores only to count an open block when countOpen is set, or to find which
+// IDs had which setting when there are several. IDs that the counts leave out are undecided while the block is open,
+// and dead time once it is closed.
 func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summary, error) {
 	summaries, err := r.summarizeShares(ctx, b, countOpen)
 	if err != nil {
@@ -120,13 +125,13 @@ func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summ
 
 func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen bool) (summaries []Summary, err error) {
 	if b.State == api.Open && countOpen || len(b.Shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
-		c, err := r.Read(ctx, b, b.Range())
+		c, err := r.Read(ctx, b, Choice{})
 		if err != nil {
 			return nil, err
 		}
 		for _, share := range c.Shares {
-			s := Summarize(b, share.Menu, api.ShareOf(&share.Sheet))
-			for _, r := range share.Sheet.IDs() {
+			s := share.Summary(b)
+			for _, r := range share.IDs {
 				s.IDs = append(s.IDs, IDRange{r.First, r.End - 1})
 			}
 			summaries = append(summaries, s)
@@ -149,16 +154,20 @@ func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen boo
 
 // Programs reads from the stores which programs judged a block's events.
 func (r *Reader) Programs(ctx context.Context, b api.Block) ([]string, error) {
-	c, err := r.Read(ctx, b, b.Range())
+	e, err := r.Fetch(ctx, b, b.Range())
 	if err != nil {
 		return nil, err
 	}
-	var programs []string
-	for _, share := range c.Shares {
-		programs = append(programs, share.Sheet.Programs...)
-	}
-	slices.Sort(programs)
-	return slices.Compact(programs), nil
+	var all parcel.Sheet
+	err = e.stretches(func(bySource [][]parcel.Sheet) error {
+		for _, s := range slices.Concat(bySource...) {
+			for _, program := range s.Programs {
+				all.JudgedBy(program)
+			}
+		}
+		return nil
+	})
+	return all.Programs, err
 }
 
 func sum(shares []Summary) Summary {

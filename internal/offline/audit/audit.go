@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/emulator/beam"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/replay"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 
@@ -156,31 +156,31 @@ func (a *auditor) auditRun(ctx context.Context) (Result, error) {
 
 // checkTiling makes sure that the blocks share out exactly the IDs that the beam made.
 func (a *auditor) checkTiling(blocks []api.Block) (r Result) {
-	var end uint64
+	end := a.run.IDs.First
 	for i, b := range blocks {
 		switch {
 		case b.Block != uint64(i):
 			r.violate("block %d stands where block %d should", b.Block, i)
 		case b.End < b.First || i > 0 && b.First != end:
 			r.violate("block %d has IDs %v, but the block before it ends at %d", b.Block, b.Range(), end)
-		case a.Scenario != nil && (b.First != a.firstID(b.Block) || b.End != a.firstID(b.Block+1)):
+		case a.Scenario != nil && !a.run.Late && (b.First != a.firstID(b.Block) || b.End != a.firstID(b.Block+1)):
 			r.violate("block %d has IDs %v, but the beam made [%d,%d) in its time", b.Block, b.Range(), a.firstID(b.Block), a.firstID(b.Block+1))
 		}
 		end = b.End
 	}
-	if a.Scenario != nil && len(a.Scenario.Beam) > 0 && !a.run.Stop && !a.live() && end != a.schedule.Events() {
+	if a.Scenario != nil && len(a.Scenario.Beam) > 0 && !a.run.Stop && !a.run.Late && !a.live() && end != a.schedule.Events() {
 		r.violate("the run's blocks end at ID %d, but the beam made %d events", end, a.schedule.Events())
 	}
 	return r
 }
 
 func (a *auditor) firstID(block uint64) uint64 {
-	return a.schedule.IDAt(int64(block) * int64(a.run.Block))
+	return a.schedule.IDAt(a.run.OffsetNs + int64(block)*int64(a.run.Block))
 }
 
 // unrecorded reports whether the run was taken by a program that recorded no detector, compared no beam times
 // and ignored the weights in signal files.
 func (a *auditor) unrecorded() bool { return a.run.Detector.Boards == 0 }
 
-// live reports whether the run may still be taking data, so that blocks are open by right.
+// live reports whether the run may still be taking data, in which case open blocks are no violation.
 func (a *auditor) live() bool { return a.Live && !a.run.Ended }

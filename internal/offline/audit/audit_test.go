@@ -10,15 +10,15 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/profile"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 

@@ -2,21 +2,29 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
+	"slices"
+	"sync"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// blockAudit is the audit of one block, by one goroutine.
+// blockAudit is the audit of one block, or the part of it that one goroutine does.
 type blockAudit struct {
 	*auditor
-	block  api.Block
-	sheets []parcel.Sheet // its shares
-	// firstRules means that a menu of the block is of those whose verdicts do not tell why an event is quarantined.
+	block api.Block
+	// cursors holds the block's sheets, still encoded. Those of a production block would take 270 MB decoded, so they
+	// are decoded twice, a stretch at a time: first for the digests, and then to check each verdict.
+	cursors []parcel.Cursor
+	digests parcel.Digests // of its shares, with the verdicts on held events
+	// firstRules means that one of the block's menus was stored under Rules 1, whose verdicts do not say why an event
+	// is quarantined.
 	firstRules bool
 	result     Result
 	buffer     []byte // the event last regenerated
@@ -26,7 +34,7 @@ type blockAudit struct {
 type shareAudit struct {
 	*blockAudit
 	menu  *menu.Menu
-	sheet parcel.Sheet
+	sheet parcel.Sheet // with the ledger's heading, and the verdicts at hand
 }
 
 func (a *auditor) auditBlock(ctx context.Context, block api.Block) (Result, error) {
@@ -66,19 +74,48 @@ func (b *blockAudit) check(ctx context.Context) error {
 	}
 	b.checkCover()
 	b.checkTotal()
-	sound := b.checkCopies(ctx, stores)
-	for _, share := range shares {
-		for i := range share.sheet.Verdicts {
-			share.checkVerdict(&share.sheet.Verdicts[i])
+	if b.Source == nil {
+		sound := b.checkCopies(ctx, stores)
+		for i := range shares {
+			if err := shares[i].rejudge(ctx, shares[i].stored(ctx, sound)); err != nil {
+				return err
+			}
 		}
-		if err := share.rejudge(ctx, sound); err != nil {
-			return err
-		}
+		return b.checkVerdicts(ctx, shares)
 	}
-	return nil
+	// Reading mostly waits for a store, and with a seed the judging needs nothing from it.
+	copies := *b
+	b.result = Result{}
+	var reading sync.WaitGroup
+	reading.Go(func() { copies.checkCopies(ctx, stores) })
+	err = b.checkVerdicts(ctx, shares)
+	reading.Wait()
+	copies.result.Add(b.result)
+	b.result = copies.result
+	b.result.Violations = b.result.Violations[:min(len(b.result.Violations), maxBlockViolations)]
+	return err
 }
 
-// readSheets reads the block's sheets from each store, and returns those that gave it.
+// checkVerdicts checks each verdict and, if there is a seed, makes its events and judges them again.
+func (b *blockAudit) checkVerdicts(ctx context.Context, shares []shareAudit) error {
+	return parcel.EachShare(b.cursors, segment.Everything, func(stretch *parcel.Sheet) error {
+		at := slices.IndexFunc(b.digests, func(d parcel.Digest) bool { return d.Sheet.Setting == stretch.Setting })
+		if at >= len(shares) { // the ledger lacks it, which is a violation already
+			return nil
+		}
+		share := shares[at]
+		share.sheet.Verdicts = stretch.Verdicts
+		for i := range stretch.Verdicts {
+			share.checkVerdict(&stretch.Verdicts[i])
+		}
+		if b.Source == nil {
+			return ctx.Err()
+		}
+		return share.rejudge(ctx, share.regenerated)
+	})
+}
+
+// readSheets reads the block's sheets from each store, and returns the stores that gave them intact.
 func (b *blockAudit) readSheets(ctx context.Context) (stores []string) {
 	source := b.block.Archive
 	if source == nil {
@@ -88,16 +125,14 @@ func (b *blockAudit) readSheets(ctx context.Context) (stores []string) {
 		b.violate("it is on stores %v, which are not in two racks", source.Stores)
 	}
 	for _, store := range source.Stores {
-		sheets, err := b.Reader.Stores.Sheets(ctx, source.Segment, []string{store})
-		if err == nil {
-			sheets, err = parcel.Shares(sheets)
+		cursors, err := b.Reader.Stores.Cursors(ctx, source.Segment, []string{store}, segment.Everything)
+		if err == nil && len(stores) == 0 {
+			err = b.digest(cursors)
 		}
 		switch {
 		case err != nil:
 			b.violate("the sheet on %s: %v", store, err)
-		case len(stores) == 0:
-			b.sheets, stores = sheets, []string{store}
-		case !reflect.DeepEqual(sheets, b.sheets):
+		case !reflect.DeepEqual(cursors, b.cursors):
 			b.violate("the sheets on %s and %s differ", stores[0], store)
 		default:
 			stores = append(stores, store)
@@ -106,20 +141,38 @@ func (b *blockAudit) readSheets(ctx context.Context) (stores []string) {
 	return stores
 }
 
-// checkShares compares each sheet's heading and counts with the ledger, whose word then counts.
+// digest adopts the sheets as the block's own, if they can be decoded.
+func (b *blockAudit) digest(cursors []parcel.Cursor) error {
+	var digests parcel.Digests
+	err := parcel.EachShare(cursors, segment.Everything, func(share *parcel.Sheet) error {
+		if d := digests.Of(share.Setting); d != nil && (d.Sheet.Run != share.Run || d.Sheet.Block != share.Block) {
+			return errors.New("its parts are of different blocks")
+		}
+		digests.Add(share, share.Held())
+		return nil
+	})
+	if digests.Sort(); err == nil {
+		b.cursors, b.digests = cursors, digests
+	}
+	return err
+}
+
+// checkShares compares each sheet's heading and counts with the ledger. If they differ, the later checks use the
+// ledger's.
 func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err error) {
 	block, recorded := &b.block, b.block.EveryShare()
-	if len(b.sheets) > 0 && len(b.sheets) != len(recorded) {
-		b.violate("its sheets have %d settings, but the ledger has %d", len(b.sheets), len(recorded))
+	if len(b.digests) > 0 && len(b.digests) != len(recorded) {
+		b.violate("its sheets have %d settings, but the ledger has %d", len(b.digests), len(recorded))
 	}
 	for i, want := range recorded {
 		var s parcel.Sheet
-		if i < len(b.sheets) {
-			if s = b.sheets[i]; s.Run != block.Run || s.Block != block.Block || s.Setting != want.Setting {
+		var counts parcel.Counts
+		if i < len(b.digests) {
+			if s, counts = b.digests[i].Sheet, b.digests[i].Counts; s.Run != block.Fill || s.Block != block.FillBlock || s.Setting != want.Setting {
 				b.violate("its sheet is of run %d, block %d, %s, but the ledger has %s", s.Run, s.Block, s.Describe(), want.Describe())
 			}
 		}
-		s.Run, s.Block, s.Setting = block.Run, block.Block, want.Setting
+		s.Run, s.Block, s.Setting = block.Fill, block.FillBlock, want.Setting
 		outline, err := b.Reader.Menu(ctx, want.Menu)
 		if err != nil {
 			return nil, err
@@ -129,7 +182,6 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 			return nil, err
 		}
 		b.firstRules = b.firstRules || m.Rules == 1
-		counts := s.Counts()
 		b.checkCounts(want.Counts, counts)
 		b.result.Totals.Add(counts, m.StreamNames(m.AllStreams()))
 		shares = append(shares, shareAudit{b, m, s})
@@ -140,8 +192,8 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 // checkCover compares sets, as equal counts could hide a missing and an extra ID.
 func (b *blockAudit) checkCover() {
 	var covered ids.Set
-	for _, s := range b.sheets {
-		covered.AddSet(s.IDs())
+	for _, d := range b.digests {
+		covered.AddSet(d.IDs)
 	}
 	for _, r := range covered.Missing(b.block.Range()) {
 		b.violate("events %v have no decision", r)
@@ -169,11 +221,11 @@ func (b *blockAudit) checkTotal() {
 	}
 }
 
-// verdict is the one on an event, in whichever share, and that share's setting.
+// verdict returns the verdict on a held event, and the setting of the share that has it.
 func (b *blockAudit) verdict(id uint64) (parcel.Verdict, parcel.Setting) {
-	for i := range b.sheets {
-		if v, ok := b.sheets[i].Find(id); ok {
-			return v, b.sheets[i].Setting
+	for i := range b.digests {
+		if v, ok := b.digests[i].Sheet.Find(id); ok {
+			return v, b.digests[i].Sheet.Setting
 		}
 	}
 	return parcel.Verdict{}, parcel.Setting{}

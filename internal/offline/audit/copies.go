@@ -21,8 +21,8 @@ type digests map[uint64]xxh3.Uint128
 // stores on which nothing is wrong.
 func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []string) {
 	var held ids.Set
-	for _, s := range b.sheets {
-		held.AddSet(s.Held())
+	for _, d := range b.digests {
+		held.AddSet(d.Sheet.IDs())
 	}
 	first := digests{}
 	b.result.Kept = held.Len()
@@ -47,7 +47,7 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 	var savedBytes, sampleBytes int
 	err := b.Reader.ScanSegment(ctx, b.eventsOn(store), nil, func(run uint32, e parcel.Stored) error {
 		switch {
-		case run != b.block.Run || !held.Has(e.ID):
+		case run != b.block.Fill || !held.Has(e.ID):
 			b.violate("%s holds event %d of run %d, which the sheet does not keep", store, e.ID, run)
 			return nil
 		case seen.Has(e.ID):
@@ -76,18 +76,22 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 }
 
 func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digests) {
-	v, setting := b.verdict(stored.ID)
-	e, _ := event.Parse(stored.Data, b.block.Run, stored.ID, b.detector.Boards)
 	sum := xxh3.Hash128(stored.Data)
-	other, compared := first[e.ID]
+	other, compared := first[stored.ID]
+	if compared && sum == other { // these very bytes have passed
+		b.result.Copies++
+		return
+	}
+	v, setting := b.verdict(stored.ID)
+	e, _ := event.Parse((&parcel.Sheet{Run: b.block.Fill, Verdicts: []parcel.Verdict{v}}).AsBuilt(stored).Data, b.block.Fill, stored.ID, b.detector.Boards)
 	switch missing := setting.Mask(e.Offsets); {
 	case !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
 	case !b.unrecorded() && e.Outvote() != nil:
 		b.violate("event %d on %s has fragments whose beam times disagree", e.ID, store)
-	case b.Source != nil && (!compared || sum != other) && !b.asGenerated(&e, &v, setting):
+	case b.Source != nil && !b.asGenerated(&e, &v, setting):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
-	case compared && sum != other:
+	case compared:
 		b.violate("event %d on %s differs from its other copy", e.ID, store)
 	default:
 		first[e.ID] = sum
@@ -98,6 +102,9 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 // asGenerated compares a stored event with the generator's, byte for byte.
 func (b *blockAudit) asGenerated(stored *event.Event, v *parcel.Verdict, setting parcel.Setting) bool {
 	sent := b.regenerate(stored.ID)
+	if setting.Masked.Empty() && len(v.Boards) == 0 && len(sent) == stored.Size() && bytes.Equal(stored.Data, sent) {
+		return true // nothing was sent twice or left out, as with nearly every event
+	}
 	made, _ := event.Parse(sent, stored.Run, stored.ID, len(stored.Offsets))
 	setting.Masked = setting.Masked.Union(parcel.SetOf(v.Boards...)) // checkBoards sees to it that they are the right ones
 	setting.Mask(made.Offsets)

@@ -7,12 +7,8 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// rejudge judges again from the seed or, without one, from the stores whose copy is sound.
-func (b *shareAudit) rejudge(ctx context.Context, sound []string) error {
-	events := b.regenerated
-	if b.Source == nil {
-		events = func(add func(parcel.Stored) error) error { return b.stored(ctx, sound, add) }
-	}
+// rejudge judges events again, and compares each outcome with its verdict.
+func (b *shareAudit) rejudge(ctx context.Context, events parcel.Events) error {
 	tally, err := b.judge.Compare(ctx, b.menu.Text, &b.sheet, events)
 	b.result.Rejudged += tally.Events
 	for _, d := range tally.Differences {
@@ -50,21 +46,24 @@ func (b *shareAudit) asBuilt(id uint64, missing []uint16) []byte {
 	if len(missing) == 0 {
 		return sent
 	}
-	e, _ := event.Parse(sent, b.block.Run, id, b.detector.Boards)
+	e, _ := event.Parse(sent, b.block.Fill, id, b.detector.Boards)
 	parcel.Setting{Masked: parcel.SetOf(missing...)}.Mask(e.Offsets)
 	return e.AppendTo(nil)
 }
 
-func (b *shareAudit) stored(ctx context.Context, stores []string, add func(parcel.Stored) error) error {
-	held := b.sheet.Held()
-	if len(stores) == 0 || len(held) == 0 {
-		return nil
+// stored gives the held events, from any of the stores.
+func (b *shareAudit) stored(ctx context.Context, stores []string) parcel.Events {
+	return func(add func(parcel.Stored) error) error {
+		held := b.sheet.Held()
+		if len(stores) == 0 || len(held) == 0 {
+			return nil
+		}
+		return b.Reader.ScanSegment(ctx, b.eventsOn(stores...), held, func(_ uint32, e parcel.Stored) error { return add(e) })
 	}
-	return b.Reader.ScanSegment(ctx, b.eventsOn(stores...), held, func(_ uint32, e parcel.Stored) error { return add(e) })
 }
 
 // regenerate is all that the boards sent for an event, valid until the next call.
 func (b *blockAudit) regenerate(id uint64) []byte {
-	b.buffer = b.Source.Append(b.buffer[:0], b.block.Run, id, b.schedule.TimeOf(id))
+	b.buffer = b.Source.Append(b.buffer[:0], b.block.Fill, id, b.schedule.TimeOf(id))
 	return b.buffer
 }

@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 )
 
-// checkVerdict checks what needs no judging.
+// checkVerdict makes the checks that do not need the event to be judged again.
 func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 	saved := v.Reason.Decision() == parcel.DecisionSaved
 	switch {
@@ -58,7 +58,7 @@ func selected(v *parcel.Verdict) bool { return !v.Fired.Empty() || !v.Failed.Emp
 
 // checkUnexamined makes sure that only a declared prescale, or a line that is off, kept a stream from an event.
 func (b *shareAudit) checkUnexamined(v *parcel.Verdict) {
-	// A drop after stage one is recorded so too, if the event has a weightier reason.
+	// A drop after stage one is also recorded as unexamined, if the event's reason is Debug or Incomplete.
 	mayBeUnexamined := b.sheet.Early || v.Reason == parcel.Debug || v.Reason == parcel.Incomplete
 	for bit := range v.Unexamined.All() {
 		if bit >= len(b.menu.Streams) || !b.hasLineOff(bit) && (!mayBeUnexamined || b.menu.Prescale(bit, b.sheet.Level) == 1) {
@@ -81,6 +81,7 @@ func (b *shareAudit) trapped(id uint64) bool {
 // Where the trap's board or line may have been left out, judging the event again settles it.
 func (b *shareAudit) checkTrap(id uint64, v *parcel.Verdict) {
 	switch trapped := b.trapped(id); {
+	case b.Scenario.Plays(): // a played event may break an algorithm by itself, and is judged again
 	case !trapped && v.Reason == parcel.Debug:
 		b.violate("event %d is in debug, though it was not made to break an algorithm", id)
 	case trapped && v.Reason != parcel.Debug && v.Reason != parcel.Incomplete && !v.Partly && v.Unexamined.Empty() && b.sheet.Masked.Empty():
@@ -115,7 +116,7 @@ func (b *shareAudit) checkBoards(id uint64, v *parcel.Verdict) {
 	}
 }
 
-// lostBoards is the boards, masked ones aside, of every readout that has given none.
+// lostBoards returns the unmasked boards of every readout from which the event has no fragment.
 func (b *shareAudit) lostBoards(missing parcel.Set) (lost parcel.Set) {
 	first, absent := 0, missing.Union(b.sheet.Masked)
 	for _, boards := range b.detector.Cabling {

@@ -8,7 +8,11 @@ import (
 	"fmt"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 // Needs describes a beam and the machines on offer.
@@ -16,12 +20,20 @@ type Needs struct {
 	// Scenario gives the rate, the detector, the menu's shares, the racks, and the
 	// readouts' memory and spill.
 	Scenario scenario.Scenario
-	// Given takes the numbers of nodes and the buffer's size from Scenario too.
-	// Otherwise they are chosen.
+	// If Given is set, the numbers of nodes and the buffer's size also come from Scenario. Otherwise the plan chooses
+	// them.
 	Given bool
+	// BoardBytes, unless nil, replaces the synthetic detector's sizes. It is scaled to the scenario's EventBytes.
+	BoardBytes []float64
+	// Cabling, unless nil, is how many boards each of the Given readouts serves.
+	Cabling []int
+	// Basis says where the figures come from, if not from a scenario.
+	Basis []string
 
 	// Stage1 and Stage2 are the median times to judge one event.
 	Stage1, Stage2 time.Duration
+	// PackingSaves is the share of a fragment's bytes that a readout leaves out by packing it.
+	PackingSaves float64
 	// Lag is how far stage two may be behind after a fill that lasts for Fill.
 	Lag, Fill time.Duration
 	// Load is the most that may be used of any core, link or disk, from 0 to 1.
@@ -41,7 +53,7 @@ type Machine struct {
 func DefaultNeeds() Needs {
 	server := Machine{Cores: 32, LinkGbitS: 25, DiskMBS: 1500}
 	return Needs{
-		Scenario: scenario.Default(), Stage1: 19 * time.Microsecond, Stage2: 385 * time.Microsecond,
+		Scenario: scenario.Default(), Stage1: 19 * time.Microsecond, Stage2: 385 * time.Microsecond, PackingSaves: 0.3,
 		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, Readout: server, Farm: server, Store: server,
 	}
 }
@@ -62,7 +74,15 @@ func (n Needs) check() error {
 	case n.Scenario.PeakRate() <= 0:
 		return errors.New("the scenario has no beam")
 	}
-	return n.Scenario.Check()
+	if n.BoardBytes == nil {
+		return n.Scenario.Check()
+	}
+	// Another detector need not be one that the generator can make.
+	c := &yamlfile.Checker{}
+	profile.Check(c, n.Scenario.Rate, n.Scenario.Block, nil)
+	yamlfile.Within(c, "event_bytes", n.Scenario.Detector.EventBytes, len(n.BoardBytes)*event.MinFragmentBytes, event.MaxEventBytes)
+	yamlfile.Within(c, "stage1_pass", n.Scenario.Menu.Stage1Pass, 0, 1)
+	return c.Err
 }
 
 // Plan is a site, and how it would fare at the beam's highest rate.
@@ -71,14 +91,15 @@ type Plan struct {
 	Readout Role    `json:"readout"`
 	Farm    Role    `json:"farm"`
 	Store   Role    `json:"store"`
-	// CeilingRate is where the first core, link or disk is used up.
-	CeilingRate float64 `json:"ceiling_rate"`
+	// CeilingRate is where the first core, link or disk is used up, and Bottleneck says which.
+	CeilingRate float64    `json:"ceiling_rate"`
+	Bottleneck  Bottleneck `json:"bottleneck"`
 
 	SliceEvents uint64  `json:"slice_events"`
 	SliceBytes  float64 `json:"slice_bytes"`
 	SlicesPerS  float64 `json:"slices_per_s"`
 
-	// ReadoutMemoryBytes is the busiest readout's, and BufferBytes each store's.
+	// ReadoutMemoryBytes is the memory of the busiest readout, and BufferBytes is the buffer of each store.
 	ReadoutMemoryBytes float64 `json:"readout_memory_bytes"`
 	BufferBytes        float64 `json:"buffer_bytes"`
 	// BufferBytesPerS is how fast all buffers together fill while stage two is held.
@@ -101,6 +122,8 @@ type Plan struct {
 	// DrainS is how long the full lag takes to work off with no beam.
 	DrainS float64 `json:"drain_s"`
 
+	// Basis says where the figures come from, if not from a scenario.
+	Basis []string `json:"basis,omitempty"`
 	// Warnings are the ways in which the site falls short.
 	Warnings []string `json:"warnings"`
 }
@@ -115,3 +138,27 @@ type Role struct {
 }
 
 func (r Role) busiest() float64 { return max(r.CPUShare, r.LinkShare, r.DiskShare) }
+
+// Bottleneck is something that a site can run out of.
+type Bottleneck struct {
+	// Resource is named as in a fill's report.
+	Resource api.Resource `json:"resource"`
+	// Part is "cores", "link" or "disk".
+	Part string `json:"part"`
+}
+
+// demand is the share of one part that the busiest node of a role needs.
+type demand struct {
+	Bottleneck
+	share float64
+}
+
+func demands(readout, farm, store Role) (all []demand) {
+	for i, r := range []Role{readout, farm, store} {
+		of := []api.Resource{api.ReadoutResource, api.FarmResource, api.StoresResource}[i]
+		all = append(all, demand{Bottleneck{of, "cores"}, r.CPUShare}, demand{Bottleneck{of, "link"}, r.LinkShare}, demand{Bottleneck{of, "disk"}, r.DiskShare})
+	}
+	return all
+}
+
+var nodeNouns = map[api.Resource]string{api.ReadoutResource: "readout", api.FarmResource: "farm node", api.StoresResource: "store"}

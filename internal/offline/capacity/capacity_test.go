@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func plan(t *testing.T, change func(*Needs)) Plan {
@@ -27,15 +28,19 @@ func near(t *testing.T, what string, got, want, share float64) {
 	}
 }
 
-// The wanted figures were measured: journal/production-scale.md and journal/capacity-runs.md have the fills.
+// The wanted figures were measured: journal/production-scale.md, capacity-runs.md and planning-unseen-sites.md have the fills.
 func TestThePlanAgreesWithRealFills(t *testing.T) {
 	p := plan(t, func(n *Needs) {
 		small := Machine{Cores: 1, LinkGbitS: 1.55, DiskMBS: 250}
 		n.Given, n.Lag, n.Readout, n.Farm, n.Store = true, 0, small, small, small
+		n.PackingSaves = 0 // those readouts did not pack
 		n.Scenario.Rate, n.Scenario.Cluster = 75_000, scenario.Cluster{Readout: 60, Farm: 60, Store: 6, Control: 3, Racks: 3}
 	})
 	near(t, "the ceiling", p.CeilingRate, 90_000, 0.05)
 	near(t, "the farm's cores", p.Farm.Cores, 397/38.65, 0.05)
+
+	p = plan(t, func(n *Needs) { n.Given, n.Scenario.Cluster.Readout, n.Readout.LinkGbitS = true, 4, 0.4 })
+	near(t, "the ceiling of four readouts that pack", p.CeilingRate, 2340, 0.05)
 
 	p = plan(t, func(n *Needs) {
 		n.Given, n.Scenario.Rate, n.Scenario.SpillBytes = true, 1500, 512<<20
@@ -60,6 +65,32 @@ func TestAChosenSiteIsTheSmallestThatAbsorbsTheLag(t *testing.T) {
 		if !strings.Contains(smaller.String(), want) {
 			t.Errorf("no warning of %q in %v", want, smaller)
 		}
+	}
+}
+
+func TestTheCeilingAndItsCauseDoNotDependOnThePlannedRate(t *testing.T) {
+	for want, starve := range map[Bottleneck]func(*Needs){
+		{api.ReadoutResource, "link"}: func(n *Needs) { n.Readout.LinkGbitS = 1 },
+		{api.FarmResource, "cores"}:   func(n *Needs) { n.Farm.Cores = 1 },
+		{api.StoresResource, "disk"}:  func(n *Needs) { n.Store.DiskMBS = 20 },
+	} {
+		at := func(rate float64) Plan {
+			return plan(t, func(n *Needs) { n.Given, n.Scenario.Rate = true, rate; starve(n) })
+		}
+		slow := at(10)
+		full := at(slow.CeilingRate)
+		near(t, "the ceiling", full.CeilingRate, slow.CeilingRate, 1e-3)
+		near(t, "the load at the ceiling", max(full.Readout.busiest(), full.Farm.busiest(), full.Store.busiest()), 1, 1e-3)
+		if slow.Bottleneck != want || full.Bottleneck != want {
+			t.Errorf("the bottlenecks are %v and %v, want %v", slow.Bottleneck, full.Bottleneck, want)
+		}
+	}
+}
+
+func TestTheFarmIsLostInWholeNodes(t *testing.T) {
+	p := plan(t, func(n *Needs) { n.Given, n.Scenario.Rate, n.Scenario.Cluster.Farm = true, 10, 2 })
+	if p.FarmSpare != 0.5 || p.FarmMayLose != 0.5 {
+		t.Errorf("of two nodes, shares of %v and %v can go", p.FarmSpare, p.FarmMayLose)
 	}
 }
 

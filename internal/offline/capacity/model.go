@@ -1,14 +1,18 @@
 package capacity
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/readout/dispatch"
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
-	"valmont.example/kestrel/internal/store/storeclient/placement"
+	"valmont.example/kestrel/internal/storeclient/placement"
 )
 
 // cost is a role's CPU time, apart from judging.
@@ -29,6 +33,8 @@ const (
 	// testedSlicesPerS and testedSegments are as far as the benchmarks take the dispatcher and the ledger.
 	testedSlicesPerS = 62_000
 	testedSegments   = 1_700_000
+	// packedBytesPerS is about what one readout packs in the quarter of its time that it gives to that.
+	packedBytesPerS = 0.6e9
 	// mostNodes ends the search for a number of farm nodes or stores.
 	mostNodes = 50_000
 	// bytesPerGbit converts a link's speed.
@@ -47,6 +53,14 @@ func newModel(n Needs) model {
 	sc := n.Scenario
 	m := model{Needs: n, rate: sc.PeakRate(), keepUp: 1 - n.Lag.Seconds()/n.Fill.Seconds()}
 	m.bytes = m.rate * float64(sc.Detector.EventBytes)
+	if m.BoardBytes = slices.Clone(n.BoardBytes); m.BoardBytes == nil {
+		m.BoardBytes = sc.BoardBytes()
+	} else {
+		scale := float64(sc.Detector.EventBytes) / sum(m.BoardBytes)
+		for board := range m.BoardBytes {
+			m.BoardBytes[board] *= scale
+		}
+	}
 	if !sc.Menu.None {
 		m.parkedBytes = m.bytes * sc.Menu.Stage1Pass
 		m.stage1S = max(n.Stage1, sc.Cost.Stage1).Seconds() * (1 + sc.Busy.Fraction*(sc.Busy.Factor-1))
@@ -65,16 +79,30 @@ func Make(n Needs) (Plan, error) {
 		nodes = m.chooseNodes()
 	}
 	p := Plan{
-		Rate: m.rate, SliceEvents: m.sliceEvents(nodes.Readout), Warnings: []string{},
+		Rate: m.rate, SliceEvents: m.sliceEvents(nodes.Readout), Basis: n.Basis, Warnings: []string{},
 		Readout: m.readouts(nodes.Readout), Farm: m.farm(nodes.Readout, nodes.Farm), Store: m.stores(nodes.Store),
 	}
-	p.CeilingRate = m.rate / max(p.Readout.busiest(), p.Farm.busiest(), p.Store.busiest())
+	p.CeilingRate, p.Bottleneck = m.ceiling(nodes)
 	p.SliceBytes, p.SlicesPerS = float64(p.SliceEvents)*m.bytes/m.rate, m.rate/float64(p.SliceEvents)
 	m.addOutage(&p)
 	m.addFarmLoss(&p)
 	m.addBacklog(&p)
 	m.warn(&p)
 	return p, nil
+}
+
+// ceiling searches for the lowest rate that exhausts some resource. It cannot simply scale the loads at the planned
+// rate, because an idle node has a cost too, and the slices of a slow beam leave before they are full.
+func (m model) ceiling(nodes scenario.Cluster) (rate float64, first Bottleneck) {
+	const mostRate = 1e12
+	scarcest := func(rate int) demand {
+		at, factor := m, float64(rate)/m.rate
+		at.rate, at.bytes, at.parkedBytes = float64(rate), m.bytes*factor, m.parkedBytes*factor
+		all := demands(at.readouts(nodes.Readout), at.farm(nodes.Readout, nodes.Farm), at.stores(nodes.Store))
+		return slices.MaxFunc(all, func(a, b demand) int { return cmp.Compare(a.share, b.share) })
+	}
+	most := sort.Search(mostRate, func(rate int) bool { return scarcest(rate+1).share > 1 })
+	return float64(most), scarcest(most + 1).Bottleneck
 }
 
 // chooseNodes finds the fewest nodes that stay within the load. The stores do so with a rack lost.
@@ -91,25 +119,39 @@ func (m model) chooseNodes() scenario.Cluster {
 
 // sliceEvents is where the dispatcher cuts: by size, by stage one's time, or by age.
 func (m model) sliceEvents(readouts int) uint64 {
-	sliceBytes := min(dispatch.SliceBytes(readouts), dispatch.BuilderSliceBytes(m.Farm.Cores))
+	sliceBytes := min(timing.SliceBytes(readouts), timing.BuilderSliceBytes(m.Farm.Cores))
 	full := dispatch.SliceEvents(sliceBytes, m.bytes/m.rate, m.stage1S*1e9/float64(m.Farm.Cores))
-	gathered := m.rate * dispatch.TimingFor(readouts, m.Scenario.ReadoutBuffer).Gather.Seconds()
+	gathered := m.rate * timing.For(readouts, m.Scenario.ReadoutBuffer).Gather.Seconds()
 	return min(full, uint64(math.Ceil(gathered)))
 }
 
 // busiestReadoutBytes shares the boards out as a site does.
 func (m model) busiestReadoutBytes(readouts int) (most float64) {
-	sc := m.Scenario
-	sc.Cluster = scenario.Cluster{Readout: readouts}
-	boardBytes := sc.BoardBytes()
-	for _, n := range sitefile.Local(sc, "").Nodes {
-		var sum float64
-		for _, bytes := range boardBytes[n.FirstBoard:][:n.Boards] {
-			sum += bytes
+	nodes, next := make([]site.Node, readouts), 0
+	if m.Given && m.Cabling != nil {
+		for i, boards := range m.Cabling {
+			nodes[i].FirstBoard, nodes[i].Boards, next = next, boards, next+boards
 		}
-		most = max(most, sum*m.rate)
+	} else {
+		sitefile.AssignBoards(nodes, m.BoardBytes)
+	}
+	for _, n := range nodes {
+		most = max(most, sum(m.BoardBytes[n.FirstBoard:][:n.Boards])*m.rate)
 	}
 	return most
+}
+
+func sum(values []float64) (total float64) {
+	for _, v := range values {
+		total += v
+	}
+	return total
+}
+
+// carried is the fragments' bytes a second that fill links of this speed in all, when so many readouts pack them.
+func (m model) carried(gbitS float64, readouts int) float64 {
+	link := gbitS * bytesPerGbit
+	return min(link/(1-m.PackingSaves), link+m.PackingSaves*packedBytesPerS*float64(readouts))
 }
 
 func (m model) readouts(nodes int) Role {
@@ -117,17 +159,17 @@ func (m model) readouts(nodes int) Role {
 	return Role{
 		Nodes: nodes, Cores: readoutCost.cores(m.bytes, slices*float64(nodes), float64(nodes)),
 		CPUShare:  readoutCost.cores(bytes, slices, 1) / float64(m.Readout.Cores),
-		LinkShare: bytes / (m.Readout.LinkGbitS * bytesPerGbit),
+		LinkShare: bytes / m.carried(m.Readout.LinkGbitS, 1),
 	}
 }
 
 func (m model) farm(readouts, nodes int) Role {
 	messages := m.rate / float64(m.sliceEvents(readouts)) * float64(readouts)
 	cores := farmCost.cores(m.bytes, messages, float64(nodes)) + m.rate*(m.stage1S+m.keepUp*m.stage2S)
-	linkBytes := max(m.bytes+m.keepUp*m.parkedBytes, 2*m.parkedBytes)
+	links := float64(nodes) * m.Farm.LinkGbitS
 	return Role{
 		Nodes: nodes, Cores: cores, CPUShare: cores / float64(nodes*m.Farm.Cores),
-		LinkShare: linkBytes / float64(nodes) / (m.Farm.LinkGbitS * bytesPerGbit),
+		LinkShare: max((m.bytes+m.keepUp*m.parkedBytes)/m.carried(links, readouts), 2*m.parkedBytes/(links*bytesPerGbit)),
 	}
 }
 
@@ -146,7 +188,7 @@ func (m model) addOutage(p *Plan) {
 	sc, bytes, disk := m.Scenario, m.busiestReadoutBytes(p.Readout.Nodes), m.Readout.DiskMBS*1e6
 	memoryS := sc.ReadoutBuffer.Seconds()
 	p.ReadoutMemoryBytes = bytes * memoryS
-	p.SpillAfterS = dispatch.TimingFor(p.Readout.Nodes, sc.ReadoutBuffer).Live.Seconds()
+	p.SpillAfterS = timing.For(p.Readout.Nodes, sc.ReadoutBuffer).Live.Seconds()
 	p.OutageS = memoryS + float64(sc.SpillBytes)/bytes
 	if disk < bytes {
 		p.OutageS = min(p.OutageS, p.SpillAfterS+(memoryS-p.SpillAfterS)*bytes/(bytes-disk))
@@ -160,7 +202,9 @@ const startBytes, protectedWork = 0.12, 0.5
 // that protected lines keep are fetched whole and judged again, and each readout is asked up to twice.
 func (m model) addFarmLoss(p *Plan) {
 	m.keepUp = 0
-	p.FarmSpare = max(0, 1-m.farm(p.Readout.Nodes, p.Farm.Nodes).busiest())
+	nodes := float64(p.Farm.Nodes)
+	spare := func(nodesNeeded float64) float64 { return max(0, 1-math.Ceil(nodesNeeded)/nodes) }
+	p.FarmSpare = spare(nodes * m.farm(p.Readout.Nodes, p.Farm.Nodes).busiest())
 	if p.FarmMayLose = p.FarmSpare; m.Scenario.Menu.None {
 		return
 	}
@@ -169,12 +213,12 @@ func (m model) addFarmLoss(p *Plan) {
 	bytes := m.bytes * min(1, startBytes+kept)
 	cores := farmCost.cores(bytes, messages, 0) + m.rate*m.stage1S*(protectedWork+kept)
 	link := max(bytes, 2*kept*m.bytes) / (m.Farm.LinkGbitS * bytesPerGbit)
-	p.FarmMayLose = max(p.FarmSpare, 1-max(cores/float64(m.Farm.Cores), link)/float64(p.Farm.Nodes))
+	p.FarmMayLose = max(p.FarmSpare, spare(max(cores/float64(m.Farm.Cores), link)))
 }
 
 // addBacklog sizes the buffer so that the lag, and the segments on their way in and out, shed nothing.
 func (m model) addBacklog(p *Plan) {
-	sealAfter := dispatch.SealAfter(p.Farm.Nodes)
+	sealAfter := timing.SealAfter(p.Farm.Nodes)
 	sealS, lagS := sealAfter.Seconds(), m.Lag.Seconds()
 	p.BufferBytesPerS = 2 * m.parkedBytes
 	p.SegmentsPerS = max(float64(p.Farm.Nodes)/sealS, m.parkedBytes/float64(placement.SegmentBytes(sealAfter)))
@@ -199,10 +243,8 @@ func (m model) warn(p *Plan) {
 			p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 		}
 	}
-	for i, r := range []Role{p.Readout, p.Farm, p.Store} {
-		for j, share := range []float64{r.CPUShare, r.LinkShare, r.DiskShare} {
-			warn(share > m.Load, "the busiest %s needs %.0f%% of its %s", []string{"readout", "farm node", "store"}[i], 100*share, []string{"cores", "link", "disk"}[j])
-		}
+	for _, d := range demands(p.Readout, p.Farm, p.Store) {
+		warn(d.share > m.Load, "the busiest %s needs %.0f%% of its %s", nodeNouns[d.Resource], 100*d.share, d.Part)
 	}
 	warn(m.parkedBytes > 0 && p.ShedAfterS < m.Lag.Seconds(), "prescales rise before stage two is %v behind", m.Lag)
 	warn(p.ReadoutMemoryBytes/m.Scenario.ReadoutBuffer.Seconds() > m.Readout.DiskMBS*1e6, "the busiest readout's disk is slower than its boards, so spill adds little")

@@ -24,7 +24,7 @@ func (p Plan) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&text, "\n  %-10s"+format, append([]any{label}, args...)...)
 	}
-	fmt.Fprintf(&text, "At %s events/s, with a ceiling of %s:", count(p.Rate), count(p.CeilingRate))
+	fmt.Fprintf(&text, "At %s events/s, with a ceiling of %s, set by the %s of the busiest %s:", count(p.Rate), count(p.CeilingRate), p.Bottleneck.Part, nodeNouns[p.Bottleneck.Resource])
 	for i, r := range []Role{p.Readout, p.Farm, p.Store} {
 		line([]string{"readout", "farm", "store"}[i], "%s, with %.1f cores in use; the busiest has CPU %.0f%%, link %.0f%%, disk %.0f%%",
 			count(float64(r.Nodes)), r.Cores, 100*r.CPUShare, 100*r.LinkShare, 100*r.DiskShare)
@@ -37,6 +37,9 @@ func (p Plan) String() string {
 		line("buffer", "%s on each store; together they fill by %s a second", size(p.BufferBytes), size(p.BufferBytesPerS))
 		line("backlog", "with no stage two, prescales after %v; with no prescales, full after %v", span(p.ShedAfterS), span(p.FullAfterS))
 		line("drain", "%v for the full lag, which is %s segments", span(p.DrainS), count(p.WaitingSegments))
+	}
+	for _, basis := range p.Basis {
+		line("basis", "%s", basis)
 	}
 	for _, warning := range p.Warnings {
 		line("WARNING", "%s", warning)

@@ -3,8 +3,11 @@ package destination
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"net"
@@ -17,12 +20,15 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
 	// stallTimeout ends a request in which no byte moves.
 	stallTimeout = 30 * time.Second
-	// maxPutBytes is the most that S3 takes in one request. One request, unlike parts, leaves nothing behind when it is cut off.
+	// maxPutBytes is the most that S3 takes in one request. Unlike a multipart upload, a single request leaves nothing
+	// behind if it is cut off.
 	maxPutBytes = 5 << 30
 	partBytes   = 64 << 20
 )
@@ -33,10 +39,10 @@ var errSecret = errors.New("a destination is recorded, so it may hold no user, p
 type bucket struct {
 	client            minio.Core
 	name, prefix, url string
+	lease             time.Duration // of its lock
 }
 
-// openBucket takes keys from the environment or the AWS credentials file, and asks no
-// service for them. It talks only to the endpoint that the user names.
+// openBucket talks only to the endpoint that the user names.
 func openBucket(u *url.URL, below []string) (Destination, error) {
 	query, err := url.ParseQuery(u.RawQuery)
 	if err != nil || u.Host == "" {
@@ -55,11 +61,11 @@ func openBucket(u *url.URL, below []string) (Destination, error) {
 		return nil, errors.New("name the S3 server with ?endpoint=https://HOST:PORT, or with AWS_ENDPOINT_URL")
 	}
 	options := &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Creds:  credentials.New(keys{}),
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 2,
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, MaxIdleConnsPerHost: 64, DisableCompression: true},
 	}
-	b := &bucket{name: u.Host, prefix: path.Join("/", u.Path, path.Join(below...))}
+	b := &bucket{lease: leasePeriod, name: u.Host, prefix: path.Join("/", u.Path, path.Join(below...))}
 	settings := "endpoint=" + endpoint.Scheme + "://" + endpoint.Host
 	if options.Region != "" {
 		settings += "&region=" + url.QueryEscape(options.Region)
@@ -68,8 +74,11 @@ func openBucket(u *url.URL, below []string) (Destination, error) {
 		options.BucketLookup, settings = minio.BucketLookupPath, settings+"&use_path_style=true"
 	}
 	b.url = (&url.URL{Scheme: "s3", Host: b.name, Path: b.prefix, RawQuery: settings}).String()
-	b.client.Client, err = minio.New(endpoint.Host, options)
-	return b, err
+	if b.client.Client, err = minio.New(endpoint.Host, options); err != nil {
+		return nil, err
+	}
+	b.client.SetS3EnableDualstack(false) // or the library would call other hosts of Amazon's
+	return b, nil
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -97,7 +106,7 @@ func (b *bucket) URL() string { return b.url }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name)[1:] }
 
-// explain gives an error of the library the file's name and its usual kind.
+// explain adds the file's name to an error of the S3 library, and turns a missing key into fs.ErrNotExist.
 func (b *bucket) explain(name string, err error) error {
 	switch answer := minio.ToErrorResponse(err); {
 	case err == nil:
@@ -105,41 +114,68 @@ func (b *bucket) explain(name string, err error) error {
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case answer.StatusCode == http.StatusForbidden:
-		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)", err)
+		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials)", err)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), err)
 }
 
-func (b *bucket) Prepare(ctx context.Context) error {
-	exists, err := b.client.BucketExists(ctx, b.name)
-	if err == nil && !exists {
-		err = errors.New("there is no such bucket; create it first")
+// put sends the content's MD5 ahead of it, without which a bucket with Object Lock refuses a file.
+// A block is too large to hold in memory for that, so the content is produced twice.
+func (b *bucket) put(ctx context.Context, name string, content func(io.Writer) error, options minio.PutObjectOptions) (err error) {
+	sum := countingHash{Hash: md5.New()}
+	if err := content(&sum); err != nil {
+		return err
 	}
-	return b.explain("", err)
-}
-
-func (b *bucket) Put(ctx context.Context, name string, size int64, content io.Reader) error {
-	// The content is not signed, since it is read back and compared.
-	options := minio.PutObjectOptions{DisableContentSha256: true, DisableMultipart: size <= maxPutBytes, PartSize: partBytes}
-	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), content, size, options)
+	body, sink := io.Pipe()
+	produced := make(chan error, 1)
+	go func() {
+		err := content(sink)
+		sink.CloseWithError(err)
+		produced <- err
+	}()
+	if options.DisableContentSha256 = true; sum.bytes <= maxPutBytes { // the MD5 is signed
+		_, err = b.client.PutObject(ctx, b.name, b.key(name), body, sum.bytes, base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", options)
+	} else {
+		options.PartSize, options.SendContentMd5 = partBytes, true
+		_, err = b.client.Client.PutObject(ctx, b.name, b.key(name), body, sum.bytes, options)
+	}
+	_ = body.Close() // it cannot fail
+	if failure := <-produced; failure != nil && !errors.Is(failure, io.ErrClosedPipe) {
+		return failure
+	}
 	return b.explain(name, err)
 }
 
-func (b *bucket) get(ctx context.Context, name string, options minio.GetObjectOptions, read func(io.Reader) error) error {
-	body, _, _, err := b.client.GetObject(ctx, b.name, b.key(name), options)
+type countingHash struct {
+	hash.Hash
+	bytes int64
+}
+
+func (c *countingHash) Write(p []byte) (int, error) {
+	c.bytes += int64(len(p))
+	return c.Hash.Write(p)
+}
+
+func (b *bucket) get(ctx context.Context, name string, options minio.GetObjectOptions, read func(io.Reader) error) (etag string, err error) {
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), options)
 	if err == nil {
 		err = errors.Join(read(body), body.Close())
 	}
-	return b.explain(name, err)
+	return info.ETag, b.explain(name, err)
+}
+
+// uncached returns options that ask the server itself, and not a proxy's cache.
+func uncached() (options minio.GetObjectOptions) {
+	options.Set("Cache-Control", "no-cache")
+	return options
 }
 
 func (b *bucket) ReadBack(ctx context.Context, name string, w io.Writer) error {
-	var options minio.GetObjectOptions
-	options.Set("Cache-Control", "no-cache")
-	return b.get(ctx, name, options, func(body io.Reader) error {
+	_, err := b.get(ctx, name, uncached(), func(body io.Reader) error {
 		_, err := io.CopyBuffer(w, body, make([]byte, ioBytes))
 		return err
 	})
+	return err
 }
 
 func (b *bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
@@ -147,13 +183,16 @@ func (b *bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64
 	if err := options.SetRange(offset, offset+int64(len(p))-1); err != nil {
 		return err
 	}
-	return b.get(ctx, name, options, func(body io.Reader) error {
-		_, err := io.ReadFull(body, p)
-		return err
+	_, err := pace.Awake(func() (string, error) {
+		return b.get(ctx, name, options, func(body io.Reader) error {
+			_, err := io.ReadFull(body, p)
+			return err
+		})
 	})
+	return err
 }
 
 func (b *bucket) Size(ctx context.Context, name string) (int64, error) {
-	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
+	info, err := b.client.StatObject(ctx, b.name, b.key(name), uncached())
 	return info.Size, b.explain(name, err)
 }

@@ -1,4 +1,6 @@
 // Package destination reads and writes files outside the site: in a folder, or in S3-compatible storage.
+//
+// Its invariant is that a destination has one writer at a time, since files can be written only through its lock.
 package destination
 
 import (
@@ -14,18 +16,45 @@ import (
 // Destination is one folder. It is safe for concurrent use. The error for a
 // file that is not there wraps fs.ErrNotExist.
 type Destination interface {
-	// URL is where it is, in full and with no secret. Open gives the same place for it.
+	// URL is the folder's full address, with no secret in it. Opening that URL gives the same folder.
 	URL() string
-	// Prepare makes it ready for Put, and removes what interrupted writers left.
-	Prepare(ctx context.Context) error
-	// Put makes or replaces a file in one step, and returns once that is durable.
-	Put(ctx context.Context, name string, size int64, content io.Reader) error
-	// ReadBack copies a whole file to w, from the storage and not from a cache on this machine.
+	// Lock makes the caller the only writer, and removes what interrupted writers left.
+	// It fails with ErrBusy if there is another writer, of any site or command.
+	Lock(ctx context.Context) (Writer, error)
+	// ReadBack copies a whole file to w. It reads the storage and no cache on this machine, unless CheckKeeps says otherwise.
 	ReadBack(ctx context.Context, name string, w io.Writer) error
 	// ReadAt fills p from a file.
 	ReadAt(ctx context.Context, name string, p []byte, offset int64) error
 	Size(ctx context.Context, name string) (int64, error)
+	// CheckKeeps fails with ErrUnfit if these files must not become the only copy of anything:
+	// the storage is set to delete them, or reading them back proves nothing.
+	CheckKeeps(ctx context.Context, names ...string) error
 }
+
+// Writer holds a destination's lock. It is safe for concurrent use.
+type Writer interface {
+	// Put makes or replaces a file in one step, and returns once that is durable. It fails
+	// if Held does. It may call content more than once, which must write the same bytes each time.
+	Put(ctx context.Context, name string, content func(io.Writer) error) error
+	// Held fails with ErrBusy if the lock has been removed or taken over.
+	Held(ctx context.Context) error
+	// Unlock cannot fail: the lock of a process that has ended is taken over.
+	Unlock()
+}
+
+// Bytes is the content of a file that is in memory.
+func Bytes(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
+}
+
+// These are the errors that a retry does not cure.
+var (
+	ErrBusy  = errors.New("a folder has one writer at a time")
+	ErrUnfit = errors.New("it cannot be trusted with the only copy")
+)
 
 var errForm = errors.New("a destination is file:///FOLDER or s3://BUCKET/PREFIX?endpoint=https://HOST")
 

@@ -1,7 +1,7 @@
 package destination
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,15 +9,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
-
-	"valmont.example/kestrel/internal/util/durable"
 )
 
-// ManifestName is the one file that is not a segment.
+// ManifestName is the file that lists a transferred run's segments.
 const ManifestName = "manifest.json"
 
 // ioBytes is the size of a read or write.
@@ -38,58 +34,83 @@ func (f Folder) URL() string { return (&url.URL{Scheme: "file", Path: string(f)}
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
 
-// Prepare is as in Destination.
-func (f Folder) Prepare(context.Context) error {
-	if err := durable.MakeDir(string(f), 0o755); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(string(f))
-	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), ".archive-") || strings.HasPrefix(e.Name(), "."+ManifestName) { // as renameio names them
-			err = errors.Join(err, os.Remove(f.path(e.Name())))
-		}
-	}
-	return err
-}
-
-// Put is as in Destination.
-func (f Folder) Put(_ context.Context, name string, size int64, content io.Reader) error {
-	out, err := renameio.NewPendingFile(f.path(name), renameio.WithTempDir(string(f)), renameio.WithPermissions(0o644))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = out.Cleanup() }() // Prepare removes what this cannot
-	n, err := bufio.NewReaderSize(content, ioBytes).WriteTo(struct{ io.Writer }{out})
-	if err != nil {
-		return err
-	}
-	if n != size {
-		return fmt.Errorf("%s has %d bytes, and should have %d", name, n, size)
-	}
-	if err := out.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return durable.SyncDir(string(f))
-}
-
 // ReadBack is as in Destination. It follows no link, which could lead back to a store.
 func (f Folder) ReadBack(ctx context.Context, name string, w io.Writer) error {
-	in, err := os.OpenFile(f.path(name), os.O_RDONLY|unix.O_NOFOLLOW, 0)
+	in, _, err := f.openDirect(name)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = in.Close() }() // only read
-	defer context.AfterFunc(ctx, func() { _ = in.Close() })()
-	uncache := func() error {
-		return os.NewSyscallError("fadvise", unix.Fadvise(int(in.Fd()), 0, 0, unix.FADV_DONTNEED))
-	}
-	if err := errors.Join(in.Sync(), uncache()); err != nil { // only clean pages can be dropped
+	// Some file systems serve O_DIRECT from the page cache, as ext4 does with data=journal. Only clean pages can be dropped from it.
+	if err := in.Sync(); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) { // a read-only file system has nothing to sync
 		return err
 	}
-	if _, err := io.CopyBuffer(w, struct{ io.Reader }{in}, make([]byte, ioBytes)); err != nil {
+	if err := unix.Fadvise(int(in.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return os.NewSyscallError("fadvise", err)
+	}
+	info, err := in.Stat()
+	if err != nil {
 		return err
 	}
-	return uncache()
+	aligned, err := unix.Mmap(-1, 0, ioBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	defer func() { _ = unix.Munmap(aligned) }() // it fails only for a wrong address
+	// A read at the very end of the file is not aligned, so the size says when to stop.
+	for left := info.Size(); left > 0; {
+		n, err := in.Read(aligned)
+		if err == nil {
+			_, err = w.Write(aligned[:n])
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		left -= int64(n)
+	}
+	return nil
+}
+
+// openDirect opens a file for reads that pass the page cache by, and reports whether its file system has those.
+func (f Folder) openDirect(name string) (_ *os.File, direct bool, err error) {
+	in, err := os.OpenFile(f.path(name), os.O_RDONLY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, false, err
+	}
+	_, refused := unix.FcntlInt(in.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return in, refused == nil, nil
+}
+
+// zfsMagic is the type that statfs gives for OpenZFS. Its cache is its own. It ignores
+// FADV_DONTNEED, and it can accept O_DIRECT and still answer from that cache.
+const zfsMagic = 0x2fc12fc1
+
+// CheckKeeps is as in Destination.
+func (f Folder) CheckKeeps(_ context.Context, names ...string) error {
+	for _, name := range names {
+		in, direct, err := f.openDirect(name)
+		if err != nil {
+			return err
+		}
+		var system unix.Statfs_t
+		if err := errors.Join(unix.Fstatfs(int(in.Fd()), &system), in.Close()); err != nil {
+			return err
+		}
+		if err := checkUncached(int64(system.Type), direct); err != nil { //nolint:unconvert // its width differs by processor
+			return fmt.Errorf("%s %w", f, err)
+		}
+	}
+	return nil
+}
+
+func checkUncached(fileSystem int64, direct bool) error {
+	switch {
+	case fileSystem == zfsMagic:
+		return fmt.Errorf("is on ZFS, which may read a file back from memory and not from its disks, so %w", ErrUnfit)
+	case !direct && fileSystem != unix.TMPFS_MAGIC && fileSystem != unix.RAMFS_MAGIC: // these have no storage behind the cache
+		return fmt.Errorf("is on a file system that cannot be read past the cache (O_DIRECT), so %w", ErrUnfit)
+	}
+	return nil
 }
 
 // ReadAt is as in Destination.

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"path"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -18,34 +20,59 @@ type column struct {
 	count     string // for a list, the column that gives its length
 	algorithm string // that must run for it
 	marks     bool   // it says which candidates fired a line
+	always    bool   // no choice of columns leaves it out
 	of        string // what gave it its name, for messages
 	kind      reflect.Type
-	// load sets what value points to, and returns its size in bytes.
-	load func(value any, r *row) int
+	// encode appends a row's value, in the form that values.data has.
+	encode func(dst []byte, r *row) []byte
 }
 
-func scalar[T any](name string, get func(*row) T) column {
-	kind := reflect.TypeFor[T]()
-	return column{name: name, kind: kind, of: "a column that every file has", load: func(value any, r *row) int {
-		*value.(*T) = get(r)
-		return int(kind.Size())
-	}}
+// varies reports whether the column's rows can differ in size.
+func (c *column) varies() bool { return c.count != "" || c.kind.Kind() == reflect.String }
+
+// value is the types that columns and their lists can have.
+type value interface {
+	bool | int32 | uint32 | int64 | uint64 | float64 | string
 }
 
-func list[T any](name, count string, get func(dst []T, r *row) []T) column {
-	return column{name: name, count: count, kind: reflect.TypeFor[[]T](), of: "a column that every file has", load: func(value any, r *row) int {
-		values := value.(*[]T)
-		*values = get((*values)[:0], r)
-		return len(*values) * int(reflect.TypeFor[T]().Size())
-	}}
+func appendValue[T value](dst []byte, value T) []byte {
+	switch v := any(value).(type) {
+	case bool:
+		if v {
+			return append(dst, 1)
+		}
+		return append(dst, 0)
+	case int32:
+		return binary.BigEndian.AppendUint32(dst, uint32(v))
+	case uint32:
+		return binary.BigEndian.AppendUint32(dst, v)
+	case int64:
+		return binary.BigEndian.AppendUint64(dst, uint64(v))
+	case uint64:
+		return binary.BigEndian.AppendUint64(dst, v)
+	case float64:
+		return binary.BigEndian.AppendUint64(dst, math.Float64bits(v))
+	case string: // only a menu's version, which is short
+		return append(append(dst, byte(len(v))), v...)
+	}
+	panic("export: a value of no known type")
+}
+
+func scalar[T value](name string, get func(*row) T) column {
+	encode := func(dst []byte, r *row) []byte { return appendValue(dst, get(r)) }
+	return column{name: name, kind: reflect.TypeFor[T](), of: "a column that every file has", encode: encode}
+}
+
+func list[T value | byte](name, count string, encode func(dst []byte, r *row) []byte) column {
+	return column{name: name, count: count, kind: reflect.TypeFor[[]T](), of: "a column that every file has", encode: encode}
 }
 
 func boardColumns(name string, get func(*row) parcel.Set) []column {
 	return []column{
 		scalar("n_"+name, func(r *row) int32 { return int32(get(r).Len()) }),
-		list(name, "n_"+name, func(dst []int32, r *row) []int32 {
+		list[int32](name, "n_"+name, func(dst []byte, r *row) []byte {
 			for board := range get(r).All() {
-				dst = append(dst, int32(board))
+				dst = appendValue(dst, int32(board))
 			}
 			return dst
 		}),
@@ -54,10 +81,13 @@ func boardColumns(name string, get func(*row) parcel.Set) []column {
 
 func eventColumns() []column {
 	return slices.Concat([]column{
-		scalar("run", func(r *row) uint32 { return r.sheet.Run }),
-		scalar("block", func(r *row) uint64 { return r.sheet.Block }),
+		scalar("run", func(r *row) uint32 { return r.block.Run }),
+		scalar("block", func(r *row) uint64 { return r.block.Block }),
+		scalar("luminosityBlock", func(r *row) uint32 { return uint32(lumi.CMSNumber(r.block.Block)) }),
 		scalar("event", func(r *row) uint64 { return r.id }),
 		scalar("beam_ns", func(r *row) int64 { return r.beamNs }),
+		scalar("fill", func(r *row) uint32 { return r.block.Fill }),
+		scalar("offset_ns", func(r *row) int64 { return r.offsetNs }),
 		scalar("menu", func(r *row) string { return r.sheet.Menu }),
 		scalar("prescale_level", func(r *row) int32 { return int32(r.sheet.Level) }),
 		scalar("stream_debug", func(r *row) bool { return r.Reason == parcel.Debug }),
@@ -66,7 +96,7 @@ func eventColumns() []column {
 		boardColumns("masked_boards", func(r *row) parcel.Set { return r.sheet.Masked }))
 }
 
-// lineColumns are false or 0 for an event whose menu has no such line.
+// lineColumns returns a line's columns. They are false or 0 for an event whose menu has no such line.
 func lineColumns(name string) []column {
 	return []column{
 		scalar("line_"+name, func(r *row) bool { return r.Fired.Has(r.menu.line(name)) }),
@@ -86,12 +116,15 @@ func lineColumns(name string) []column {
 	}
 }
 
-// firedColumn says for each of an algorithm's candidates whether it is one by which a line fired.
+// firedColumn says for each of an algorithm's candidates whether it passed the whole of a line that fired.
 func firedColumn(line, algorithm string) column {
-	c := list(algorithm+"_fired_"+line, "n_"+algorithm, func(dst []bool, r *row) []bool {
-		marks := r.marks[mark{r.menu.line(line), algorithm}]
-		for i := range r.candidates(algorithm).Len() {
-			dst = append(dst, marks != nil && marks[i])
+	c := list[bool](algorithm+"_fired_"+line, "n_"+algorithm, func(dst []byte, r *row) []byte {
+		from := len(dst)
+		dst = append(dst, make([]byte, r.foundBy(algorithm).rows)...)
+		for row := range r.marked(line, algorithm).All() {
+			if from+row < len(dst) {
+				dst[from+row] = 1
+			}
 		}
 		return dst
 	})
@@ -100,15 +133,44 @@ func firedColumn(line, algorithm string) column {
 }
 
 func candidateColumns(algorithm string, names []string) []column {
-	columns := []column{scalar("n_"+algorithm, func(r *row) int32 { return int32(r.candidates(algorithm).Len()) })}
+	columns := []column{
+		scalar("n_"+algorithm, func(r *row) int32 { return int32(r.foundBy(algorithm).rows) }),
+		scalar("failed_"+algorithm, func(r *row) bool { return r.foundBy(algorithm).failure != "" }),
+	}
 	for _, name := range names {
-		columns = append(columns, list(algorithm+"_"+name, "n_"+algorithm, func(dst []float64, r *row) []float64 {
-			return appendColumn(dst, r.candidates(algorithm), name)
+		columns = append(columns, list[float64](algorithm+"_"+name, "n_"+algorithm, func(dst []byte, r *row) []byte {
+			return appendCandidates(dst, r, algorithm, name)
 		}))
 	}
 	for i := range columns {
 		columns[i].algorithm = algorithm
 	}
+	return columns
+}
+
+// appendCandidates gives NaN for a column that this version of the algorithm lacks.
+func appendCandidates(dst []byte, r *row, algorithm, name string) []byte {
+	f := r.foundBy(algorithm)
+	if f.rows == 0 {
+		return dst
+	}
+	if at := slices.Index(r.menu.Algorithms[r.menu.algorithm(algorithm)].Columns, name); at >= 0 {
+		return append(dst, f.values[at*f.rows*valueBytes:][:f.rows*valueBytes]...)
+	}
+	for range f.rows {
+		dst = appendValue(dst, math.NaN())
+	}
+	return dst
+}
+
+// payloadColumns returns the columns for a board's bytes. The list is empty if the board is missing or masked.
+func payloadColumns(board int) []column {
+	name := fmt.Sprint("payload_", board)
+	columns := []column{
+		scalar("n_"+name, func(r *row) int32 { return int32(len(r.payloads[board])) }),
+		list[byte](name, "n_"+name, func(dst []byte, r *row) []byte { return append(dst, r.payloads[board]...) }),
+	}
+	columns[1].always = true
 	return columns
 }
 
@@ -145,7 +207,8 @@ func newSchema(menus ...*menu.Menu) *schema {
 	return s
 }
 
-// add takes the columns that the owner lacks so far. A name that is taken gets a number.
+// add adds those of the columns that the owner does not have yet. If a name is already taken, a number is appended to
+// it.
 func (s *schema) add(owner string, columns []column) {
 	for _, c := range columns {
 		key, wanted := [2]string{owner, c.name}, identifier.Replace(c.name)
@@ -170,7 +233,8 @@ func (s *schema) has(name string) bool {
 	return found
 }
 
-// choose is the columns that match any of the patterns, with the lengths of those that are lists. No patterns mean all.
+// choose returns the columns that match any of the patterns, or all columns if there are no patterns. A list always
+// comes with its length, and an algorithm's column with the column that says where the algorithm failed.
 func (s *schema) choose(patterns []string) ([]column, error) {
 	if len(patterns) == 0 {
 		return s.columns, nil
@@ -183,8 +247,8 @@ func (s *schema) choose(patterns []string) ([]column, error) {
 			if err != nil {
 				return nil, fmt.Errorf("columns %q: %w", pattern, err)
 			}
-			if matches {
-				found, chosen[c.name], chosen[c.count] = true, true, true
+			if found = found || matches; matches || c.always {
+				chosen[c.name], chosen[c.count], chosen[s.seen[[2]string{"algorithm " + c.algorithm, "failed_" + c.algorithm}]] = true, true, true
 			}
 		}
 		if !found {

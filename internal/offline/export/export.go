@@ -1,6 +1,6 @@
 // Package export writes closed blocks as files for physicists, a file for each block or for
-// several in a row. A file appears whole or not at all, and a closed block never changes,
-// so an export resumes by skipping the files that are there.
+// several in a row. A file appears whole or not at all, and says which results it holds. So an export
+// resumes by keeping the files that agree with the ledger, and replacing those that do not.
 package export
 
 import (
@@ -13,7 +13,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -36,13 +38,15 @@ type Config struct {
 	Reader *archive.Reader
 	Run    uint32    // 0: the newest
 	Blocks ids.Range // block numbers
-	Stream string    // see archive.Share.InStream
+	Stream string    // see archive.Stream
 	Format Format
 	Dir    string
 	// Columns chooses a table's columns by patterns, as in path.Match. None means all.
 	Columns []string
 	// AlsoMenus are stored menus whose columns a table is to have besides those of the run's.
 	AlsoMenus []string
+	// Payloads is the boards whose bytes a table is to have.
+	Payloads []int
 	// FileBytes, unless 0, joins blocks into tables of about this size before compression.
 	FileBytes int64
 	// Follow waits for blocks to close, until the chosen ones or the run are done.
@@ -51,20 +55,23 @@ type Config struct {
 	// Progress is called in one goroutine: once for each block that is open when
 	// it is first seen, and once when its file is there.
 	Progress func(File)
+	// Notice is called once for each menu that may not mean what its author wrote. It may be nil.
+	Notice func(string)
 }
 
 // File is the state of one block's export, or of several in one file.
 type File struct {
-	Run     uint32         `json:"run"`
-	Block   uint64         `json:"block"`
-	Blocks  uint64         `json:"blocks"` // from Block on
-	State   api.BlockState `json:"state"`
-	Path    string         `json:"file,omitempty"`       // none while the block is open, or destroyed
-	More    []string       `json:"more_files,omitempty"` // raw files of the block's settings after the first
-	Resumed bool           `json:"resumed,omitempty"`    // the file was there already
-	Events  uint64         `json:"events"`               // written now
-	Bytes   int64          `json:"bytes"`
-	Of      uint64         `json:"of"` // chosen blocks that the run has so far
+	Run      uint32         `json:"run"`
+	Block    uint64         `json:"block"`
+	Blocks   uint64         `json:"blocks"` // from Block on
+	State    api.BlockState `json:"state"`
+	Path     string         `json:"file,omitempty"`       // none while the block is open, or destroyed
+	More     []string       `json:"more_files,omitempty"` // raw files of the block's settings after the first
+	Resumed  bool           `json:"resumed,omitempty"`    // the file was there already
+	Events   uint64         `json:"events"`               // written now
+	Bytes    int64          `json:"bytes"`
+	Of       uint64         `json:"of"`                 // chosen blocks that the run has so far
+	Failures Failures       `json:"failures,omitempty"` // on the events written now
 }
 
 // Result sums up an export. The sets hold block numbers.
@@ -72,48 +79,82 @@ type Result struct {
 	Written, Resumed, Events uint64 // files written, blocks that were there already, events written
 	Open, Damaged, Destroyed ids.Set
 	Live                     bool // the run may yet add chosen blocks
+	Failures                 Failures
+	// Outdated holds the blocks whose files were found out of date or damaged. SetAside lists the paths to which those
+	// files were moved, if they have not yet been fully replaced.
+	Outdated ids.Set
+	SetAside []string
 }
 
 // Run exports the chosen blocks that are closed.
 func Run(ctx context.Context, c Config) (_ Result, err error) {
-	e := exporter{Config: c, menus: map[string]*indexedMenu{}, found: map[uint64]string{}}
-	if err := e.prepare(ctx); err != nil {
-		return Result{}, err
+	e := newExporter(c)
+	defer e.close()
+	if err = e.prepare(ctx); err == nil {
+		err = e.exportAll(ctx)
 	}
-	defer func() {
-		if e.joined != nil {
-			err = errors.Join(err, e.joined.discard())
-		}
-	}()
+	if e.joined != nil {
+		err = errors.Join(err, e.joined.discard())
+	}
+	err = errors.Join(err, e.removeReplaced())
+	return e.result, err
+}
+
+func (e *exporter) exportAll(ctx context.Context) error {
 	for {
 		if err := e.unlessFollowing(e.pass(ctx)); err != nil {
-			return e.result, err
+			return err
 		}
-		if !c.Follow || !e.result.Live && len(e.result.Open) == 0 {
-			err := e.finishJoined()
-			return e.result, err
+		if !e.Follow || !e.result.Live && len(e.result.Open) == 0 {
+			if err := e.finishJoined(); err != nil {
+				return err
+			}
+			// A late result may have changed a block while the others were being written.
+			if outdated, err := e.review(ctx); !outdated && err == nil || e.unlessFollowing(err) != nil {
+				return err
+			}
 		}
 		if !pace.Sleep(ctx, followPeriod) {
-			return e.result, ctx.Err()
+			return ctx.Err()
 		}
+	}
+}
+
+func newExporter(c Config) *exporter {
+	return &exporter{
+		Config: c, wanted: ids.Of(c.Blocks), result: Result{Failures: Failures{}}, menus: map[string]*indexedMenu{},
+		holdings: holdings{files: map[uint64]*exported{}, revisions: map[uint64]string{}},
+	}
+}
+
+func (e *exporter) close() {
+	if e.examiner != nil {
+		_ = e.examiner.Close() // it holds no data to lose
+	}
+	if e.writer != nil {
+		e.writer.Unlock()
 	}
 }
 
 type exporter struct {
 	Config
-	boards int
-	found  map[uint64]string // files of an earlier export, by block
-	done   ids.Set
-	known  uint64 // chosen blocks that the run has so far
-	result Result
+	holdings
+	writer   destination.Writer // of the folder
+	boards   int
+	offsetNs int64
+	wanted   ids.Set // the chosen blocks, and those that shared an outdated file with one
+	done     ids.Set
+	known    uint64 // wanted blocks that the run has so far
+	result   Result
 
 	// These are for tables.
 	menus      map[string]*indexedMenu
 	ordered    []*menu.Menu
 	laidOut    uint64 // the blocks below this have their menus there
 	columns    []column
-	algorithms []string // that the columns need
-	marks      bool     // some say which candidates fired
+	algorithms []string        // that the columns need
+	marks      bool            // some say which candidates fired
+	examiner   *judge.Examiner // runs them
 	joined     *table
 }
 
@@ -121,7 +162,7 @@ func (e *exporter) prepare(ctx context.Context) error {
 	switch {
 	case e.Format != ROOT && e.Format != Parquet && e.Format != Raw:
 		return fmt.Errorf("unknown format %q: choose root, parquet or raw", e.Format)
-	case e.Format == Raw && (len(e.Columns)+len(e.AlsoMenus) > 0 || e.FileBytes > 0):
+	case e.Format == Raw && (len(e.Columns)+len(e.AlsoMenus)+len(e.Payloads) > 0 || e.FileBytes > 0):
 		return errors.New("a raw file is one block's bytes: only root and parquet have columns, and can be joined")
 	}
 	run, err := e.Reader.Run(ctx, e.Run)
@@ -132,7 +173,10 @@ func (e *exporter) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.Run, e.boards = run.Number, detector.Boards
+	e.Run, e.boards, e.offsetNs = run.Number, detector.Boards, run.OffsetNs
+	if len(e.Payloads) > 0 && slices.Max(e.Payloads) >= e.boards {
+		return fmt.Errorf("run %d has no board %d: it has %d boards, numbered from 0", e.Run, slices.Max(e.Payloads), e.boards)
+	}
 	if !e.Follow || run.Ended {
 		if err := archive.CheckBlocks(run, e.Blocks); err != nil {
 			return err
@@ -146,19 +190,17 @@ func (e *exporter) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	if e.Stream == archive.ParkedSample {
-		return os.MkdirAll(e.Dir, 0o755)
-	}
-	if err := e.claimDir(run.Run); err != nil {
+	if e.writer, err = destination.Folder(e.Dir).Lock(ctx); err != nil || e.Stream == archive.ParkedSample {
 		return err
 	}
-	return e.findFiles(run.Blocks)
+	return e.resume(ctx, run)
 }
 
-// outcome is a block's file, or its rows if they have yet to be joined.
+// outcome is the result of exporting one block: its file, or its rows if they are still to be joined into a file.
 type outcome struct {
 	File
-	rows *blockRows
+	block api.Block
+	rows  *blockRows
 }
 
 // pass exports the chosen blocks that are closed by now.
@@ -167,18 +209,21 @@ func (e *exporter) pass(ctx context.Context) error {
 	if err == nil && e.Format != Raw {
 		err = e.layOut(ctx, run)
 	}
+	if err == nil {
+		_, err = e.review(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	e.result.Live = !run.Ended && e.Blocks.End > run.Blocks
-	known, done := e.Blocks.Clip(ids.Range{End: run.Blocks}), e.done.Clone()
-	query := archive.Query{Run: e.Run, Blocks: done.Missing(known).Span()}
+	known, there := e.wanted.Within(ids.Range{End: run.Blocks}), e.there.Clone()
+	due := known.Minus(e.done)
 	e.known = known.Len()
-	err = archive.Map(ctx, e.Reader, query, e.Workers, func(ctx context.Context, b api.Block) (*outcome, error) {
-		if done.Has(b.Block) {
+	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: due.Span()}, e.Workers, func(ctx context.Context, b api.Block) (*outcome, error) {
+		if !due.Has(b.Block) {
 			return nil, nil
 		}
-		return e.block(ctx, b)
+		return e.block(ctx, b, there.Has(b.Block))
 	}, e.record)
 	if errors.Is(err, errWait) {
 		return nil
@@ -195,7 +240,7 @@ func (e *exporter) unlessFollowing(err error) error {
 	return err
 }
 
-// errWait ends a pass at a block that the file being joined must wait for.
+// errWait ends a pass at an open block, for which the file that is being joined must wait.
 var errWait = errors.New("the next block is open")
 
 func (e *exporter) record(o *outcome) error {
@@ -216,10 +261,17 @@ func (e *exporter) record(o *outcome) error {
 	}
 	r.Open.Remove(block)
 	e.done.Add(block)
-	if o.Path == "" {
+	r.Destroyed.Remove(block)
+	r.Damaged.Remove(block)
+	if destroyed(o.block) {
 		r.Destroyed.Add(block)
 	} else if o.State == api.Damaged {
 		r.Damaged.Add(block)
+	}
+	if o.Resumed {
+		o.Path = e.files[o.Block].paths[0]
+	} else {
+		e.noteRevision(o.block)
 	}
 	if o.rows != nil {
 		return e.join(o.rows)
@@ -227,7 +279,7 @@ func (e *exporter) record(o *outcome) error {
 	return e.report(o.File)
 }
 
-// report counts a file, and tells of it.
+// report adds a file to the result, and passes it to Progress.
 func (e *exporter) report(f File) error {
 	if f.Of = e.known; f.Path != "" {
 		info, err := os.Stat(f.Path)
@@ -238,22 +290,19 @@ func (e *exporter) report(f File) error {
 			e.result.Resumed++
 		} else {
 			e.result.Written += 1 + uint64(len(f.More))
+			e.hold(&exported{blocks: ids.Range{First: f.Block, End: f.Block + f.Blocks}, paths: append([]string{f.Path}, f.More...)})
 		}
 	}
 	e.result.Events += f.Events
+	e.result.Failures.add(f.Failures)
 	e.Progress(f)
 	return nil
 }
 
 // block makes sure that a closed block's file is there, or reads the rows that are to be joined.
-func (e *exporter) block(ctx context.Context, b api.Block) (*outcome, error) {
-	o := &outcome{File: File{Run: b.Run, Block: b.Block, Blocks: 1, State: b.State}}
-	// A destroyed block returns if a store that was written off does, and an empty
-	// file would then keep a resumed export from fetching it.
-	if b.State == api.Open || len(b.Gone) > 0 && b.Gone.Covers(b.Range()) {
-		return o, nil
-	}
-	if o.Path, o.Resumed = e.found[b.Block]; o.Resumed {
+func (e *exporter) block(ctx context.Context, b api.Block, there bool) (*outcome, error) {
+	o := &outcome{File: File{Run: b.Run, Block: b.Block, Blocks: 1, State: b.State, Resumed: there && b.State != api.Open}, block: b}
+	if b.State == api.Open || there || destroyed(b) {
 		return o, nil
 	}
 	if o.Path = e.path(ids.One(b.Block)); e.Format == Raw {
@@ -263,15 +312,20 @@ func (e *exporter) block(ctx context.Context, b api.Block) (*outcome, error) {
 		o.State = api.Open // it closed after the columns were laid out
 		return o, nil
 	}
-	contents, err := e.Reader.Read(ctx, b, b.Range())
+	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
 	if err != nil {
 		return o, err
 	}
-	rows, err := e.readRows(ctx, contents)
-	if err != nil || e.FileBytes > 0 {
-		o.rows = rows
+	read, rows, err := e.readRows(ctx, contents)
+	if err != nil {
 		return o, err
 	}
-	o.Events = uint64(len(rows.rows))
-	return o, e.writeTable(rows, o.Path)
+	if read.encode(e.columns, rows); e.FileBytes > 0 {
+		o.rows = read
+		return o, nil
+	}
+	return o, e.writeTable(read, &o.File)
 }
+
+// destroyed reports whether no store has anything of a block. It gets no file, since an empty one would claim that nothing was saved.
+func destroyed(b api.Block) bool { return len(b.Gone) > 0 && b.Gone.Covers(b.Range()) }

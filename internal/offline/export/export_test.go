@@ -20,8 +20,14 @@ import (
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
+
+func TestMain(m *testing.M) {
+	judge.ChildMain()
+	os.Exit(m.Run())
+}
 
 // record is a few of the columns, one of each kind.
 type record struct {
@@ -64,12 +70,10 @@ func expected(b archivetest.Block, m *menu.Menu) (records []record) {
 	for _, stored := range b.Events {
 		v, _ := b.Sheet.Find(stored.ID)
 		r := record{Event: stored.ID, Menu: m.Version, Debug: v.Reason == parcel.Debug, D0: v.Fired.Has(d0), Prescale: m.Prescale(m.Lines[d0].Streams[0], b.Cut.Level)}
-		if v.Reason == parcel.Saved {
-			e, _ := event.Parse(stored.Data, archivetest.Number, stored.ID, 24)
-			evaluator.Load(&e)
-			for pairs := evaluator.Table("dimuons"); int(r.Pairs) < pairs.Len(); r.Pairs++ {
-				r.Masses = append(r.Masses, pairs.Row(int(r.Pairs))[0])
-			}
+		e, _ := event.Parse(stored.Data, archivetest.Number, stored.ID, 24)
+		evaluator.Load(&e)
+		for pairs := evaluator.Table("dimuons"); int(r.Pairs) < pairs.Len(); r.Pairs++ {
+			r.Masses = append(r.Masses, pairs.Row(int(r.Pairs))[0])
 		}
 		if v.Reason != parcel.Incomplete {
 			records = append(records, r)

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,44 +12,62 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// claimDir notes in the folder what its files are of, so that an export that resumes cannot take
-// for its own those of another cluster, which also numbers its runs from 1, or with other columns.
-func (e *exporter) claimDir(run api.Run) error {
-	if err := os.MkdirAll(e.Dir, 0o755); err != nil {
-		return err
-	}
+// asideSuffix is added to the name of an outdated file, so that no pattern such as *.root finds it.
+const asideSuffix = ".outdated"
+
+// claim is a hidden file that says where a folder's files come from. It stops a resumed export from adopting files with
+// other columns, or the files of another cluster, which also numbers its runs from 1.
+type claim struct{ name, text, otherwise string }
+
+func (e *exporter) claims(run api.Run) []claim {
 	prefix := fmt.Sprintf(".run%06d", run.Number)
-	err := e.claim(prefix+".start", run.Start.UTC().Format(time.RFC3339Nano), "of another cluster")
-	if err == nil && e.Format != Raw {
-		err = e.claim(prefix+e.suffix()+".columns", strings.Join(e.Columns, ","), "with another choice of columns")
+	claims := []claim{{prefix + ".start", run.Start.UTC().Format(time.RFC3339Nano) + "\n", "of another cluster"}}
+	if e.Format == Raw {
+		return claims
 	}
-	return err
+	columns := strings.Join(e.Columns, ",")
+	if len(e.Payloads) > 0 {
+		columns += fmt.Sprint(" and the payloads of ", e.Payloads)
+	}
+	return append(claims, claim{prefix + e.suffix() + ".columns", columns + "\n", "with another choice of columns"})
 }
 
-func (e *exporter) claim(name, text, otherwise string) error {
-	path := filepath.Join(e.Dir, name)
-	noted, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return renameio.WriteFile(path, []byte(text+"\n"), 0o644, renameio.WithTempDir(e.Dir))
+// checkClaims returns the claims that the folder lacks, and fails if the folder has a different one.
+func (e *exporter) checkClaims(claims []claim) (lacking []claim, _ error) {
+	for _, c := range claims {
+		path := filepath.Join(e.Dir, c.name)
+		switch noted, err := os.ReadFile(path); {
+		case errors.Is(err, fs.ErrNotExist):
+			lacking = append(lacking, c)
+		case err != nil:
+			return nil, err
+		case string(noted) != c.text:
+			return nil, fmt.Errorf("%s holds run %d %s, according to %s: choose another folder", e.Dir, e.Run, c.otherwise, path)
+		}
 	}
-	if err == nil && string(noted) != text+"\n" {
-		return fmt.Errorf("%s holds run %d %s, according to %s: choose another folder", e.Dir, e.Run, otherwise, path)
+	return lacking, nil
+}
+
+func (e *exporter) writeClaims(ctx context.Context, claims []claim) (err error) {
+	for _, c := range claims {
+		err = errors.Join(err, e.writer.Put(ctx, c.name, destination.Bytes([]byte(c.text))))
 	}
 	return err
 }
 
 // suffix is what follows the blocks' numbers in a file's name.
-func (e *exporter) suffix() string {
+func (e *exporter) suffix() string { return e.streamSuffix() + "." + string(e.Format) }
+
+func (e *exporter) streamSuffix() string {
 	if e.Stream == "" {
-		return "." + string(e.Format)
+		return ""
 	}
-	return "-" + e.Stream + "." + string(e.Format)
+	return "-" + e.Stream
 }
 
 func (e *exporter) path(blocks ids.Range) string {
@@ -59,18 +78,38 @@ func (e *exporter) path(blocks ids.Range) string {
 	return filepath.Join(e.Dir, fmt.Sprintf("run%06d-%s%s", e.Run, name, e.suffix()))
 }
 
-// findFiles notes which file has each block that an earlier export wrote, joined or not.
-func (e *exporter) findFiles(blocks uint64) error {
+// exported is the file of some consecutive blocks.
+type exported struct {
+	blocks ids.Range
+	paths  []string // after the first come those of a block's other settings
+	joined bool
+	aside  bool // it was found outdated, and its paths end in asideSuffix
+}
+
+// findFiles lists what earlier exports wrote of the run, in this stream and format.
+func (e *exporter) findFiles(ctx context.Context, run api.RunInfo) (files []*exported, _ error) {
 	entries, err := os.ReadDir(e.Dir)
-	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s$`, e.Run, regexp.QuoteMeta(e.suffix())))
+	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s(\.\d+)?\.%s(%s)?$`,
+		e.Run, regexp.QuoteMeta(e.streamSuffix()), e.Format, regexp.QuoteMeta(asideSuffix)))
+	byName := map[[3]string]*exported{}
 	for _, entry := range entries {
-		if parts := name.FindStringSubmatch(entry.Name()); parts != nil {
-			first, _ := strconv.ParseUint(parts[1]+parts[2], 10, 63) // one too long for that is of no block
+		parts := name.FindStringSubmatch(entry.Name())
+		// A name that ends in "-muons.1" may be that of a stream "muons.1", and not of a second setting.
+		if parts == nil || parts[4] != "" && e.Stream != "" && e.Reader.CheckStream(ctx, run, e.Stream+parts[4]) == nil {
+			continue
+		}
+		key := [3]string{parts[1], parts[2] + "-" + parts[3], parts[5]}
+		if byName[key] == nil {
+			first, _ := strconv.ParseUint(parts[1]+parts[2], 10, 63) // A number too long to parse matches no block.
 			last, _ := strconv.ParseUint(parts[1]+parts[3], 10, 63)
-			for block := first; block <= last && block < blocks; block++ {
-				e.found[block] = filepath.Join(e.Dir, entry.Name())
-			}
+			byName[key] = &exported{blocks: ids.Range{First: first, End: max(first, last+1)}, joined: parts[1] == "", aside: parts[5] != ""}
+			files = append(files, byName[key])
+		}
+		if f, path := byName[key], filepath.Join(e.Dir, entry.Name()); parts[4] == "" {
+			f.paths = append([]string{path}, f.paths...)
+		} else {
+			f.paths = append(f.paths, path)
 		}
 	}
-	return err
+	return files, err
 }

@@ -21,7 +21,8 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 		return File{}, errors.New("parked events are in no stream yet, and go into one root or parquet file, as they are now")
 	}
 	c.Stream = archive.ParkedSample
-	e := exporter{Config: c, menus: map[string]*indexedMenu{}}
+	e := newExporter(c)
+	defer e.close()
 	if err := e.prepare(ctx); err != nil {
 		return File{}, err
 	}
@@ -29,12 +30,13 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: e.Blocks, Sources: true}, e.Workers, e.parkedRows, func(b *blockRows) error {
-		if b == nil || len(b.rows) == 0 {
+	read := func(ctx context.Context, b api.Block) (parkedBlock, error) { return e.parkedRows(ctx, b, limit) }
+	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: e.Blocks, Sources: true}, e.Workers, read, func(b parkedBlock) error {
+		if len(b.rows) == 0 {
 			return nil
 		}
-		b.rows = b.rows[:min(uint64(len(b.rows)), limit-t.events)]
-		if err := t.add(b); err != nil || t.events < limit {
+		b.encode(e.columns, b.rows[:min(uint64(len(b.rows)), limit-t.events)])
+		if err := t.add(b.blockRows); err != nil || t.events < limit {
 			return err
 		}
 		return errEnough
@@ -45,20 +47,27 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	if err != nil && !errors.Is(err, errEnough) {
 		return File{}, errors.Join(err, t.discard())
 	}
-	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: api.Open, Events: t.events, Bytes: t.bytes}
+	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: api.Open, Events: t.events, Bytes: t.bytes, Failures: t.failures}
 	f.Path = filepath.Join(e.Dir, fmt.Sprintf("parked-run%06d.%s", e.Run, e.Format))
-	return f, t.finish(f.Path, []note{jsonNote("kestrel_blocks", t.blocks)})
+	return f, t.finish(f.Path, []note{jsonNote(blocksNote, t.blocks)})
 }
 
-func (e *exporter) parkedRows(ctx context.Context, b api.Block) (*blockRows, error) {
+// parkedBlock is a block's rows before they are encoded, since the sample may need only the first of them.
+type parkedBlock struct {
+	*blockRows
+	rows []*row
+}
+
+func (e *exporter) parkedRows(ctx context.Context, b api.Block, limit uint64) (read parkedBlock, _ error) {
 	if b.State != api.Open {
-		return nil, nil
+		return read, nil
 	}
-	contents, err := e.Reader.Read(ctx, b, b.Range())
+	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream).First(limit))
 	if err != nil {
-		return nil, err
+		return read, err
 	}
 	// Leave out menus that came into force after the columns were laid out, or that the backlog has moved to.
 	contents.Shares = slices.DeleteFunc(contents.Shares, func(s archive.Share) bool { return e.menus[s.Sheet.Menu] == nil })
-	return e.readRows(ctx, contents)
+	read.blockRows, read.rows, err = e.readRows(ctx, contents)
+	return read, err
 }

@@ -21,14 +21,14 @@ func TestParquetKeepsRowsTogetherAcrossRowGroups(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := parquetWriter(file, []column{scalar("id", func(r *row) uint64 { return r.id }), list("values", "n", values)})
+	columns := []column{scalar("id", func(r *row) uint64 { return r.id }), listOf(values)}
+	w := parquetWriter(file, columns)
 	var rows []*row
 	for id := range uint64(2*rowGroupRows + 10) {
 		rows = append(rows, &row{id: id})
 	}
 	for block := range slices.Chunk(rows, 3000) {
-		_, failure := w.write(block)
-		err = errors.Join(err, failure)
+		err = errors.Join(err, writeRows(w, columns, block))
 	}
 	if err := errors.Join(err, w.close(nil), file.Close()); err != nil {
 		t.Fatal(err)

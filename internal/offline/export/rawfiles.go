@@ -1,23 +1,22 @@
 package export
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/google/renameio/v2"
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// writeRaw makes a file of each share. The first comes last, since it stands for all when an export resumes.
+// writeRaw writes one file for each share. The first share's file is written last, so that whoever waits for it also
+// finds the others.
 func (e *exporter) writeRaw(ctx context.Context, b api.Block, f *File) error {
-	c, err := e.Reader.Read(ctx, b, b.Range())
+	c, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
 	if err != nil {
 		return err
 	}
@@ -35,25 +34,17 @@ func (e *exporter) writeRaw(ctx context.Context, b api.Block, f *File) error {
 }
 
 func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *archive.Share, path string) (events uint64, err error) {
-	want := share.InStream(e.Stream)
+	want := share.Sheet.IDs()
 	front := raw.Front{
-		Header: e.header(archive.Summarize(c.Block, share.Menu, api.ShareOf(&share.Sheet))),
+		Header: e.header(share.Summary(c.Block)),
 		Menu:   share.Menu.Text,
-		Sheet:  share.Sheet.Restrict(want),
+		Sheet:  share.Sheet,
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.Dir), renameio.WithPermissions(0o644))
-	if err != nil {
-		return 0, err
+	front.Header.Run, front.Header.Block = c.Block.Fill, c.Block.FillBlock // as in its sheet and fragments
+	if c.Block.Run != c.Block.Fill {
+		front.Header.InRun = &raw.InRun{Run: c.Block.Run, Block: c.Block.Block, OffsetNs: e.offsetNs}
 	}
-	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	w := bufio.NewWriterSize(file, 1<<20)
-	if err := raw.Write(w, front, e.Reader.Scan(ctx, c, want)); err != nil {
-		return 0, err
-	}
-	if err := w.Flush(); err != nil {
-		return 0, err
-	}
-	return want.Len(), file.CloseAtomicallyReplace()
+	return want.Len(), e.writer.Put(ctx, filepath.Base(path), func(w io.Writer) error { return raw.Write(w, front, e.Reader.Scan(ctx, c, want)) })
 }
 
 func (e *exporter) header(s archive.Summary) raw.Header {

@@ -4,159 +4,162 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/uvarint"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
-	"valmont.example/kestrel/trigger"
 )
 
-// indexedMenu finds a menu's lines and streams by name.
+// indexedMenu finds a menu's lines, streams and algorithms by name.
 type indexedMenu struct {
 	*menu.Menu
-	lines, streams map[string]int // one more than their numbers
+	lines, streams, algorithms map[string]int // one more than their numbers
 }
 
 func index(m *menu.Menu) *indexedMenu {
-	x := &indexedMenu{m, map[string]int{}, map[string]int{}}
+	x := &indexedMenu{m, map[string]int{}, map[string]int{}, map[string]int{}}
 	for i, l := range m.Lines {
 		x.lines[l.Name] = i + 1
 	}
 	for i, s := range m.Streams {
 		x.streams[s.Name] = i + 1
 	}
+	for i, spec := range m.Algorithms {
+		x.algorithms[spec.Name] = i + 1
+	}
 	return x
 }
 
-// line and stream are -1 for a name that the menu lacks.
-func (m *indexedMenu) line(name string) int   { return m.lines[name] - 1 }
-func (m *indexedMenu) stream(name string) int { return m.streams[name] - 1 }
+// line, stream and algorithm are -1 for a name that the menu lacks.
+func (m *indexedMenu) line(name string) int      { return m.lines[name] - 1 }
+func (m *indexedMenu) stream(name string) int    { return m.streams[name] - 1 }
+func (m *indexedMenu) algorithm(name string) int { return m.algorithms[name] - 1 }
 
 // row is one event's recorded outcome and its reconstruction.
 type row struct {
 	parcel.Verdict
-	sheet  *parcel.Sheet
-	menu   *indexedMenu
-	id     uint64
-	beamNs int64
-	weight float64
-	tables map[string]*trigger.Table
-	marks  map[mark][]bool // by row of the table
+	reconstruction
+	block    *api.Block
+	sheet    *parcel.Sheet
+	menu     *indexedMenu
+	id       uint64
+	beamNs   int64 // since the run's start
+	offsetNs int64 // the fill's beam time at that start
+	weight   float64
+	payloads map[int][]byte // by board
 }
 
-// mark is a line that fired, and one of its algorithms.
-type mark struct {
-	line      int
-	algorithm string
-}
-
-var noCandidates trigger.Table
-
-func (r *row) candidates(algorithm string) *trigger.Table {
-	if t := r.tables[algorithm]; t != nil {
-		return t
+// foundBy has no candidates for an algorithm that the event's menu lacks.
+func (r *row) foundBy(algorithm string) found {
+	if i := r.menu.algorithm(algorithm); i >= 0 && i < len(r.found) {
+		return r.found[i]
 	}
-	return &noCandidates
+	return found{}
 }
 
-// appendColumn gives NaN for a column that this version of the algorithm lacks.
-func appendColumn(dst []float64, t *trigger.Table, name string) []float64 {
-	column := t.Column(name)
-	for i := range t.Len() {
-		if dst = append(dst, math.NaN()); column >= 0 {
-			dst[len(dst)-1] = t.Row(i)[column]
+// marked is the candidates of an algorithm that passed the whole of a line that fired.
+func (r *row) marked(line, algorithm string) parcel.Set {
+	if number := r.menu.line(line); r.Fired.Has(number) {
+		place := r.menu.algorithm(algorithm)
+		if at := slices.IndexFunc(r.marks, func(m mark) bool { return m.line == number && m.algorithm == place }); at >= 0 {
+			return r.marks[at].rows
 		}
 	}
-	return dst
+	return ""
 }
 
 // blockRows is what a table holds of one block.
 type blockRows struct {
 	archive.Summary
-	menus []*menu.Menu
-	rows  []*row // in ID order
+	menus    []*menu.Menu
+	pieces   []*piece // in ID order
+	events   uint64
+	failures Failures
 }
 
 // readRows reads a block's chosen events, and runs the algorithms that the columns need.
-func (e *exporter) readRows(ctx context.Context, contents *archive.Contents) (_ *blockRows, err error) {
-	out := &blockRows{}
+func (e *exporter) readRows(ctx context.Context, contents *archive.Contents) (_ *blockRows, rows []*row, err error) {
+	out := &blockRows{failures: Failures{}}
 	if out.Summary, err = e.Reader.Summary(ctx, contents.Block, false); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, share := range contents.Shares {
+	for i := range contents.Shares {
+		share := &contents.Shares[i]
 		m := e.menus[share.Sheet.Menu]
 		if m == nil {
-			return nil, fmt.Errorf("the ledger does not record its menu %s", share.Sheet.Menu)
+			return nil, nil, fmt.Errorf("the ledger does not record its menu %s", share.Sheet.Menu)
 		}
-		out.menus = append(out.menus, m.Menu)
-		want := share.InStream(e.Stream)
-		if len(want) == 0 {
-			continue
-		}
-		evaluator := menu.NewEvaluator(m.Menu, e.boards)
-		err := e.Reader.Scan(ctx, contents, want)(func(stored parcel.Stored) error {
-			r := &row{sheet: &share.Sheet, menu: m, id: stored.ID}
-			out.rows = append(out.rows, r)
-			err := r.reconstruct(stored, evaluator, e.boards, e.algorithms)
-			if err == nil && e.marks {
-				r.markCandidates(evaluator)
-			}
-			return err
-		})
+		own, err := e.readShare(ctx, contents, share, m)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		out.menus, rows = append(out.menus, m.Menu), append(rows, own...)
 	}
-	slices.SortStableFunc(out.rows, func(a, b *row) int { return cmp.Compare(a.id, b.id) })
-	return out, nil
+	slices.SortStableFunc(rows, func(a, b *row) int { return cmp.Compare(a.id, b.id) })
+	return out, rows, nil
 }
 
-func (r *row) reconstruct(stored parcel.Stored, evaluator *menu.Evaluator, boards int, algorithms []string) error {
-	r.Verdict, _ = r.sheet.Find(stored.ID)
-	e, _ := event.Parse(stored.Data, r.sheet.Run, stored.ID, boards)
-	if missing := r.sheet.Mask(e.Offsets); len(missing) > 0 && r.Reason != parcel.Incomplete {
-		return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
+// encode makes the rows the block's, and lets go of each as soon as it is in a piece.
+func (b *blockRows) encode(columns []column, rows []*row) {
+	for _, r := range rows {
+		b.failures.note(r)
 	}
-	r.beamNs, r.weight, r.tables = e.BeamTime(), r.menu.Weight(r.Passed, r.sheet.Level), map[string]*trigger.Table{}
-	evaluator.Load(&e)
-	for _, name := range algorithms {
-		if !r.mayRun(name) {
-			continue
+	b.events, b.pieces = uint64(len(rows)), piecesOf(columns, rows)
+}
+
+func (e *exporter) readShare(ctx context.Context, contents *archive.Contents, share *archive.Share, m *indexedMenu) (rows []*row, err error) {
+	var algorithms parcel.Set
+	for _, name := range e.algorithms {
+		if i := m.algorithm(name); i >= 0 {
+			algorithms = algorithms.Union(parcel.SetOf(i))
 		}
-		if t := evaluator.Table(name); t != nil {
-			r.tables[name] = &trigger.Table{Width: t.Width, Columns: t.Columns, Values: slices.Clone(t.Values)}
+	}
+	toMark := func(r *row) parcel.Set {
+		if e.marks {
+			return r.Fired
 		}
+		return ""
+	}
+	produce := func(ask func(judge.Case, []byte) error) error {
+		return e.Reader.Scan(ctx, contents, share.Sheet.IDs())(func(stored parcel.Stored) error {
+			r := &row{block: &contents.Block, sheet: &share.Sheet, menu: m, id: stored.ID, offsetNs: e.offsetNs}
+			rows, stored = append(rows, r), r.sheet.AsBuilt(stored)
+			if err := e.fillRow(r, stored); err != nil || ask == nil {
+				return err
+			}
+			c := judge.Case{Stored: stored, Run: r.sheet.Run, Menu: m.Menu, Setting: r.sheet.Setting, Boards: e.boards}
+			return ask(c, uvarint.AppendBytes(uvarint.AppendBytes(nil, algorithms), toMark(r)))
+		})
+	}
+	if algorithms.Empty() {
+		err = produce(nil)
+		return rows, err
+	}
+	answered := 0
+	err = reconstruct.Ask(ctx, e.examiner, produce, func(answer []byte) (err error) {
+		r := rows[answered]
+		answered++
+		r.reconstruction, err = readAnswer(slices.Clone(answer), m.Menu, algorithms, toMark(r))
+		return err
+	})
+	return rows, err
+}
+
+// fillRow sets all that needs no algorithm.
+func (e *exporter) fillRow(r *row, stored parcel.Stored) error {
+	r.Verdict, _ = r.sheet.Find(stored.ID)
+	parsed, _ := event.Parse(stored.Data, r.sheet.Run, stored.ID, e.boards)
+	if missing := r.sheet.Mask(parsed.Offsets); len(missing) > 0 && r.Reason != parcel.Incomplete {
+		return fmt.Errorf("saved event %d lacks boards %v", r.id, missing)
+	}
+	r.beamNs, r.weight, r.payloads = parsed.BeamTime()-r.offsetNs, r.menu.Weight(r.Passed, r.sheet.Level), map[int][]byte{}
+	for _, board := range e.Payloads {
+		r.payloads[board] = slices.Clone(parsed.Payload(board))
 	}
 	return nil
-}
-
-func (r *row) markCandidates(evaluator *menu.Evaluator) {
-	r.marks = map[mark][]bool{}
-	for line := range r.Fired.All() {
-		evaluator.Candidates(line, func(algorithm string, i int) {
-			if key, n := (mark{line, algorithm}), r.candidates(algorithm).Len(); i < n {
-				if r.marks[key] == nil {
-					r.marks[key] = make([]bool, n)
-				}
-				r.marks[key][i] = true
-			}
-		})
-	}
-}
-
-// mayRun is false if the algorithm might be one that the event is known to break, or if nothing has judged the event.
-// Those of a line that fired have all run without harm.
-func (r *row) mayRun(algorithm string) bool {
-	if r.Reason != parcel.Debug && r.Failed.Empty() && (!r.Fired.Empty() || r.Reason == parcel.Parked) {
-		return true
-	}
-	for i := range r.Fired.All() {
-		if slices.Contains(r.menu.Lines[i].Algorithms(), algorithm) {
-			return true
-		}
-	}
-	return false
 }

@@ -3,13 +3,15 @@ package export
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -39,7 +41,11 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 	if len(e.menus) == before {
 		return nil
 	}
-	if e.columns, err = newSchema(e.ordered...).choose(e.Columns); err != nil {
+	all := newSchema(e.ordered...)
+	for _, board := range e.Payloads {
+		all.add(fmt.Sprint("board ", board), payloadColumns(board))
+	}
+	if e.columns, err = all.choose(e.Columns); err != nil {
 		return err
 	}
 	needed := map[string]bool{}
@@ -48,6 +54,15 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 	}
 	delete(needed, "")
 	e.algorithms = slices.Sorted(maps.Keys(needed))
+	if len(e.algorithms) > 0 && e.examiner == nil {
+		blocks := e.Blocks
+		if run.Ended {
+			blocks = blocks.Clip(ids.Range{End: run.Blocks})
+		}
+		if e.examiner, err = judge.NewExaminer(int(max(1, min(blocks.Len(), uint64(e.Workers), uint64(runtime.GOMAXPROCS(0)))))); err != nil {
+			return err
+		}
+	}
 	return e.finishJoined()
 }
 
@@ -63,14 +78,18 @@ func (e *exporter) addMenu(ctx context.Context, version string) error {
 	if err == nil {
 		err = judge.Check(ctx, m) // or the candidates would not be those that the lines saw
 	}
-	if err == nil {
-		e.menus[m.Version], e.ordered = index(m), append(e.ordered, m)
+	if err != nil {
+		return err
 	}
-	return err
+	if warning := m.Warning(); warning != "" && e.Notice != nil {
+		e.Notice(warning)
+	}
+	e.menus[m.Version], e.ordered = index(m), append(e.ordered, m)
+	return nil
 }
 
 // writeTable writes one block's file.
-func (e *exporter) writeTable(rows *blockRows, path string) error {
+func (e *exporter) writeTable(rows *blockRows, f *File) error {
 	t, err := newTable(e.Dir, e.Format, e.columns)
 	if err != nil {
 		return err
@@ -78,7 +97,8 @@ func (e *exporter) writeTable(rows *blockRows, path string) error {
 	if err := t.add(rows); err != nil {
 		return errors.Join(err, t.discard())
 	}
-	return t.finish(path, []note{jsonNote("kestrel_block", e.header(rows.Summary))})
+	f.Events, f.Failures = t.events, t.failures
+	return t.finish(f.Path, []note{jsonNote(blockNote, e.header(rows.Summary))})
 }
 
 // join adds a block to the file that is being written, which ends when it is large enough.
@@ -105,12 +125,12 @@ func (e *exporter) finishJoined() error {
 	}
 	e.joined = nil
 	first := t.blocks[0]
-	f := File{Run: e.Run, Block: first.Block, Blocks: uint64(len(t.blocks)), State: api.Complete, Events: t.events}
+	f := File{Run: e.Run, Block: first.Block, Blocks: uint64(len(t.blocks)), State: api.Complete, Events: t.events, Failures: t.failures}
 	if slices.ContainsFunc(t.blocks, func(s archive.Summary) bool { return s.State == api.Damaged }) {
 		f.State = api.Damaged
 	}
 	f.Path = e.path(ids.Range{First: f.Block, End: f.Block + f.Blocks})
-	if err := t.finish(f.Path, []note{jsonNote("kestrel_blocks", t.blocks)}); err != nil {
+	if err := t.finish(f.Path, []note{jsonNote(blocksNote, t.blocks)}); err != nil {
 		return err
 	}
 	return e.report(f)

@@ -3,6 +3,7 @@ package lumi
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,21 +14,24 @@ import (
 // Flaw is a reason to leave a block out of an analysis.
 type Flaw string
 
-// The flaws. Open and Destroyed cannot be allowed, since such a block has no counts yet, or no files.
+// These are the flaws. A user cannot allow Open or Destroyed, since such a block has no counts yet, or no files. Nor
+// can a user allow LineOff, since no weight can make up for events that a line never saw.
 const (
 	Open       Flaw = "open"
 	Destroyed  Flaw = "destroyed"
 	DeadTime   Flaw = "dead_time"
 	Incomplete Flaw = "incomplete"
 	Masked     Flaw = "masked"
+	Late       Flaw = "late"     // it is in a late run, which has only what some readout kept of its beam time
+	LineOff    Flaw = "line_off" // a line that was asked for was off, or not in the menu, for some of it
 )
 
 // ParseFlaws reads the names of flaws that are to be allowed.
 func ParseFlaws(names []string) (flaws []Flaw, err error) {
 	for _, name := range names {
 		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked}, flaw) {
-			return nil, fmt.Errorf("%q is not one of dead_time, incomplete and masked", name)
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked and late", name)
 		}
 		flaws = append(flaws, flaw)
 	}
@@ -39,16 +43,21 @@ type Block struct {
 	Run    uint32 `json:"run"`
 	Block  uint64 `json:"block"`
 	Events uint64 `json:"events"`
-	// Live is the events that were neither dead time nor incomplete, and LiveTime their share.
+	// Live counts the events that were neither dead time nor incomplete, and LiveTime is their share of all events.
 	Live     uint64  `json:"live_events"`
 	LiveTime float64 `json:"live_time"`
 	// Prescales is N for a line that saw 1 in N of the live events, over all the block's
 	// settings. A line that saw none is left out.
 	Prescales map[string]float64 `json:"effective_prescales"`
 	Flaws     []Flaw             `json:"flaws"`
+	// LinesOff lists the lines of the block's menus that were off, or missing from the menu, for some or all of the
+	// block.
+	LinesOff []string `json:"lines_off,omitempty"`
+
+	linesOn []string // the others
 }
 
-// Of works out a block's exposure from its summary.
+// Of computes a block's exposure from its summary.
 func Of(s archive.Summary) Block {
 	b := Block{Run: s.Run, Block: s.Block, Events: s.Events, Prescales: map[string]float64{}, Flaws: []Flaw{}}
 	shares := s.Shares
@@ -68,6 +77,19 @@ func Of(s archive.Summary) Block {
 	for line, events := range seen {
 		b.Prescales[line] = float64(b.Live) / events
 	}
+	settingsOn := map[string]int{}
+	for _, share := range shares {
+		for line, prescale := range share.LinePrescales {
+			settingsOn[line] += int(min(prescale, 1)) // a prescale is 0, or at least 1
+		}
+	}
+	for _, line := range slices.Sorted(maps.Keys(settingsOn)) {
+		if settingsOn[line] == len(shares) {
+			b.linesOn = append(b.linesOn, line)
+		} else {
+			b.LinesOff = append(b.LinesOff, line)
+		}
+	}
 	if b.LiveTime = 1; b.Events > 0 {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
@@ -80,12 +102,25 @@ func Of(s archive.Summary) Block {
 	return b
 }
 
+// Require gives the block the flaw LineOff unless all those lines were on throughout it.
+func (b *Block) Require(lines []string) {
+	if slices.ContainsFunc(lines, func(line string) bool { return !b.On(line) }) {
+		b.Flaws = append(b.Flaws, LineOff)
+	}
+}
+
+// On reports whether a line was on throughout the block.
+func (b Block) On(line string) bool {
+	_, found := slices.BinarySearch(b.linesOn, line)
+	return found
+}
+
 // Good reports whether the block has no flaw but those allowed.
 func (b Block) Good(allowed []Flaw) bool {
 	return !slices.ContainsFunc(b.Flaws, func(f Flaw) bool { return !slices.Contains(allowed, f) })
 }
 
-// GoodList has each run's good blocks as inclusive ranges. As JSON it has the form of CMS's lists of luminosity sections.
+// GoodList has each run's good blocks as inclusive ranges.
 type GoodList map[uint32][][2]uint64
 
 // Add takes a block, which must come after the others of its run.
@@ -97,3 +132,6 @@ func (l GoodList) Add(b Block) {
 		l[b.Run] = append(ranges, [2]uint64{b.Block, b.Block})
 	}
 }
+
+// CMSNumber is a block's number as a luminosity section. CMS's tools count those from 1, and take 0 for the end of the run.
+func CMSNumber(block uint64) uint64 { return block + 1 }

@@ -51,3 +51,15 @@ func TestABlockWhoseArchiveIsDestroyedHasNoLiveTime(t *testing.T) {
 		t.Errorf("got %+v", b)
 	}
 }
+
+func TestABlockIsGoodForALineOnlyIfThatWasOnThroughout(t *testing.T) {
+	for line, good := range map[string]bool{"on": true, "resampled": true, "switched": false, "added": false, "off": false, "absent": false} {
+		b := Of(archive.Summary{State: api.Complete, Events: 200, Shares: []archive.Summary{
+			{Rejected: 100, LinePrescales: map[string]float64{"on": 1, "resampled": 1, "switched": 1, "off": 0}},
+			{Rejected: 100, LinePrescales: map[string]float64{"on": 1, "resampled": 2.5, "switched": 0, "added": 1, "off": 0}},
+		}})
+		if b.Require([]string{"on", line}); b.Good(nil) != good || !slices.Equal(b.LinesOff, []string{"added", "off", "switched"}) {
+			t.Errorf("for the line %s: %+v", line, b)
+		}
+	}
+}

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -52,12 +52,17 @@ type Tally struct {
 	Events      uint64       `json:"events"`
 	Differing   uint64       `json:"differing"`
 	Differences []Difference `json:"differences,omitempty"` // the first MaxDifferences
+	// Warnings are about menus that replay as they ran, but may not mean what their authors wrote.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Add adds o to t.
 func (t *Tally) Add(o Tally) {
 	t.Events += o.Events
 	t.Differing += o.Differing
+	if len(o.Warnings) > 0 {
+		t.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Warnings, o.Warnings))))
+	}
 	if len(o.Differences) == 0 {
 		return
 	}
@@ -114,6 +119,9 @@ func (j *Judge) Compare(ctx context.Context, menuText []byte, sheet *parcel.Shee
 		total   Tally
 		filling *batch
 	)
+	if warning := m.Warning(); warning != "" {
+		total.Warnings = []string{warning}
+	}
 	send := func() {
 		b := filling
 		filling = nil
@@ -167,7 +175,7 @@ func (b *batch) add(e parcel.Stored) {
 func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sheet, events []parcel.Stored) (Tally, error) {
 	cases := make([]judge.Case, len(events))
 	for i, e := range events {
-		cases[i] = judge.Case{Stored: e, Run: sheet.Run, Menu: m, Setting: sheet.Setting, Boards: j.boards}
+		cases[i] = judge.Case{Stored: sheet.AsBuilt(e), Run: sheet.Run, Menu: m, Setting: sheet.Setting, Boards: j.boards}
 	}
 	replayed, err := j.replayer.Replay(ctx, cases)
 	if err != nil {
@@ -176,7 +184,21 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 	t := Tally{Events: uint64(len(events))}
 	for i, e := range events {
 		v, _ := sheet.Find(e.ID)
-		if again := asRecorded(replayed[i], v, m); v.Outcome != again.Outcome || !slices.Equal(v.Boards, again.Boards) {
+		again := asRecorded(replayed[i], v, m)
+		// Earlier releases mistook an algorithm's slow set-up for a hang, both on the fixed events and on real ones.
+		// Try again as if the algorithm had hung.
+		if again.Outcome != v.Outcome && !v.Failed.Empty() && !m.FatalAlgorithms().Empty() {
+			cases[i].Failing = m.FatalAlgorithms()
+			asThen, err := j.replayer.Replay(ctx, cases[i:i+1])
+			if err != nil {
+				return Tally{}, err
+			}
+			if asThen := asRecorded(asThen[0], v, m); asThen.Outcome == v.Outcome {
+				again = asThen
+				t.Warnings = []string{fmt.Sprintf("under menu %s some events went to debug only because an algorithm was slow to set up; they replay as they ran", m.Version)}
+			}
+		}
+		if v.Outcome != again.Outcome || !slices.Equal(v.Boards, again.Boards) {
 			t.Differing++
 			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v), describe(m, again)})
 		}

@@ -1,18 +1,21 @@
 package replay_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/farm/judge"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
 func TestMain(m *testing.M) {
@@ -71,5 +74,36 @@ func TestABlockWithTwoMenusIsExportedAndReplayedWhole(t *testing.T) {
 	}
 	if files, err := replay.Files(t.Context(), append(file.More, file.Path), o); err != nil || !reflect.DeepEqual(files, live) {
 		t.Errorf("the files gave %+v, %v, and the cluster %+v", files, err, live)
+	}
+}
+
+func TestOldDecisionsReplayAsTheyRanWithAWarning(t *testing.T) {
+	const text = "name: m\nstreams: {s: {priority: protected}}\nlines:\n- name: l\n  stream: s\n  stage1:\n  - %s\n"
+	const hard = "any(toy_particles, pt > 10)"
+	line, version := parcel.SetOf(0), menutest.Parse(t, fmt.Sprintf(text, hard)).Version
+	j, err := replay.NewJudge(menutest.Boards, replay.Options{Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer j.Close()
+	saved, debug := parcel.Outcome{Reason: parcel.Saved, Passed: line, Fired: line, Streams: line}, parcel.Outcome{Reason: parcel.Debug, Failed: line}
+	for _, c := range []struct {
+		stored    string
+		recorded  parcel.Outcome
+		differing uint64
+		warning   string
+	}{
+		{"! " + hard, saved, 0, "leading `!`"},
+		{hard + "\nfingerprints: {program: old, algorithms: {toy_particles: fatal}}", debug, 0, "slow to set up"},
+		{hard, debug, 1, ""},
+	} {
+		sheet := parcel.Sheet{Run: 1, Setting: parcel.Setting{Menu: version}}
+		sheet.Add(parcel.Verdict{Range: ids.One(5), Outcome: c.recorded, Held: true})
+		tally, err := j.Compare(t.Context(), fmt.Appendf(nil, text, c.stored), &sheet, func(add func(parcel.Stored) error) error {
+			return add(parcel.Stored{ID: 5, Data: menutest.Event{Pt: []float64{30}}.Bytes(1, 5)})
+		})
+		if said := strings.Join(tally.Warnings, ""); err != nil || tally.Differing != c.differing || !strings.Contains(said, c.warning) || (said == "") != (c.warning == "") {
+			t.Errorf("%s gives %+v and %v", c.stored, tally, err)
+		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// Cluster replays the committed events of a stream; see archive.Share.InStream.
+// Cluster replays the committed events of a stream; see archive.Stream.
 func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Range, stream string, o Options) (total Tally, err error) {
 	detector, err := r.Detector(ctx, run)
 	if err != nil {
@@ -29,13 +29,13 @@ func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Rang
 	defer j.Close()
 	err = archive.Map(ctx, r, archive.Query{Run: run, Blocks: blocks, Sources: true}, min(j.Workers, archive.BlocksAtOnce()),
 		func(ctx context.Context, b api.Block) (Tally, error) {
-			c, err := r.Read(ctx, b, b.Range())
+			c, err := r.Read(ctx, b, archive.Stream(stream))
 			if err != nil {
 				return Tally{}, err
 			}
 			var block Tally
 			for _, share := range c.Shares {
-				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.InStream(stream)))
+				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.Sheet.IDs()))
 				if block.Add(tally); err != nil {
 					return block, err
 				}

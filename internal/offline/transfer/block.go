@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// pipeBytes is what passes from a block's reader to its writer at a time.
+// pipeBytes is the size of the buffer between a block's reader and its writer.
 const pipeBytes = 1 << 20
 
 var (
@@ -28,86 +28,101 @@ var (
 type outcome struct {
 	Progress
 	block api.Block
-	free  *api.Freed // what to tell the ledger, if it is to be freed
+	free  *api.Freed // what to tell the ledger, if the block is to be freed
 }
 
-// place sees to it that a closed block is at the destination. earlier is the manifest's entry for it, if any.
-func (t *transfer) place(ctx context.Context, b api.Block, earlier Entry) (o outcome, err error) {
-	o.block, o.Entry = b, Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Saved: b.Counts.Saved}
+// onlyCopy reports whether the block's events were freed into this destination.
+func (t *transfer) onlyCopy(b api.Block) bool { return b.Freed != nil && b.Freed.URL == t.to.URL() }
+
+// place makes sure that a closed block's file is at the destination, and has been read back from there.
+func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error) {
+	o.block, o.Entry = b, entryOf(b)
 	if b.Archive == nil {
 		return o, nil
 	}
-	source := archive.EventSource(b, *b.Archive)
-	if b.Freed != nil {
-		o.SHA256 = b.Freed.SHA256
-	} else if earlier.holds(source.Segment) {
-		o.SHA256 = earlier.SHA256
-	} else if o.Destroyed = len(source.Stores) == 0; o.Destroyed {
-		return o, nil
-	}
+	source, earlier := archive.EventSource(b, *b.Archive), t.listed(b.Block)
 	o.File, o.Bytes = destination.FileName(source.Segment), source.Segment.Bytes
-	toFree := t.Free && b.Final()
-	onlyCopy := b.Freed != nil && b.Freed.URL == t.to.URL()
+	switch {
+	case b.Freed != nil:
+		o.SHA256 = b.Freed.SHA256
+	case earlier.File == o.File && len(source.Stores) == 0: // the stores have lost the block since, and the file has not
+		o.Entry = earlier
+	case earlier.File == o.File:
+		o.SHA256 = earlier.SHA256
+	default:
+		t.unlist(b.Block) // a late result has outdated any file that is listed
+	}
 	if o.SHA256 != "" {
-		// Resuming trusts the manifest and the file's size. A file is read back before its block is freed.
-		trusted := earlier.SHA256 == o.SHA256 && t.resuming && (!toFree || onlyCopy)
-		err = t.verify(ctx, o.Entry, trusted)
-		o.Resumed = err == nil
+		if err = t.verify(ctx, o.Entry); err != nil && !spoiled(err) {
+			return o, err
+		}
+		if o.Resumed = err == nil; !o.Resumed && (earlier.File == o.File || t.onlyCopy(b)) {
+			t.noteLoss(b.Block)
+		}
 	}
 	switch {
-	case err != nil && !errors.Is(err, errDiffers) && !errors.Is(err, fs.ErrNotExist):
-		return o, err
-	case err != nil && onlyCopy:
+	case o.Resumed:
+	case t.onlyCopy(b):
 		return o, fmt.Errorf("%w, and %w", errLost, err)
-	case !o.Resumed:
-		if o.SHA256, err = t.copy(ctx, source); err == nil {
-			err = t.verify(ctx, o.Entry, false)
-		}
-		if err == nil && b.Freed != nil && o.SHA256 != b.Freed.SHA256 {
-			err = fmt.Errorf("%s in %s is not the file that was freed", o.File, b.Freed.URL)
+	case len(source.Stores) == 0:
+		o.Entry, o.Destroyed = entryOf(b), true
+		return o, nil
+	default:
+		if o.SHA256, err = t.copy(ctx, b, source); err == nil {
+			err = t.verify(ctx, o.Entry)
 		}
 	}
-	if toFree {
+	if t.Free && b.Final() {
 		o.free = &api.Freed{URL: t.to.URL(), Segment: source.Segment, SHA256: o.SHA256}
 	}
 	return o, err
 }
 
-// copy writes a segment to the destination, and returns its checksum.
-func (t *transfer) copy(ctx context.Context, source api.Source) (string, error) {
-	hash := sha256.New()
-	content, sink := io.Pipe()
-	read := make(chan error, 1)
-	go func() {
+// copy writes a block's segment to the destination, and returns its checksum.
+func (t *transfer) copy(ctx context.Context, b api.Block, source api.Source) (sum string, err error) {
+	name := destination.FileName(source.Segment)
+	err = t.writer.Put(ctx, name, func(file io.Writer) error {
+		hash := sha256.New()
+		out := bufio.NewWriterSize(io.MultiWriter(hash, file), pipeBytes)
 		err := t.Reader.ReadSegment(ctx, source, func(r *segment.Reader) error {
-			out := bufio.NewWriterSize(io.MultiWriter(hash, sink), pipeBytes)
-			if _, err := r.WriteTo(out); err != nil {
-				return err
-			}
-			return out.Flush()
+			_, err := r.WriteTo(out)
+			return err
 		})
-		sink.CloseWithError(err)
-		read <- err
-	}()
-	written := t.to.Put(ctx, destination.FileName(source.Segment), source.Segment.Bytes, content)
-	content.CloseWithError(written)
-	if err := <-read; err != nil && !errors.Is(err, written) || written == nil {
-		return hex.EncodeToString(hash.Sum(nil)), err
-	}
-	return "", written
+		if err == nil {
+			err = out.Flush()
+		}
+		switch sum = hex.EncodeToString(hash.Sum(nil)); {
+		case b.Freed == nil:
+		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrDamaged):
+			return fmt.Errorf("%w, and %w", errLost, err)
+		case err == nil && sum != b.Freed.SHA256:
+			return fmt.Errorf("%w, and %s in %s is not the file that was freed", errLost, name, b.Freed.URL)
+		}
+		return err
+	})
+	return sum, err
 }
 
-// verify reads a file back, or looks only at its size.
-func (t *transfer) verify(ctx context.Context, e Entry, sizeOnly bool) error {
-	size, err := t.to.Size(ctx, e.File)
-	same := size == e.Bytes
-	if err == nil && same && !sizeOnly {
-		hash := sha256.New()
-		err = t.to.ReadBack(ctx, e.File, hash)
-		same = hex.EncodeToString(hash.Sum(nil)) == e.SHA256
-	}
-	if err == nil && !same {
-		return fmt.Errorf("%s %w", e.File, errDiffers)
+// spoiled reports whether an error proves that a file is gone or altered, and not just out of reach.
+func spoiled(err error) bool { return errors.Is(err, errDiffers) || errors.Is(err, fs.ErrNotExist) }
+
+// checkSize fails unless a file exists and has the given size.
+func checkSize(ctx context.Context, in destination.Destination, name string, bytes int64) error {
+	size, err := in.Size(ctx, name)
+	if err == nil && size != bytes {
+		return fmt.Errorf("%s %w", name, errDiffers)
 	}
 	return err
+}
+
+// verify reads a file back.
+func (t *transfer) verify(ctx context.Context, e Entry) error {
+	if err := checkSize(ctx, t.to, e.File, e.Bytes); err != nil {
+		return err
+	}
+	hash := sha256.New()
+	if err := t.to.ReadBack(ctx, e.File, hash); err != nil || hex.EncodeToString(hash.Sum(nil)) == e.SHA256 {
+		return err
+	}
+	return fmt.Errorf("%s %w", e.File, errDiffers)
 }

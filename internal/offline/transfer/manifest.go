@@ -3,12 +3,15 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -27,6 +30,8 @@ type Manifest struct {
 	Run      api.RunInfo       `json:"run"`
 	Menus    map[string]string `json:"menus"` // texts, by version
 	Blocks   []Entry           `json:"blocks"`
+	// Pending is the run's other blocks, which the folder lacks.
+	Pending []api.BlockCut `json:"pending,omitempty"`
 }
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
@@ -39,19 +44,25 @@ type Entry struct {
 	File   string         `json:"file,omitempty"`
 	Bytes  int64          `json:"bytes,omitempty"`
 	SHA256 string         `json:"sha256,omitempty"`
+	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
+	// the file's verdicts. Only a complete manifest has it, since an incomplete one is rewritten often.
+	Record *api.Block `json:"record,omitempty"`
 }
 
-func (e Entry) holds(id segment.ID) bool { return e.File == destination.FileName(id) }
+// entryOf describes a closed block, but not yet its file.
+func entryOf(b api.Block) Entry {
+	b.Archive, b.Sources, b.Freed = nil, nil, nil
+	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Saved: b.Counts.Saved, Record: &b}
+}
 
-// errGarbled marks a manifest that can be written afresh, since every file is then copied or verified again.
+// errGarbled marks a damaged manifest. It can safely be written afresh, since every file is then copied or verified
+// again.
 var errGarbled = errors.New("is damaged")
 
-// readManifest returns the manifest of a run, which is empty if there is none yet.
-func readManifest(ctx context.Context, from destination.Destination, run api.Run) (Manifest, error) {
+// readManifest returns the manifest in a run's folder. The error wraps fs.ErrNotExist if there is none.
+func readManifest(ctx context.Context, from destination.Destination) (Manifest, error) {
 	var text bytes.Buffer
-	if err := from.ReadBack(ctx, destination.ManifestName, &text); errors.Is(err, fs.ErrNotExist) {
-		return Manifest{}, nil
-	} else if err != nil {
+	if err := from.ReadBack(ctx, destination.ManifestName, &text); err != nil {
 		return Manifest{}, err
 	}
 	var m Manifest
@@ -65,27 +76,120 @@ func readManifest(ctx context.Context, from destination.Destination, run api.Run
 		err = fmt.Errorf("has format version %d, and this program reads %d", m.Version, manifestVersion)
 	case err != nil:
 		err = errGarbled
-	case m.Run.Number != run.Number || !m.Run.Start.Equal(run.Start):
-		err = fmt.Errorf("is of another site's run %d; choose another destination", m.Run.Number)
 	default:
 		return m, nil
 	}
 	return Manifest{}, fmt.Errorf("%s in %s %w", destination.ManifestName, from.URL(), err)
 }
 
-// write stores the manifest, and reads it back.
-func (m *Manifest) write(ctx context.Context, to destination.Destination) error {
-	m.Format, m.Version = manifestFormat, manifestVersion
+// earlierManifest returns what an earlier transfer of the run wrote, which is empty if there was none or it is garbled.
+func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, garbled, err error) {
+	switch m, err = readManifest(ctx, t.to); {
+	case errors.Is(err, fs.ErrNotExist):
+		return m, nil, nil
+	case errors.Is(err, errGarbled):
+		return m, err, nil
+	case err == nil && (m.Run.Number != t.run.Number || !m.Run.Start.Equal(t.run.Start)):
+		err = fmt.Errorf("%s in %s is of another site's run %d; choose another destination", destination.ManifestName, t.to.URL(), m.Run.Number)
+	}
+	return m, nil, err
+}
+
+// manifest describes the folder as it is now. The caller holds t.mu.
+func (t *transfer) manifest() Manifest {
+	m := Manifest{Format: manifestFormat, Version: manifestVersion, Run: t.run, Menus: maps.Clone(t.menus), Blocks: []Entry{}}
+	for _, block := range slices.Sorted(maps.Keys(t.cuts)) {
+		if _, listed := t.entries[block]; !listed {
+			m.Pending = append(m.Pending, t.cuts[block])
+		}
+	}
+	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
+	for _, block := range slices.Sorted(maps.Keys(t.entries)) {
+		e := t.entries[block]
+		if !m.Complete {
+			e.Record = nil
+		}
+		m.Blocks = append(m.Blocks, e)
+	}
+	return m
+}
+
+// writeManifest stores a manifest, and reads it back.
+func (t *transfer) writeManifest(ctx context.Context, m Manifest) error {
 	text, err := json.MarshalIndent(m, "", " ")
 	if err != nil {
 		return err
 	}
-	var back bytes.Buffer
-	if err := to.Put(ctx, destination.ManifestName, int64(len(text)), bytes.NewReader(text)); err != nil {
-		return err
+	return retry(ctx, func() error {
+		if err := t.writer.Put(ctx, destination.ManifestName, destination.Bytes(text)); err != nil {
+			return err
+		}
+		sum := sha256.Sum256(text)
+		return t.verify(ctx, Entry{File: destination.ManifestName, Bytes: int64(len(text)), SHA256: hex.EncodeToString(sum[:])})
+	})
+}
+
+// list writes the manifest if it is out of date, and returns the blocks that are new in it.
+// It first looks for that many of the listed files, and fails if any has gone.
+func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err error) {
+	var m Manifest
+	var changed bool
+	if t.tell(func() { changed = t.changed }); !changed && watch != everyFile {
+		return nil, nil
 	}
-	if err := to.ReadBack(ctx, destination.ManifestName, &back); err != nil || bytes.Equal(back.Bytes(), text) {
-		return err
+	gone, err := t.watch(ctx, watch)
+	if err != nil {
+		return nil, err
 	}
-	return fmt.Errorf("%s reads back differently from how it was written; is another transfer of this run under way?", destination.ManifestName)
+	t.tell(func() { m, news, changed, t.news, t.changed = t.manifest(), t.news, t.changed, nil, false })
+	if changed {
+		if err = retry(ctx, func() error { return t.fetchMenus(ctx, &m, news) }); err == nil {
+			err = t.writeManifest(ctx, m)
+		}
+	}
+	if len(gone) > 0 {
+		err = errors.Join(t.lossError(), err)
+	}
+	return news, err
+}
+
+// fetchMenus adds to a manifest the menus of the run's start and of its new blocks. It takes the ledger's texts, whatever an earlier manifest has.
+func (t *transfer) fetchMenus(ctx context.Context, m *Manifest, news []outcome) error {
+	versions := []string{m.Run.Menu}
+	for _, o := range news {
+		for _, share := range o.block.EveryShare() {
+			versions = append(versions, share.Menu)
+		}
+	}
+	for _, cut := range m.Pending {
+		versions = append(versions, cut.Menu)
+	}
+	for _, version := range versions {
+		if version == "" || t.fetched[version] {
+			continue
+		}
+		stored, err := t.Reader.Ledger.Menu(ctx, version)
+		if err != nil {
+			return err
+		}
+		m.Menus[version], t.fetched[version] = string(stored.Text), true
+		t.tell(func() { t.menus[version] = string(stored.Text) })
+	}
+	return nil
+}
+
+// listed is a block's entry in the manifest, which is zero if it has none.
+func (t *transfer) listed(block uint64) (e Entry) {
+	t.tell(func() { e = t.entries[block] })
+	return e
+}
+
+// unlist takes a block out of the manifest.
+func (t *transfer) unlist(block uint64) {
+	t.tell(func() {
+		if _, listed := t.entries[block]; listed {
+			delete(t.entries, block)
+			t.changed = true
+		}
+	})
 }

@@ -14,8 +14,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// checkOutside refuses a folder that is, or once made would be, inside that of a node on this machine.
-// It compares the folders themselves and not their names, so links and second mounts hide nothing.
+// checkOutside refuses a destination that is inside a node's folder on this machine, or would be once it is made. It
+// compares the folders themselves and not their names, so links and second mounts cannot hide that.
 func checkOutside(folder string, s *site.Site, joined []site.Node) error {
 	path, err := resolve(folder)
 	if err != nil {
@@ -58,7 +58,7 @@ func nodeFolders(s *site.Site, joined []site.Node) (folders []string) {
 	return folders
 }
 
-// inMemory reports whether a folder is, or once made would be, on a file system that no sync makes durable.
+// inMemory reports whether a folder is on a file system in memory, or would be once it is made.
 func inMemory(folder string) bool {
 	var stat unix.Statfs_t
 	err := unix.Statfs(folder, &stat)

@@ -1,8 +1,10 @@
 // Package transfer copies a run's archives out of the site, verifies them there, and
 // may then have the stores free them.
 //
-// The order is what keeps events safe: a file is synced and read back, then the manifest
-// that lists it is, and only then is the ledger told. Any step may be repeated.
+// Its invariant is that the ledger is told to free a block only after the block's file, and then the manifest that
+// lists it, have been synced and read back. Any step may be repeated. A transfer that resumes first reads back all that
+// earlier ones wrote. So it frees nothing into a place that has lost files, and keeps no entry that the ledger has
+// outdated.
 package transfer
 
 import (
@@ -18,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
@@ -26,12 +29,11 @@ import (
 
 const (
 	pollPeriod = 200 * time.Millisecond
-	// A step is tried this often, after pauses that double: for 15 s in all.
+	// A step is tried this many times, with pauses that double, which takes 15 s in all.
 	attempts, firstPause = 7, 250 * time.Millisecond
-	// maxFailures ends a transfer early: that many failed blocks have one cause, such as the destination.
+	// maxFailures ends a transfer early, since that many failed blocks probably have one cause, such as the
+	// destination.
 	maxFailures = 8
-	// freePatience is how long the stores may go without freeing one more block.
-	freePatience = 2 * time.Minute
 )
 
 // Config says what to transfer.
@@ -67,65 +69,87 @@ type Result struct {
 	Bytes   int64   `json:"copied_bytes"`
 	Seconds float64 `json:"seconds"`
 	Freed   int     `json:"freed_blocks"`
-	// These are block numbers. Kept were not freed, since a late result could still change them.
+	// These are sets of block numbers. The blocks in Kept were not freed, since a late result could still change them.
 	Kept      ids.Set `json:"kept,omitempty"`
 	Destroyed ids.Set `json:"destroyed,omitempty"`
 }
 
 type transfer struct {
 	Config
-	to       destination.Destination
-	resuming bool // no earlier transfer got to the end
+	to     destination.Destination
+	writer destination.Writer
+
+	// These belong to the goroutine that polls the ledger.
+	visited map[uint64]revision
+	settled ids.Set // visited blocks that no late result can change
+
+	// These belong to the goroutine that writes the manifest.
+	fetched map[string]bool // menus
+	watched uint64          // the block from which the next look for lost files starts
 
 	mu       sync.Mutex
 	run      api.RunInfo
+	cuts     map[uint64]api.BlockCut // of every block that the ledger has listed
 	entries  map[uint64]Entry
 	menus    map[string]string
-	visited  ids.Set   // blocks that were placed, or failed
-	unlisted []outcome // since the manifest was last written
-	failures []error
+	changed  bool      // since the manifest was last written
+	news     []outcome // the blocks placed since the manifest was last written
+	lost     ids.Set   // blocks whose files were verified here once, and have gone or changed
+	failures map[uint64]error
+	troubles int // how many of the failures may be temporary
 	result   Result
 }
 
-// Run transfers a run, or carries on with it. If that was done before, it verifies it again and mends what it can.
-func Run(ctx context.Context, c Config) (Result, error) {
-	began := time.Now()
-	t := &transfer{Config: c, entries: map[uint64]Entry{}, menus: map[string]string{}}
-	if err := t.prepare(ctx); err != nil {
-		return Result{}, err
-	}
-	group, working := errgroup.WithContext(ctx)
-	placed := make(chan struct{})
-	group.Go(func() error {
-		defer close(placed)
-		return t.placeAll(working)
-	})
-	group.Go(func() error {
-		for {
-			select {
-			case <-placed:
-				return nil
-			case <-time.After(t.checkpointPeriod()):
-				if err := t.checkpoint(working, false); err != nil {
-					return err
-				}
-			}
-		}
-	})
-	err := group.Wait()
-	if err == nil {
-		err = t.checkpoint(ctx, len(t.failures) == 0)
-	}
-	t.result.Seconds = time.Since(began).Seconds()
-	return t.result, cmp.Or(ctx.Err(), errors.Join(append(t.failures, err)...))
+// revision is what a late result changes in the record of a block.
+type revision struct {
+	state   api.BlockState
+	archive segment.ID
+	final   bool
 }
 
-// prepare refuses all that it can before anything is copied, and takes up an earlier manifest.
-func (t *transfer) prepare(ctx context.Context) (err error) {
+func revisionOf(b api.Block) revision {
+	r := revision{state: b.State, final: b.Final() || b.State != api.Open && b.Range().Empty()}
+	if b.Archive != nil {
+		r.archive = b.Archive.Segment
+	}
+	return r
+}
+
+// Run transfers a run, or carries on with it. It verifies again what was done before, and mends what it can.
+func Run(ctx context.Context, c Config) (Result, error) {
+	began := time.Now()
+	t := &transfer{
+		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]api.BlockCut{},
+		entries: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
+	}
+	err := t.checkRequest(ctx)
+	if err == nil {
+		t.writer, err = t.to.Lock(ctx)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	defer t.writer.Unlock()
+	if err = t.resume(ctx); err == nil {
+		err = t.copyRest(ctx)
+	}
+	var failures []error
+	for _, block := range slices.Sorted(maps.Keys(t.failures))[:min(len(t.failures), maxFailures)] {
+		failures = append(failures, t.failures[block])
+	}
+	if len(t.failures) > maxFailures {
+		failures = append(failures, fmt.Errorf("%d blocks failed in all", len(t.failures)))
+	}
+	t.result.Seconds = time.Since(began).Seconds()
+	return t.result, cmp.Or(ctx.Err(), errors.Join(append(failures, err)...))
+}
+
+// checkRequest refuses all that it can before anything is written.
+func (t *transfer) checkRequest(ctx context.Context) (err error) {
 	if t.run, err = t.Reader.Run(ctx, t.Run); err != nil {
 		return err
 	}
-	if t.to, err = destination.Open(t.To, fmt.Sprint("run-", t.run.Number)); err != nil {
+	if t.to, err = openRun(t.To, t.run.Number); err != nil {
 		return err
 	}
 	t.result = Result{Run: t.run.Number, URL: t.to.URL()}
@@ -145,52 +169,152 @@ func (t *transfer) prepare(ctx context.Context) (err error) {
 		return fmt.Errorf("run %d is not finished; add --follow to copy its blocks as they complete", t.run.Number)
 	}
 	if t.Free {
-		if err := t.free(ctx, nil); err != nil { // only an operator may
+		if err := t.free(ctx, nil); err != nil { // an empty request checks that the user is an operator
+			return err
+		}
+		if err := t.checkOtherRuns(ctx); err != nil {
 			return err
 		}
 	}
-	if err := t.to.Prepare(ctx); err != nil {
+	_, _, err = t.earlierManifest(ctx)
+	return err
+}
+
+// openRun returns a run's folder at a destination.
+func openRun(url string, run uint32) (destination.Destination, error) {
+	return destination.Open(url, fmt.Sprint("run-", run))
+}
+
+// resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
+func (t *transfer) resume(ctx context.Context) error {
+	earlier, garbled, err := t.earlierManifest(ctx) // again, now that nobody else can write it
+	if err != nil {
 		return err
 	}
-	earlier, err := readManifest(ctx, t.to, t.run.Run)
-	if errors.Is(err, errGarbled) {
-		t.Notice("%v; writing it afresh", err)
-		err = nil
+	if garbled != nil {
+		t.Notice("%v; writing it afresh", garbled)
 	}
-	t.resuming = !earlier.Complete
 	maps.Copy(t.menus, earlier.Menus)
 	for _, e := range earlier.Blocks {
 		t.entries[e.Block] = e
 	}
-	return err
+	_, err = t.pass(ctx, func(b api.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
+	t.changed = true
+	news, unwritten := t.list(ctx, everyFile)
+	if err := cmp.Or(err, unwritten); err != nil {
+		return err
+	}
+	if len(t.lost) > 0 && !t.Free {
+		t.Notice("warning: %s had lost or altered the files of blocks %s", t.to.URL(), archive.RangesText(t.lost))
+	}
+	if !t.Free {
+		if err := t.to.CheckKeeps(ctx, destination.ManifestName); errors.Is(err, destination.ErrUnfit) {
+			t.Notice("warning: %v", err)
+		}
+		return nil
+	}
+	if len(t.lost) == 0 && t.troubles > 0 {
+		return errors.New("nothing more is freed until all that was copied before has been read back")
+	}
+	if err := t.checkFit(ctx, destination.ManifestName); err != nil {
+		return err
+	}
+	return t.freeListed(ctx, news)
 }
 
-// placeAll visits each block once it is closed, until the run has no more.
-func (t *transfer) placeAll(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(t.Workers + 1)
+// copyRest copies blocks as they close. Now and then it lists them in the manifest, and frees them.
+func (t *transfer) copyRest(ctx context.Context) error {
+	checkpoint := func(ctx context.Context, watch int) error {
+		news, err := t.list(ctx, watch)
+		if err != nil {
+			return err
+		}
+		return t.freeListed(ctx, news)
+	}
+	group, working := errgroup.WithContext(ctx)
+	placed := make(chan struct{})
 	group.Go(func() error {
+		defer close(placed)
 		for {
-			run, err := t.Reader.Run(ctx, t.result.Run)
-			if err == nil {
-				err = t.startClosed(ctx, group, run)
-			}
-			if err != nil && !errors.Is(err, api.ErrUnavailable) && !errors.Is(err, api.ErrNotReady) || err != nil && !t.Follow {
+			done, err := t.pass(working, func(api.Block) bool { return true })
+			if done || err != nil {
 				return err
 			}
-			if err == nil && run.Drained && t.visited.Len() == run.Blocks {
-				return nil
-			}
-			if err != nil && ctx.Err() == nil {
-				t.tell(func() { t.Notice("%v; trying again", err) })
-				pace.Sleep(ctx, time.Second)
-			}
-			if !pace.Sleep(ctx, pollPeriod) {
-				return ctx.Err()
+			if t.Follow && !pace.Sleep(working, pollPeriod) {
+				return working.Err()
 			}
 		}
 	})
-	return group.Wait()
+	group.Go(func() error {
+		for {
+			select {
+			case <-placed:
+				return nil
+			case <-time.After(t.checkpointPeriod()):
+				if err := checkpoint(working, filesWatched); err != nil {
+					return err
+				}
+			}
+		}
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return checkpoint(ctx, everyFile)
+}
+
+// pass copies the chosen blocks that have closed or changed since they were last seen. It reports whether the run is
+// finished and there were no such blocks. With Follow, it waits for control if control is away.
+func (t *transfer) pass(ctx context.Context, chosen func(api.Block) bool) (done bool, err error) {
+	for {
+		workers, working := errgroup.WithContext(ctx)
+		workers.SetLimit(t.Workers)
+		done, err = t.startChanged(working, workers, chosen)
+		if err = cmp.Or(workers.Wait(), err); !t.Follow || !controlIsAway(err) || ctx.Err() != nil {
+			return done, err
+		}
+		t.tell(func() { t.Notice("%v; trying again", err) })
+		pace.Sleep(ctx, time.Second)
+	}
+}
+
+func controlIsAway(err error) bool {
+	return errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotReady)
+}
+
+func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, chosen func(api.Block) bool) (done bool, err error) {
+	run, err := t.Reader.Run(ctx, t.result.Run)
+	if err != nil {
+		return false, err
+	}
+	t.tell(func() { t.changed, t.run = t.changed || run.Drained != t.run.Drained, run })
+	// All blocks are listed before any is copied, so that the manifest can say which it lacks.
+	var changed []api.Block
+	for _, blocks := range t.settled.Missing(ids.Range{End: run.Blocks}) {
+		err := t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: blocks}, func(b api.Block) error {
+			t.tell(func() { t.cuts[b.Block] = b.BlockCut })
+			if b.State == api.Open {
+				delete(t.visited, b.Block)
+				t.unlist(b.Block)
+			} else if t.visited[b.Block] != revisionOf(b) && chosen(b) {
+				changed = append(changed, b)
+			}
+			return nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	for _, b := range changed {
+		if t.visited[b.Block] = revisionOf(b); revisionOf(b).final {
+			t.settled.Add(ids.One(b.Block))
+		}
+		workers.Go(func() error { return t.visit(ctx, b) })
+	}
+	if !run.Drained && !t.Follow {
+		return false, fmt.Errorf("a late result has opened run %d again; add --follow to wait for it", run.Number)
+	}
+	return run.Drained && len(changed) == 0 && uint64(len(t.visited)) == run.Blocks, nil
 }
 
 func (t *transfer) tell(fn func()) {
@@ -199,61 +323,60 @@ func (t *transfer) tell(fn func()) {
 	fn()
 }
 
-// startClosed hands the closed blocks that are new to the workers.
-func (t *transfer) startClosed(ctx context.Context, workers *errgroup.Group, run api.RunInfo) error {
-	t.tell(func() { t.run = run })
-	rest := t.visited.Missing(ids.Range{End: run.Blocks}).Span()
-	return t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: rest}, func(b api.Block) error {
-		if b.State != api.Open && !t.visited.Has(b.Block) {
-			t.visited.Add(ids.One(b.Block))
-			workers.Go(func() error { return t.visit(ctx, b) })
-		}
-		return ctx.Err()
-	})
-}
-
-// visit places one block. A failure costs that block alone, unless there are many.
+// visit copies one block. A failure affects only that block, unless there are many failures.
 func (t *transfer) visit(ctx context.Context, b api.Block) error {
-	var earlier Entry
-	t.tell(func() { earlier = t.entries[b.Block] })
-	place := func(ctx context.Context, b api.Block) (outcome, error) { return t.place(ctx, b, earlier) }
-	err := retry(ctx, func() error { return archive.MapBlocks(ctx, t.Reader, []api.Block{b}, 1, place, t.note) })
-	if err == nil || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	err := retry(ctx, func() error { return archive.MapBlocks(ctx, t.Reader, []api.Block{b}, 1, t.place, t.note) })
+	if err == nil || ctx.Err() != nil || errors.Is(err, destination.ErrBusy) {
+		return cmp.Or(ctx.Err(), err)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.failures = append(t.failures, err); len(t.failures) < maxFailures {
+	// Blocks that are lost for good must not keep the others from being copied.
+	if t.failures[b.Block] = err; !errors.Is(err, errLost) {
+		t.troubles++
+	}
+	if t.troubles < maxFailures {
 		return nil
 	}
 	return errors.New("giving up; the same command carries on from here")
 }
 
 func (t *transfer) note(o outcome) error {
+	if o.block.State == api.Open { // a late result has just opened it, and a later pass takes it up
+		t.unlist(o.Block)
+		return nil
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if o.block.State == api.Open {
-		return fmt.Errorf("block %d was opened again by a late result", o.Block)
-	}
-	t.entries[o.Block], t.unlisted = o.Entry, append(t.unlisted, o)
-	switch r := &t.result; {
+	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
+	delete(t.failures, o.Block)
+	r, block := &t.result, ids.One(o.Block)
+	r.Destroyed.Remove(block)
+	r.Kept.Remove(block)
+	switch {
 	case o.Destroyed:
-		r.Destroyed.Add(ids.One(o.Block))
+		r.Destroyed.Add(block)
 	case o.Resumed:
 		r.Resumed++
 	case o.File != "":
 		r.Copied, r.Bytes = r.Copied+1, r.Bytes+o.Bytes
 	}
 	if t.Free && o.free == nil && o.File != "" {
-		t.result.Kept.Add(ids.One(o.Block))
+		r.Kept.Add(block)
 	}
+	o.Record = nil
 	t.Progress(o.Progress)
 	return nil
 }
 
 func retry(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
-		if err := step(); err == nil || errors.Is(err, errLost) || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
+		err := step()
+		lasting := errors.Is(err, errLost) || errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit)
+		if err == nil || lasting || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
 			return err
 		}
 	}
@@ -263,74 +386,4 @@ func retry(ctx context.Context, step func() error) error {
 func (t *transfer) checkpointPeriod() (period time.Duration) {
 	t.tell(func() { period = time.Second + time.Duration(min(t.run.Blocks, 30_000))*time.Millisecond })
 	return period
-}
-
-// checkpoint lists the blocks verified so far in the manifest, and then frees them.
-func (t *transfer) checkpoint(ctx context.Context, complete bool) error {
-	t.mu.Lock()
-	news := t.unlisted
-	t.unlisted = nil
-	m := Manifest{Complete: complete || !t.resuming, Run: t.run, Menus: t.menus, Blocks: slices.AppendSeq([]Entry{}, maps.Values(t.entries))}
-	t.mu.Unlock()
-	if len(news) == 0 && !complete {
-		return nil
-	}
-	slices.SortFunc(m.Blocks, func(a, b Entry) int { return cmp.Compare(a.Block, b.Block) })
-	err := retry(ctx, func() error {
-		if err := t.fetchMenus(ctx, news); err != nil {
-			return err
-		}
-		return m.write(ctx, t.to)
-	})
-	if err != nil {
-		return err
-	}
-	for batch := range slices.Chunk(slices.DeleteFunc(news, func(o outcome) bool { return o.free == nil }), api.MaxFreeBlocks) {
-		if err := t.free(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *transfer) fetchMenus(ctx context.Context, news []outcome) error {
-	for _, o := range news {
-		for _, share := range o.block.EveryShare() {
-			if _, known := t.menus[share.Menu]; known || o.File == "" {
-				continue
-			}
-			stored, err := t.Reader.Ledger.Menu(ctx, share.Menu)
-			if err != nil {
-				return err
-			}
-			t.menus[share.Menu] = string(stored.Text)
-		}
-	}
-	return nil
-}
-
-// free returns once the stores have given up the events of some blocks.
-func (t *transfer) free(ctx context.Context, batch []outcome) error {
-	request := api.Free{Run: t.result.Run, Blocks: map[uint64]api.Freed{}}
-	for _, o := range batch {
-		request.Blocks[o.Block] = *o.free
-	}
-	for least, moved := len(batch), time.Now(); ; {
-		waiting, err := t.Control.Free(ctx, request)
-		switch {
-		case err == nil && waiting == 0:
-			t.tell(func() { t.result.Freed += len(batch) })
-			return nil
-		case err != nil && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrUnavailable):
-			return err
-		case err == nil && waiting < least:
-			least, moved = waiting, time.Now()
-		case time.Since(moved) > freePatience:
-			return cmp.Or(err, fmt.Errorf("%d blocks are copied but not freed, since their decisions must first be rewritten on stores in two racks; "+
-				"see `kestrel status`, and run this again", waiting))
-		}
-		if !pace.Sleep(ctx, pollPeriod) {
-			return ctx.Err()
-		}
-	}
 }

@@ -79,10 +79,14 @@ func (r rig) Free(_ context.Context, request api.Free) (int, error) {
 }
 
 func (r rig) transfer(free bool) (transfer.Result, error) {
-	return transfer.Run(r.Context(), transfer.Config{
+	return transfer.Run(r.Context(), r.config(free))
+}
+
+func (r rig) config(free bool) transfer.Config {
+	return transfer.Config{
 		Reader: r.Reader, Control: r, Run: 1, To: "file://" + r.to, Workers: 2, Free: free,
 		Progress: func(transfer.Progress) {}, Notice: r.Logf,
-	})
+	}
 }
 
 func (r rig) want(free bool, copied, resumed, freed int) transfer.Result {
@@ -129,7 +133,10 @@ func TestNothingIsFreedOnTheManifestsWord(t *testing.T) {
 	r.spoil(0)
 	r.must(os.Remove(r.path(m.Blocks[1].File)))
 	r.must(os.Symlink(r.Path(1, 0), r.path(m.Blocks[1].File)))
-	r.want(true, 2, 1, 3)
+	if got, err := r.transfer(true); err == nil || !strings.Contains(err.Error(), "files of blocks 0-1") || got.Copied != 2 || got.Freed != 0 {
+		t.Fatalf("into a place that has spoiled two files: %+v, %v", got, err)
+	}
+	r.want(true, 0, 3, 3)
 }
 
 func TestARepeatMendsWhatItCanAndReportsTheRestEveryTime(t *testing.T) {

@@ -6,22 +6,29 @@
 package trial
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // Event is one member of a sample.
 type Event struct {
-	*event.Event
+	// The Case's Menu need not be set.
+	judge.Case
 	// Weight is how many collisions it stands for.
 	Weight float64
-	// Classes names the kinds that it counts toward, for efficiencies.
+	// Classes names the kinds of event that this one counts toward, for efficiencies.
 	Classes []string
 }
 
@@ -39,6 +46,8 @@ type Report struct {
 	// ParkedByLevel is the share that is parked at each prescale level.
 	ParkedByLevel []float64 `json:"parked_by_level"`
 	Classes       []*Class  `json:"classes"`
+	// BoardBytes is the mean size of each board's fragment.
+	BoardBytes []float64 `json:"-"`
 	// Panics is the number of events that would go to debug. They count toward no line.
 	Panics     int    `json:"panics"`
 	FirstPanic string `json:"first_panic,omitempty"`
@@ -78,27 +87,26 @@ type Class struct {
 	weight float64
 }
 
-// Trial judges a sample in this process, on all cores.
+// Trial judges a sample on all cores, in the same supervised processes as the farm.
+// The program must call judge.ChildMain first.
 type Trial struct {
-	menu    *menu.Menu
-	idle    chan *worker
-	running sync.WaitGroup
+	menu     *menu.Menu
+	examiner *judge.Examiner
+	idle     chan *[]byte // a buffer for each event that may be under way
+	running  sync.WaitGroup
+	fatal    atomic.Int64 // events that have killed or hung a process
 
 	mu     sync.Mutex
 	weight float64
 	sums   Report // weights, not yet shares
+	err    error
 }
 
-// worker judges one event at a time.
-type worker struct {
-	evaluator *menu.Evaluator
-	boards    int
-	data      []byte       // for the event
-	micros    [][2]float64 // weighted, by line and stage; the last is the whole menu's
-}
+// maxFatal cuts a trial short, since each event that hangs a process costs seconds.
+const maxFatal = 10
 
-// New starts a trial of a menu.
-func New(m *menu.Menu) *Trial {
+// New starts a trial of a menu. The caller must call Finish.
+func New(m *menu.Menu) (_ *Trial, err error) {
 	t := &Trial{menu: m, sums: Report{Menu: m.Version, Total: Line{Name: "all"}, ParkedByLevel: make([]float64, m.Levels())}}
 	for _, l := range m.Lines {
 		t.sums.Lines = append(t.sums.Lines, Line{Name: l.Name, Owner: l.Owner})
@@ -106,51 +114,99 @@ func New(m *menu.Menu) *Trial {
 	for _, s := range m.Streams {
 		t.sums.Streams = append(t.sums.Streams, Share{Name: s.Name})
 	}
-	t.idle = make(chan *worker, runtime.GOMAXPROCS(0))
+	t.idle = make(chan *[]byte, 2*runtime.GOMAXPROCS(0))
 	for range cap(t.idle) {
-		t.idle <- &worker{micros: make([][2]float64, len(m.Lines)+1)}
+		t.idle <- new([]byte)
 	}
-	return t
+	t.examiner, err = judge.NewExaminer(runtime.GOMAXPROCS(0))
+	return t, err
 }
 
 // Add judges an event, which must not change before Finish.
-func (t *Trial) Add(e Event) { t.start(<-t.idle, func() Event { return e }) }
+func (t *Trial) Add(ctx context.Context, e Event) { t.start(ctx, <-t.idle, func() Event { return e }) }
 
-// start has a worker that was idle make an event and judge it.
-func (t *Trial) start(w *worker, build func() Event) {
+// start makes an event and judges it. It takes a buffer from idle, in which build may put the event.
+func (t *Trial) start(ctx context.Context, buffer *[]byte, build func() Event) {
+	if t.fatal.Load() >= maxFatal {
+		t.idle <- buffer
+		return
+	}
 	t.running.Go(func() {
 		e := build()
-		passed, fired := w.judge(t.menu, e)
-		t.count(e, passed, fired, w.evaluator.Failure())
-		t.idle <- w
+		e.Menu = t.menu
+		found, err := t.examine(ctx, e.Case)
+		if t.count(e, found, err); found.Fatal {
+			t.fatal.Add(1)
+		}
+		t.idle <- buffer
 	})
 }
 
-var began = time.Now()
+// finding is what a menu would do with one event if there were no samples or prescales.
+type finding struct {
+	Passed, Fired []int
+	// Costs is by line and stage. The last is the whole menu's.
+	Costs      [][2]time.Duration
+	BoardBytes []int
+	Failure    string
+	Fatal      bool
+}
 
-func (w *worker) judge(m *menu.Menu, e Event) (passed, fired []int) {
-	if w.boards != len(e.Offsets) {
-		w.boards, w.evaluator = len(e.Offsets), menu.NewEvaluator(m, len(e.Offsets))
-		w.evaluator.Clock = func() time.Duration { return time.Since(began) }
-	}
-	ev := w.evaluator
-	ev.Load(e.Event)
-	start := ev.Clock()
+var examination = judge.NewExamination(func(dst []byte, ev *menu.Evaluator, _ []byte) ([]byte, error) {
+	answer := bytes.NewBuffer(dst)
+	err := gob.NewEncoder(answer).Encode(find(ev))
+	return answer.Bytes(), err
+})
+
+// examine has a judging child find what the menu does with an event.
+func (t *Trial) examine(ctx context.Context, c judge.Case) (f finding, err error) {
+	err = examination.Ask(ctx, t.examiner, func(ask func(judge.Case, []byte) error) error { return ask(c, nil) },
+		func(answer []byte) error { return gob.NewDecoder(bytes.NewReader(answer)).Decode(&f) })
+	return f, err
+}
+
+func find(ev *menu.Evaluator) (f finding) {
+	ev.Timed = true
+	m, clock := ev.Menu(), ev.Supervisor.Clock
+	start := clock()
 	first := ev.Passing(1, m.AllLines())
-	between := ev.Clock()
+	between := clock()
 	second := ev.Passing(2, first)
-	end := ev.Clock()
-	passed, fired = slices.Collect(first.All()), slices.Collect(second.All())
-	unseen := 1.0
+	end := clock()
+	f.Passed, f.Fired = slices.Collect(first.All()), slices.Collect(second.All())
 	for i := range m.Lines {
-		cost, seen := ev.Cost(i), 1/float64(m.Lines[i].Sample)
-		w.micros[i][0] += e.Weight * seen * micros(cost[0])
-		w.micros[i][1] += e.Weight * seen * micros(cost[1])
+		f.Costs = append(f.Costs, ev.Cost(i))
+	}
+	f.Costs = append(f.Costs, [2]time.Duration{between - start, end - between})
+	for board := range ev.Event().Offsets {
+		f.BoardBytes = append(f.BoardBytes, len(ev.Event().Fragment(board)))
+	}
+	if failure := ev.Failure(); failure != nil {
+		f.Failure, f.Fatal = failure.Error(), !ev.Fatal.Empty()
+	}
+	return f
+}
+
+func (t *Trial) countCosts(weight float64, f finding) {
+	unseen := 1.0
+	for i := range t.menu.Lines {
+		sum, seen := &t.sums.Lines[i], 1/float64(t.menu.Lines[i].Sample)
+		sum.Stage1Micros += weight * seen * micros(f.Costs[i][0])
+		sum.Stage2Micros += weight * seen * micros(f.Costs[i][1])
 		unseen *= 1 - seen
 	}
-	w.micros[len(m.Lines)][0] += e.Weight * (1 - unseen) * micros(between-start)
-	w.micros[len(m.Lines)][1] += e.Weight * chance(m, passed...) * micros(end-between)
-	return passed, fired
+	whole := f.Costs[len(t.menu.Lines)]
+	t.sums.Total.Stage1Micros += weight * (1 - unseen) * micros(whole[0])
+	t.sums.Total.Stage2Micros += weight * chance(t.menu, f.Passed...) * micros(whole[1])
+}
+
+func (t *Trial) countBytes(weight float64, boards []int) {
+	for board, bytes := range boards {
+		if board == len(t.sums.BoardBytes) {
+			t.sums.BoardBytes = append(t.sums.BoardBytes, 0)
+		}
+		t.sums.BoardBytes[board] += weight * float64(bytes)
+	}
 }
 
 func micros(d time.Duration) float64 { return float64(d) / float64(time.Microsecond) }
@@ -164,14 +220,20 @@ func chance(m *menu.Menu, lines ...int) float64 {
 	return 1 - none
 }
 
-func (t *Trial) count(e Event, passed, fired []int, failure error) {
+func (t *Trial) count(e Event, f finding, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.err = cmp.Or(t.err, err); err != nil {
+		return
+	}
+	t.countCosts(e.Weight, f)
+	t.countBytes(e.Weight, f.BoardBytes)
+	passed, fired := f.Passed, f.Fired
 	t.sums.Events++
 	t.weight += e.Weight
-	if failure != nil {
+	if f.Failure != "" {
 		if t.sums.Panics++; t.sums.Panics == 1 {
-			t.sums.FirstPanic = failure.Error()
+			t.sums.FirstPanic = f.Failure
 		}
 		passed, fired = nil, nil
 	}
@@ -223,8 +285,8 @@ func (t *Trial) byStream(lines []int) map[int][]int {
 	return feeding
 }
 
-// countLevels is exact unless a line with a sample feeds several streams. That
-// line is then taken to draw its own prescales, and not to share other lines'.
+// countLevels adds the event's chance of being parked at each level. The result is exact unless a sampled line feeds
+// several streams. Such a line is treated as if it drew its own prescales, and did not share those of other lines.
 func (t *Trial) countLevels(weight float64, passed []int) {
 	var apart []int
 	feeding := t.byStream(slices.DeleteFunc(slices.Clone(passed), func(i int) bool {
@@ -268,18 +330,9 @@ func (t *Trial) countClass(c *Class, weight float64, passed, fired []int) {
 }
 
 // Finish turns the sums into shares. The trial cannot be used afterwards.
-func (t *Trial) Finish() Report {
+func (t *Trial) Finish() (Report, error) {
 	t.running.Wait()
 	r := t.sums
-	for range cap(t.idle) {
-		for i, micros := range (<-t.idle).micros {
-			sum := &r.Total
-			if i < len(r.Lines) {
-				sum = &r.Lines[i]
-			}
-			sum.Stage1Micros, sum.Stage2Micros = sum.Stage1Micros+micros[0], sum.Stage2Micros+micros[1]
-		}
-	}
 	finish := func(l *Line) {
 		divide(l.Passed, &l.Stage2Micros)
 		divide(t.weight, &l.Passed, &l.Saved, &l.Alone, &l.Stage1Micros)
@@ -294,11 +347,12 @@ func (t *Trial) Finish() Report {
 		divide(t.weight, &r.Streams[i].Saved)
 	}
 	divideAll(t.weight, r.ParkedByLevel)
+	divideAll(t.weight, r.BoardBytes)
 	for _, c := range r.Classes {
 		divide(c.weight, &c.Passed, &c.Saved)
 		divideAll(c.weight, c.Lines)
 	}
-	return r
+	return r, errors.Join(t.err, t.examiner.Close())
 }
 
 // divide leaves sums alone if their total is zero, as they are then zero too.

@@ -9,17 +9,45 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 const withBlindLine = menutest.Text + "  - {name: blind, stream: physics, sample: 10}"
 
+func TestMain(m *testing.M) {
+	judge.ChildMain()
+	os.Exit(m.Run())
+}
+
+func toyCase(e menutest.Event) judge.Case {
+	return judge.Case{Stored: parcel.Stored{ID: 1, Data: e.Bytes(1, 1)}, Run: 1, Boards: menutest.Boards}
+}
+
+func TestWhatFailsUnderBeamFailsInATrial(t *testing.T) {
+	t.Parallel()
+	trial, err := New(menutest.Parse(t, menutest.Text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, fault := range []menutest.Fault{0, menutest.Scribble, menutest.Exit, menutest.Sleep} {
+		trial.Add(t.Context(), Event{Case: toyCase(menutest.Event{Pt: []float64{30}, Fault: fault}), Weight: 1})
+	}
+	r, err := trial.Finish()
+	if err != nil || r.Panics != 3 || r.Total.Saved != 0.25 || r.FirstPanic != "algorithm toy_particles killed or hung its process" {
+		t.Errorf("%d events failed (%s), and %v were saved: %v", r.Panics, r.FirstPanic, r.Total.Saved, err)
+	}
+}
+
 func TestSharesWorkedByHand(t *testing.T) {
-	trial := New(menutest.Parse(t, withBlindLine))
+	trial, err := New(menutest.Parse(t, withBlindLine))
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, e := range []struct {
 		menutest.Event
 		weight float64
@@ -31,9 +59,12 @@ func TestSharesWorkedByHand(t *testing.T) {
 		{menutest.Event{Pt: []float64{30, 3}}, 4, "signal"}, // fires both
 		{menutest.Event{Fault: menutest.Panic}, 1, "quiet"},
 	} {
-		trial.Add(Event{e.View(1, 1), e.weight, []string{e.class}})
+		trial.Add(t.Context(), Event{toyCase(e.Event), e.weight, []string{e.class}})
 	}
-	r := trial.Finish()
+	r, err := trial.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
 	hard, soft := r.Lines[0], r.Lines[1]
 	for what, pair := range map[string][2]float64{
 		"hard in stage one": {hard.Passed, 0.10},

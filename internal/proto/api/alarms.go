@@ -20,11 +20,18 @@ type Alarm struct {
 	Severity Severity `json:"severity"`
 	Message  string   `json:"message"` // names the parties, and gives the amount
 	Action   string   `json:"action"`
-	Parties  []Party  `json:"parties,omitempty"` // at fault; never those that only suffer from it
+	Parties  []Party  `json:"parties,omitempty"` // those at fault, never those that only suffer from the fault
 	// Losing means that this fault costs physics now, so the banner names it.
 	Losing bool `json:"losing,omitempty"`
-	// EventsPerS is the rate that it costs, if that is known. The record keeps the message of the highest.
+	// Size says how bad the fault is, in a unit that each alarm chooses. EventsPerS is the rate of events that it
+	// costs. Either is 0 if unknown. The record keeps the message of the worst moment, judged by Severity, Size,
+	// EventsPerS and the number of Parties, in that order.
+	Size       float64 `json:"size,omitempty"`
 	EventsPerS float64 `json:"events_per_s,omitempty"`
+	// Lost is the events that the fault has cost since the alarm was raised, and Unexamined those that prescales kept
+	// from some stream's lines. Both are corrected when their blocks close, even after the alarm has ended.
+	Lost       uint64 `json:"lost,omitempty"`
+	Unexamined uint64 `json:"unexamined,omitempty"`
 
 	Since          time.Time `json:"since,omitzero"`
 	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
@@ -40,7 +47,6 @@ const (
 	PartyBoard     PartyKind = "board"  // by number
 	PartyFeeder    PartyKind = "feeder" // by the name of the readout that it feeds
 	PartyLine      PartyKind = "line"
-	PartyStream    PartyKind = "stream"
 	PartyAlgorithm PartyKind = "algorithm"
 	PartyMenu      PartyKind = "menu"     // by version
 	PartyOperator  PartyKind = "operator" // an order that is in force, in words
@@ -75,3 +81,11 @@ func (p Party) String() string {
 	}
 	return string(p.Kind) + " " + p.Name
 }
+
+// These are the ways in which a board can make events incomplete. Each is the name of an alarm, and of a family of
+// counters on the farm nodes that is labelled by board.
+const (
+	BoardSilent    = "board_silent"
+	BoardGarbled   = "board_garbled"
+	BoardOutOfStep = "board_out_of_step"
+)

@@ -4,23 +4,23 @@ import "strings"
 
 // Farm nodes count algorithms' failures in these families of counters, by AlgorithmLabel.
 const (
-	// AlgorithmExhausted is the times that it ran out of steps or candidates.
+	// AlgorithmExhausted counts the times that an algorithm ran out of steps or candidates.
 	AlgorithmExhausted = "algorithm_exhausted"
-	// AlgorithmStops is the events that were set aside because their process ended in
-	// it. Some may only have been slow, or unlucky.
+	// AlgorithmStops counts the events that were set aside because their process ended inside the algorithm. Some of
+	// them may only have been slow, or unlucky.
 	AlgorithmStops = "algorithm_stops"
-	// AlgorithmFatal is the times that it certainly crashed or hung its process.
+	// AlgorithmFatal counts the times that the algorithm certainly crashed or hung its process.
 	AlgorithmFatal = "algorithm_fatal"
 )
 
 // FrozenChildren counts the judging processes that a farm node found stopped, and replaced.
 const FrozenChildren = "judge_frozen"
 
-// These are by stage, from 0.
+// These names are indexed by stage, from 0.
 var (
-	// AlgorithmPanics is the families that count its panics.
+	// AlgorithmPanics names the families of counters for an algorithm's panics.
 	AlgorithmPanics = [2]string{"algorithm_stage1_panics", "algorithm_stage2_panics"}
-	// JudgedEvents is the plain counters of events that the stage has run on.
+	// JudgedEvents names the counters of the events that each stage has judged.
 	JudgedEvents = [2]string{"stage1_judged", "stage2_judged"}
 )
 

@@ -1,10 +1,12 @@
-// Package api is the language that nodes and users speak to control: its
-// messages, what each one promises, and a client that finds the leader.
+// Package api has the calls that nodes and users make to control: their messages, what each call promises, and a client
+// that finds the leader.
 //
-// Every call is one HTTP POST of a JSON request over mutual TLS, and every call
-// is safe to repeat. A reply that carries an order or says "done" is sent only
-// after the state behind it is committed to a quorum, so no later leader can
-// contradict it.
+// Every call is one HTTP POST of a JSON request over mutual TLS, and every call is safe to repeat. The invariant is
+// that a reply which carries an order or says "done" is sent only after the state behind it is committed to a quorum,
+// so no later leader can contradict it.
+//
+// Nodes know only fills. So in their messages a field named Run holds a fill's number, which is that of the fill's
+// first run.
 package api
 
 // Access is the least credential that a call needs.
@@ -63,8 +65,8 @@ var (
 const (
 	// LeaderHeader comes with ErrNotLeader, and names the member to try next.
 	LeaderHeader = "Kestrel-Leader"
-	// UserHeader is the caller's own word on who is at the keyboard. The history
-	// records it beside the name that the credentials prove.
+	// UserHeader is the name that the caller gives for the person at the keyboard. The history records it beside the
+	// name that the credentials prove.
 	UserHeader = "Kestrel-User"
 )
 

@@ -21,19 +21,22 @@ const (
 // Block is the ledger's record of one block whose beam time is over.
 type Block struct {
 	BlockCut
-	Run    uint32        `json:"run"`
-	State  BlockState    `json:"state"`
-	Counts parcel.Counts `json:"counts"`          // zero while it is open
-	Closed time.Time     `json:"closed,omitzero"` // when it stopped being open
+	Run uint32 `json:"run"`
+	// Fill and FillBlock are the run and block numbers that the block's archive carries. See [RunInfo].
+	Fill      uint32        `json:"fill"`
+	FillBlock uint64        `json:"fill_block"`
+	State     BlockState    `json:"state"`
+	Counts    parcel.Counts `json:"counts"`          // zero while it is open
+	Closed    time.Time     `json:"closed,omitzero"` // when it stopped being open
 	// Shares is set only if a closed block's verdicts have more than one menu or level.
 	// Once it is closed, its own Menu and Level are those of its first or only share.
 	Shares []Share `json:"shares,omitempty"`
 	// Archive holds all the block's verdicts and events. It is nil while the block
 	// is open, and if it is empty. It has no Stores if every copy was destroyed.
 	Archive *Source `json:"archive,omitempty"`
-	// Sources are, for an open block, its committed result segments and the buffer
-	// segments that won IDs in it and await stage two. No ID counts in two of them.
-	// They may be deleted at any time, once replaced: then ask again.
+	// Sources are, for an open block, its committed result segments, and the buffer segments that won IDs in it and
+	// await stage two. No ID counts in two of them. A source may be deleted at any time once it is replaced, and the
+	// reader must then ask again.
 	Sources []Source `json:"sources,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
@@ -86,13 +89,21 @@ func (c *Client) EachBlock(ctx context.Context, query BlockQuery, fn func(Block)
 	}
 }
 
-// RunInfo is a run and how far it has got.
+// RunInfo is a run and how far it has got. A run is a range of a fill's blocks. Its own
+// block numbers and beam times count from its Start, and IDs go on through the fill.
 type RunInfo struct {
 	Run
+	// Fill is the number of the fill's first run. Fragments, sheets and prescales' hashes use it.
+	Fill uint32 `json:"fill"`
+	// OffsetNs is the fill's beam time at the run's Start.
+	OffsetNs int64 `json:"offset_ns"`
+	// Late marks a run that control opened for IDs that turned up after their fill had finished.
+	Late bool `json:"late,omitempty"`
+
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far
 	Blocks    uint64    `json:"blocks"`   // whose beam time is over
-	Complete  uint64    `json:"complete"` // of those
+	Complete  uint64    `json:"complete"` // how many of those are complete
 	Damaged   uint64    `json:"damaged"`
 	// Drained means that the run has ended and none of its blocks is open.
 	Drained    bool         `json:"drained"`

@@ -9,25 +9,32 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os/user"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
-	// patience outlasts an election, and still lets a user learn that control is down.
+	// patience is how long a call keeps trying. It outlasts an election, and still lets a user learn that control is
+	// down.
 	patience = 15 * time.Second
-	// firstTimeout is short so that a hung member costs little. It doubles with
-	// each round of the members, so that a slow leader is heard in the end.
+	// firstTimeout is the time allowed for a call's first try. It is short so that a hung member costs little, and
+	// doubles after every two hung tries so that a slow leader is heard in the end.
 	firstTimeout = 2 * time.Second
 	retryPause   = 100 * time.Millisecond
+	// A node pings a member that has been quiet for pingAfter, and drops the connection after as long again.
+	pingAfter = 3 * time.Second
+
+	// NodeProtocol names HTTP/2 in a TLS handshake. Nodes call with it, and users need not.
+	NodeProtocol = "h2"
 )
 
 // Client makes calls to whichever control member leads. A call tries the members
@@ -36,6 +43,7 @@ const (
 type Client struct {
 	members   []site.Node
 	leader    atomic.Int64 // index in members of the best guess
+	leaseWait time.Duration
 	http      *http.Client
 	user      string
 	addresses addresses
@@ -44,22 +52,29 @@ type Client struct {
 // NewClient returns a client of the site's control nodes. It connects from the
 // address of the node from, which is zero for users.
 func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
-	c := &Client{members: s.Of(site.Control)}
-	c.http = &http.Client{Transport: &http.Transport{
+	c := &Client{members: s.Of(site.Control), leaseWait: LeaseWaitFor(len(s.Nodes))}
+	var protocols []string
+	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			// The transport lets a dial outlive the request that began it.
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			return link.DialTLS(ctx, from, addr, creds.ClientTLS())
+			config := creds.ClientTLS()
+			config.NextProtos = protocols
+			return link.DialTLS(ctx, from, addr, config)
 		},
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     time.Minute,
-	}}
-	if from.Role == "" {
-		if u, err := user.Current(); err == nil {
-			c.user = url.PathEscape(u.Username)
-		}
 	}
+	if from.Role != "" {
+		// A node's calls share one connection to a member, which outlives a call that times out. Otherwise a slow
+		// leader would get a new handshake for every late answer, and on a large site it would never catch up.
+		protocols, transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = []string{NodeProtocol}, true, 1
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
+	} else if u, err := user.Current(); err == nil {
+		c.user = url.PathEscape(u.Username)
+	}
+	c.http = &http.Client{Transport: transport}
 	return c
 }
 
@@ -90,7 +105,11 @@ func call[Request, Reply any](ctx context.Context, c *Client, to Call[Request, R
 	if err != nil {
 		return reply, err
 	}
-	if body, err = c.send(ctx, to.Path, body, wait); err != nil {
+	var effect *Effect
+	if to.Access == ForOperators {
+		effect = EffectOf(ctx)
+	}
+	if body, err = pace.Awake(func() ([]byte, error) { return c.send(ctx, to.Path, body, wait, effect) }); err != nil {
 		return reply, err
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {
@@ -99,8 +118,9 @@ func call[Request, Reply any](ctx context.Context, c *Client, to Call[Request, R
 	return reply, nil
 }
 
-// send tries the members in turn until a leader accepts or refuses the request.
-func (c *Client) send(caller context.Context, path string, body []byte, wait time.Duration) ([]byte, error) {
+// send tries the members in turn until a leader accepts or refuses the request. It records the outcome of each try in
+// effect, unless that is nil.
+func (c *Client) send(caller context.Context, path string, body []byte, wait time.Duration, effect *Effect) ([]byte, error) {
 	if len(c.members) == 0 {
 		return nil, fmt.Errorf("%w: the site has no control node", ErrUnavailable)
 	}
@@ -110,7 +130,8 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 	hung := 0
 	for try := 1; ; try++ {
 		at := c.leader.Load()
-		reply, hint, err := c.post(ctx, c.members[at], path, body, wait+timeout)
+		reply, hint, did, err := c.post(ctx, c.members[at], path, body, wait+timeout)
+		effect.note(path, did)
 		var refusal *Error
 		if err == nil || errors.As(err, &refusal) && !errors.Is(err, ErrNotLeader) {
 			return reply, err
@@ -145,14 +166,17 @@ func (c *Client) after(at int64, hint string, try int) int64 {
 	return (at + 1) % int64(len(c.members))
 }
 
-// post makes one attempt, and returns the reply or the member's hint.
-func (c *Client) post(ctx context.Context, to site.Node, path string, body []byte, timeout time.Duration) (reply []byte, hint string, err error) {
+// post makes one attempt. It returns the reply or the member's hint about the leader, and what the attempt is known to
+// have done.
+func (c *Client) post(ctx context.Context, to site.Node, path string, body []byte, timeout time.Duration) (reply []byte, hint string, did outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	addr := c.addresses.of(to)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, "", err
+		return nil, "", refused, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	if c.user != "" {
@@ -163,13 +187,20 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		c.addresses.failed(to, addr)
-		return nil, "", err
+		if c.addresses.failed(to, addr); connected.Load() {
+			did = unknown
+		}
+		return nil, "", did, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	reply, err = io.ReadAll(io.LimitReader(response.Body, MaxReplyBytes))
-	if err != nil || response.StatusCode == http.StatusOK {
-		return reply, "", err
+	switch {
+	case err != nil:
+		return nil, "", unknown, err
+	case response.StatusCode == http.StatusOK && response.Header.Get(UnchangedHeader) != "":
+		return reply, "", unchanged, nil
+	case response.StatusCode == http.StatusOK:
+		return reply, "", changed, nil
 	}
 	refusal := &Error{status: response.StatusCode}
 	if json.Unmarshal(reply, refusal) != nil || refusal.Code == "" {
@@ -177,5 +208,15 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	}
 	hint = response.Header.Get(LeaderHeader)
 	c.addresses.hear(c.members, hint, response.Header.Get(LeaderAddressHeader))
-	return nil, hint, refusal
+	if refusal.OutcomeUnknown {
+		did = unknown
+	}
+	return nil, hint, did, refusal
+}
+
+type behalfKey struct{}
+
+// OnBehalfOf names the user at the keyboard in the calls that are made with the context.
+func OnBehalfOf(ctx context.Context, user string) context.Context {
+	return context.WithValue(ctx, behalfKey{}, user)
 }

@@ -20,7 +20,7 @@ const MenuRefused = "menu_refused"
 // MenuAnswers says which menus a farm node can run.
 type MenuAnswers struct {
 	Program string `json:"program"` // as in its heartbeats
-	// Refusals has, for each version that it has tried, why it cannot, or "" if it can.
+	// Refusals has an entry for each version that the node has tried: why it cannot run that menu, or "" if it can.
 	Refusals map[string]string `json:"refusals,omitempty"`
 }
 
@@ -38,4 +38,61 @@ type SwitchLines struct {
 // SwitchLines puts in force the version of the current menu that has these lines on, or off.
 func (c *Client) SwitchLines(ctx context.Context, request SwitchLines) (Menu, error) {
 	return command(ctx, c, CallSwitchLines, request, MenuWait)
+}
+
+// MenuFile is a menu as its author wrote it.
+type MenuFile struct {
+	Name string `json:"name"` // for error messages
+	Text []byte `json:"text"`
+}
+
+// MenuRef names a stored menu by its version, or by a prefix that only it has.
+// Empty means the menu in force.
+type MenuRef struct {
+	Version string `json:"version"`
+	// Default, in a switch, offers the menu to a site that has none in force. Any other site keeps its own.
+	Default bool `json:"default,omitempty"`
+}
+
+// Menu is a stored menu. Menus are kept forever.
+type Menu struct {
+	Version string    `json:"version"`
+	Name    string    `json:"name"`
+	Text    []byte    `json:"text,omitempty"`
+	Streams []string  `json:"streams"` // by bit
+	Levels  int       `json:"levels"`  // prescale levels, level 0 included
+	Added   time.Time `json:"added"`
+	AddedBy string    `json:"added_by"`
+	InForce bool      `json:"in_force"`
+	// Algorithms has the version of each that the menu uses. Menus that the first three releases stored lack it.
+	Algorithms map[string]int `json:"algorithms,omitempty"`
+	// Off is the lines that are switched off, and Failing the algorithms for which control did that.
+	Off     []string `json:"off,omitempty"`
+	Failing []string `json:"failing,omitempty"`
+}
+
+// PutMenu checks and stores a menu, without putting it in force.
+func (c *Client) PutMenu(ctx context.Context, name string, text []byte) (Menu, error) {
+	return call(ctx, c, CallPutMenu, MenuFile{name, text}, MenuWait)
+}
+
+// SwitchMenu puts a stored menu in force from a coming block boundary.
+func (c *Client) SwitchMenu(ctx context.Context, version string) (Menu, error) {
+	return command(ctx, c, CallSwitchMenu, MenuRef{Version: version}, MenuWait)
+}
+
+// OfferMenu puts a stored menu in force if none is yet, and records that nobody chose it.
+func (c *Client) OfferMenu(ctx context.Context, version string) error {
+	_, err := command(ctx, c, CallSwitchMenu, MenuRef{Version: version, Default: true}, MenuWait)
+	return err
+}
+
+// Menu returns a stored menu with its text. See MenuRef for version.
+func (c *Client) Menu(ctx context.Context, version string) (Menu, error) {
+	return call(ctx, c, CallMenu, MenuRef{Version: version}, 0)
+}
+
+// Menus lists the stored menus, oldest first, without their text.
+func (c *Client) Menus(ctx context.Context) ([]Menu, error) {
+	return call(ctx, c, CallMenus, None{}, 0)
 }

@@ -10,8 +10,8 @@ import (
 // in the answering member's site file, which may be newer than the caller's, or older.
 const LeaderAddressHeader = "Kestrel-Leader-Address"
 
-// addresses lets a running node reach a control member that has moved since the
-// node read its site file. A member with a second address is tried at each in turn.
+// addresses lets a running node reach a control member that has moved since the node read its site file. A member with
+// two known addresses is tried at each in turn.
 type addresses struct {
 	mu     sync.Mutex
 	byName map[string][2]string // the one in use, and the other

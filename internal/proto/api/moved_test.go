@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/credentials"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 func TestCallerFindsALeaderThatMovedWhicheverSiteFileItHas(t *testing.T) {

@@ -1,13 +1,31 @@
 package api
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+)
 
 // Move says that a run's undecided events under one menu are to be decided under another,
 // whose stage one is identical. Those that are decided keep their version.
 type Move struct {
-	Run  uint32 `json:"run"`
+	Run  uint32 `json:"run"` // the fill
 	From string `json:"from"`
 	To   string `json:"to"`
+	// Blocks, by the boards' marks, and IDs bound the run within its fill. An End of 0 is no bound.
+	Blocks ids.Range `json:"blocks,omitzero"`
+	IDs    ids.Range `json:"ids,omitzero"`
+}
+
+// Covers is the IDs of a sheet to which the move applies, whether they are decided or not.
+func (m Move) Covers(s *parcel.Sheet) ids.Set {
+	if m.Run != s.Run || m.From != s.Menu || s.Block < m.Blocks.First || m.Blocks.End != 0 && s.Block >= m.Blocks.End {
+		return nil
+	}
+	return s.IDs().Within(ids.Range{First: m.IDs.First, End: cmp.Or(m.IDs.End, math.MaxUint64)})
 }
 
 // MoveBacklog asks for a run's backlog to be decided under a stored menu. Run 0 is the newest.
@@ -21,11 +39,11 @@ type Moved struct {
 	Run  uint32   `json:"run"`
 	To   string   `json:"to"`
 	From []string `json:"from"`
-	// Left has, by version, why the others stay.
+	// Left has, for each menu whose backlog does not move, the reason why.
 	Left map[string]string `json:"left,omitempty"`
 }
 
 // MoveBacklog fails unless some of the backlog can move.
 func (c *Client) MoveBacklog(ctx context.Context, request MoveBacklog) (Moved, error) {
-	return call(ctx, c, CallMoveBacklog, request, MenuWait)
+	return command(ctx, c, CallMoveBacklog, request, MenuWait)
 }

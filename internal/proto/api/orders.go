@@ -6,12 +6,12 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// Run is one period of data taking, as the nodes need to know it.
+// Run is one period of data taking. In a node's orders it describes a fill.
 type Run struct {
 	Number   uint32          `json:"run"`   // from 1
 	Start    time.Time       `json:"start"` // the moment of beam time 0
@@ -21,10 +21,10 @@ type Run struct {
 	Rate     float64         `json:"rate"`
 	Beam     []profile.Phase `json:"beam,omitempty"` // none: constant until stopped
 	Menu     string          `json:"menu"`           // in force when the run started
-	Level    int             `json:"prescale_level"` // likewise
+	Level    int             `json:"prescale_level"` // in force when the run started; only earlier releases set it
 	Stop     bool            `json:"stop"`           // an operator asked for the end
 	Ended    bool            `json:"ended"`          // the ledger has the range of its last block
-	// StopBlock, if set, is the block at whose start the run is to end, and the next to begin.
+	// StopBlock, if set, is the block at whose start the fill is to end. Only readouts set it, in their own copy.
 	StopBlock uint64 `json:"stop_block,omitempty"`
 
 	// Faults are what the synthetic detector does to its boards.
@@ -57,13 +57,17 @@ type Orders struct {
 	// Version is never 0. It rises when anything below changes, and under each new leader. See also Epoch.
 	Version uint64 `json:"version"`
 	Run     *Run   `json:"run,omitempty"` // the newest
-	// Open is the runs that have not ended, oldest first: two while one gives way to the next.
+	// Open is the fill that has not ended, if there is one. Orders that an earlier release stored can have two, oldest first.
 	Open []OpenRun `json:"open,omitempty"`
 	Menu string    `json:"menu"` // empty until a menu is put in force
 	// Menus has, by version, the menu in force and those of the open runs.
 	Menus map[string]MenuText `json:"menus,omitempty"`
 	// Masked is the boards that the next run will begin without.
 	Masked parcel.Set `json:"masked,omitempty"`
+	// Late is the fills that have ended and that some readout still holds, oldest first.
+	Late []LateFill `json:"late,omitempty"`
+	// Hosts is the farm nodes that host the dispatcher. They precede the readouts in the order of succession.
+	Hosts []site.Node `json:"hosts,omitempty"`
 	// Succession is the order in which the readouts take over as dispatcher.
 	Succession []int `json:"succession,omitempty"`
 	// Moved is the readouts that run on spare machines.
@@ -87,10 +91,16 @@ type Heartbeat struct {
 	Ready   bool               `json:"ready"`   // a run may start
 	Metrics telemetry.Snapshot `json:"metrics"`
 	Seen    uint64             `json:"seen"` // Version of the last Orders received
+	// Obstacle is why the node is not ready, if it knows.
+	Obstacle *Obstacle `json:"obstacle,omitempty"`
 	// ClockNs is the node's clock, since 1970.
 	ClockNs int64 `json:"clock_ns,omitempty"`
+	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
+	Leftovers []uint32 `json:"leftovers,omitempty"`
 	// Revoked is a store's copy of Orders.Revoked, for a ledger that has lost it.
 	Revoked []string `json:"revoked,omitempty"`
+	// Loads is the dispatcher's estimate for each resource, the scarcest first. Other nodes leave it empty.
+	Loads []Load `json:"loads,omitempty"`
 }
 
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.
@@ -118,9 +128,9 @@ type BlockReport struct {
 	Blocks []BlockCut `json:"blocks"`
 	Ended  bool       `json:"ended"` // the run ends once the ledger has Total blocks
 	Total  uint64     `json:"total"`
-	// Unstopped means that the dispatcher knows of no end to the run.
-	Unstopped bool  `json:"unstopped,omitempty"`
-	Front     Front `json:"front,omitzero"`
+	Front  Front      `json:"front,omitzero"`
+	// Late is repeated in every report until the orders show where the late changes really began.
+	Late Late `json:"late,omitzero"`
 	// Skipped is the readouts that events are being built without.
 	Skipped []int `json:"skipped,omitempty"`
 }

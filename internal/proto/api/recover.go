@@ -7,8 +7,9 @@ type Recover struct {
 	// LoseData goes on from the newest mirror that can be read, even if a later one
 	// is known of, or may be on stores that do not answer.
 	LoseData bool `json:"lose_data,omitempty"`
-	// NewSite asks for no recovery. It lets an empty ledger begin on two racks, without the stores that do not answer,
-	// once every readout has said that it knows of no run.
+	// NewSite asks for no recovery. It is an operator's statement that no store has ever held data. It lets an empty
+	// ledger begin on two racks, without the stores that do not answer, once every readout has said that it knows of no
+	// run.
 	NewSite bool `json:"new_site,omitempty"`
 }
 

@@ -30,6 +30,8 @@ type Past struct {
 	Alarms  []AlarmRecord `json:"alarms"`
 	Runs    []RunInfo     `json:"runs"`
 	Changes []Change      `json:"changes"`
+	// Losses has the totals, by run, of the runs whose open blocks may have lost more than Runs shows.
+	Losses map[uint32]Losses `json:"losses,omitempty"`
 }
 
 // TrendPoint is the control room's figures over a short time.
@@ -45,6 +47,14 @@ type Extent [2]float32
 type AlarmRecord struct {
 	Alarm
 	Ended time.Time `json:"ended,omitzero"`
+	// Acknowledgements has every one, since an alarm that gets worse must be acknowledged again.
+	Acknowledgements []Acknowledgement `json:"acknowledgements,omitempty"`
+}
+
+// Acknowledgement is who said that they had seen an alarm, and when.
+type Acknowledgement struct {
+	Who  string    `json:"who"`
+	Time time.Time `json:"time"`
 }
 
 // Past returns the trends, alarms, runs and changes of the last span.
@@ -70,10 +80,11 @@ func (c *Client) Acknowledge(ctx context.Context, name string) error {
 // LineState says whether a line's rate looks right.
 type LineState string
 
-// The states of a line. Both are judged by stage one's passes.
+// The states of a line.
 const (
 	LineHot  LineState = "hot"  // far above its usual share of events, or over a tenth of them all
-	LineDead LineState = "dead" // has passed nothing for far longer than is usual
+	LineDead LineState = "dead" // has selected nothing at one stage for far longer than is usual
+	LineOff  LineState = "off"
 )
 
 // LineRate is one line of the menu in force, over the last few seconds.
@@ -83,6 +94,9 @@ type LineRate struct {
 	Usual  float64   `json:"usual"`  // what Passed would be at the line's long-term share of events
 	Saved  float64   `json:"saved"`  // events a second, as stage two decides them
 	State  LineState `json:"state,omitempty"`
+	DeadAt int       `json:"dead_at,omitempty"` // the stage, 1 or 2, at which a dead line selects nothing
+	// NeverPassed marks a dead line that is not known ever to have passed an event.
+	NeverPassed bool `json:"never_passed,omitempty"`
 }
 
 // Lines returns the rate of each line, in the menu's order.
@@ -92,9 +106,10 @@ func (c *Client) Lines(ctx context.Context) ([]LineRate, error) {
 
 // The tallies that farm nodes report, each labelled with a menu's version.
 const (
-	TallyPassed = "line_passed" // by line: events that it passed in stage one
-	TallyFired  = "line_fired"  // by line: saved events that it fired on
-	TallyEvents = "menu_events" // by the indices below
+	TallyPassed  = "line_passed"  // by line: events that it passed in stage one
+	TallyReached = "line_reached" // by line: those of them that stage two has judged
+	TallyFired   = "line_fired"   // by line: saved events that it fired on
+	TallyEvents  = "menu_events"  // by the indices below
 )
 
 // The indices of TallyEvents.
@@ -103,4 +118,11 @@ const (
 	StageOnePassed
 	StageTwoJudged
 	StageTwoSaved
+)
+
+// Farm nodes compare a sample of events with the sample before, to find boards whose data has died.
+const (
+	TallySamples   = "board_samples"   // under index 0: the events sampled
+	TallyUnchanged = "board_unchanged" // by board: the samples whose payload was the same as before
+	TallyUnseen    = "board_unseen"    // by board: the samples that had nothing to compare
 )

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"math"
 	"sort"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -19,12 +18,38 @@ type Schedule struct {
 type MenuChange struct {
 	FromBlock uint64 `json:"from_block"`
 	Menu      string `json:"menu"`
+	// Number counts the fill's changes of menu up to this one. A schedule drops those that are over, so an index would not do.
+	Number int `json:"number,omitempty"`
 }
 
 // MaskChange gives all the boards that are masked from an ID on.
 type MaskChange struct {
 	FromID uint64     `json:"from_id"`
 	Boards parcel.Set `json:"boards"`
+	// GivenNs is the fill's beam time at the command. The change begins no earlier, even if the beam was past FromID by then.
+	GivenNs int64 `json:"given_ns,omitempty"`
+	// BeganID, if set, is the later ID at which the change really began: for that reason, or since the dispatcher got the order late.
+	BeganID uint64 `json:"began_id,omitempty"`
+}
+
+// Begins is the first ID to which the change applies.
+func (c MaskChange) Begins() uint64 { return max(c.FromID, c.BeganID) }
+
+// Late is the changes that a dispatcher got only after it had given out events for which they were due.
+// The positions of Menus are blocks, and those of Masks are IDs.
+type Late struct {
+	Menus []Delay `json:"menus,omitempty"`
+	Masks []Delay `json:"masks,omitempty"`
+	// KnownMasks is how many changes of mask the dispatcher has got.
+	KnownMasks int `json:"known_masks,omitempty"`
+}
+
+// Delay says that the changes which were due at one position began at a later one.
+type Delay struct {
+	Due   uint64 `json:"due"`
+	Began uint64 `json:"began"`
+	// Change is the index in the schedule of the first that was late. Any before it with the same position were in time.
+	Change int `json:"change"`
 }
 
 // MenuAt is the index in Menus of a block's menu.
@@ -32,21 +57,20 @@ func (s *Schedule) MenuAt(block uint64) int {
 	return max(sort.Search(len(s.Menus), func(i int) bool { return s.Menus[i].FromBlock > block }), 1) - 1
 }
 
-// MaskAt is the mask of an ID, and the first later ID that may have another.
-func (s *Schedule) MaskAt(id uint64) (masked parcel.Set, until uint64) {
-	for _, change := range s.Masks {
-		if change.FromID > id {
-			return masked, change.FromID
-		}
-		masked = change.Boards
+// MenuChanges is how many changes of menu have been ordered.
+func (s *Schedule) MenuChanges() int {
+	if len(s.Menus) == 0 {
+		return 0
 	}
-	return masked, math.MaxUint64
+	return s.Menus[len(s.Menus)-1].Number
 }
 
 // LastMask is the mask that was ordered last.
 func (s *Schedule) LastMask() parcel.Set {
-	masked, _ := s.MaskAt(math.MaxUint64)
-	return masked
+	if len(s.Masks) == 0 {
+		return ""
+	}
+	return s.Masks[len(s.Masks)-1].Boards
 }
 
 // OpenRun is a run that has not ended.
@@ -60,8 +84,6 @@ type OpenRun struct {
 // MenuText is what a dispatcher and its builders need of a menu.
 type MenuText struct {
 	Text []byte `json:"text"`
-	// Levels is its number of prescale levels, or 0 if it has no streams.
-	Levels int `json:"levels"`
 }
 
 // Epoch orders Orders. Runs count for more than the version, so that a ledger that

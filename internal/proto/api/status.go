@@ -11,7 +11,7 @@ import (
 )
 
 // Status is all that a control room shows. Figures from the ledger are exact.
-// Those from heartbeats lag a little, and count from each process's start.
+// Those from heartbeats lag a little.
 type Status struct {
 	Time   time.Time `json:"time"` // when the leader made it
 	Leader string    `json:"leader"`
@@ -23,14 +23,30 @@ type Status struct {
 	Masked   parcel.Set `json:"masked_boards"`
 	Level    int        `json:"prescale_level"`
 	MaxLevel int        `json:"max_prescale_level"`
-	// EarlyPrescales means that they act before their lines, and events are built in two steps.
+	// EarlyPrescales means that the prescales act before their lines run, and that events are built in two steps.
 	EarlyPrescales bool `json:"early_prescales"`
 
 	Rates    Rates    `json:"rates"`
 	LiveTime LiveTime `json:"live_time"`
-	// The newest run's losses. They are the nodes' counts until it has drained, and then the ledger's.
-	DeadTimeEvents   uint64 `json:"dead_time_events"`
-	IncompleteEvents uint64 `json:"incomplete_events"`
+	// These are the newest run's losses. They are the nodes' counts until their blocks close, and then the ledger's.
+	DeadTimeEvents   uint64            `json:"dead_time_events"`
+	IncompleteEvents uint64            `json:"incomplete_events"`
+	PrescaledEvents  map[string]uint64 `json:"prescaled_events,omitempty"` // by stream, as is UnexaminedEvents
+	UnexaminedEvents map[string]uint64 `json:"unexamined_events,omitempty"`
+
+	// OverflowEvents estimates the further events that a silent readout's full ring has cost, until it returns and they are counted.
+	OverflowEvents uint64 `json:"overflow_events,omitempty"`
+
+	// Loads has every resource, with the scarcest first, and Bottleneck is that first one. Both are empty while no beam
+	// is dispatched.
+	Loads      []Load `json:"loads,omitempty"`
+	Bottleneck *Load  `json:"bottleneck"`
+	// WaitsFor names the readouts without which a run that is stopping cannot end.
+	WaitsFor []string `json:"waits_for,omitempty"`
+	// StageSeconds is the median time to judge an event in stages one and two, over the last few seconds, or 0 if there was none.
+	StageSeconds [2]float64 `json:"stage_seconds"`
+	// DimuonMeV is the masses of the muon pairs in the events that have been saved since the newest run began.
+	DimuonMeV telemetry.Distribution `json:"dimuon_mass_mev"`
 
 	Space     Space     `json:"space"`
 	Residence Residence `json:"residence_ms"`
@@ -38,10 +54,17 @@ type Status struct {
 	Backlog   Backlog   `json:"backlog"`
 	Storage   Storage   `json:"storage"`
 
+	Costs Costs `json:"costs"`
+
 	Nodes []NodeStatus `json:"nodes"` // by role, then index
-	// Metrics is the merge of the last heartbeat of every node. Its histograms
+	// Metrics is the merge of the last heartbeat of every node, and counts from each process's start. Its histograms
 	// include residence_us, stage1_ns, stage2_ns and dimuon_mass_mev.
 	Metrics telemetry.Snapshot `json:"metrics"`
+}
+
+// Losses returns the newest run's losses.
+func (s Status) Losses() Losses {
+	return Losses{s.DeadTimeEvents, s.IncompleteEvents, s.PrescaledEvents, s.UnexaminedEvents}
 }
 
 // LiveTime is the share of events, from 0 to 1, that are neither dead time nor incomplete.
@@ -50,8 +73,7 @@ type LiveTime struct {
 	Run float64 `json:"run"` // over the newest run
 }
 
-// Rates are a second's worth, over the last few seconds. A node that has stopped
-// reporting adds nothing to them.
+// Rates are per second, averaged over the last few seconds. A node that has stopped reporting adds nothing to them.
 type Rates struct {
 	// Known is false while no readout reports, and for a moment under a new leader.
 	Known      bool    `json:"known"`
@@ -65,6 +87,7 @@ type Rates struct {
 	Incomplete float64 `json:"incomplete"`
 	Debug      float64 `json:"debug"` // on which an algorithm fails
 	Spilled    float64 `json:"spilled"`
+	Unjudged   float64 `json:"unjudged"` // parked before stage one had judged them
 
 	Streams    map[string]float64 `json:"streams,omitempty"` // saved
 	Prescaled  map[string]float64 `json:"prescaled,omitempty"`
@@ -76,7 +99,7 @@ type Rates struct {
 type Space struct {
 	Bytes     int64   `json:"bytes"`
 	FreeBytes int64   `json:"free_bytes"`
-	FirstFull string  `json:"first_full,omitempty"` // the store that will be, at this pace
+	FirstFull string  `json:"first_full,omitempty"` // the store that will be full first, at this pace
 	FullInS   float64 `json:"full_in_s,omitempty"`
 }
 
@@ -84,18 +107,21 @@ type Space struct {
 type Residence struct {
 	P50    float64 `json:"p50"` // over the last few seconds
 	P99    float64 `json:"p99"`
-	Max    float64 `json:"max"`    // since the readouts started
+	Max    float64 `json:"max"`    // since the newest run began
 	Oldest float64 `json:"oldest"` // the age of the oldest event held now
 	Limit  float64 `json:"limit"`  // what the readout's memory allows
 }
+
+// ParkingStopsAtPercent is the fill of its buffer at which a store takes no more events.
+const ParkingStopsAtPercent = 94
 
 // Buffer is the room for parked events on the stores that take writes.
 type Buffer struct {
 	Bytes     int64   `json:"bytes"`
 	UsedBytes int64   `json:"used_bytes"`
-	Fill      float64 `json:"fill"` // from 0 to 1
+	Fill      float64 `json:"fill"` // from 0 to 1, of the racks that a write needs
 	FillPerS  float64 `json:"fill_per_s"`
-	FullInS   float64 `json:"full_in_s,omitempty"`  // at this pace, if it is filling
+	FullInS   float64 `json:"full_in_s,omitempty"`  // until parking stops, at this pace, if it is filling
 	EmptyInS  float64 `json:"empty_in_s,omitempty"` // if it is draining
 }
 
@@ -124,8 +150,8 @@ type Storage struct {
 	Unreachable     int `json:"unreachable"`      // of those, with no intact copy on any live store
 	Gone            int `json:"gone"`             // with every copy destroyed
 	GoneBlocks      int `json:"gone_blocks"`      // of those, the archives of closed blocks
-	// Unchecked is the older archives that control has yet to look at after a store's
-	// silence or inventory. The counts above may lack some of them until it has.
+	// Unchecked counts the older archives that control has yet to look at after a store's silence or inventory. Until
+	// it has, the counts above may be too low.
 	Unchecked int `json:"unchecked"`
 	// Chores counts copies, deletions and inventories that live stores still owe.
 	Chores int `json:"chores"`
@@ -145,6 +171,9 @@ func (s Storage) Sound(scrub uint64) bool {
 	return s.Scrubbed >= scrub && s.UnderReplicated == 0 && s.Unchecked == 0 && s.Chores == 0
 }
 
+// SilentAfter is how long a node may go unheard before control takes it for down.
+const SilentAfter = 5 * time.Second
+
 // NodeStatus is one node.
 type NodeStatus struct {
 	Name     string    `json:"name"`
@@ -157,6 +186,8 @@ type NodeStatus struct {
 	Ready    bool      `json:"ready"`
 	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began
 	Segments int       `json:"segments,omitempty"` // that a store holds for the ledger
+	// Obstacle is why the node is not ready, if it knows.
+	Obstacle *Obstacle `json:"obstacle,omitempty"`
 	// FirstBoard and Boards are those that a readout serves.
 	FirstBoard int `json:"first_board,omitempty"`
 	Boards     int `json:"boards,omitempty"`
@@ -167,4 +198,19 @@ type NodeStatus struct {
 // Status returns the state of the whole cluster.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call(ctx, c, CallStatus, None{}, 0)
+}
+
+// Obstacle says why a node is not ready.
+type Obstacle struct {
+	Cause string `json:"cause"`
+	// Lasting means that waiting will not help, so a run's start fails at once.
+	Lasting bool `json:"lasting,omitempty"`
+}
+
+// Refusal returns the error with which a run's start is refused because of this node's obstacle.
+func (o *Obstacle) Refusal(node string) *Error {
+	if o.Lasting {
+		return ErrInvalid.With("%s cannot take a run: %s", node, o.Cause)
+	}
+	return ErrNotReady.With("%s is not ready: %s", node, o.Cause)
 }

@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/mirror"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -46,15 +46,15 @@ type StoreSync struct {
 	Node site.Node `json:"node"`
 	Boot uint64    `json:"boot"`
 	Seq  uint64    `json:"seq"` // rises with each request built; an older one is ignored
-	// Ledger is what the first reply ever gave, synced to the store's disk before
-	// that reply was applied; empty on an empty disk. Any other ledger refuses the
-	// store with ErrConflict, or if it is new finds that it is stale.
+	// Ledger is the ID that the first reply ever gave. The store syncs it to disk before it applies that reply, so it
+	// is empty only on an empty disk. Any other ledger refuses the store with ErrConflict, unless that ledger is new,
+	// in which case it learns that it is stale.
 	Ledger string `json:"ledger"`
 	Room   Room   `json:"room"`
 
-	Mirror    mirror.Report `json:"mirror,omitzero"`
-	Manifests []Manifest    `json:"manifests,omitempty"` // answers the last reply's ReadManifests
-	Refusing  bool          `json:"refusing,omitempty"`  // the last reply said Retired, so it takes no writes
+	Mirror    mirrorwire.Report `json:"mirror,omitzero"`
+	Manifests []Manifest        `json:"manifests,omitempty"` // answers the last reply's ReadManifests
+	Refusing  bool              `json:"refusing,omitempty"`  // the last reply said Retired, so it takes no writes
 
 	Offers    []Offer        `json:"offers,omitempty"`
 	Inventory *InventoryPage `json:"inventory,omitempty"`
@@ -131,10 +131,12 @@ type CopyFailure struct {
 
 // StoreOrders is the reply to StoreSync.
 type StoreOrders struct {
-	Mirror mirror.Orders `json:"mirror,omitzero"`
+	Mirror mirrorwire.Orders `json:"mirror,omitzero"`
 	// Held means that the ledger is stale, or cannot tell yet. Only Mirror is set, and
 	// the rest of the request counts as never sent.
 	Held bool `json:"held,omitempty"`
+	// Renumber comes with Held, to a store whose disk belongs to no ledger yet. It is the store's right index.
+	Renumber *int `json:"renumber,omitempty"`
 
 	Ledger   string       `json:"ledger"`
 	Accepted []segment.ID `json:"accepted,omitempty"` // from this call's offers and inventory page
@@ -143,9 +145,11 @@ type StoreOrders struct {
 	// Describe names segments that the ledger has no record of, until they are offered
 	// with their Parts, or named in Damaged or Deleted.
 	Describe []segment.ID `json:"describe,omitempty"`
-	Retired  bool         `json:"retired,omitempty"`
+	// Retired makes the store refuse writes. That is permanent for a retired store. For one that has returned after a
+	// write-off, it lasts until the store has offered all that it came back with.
+	Retired bool `json:"retired,omitempty"`
 
-	// These are not repeated. A manifest that was written is offered like any segment.
+	// These two orders are sent only once. A manifest that was written is offered like any other segment.
 	WriteManifest *Manifest    `json:"write_manifest,omitempty"`
 	ReadManifests []segment.ID `json:"read_manifests,omitempty"`
 

@@ -17,7 +17,7 @@ const (
 	// StallLimit is how long a lease is renewed with no progress. It doubles each
 	// time that a task stalls, so that one which is merely slow gets done.
 	StallLimit = 4 * time.Second
-	LeaseWait  = 2 * time.Second // how long Lease waits for work
+	LeaseWait  = 2 * time.Second // the least time for which Lease waits for work
 )
 
 // TaskKind says what a task is to do.
@@ -43,7 +43,7 @@ const (
 // ledger has the stores delete whatever it wrote.
 //
 // A lease number is never used twice, by any leader. A change of leader ends
-// all leases.
+// all leases. A task that lags may be under several at once, and the first commit ends the others.
 type Task struct {
 	Lease  uint64   `json:"lease"`
 	Kind   TaskKind `json:"kind"`
@@ -115,10 +115,16 @@ type LeaseRequest struct {
 	Refused []string `json:"refused,omitempty"`
 }
 
-// Lease waits up to LeaseWait for a task, and returns nil if there is none.
+// LeaseWaitFor is how long Lease waits on a site of so many nodes. It grows, so that a large idle farm calls less often.
+// A call's patience must cover two such waits, since a new leader begins the wait afresh.
+func LeaseWaitFor(nodes int) time.Duration {
+	return min(max(time.Duration(nodes)*4*time.Millisecond, LeaseWait), patience/3)
+}
+
+// Lease waits up to LeaseWaitFor the site for a task, and returns nil if there is none.
 // A node may hold several leases.
 func (c *Client) Lease(ctx context.Context, request LeaseRequest) (*Task, error) {
-	return call(ctx, c, CallLease, request, LeaseWait)
+	return call(ctx, c, CallLease, request, c.leaseWait)
 }
 
 // Step is what a task is doing.
@@ -138,6 +144,9 @@ type Renewal struct {
 	// Progress changes whenever the task gets further.
 	Progress uint64 `json:"progress"`
 	Step     Step   `json:"step"`
+	// Done and Left count the task's steps, which take about equally long. Its end is estimated from them.
+	Done uint64 `json:"done,omitempty"`
+	Left uint64 `json:"left,omitempty"`
 }
 
 // Renew extends a lease by LeaseLife, or returns ErrLeaseLost. Being alive is not

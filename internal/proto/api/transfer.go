@@ -22,8 +22,8 @@ const (
 	MaxURLBytes   = 1024
 )
 
-// Free is an operator's word that the archives of final blocks are synced outside the
-// site, and have been read back from there.
+// Free is an operator's statement that the archives of some final blocks are synced outside the site, and have been
+// read back from there.
 type Free struct {
 	Run    uint32           `json:"run"`
 	Blocks map[uint64]Freed `json:"blocks"`

@@ -3,6 +3,9 @@
 //
 //	request: "KST" | version u8 | op u8 | kind u8 | 0 u16 | name u64 | bytes u64 | offset u64 | length u32 | life ms u32 | CRC-32C u32
 //	reply:   status u32 | fill f32 | bytes u64 | room u64 | CRC-32C u32
+//
+// Invariant: a store acknowledges only bytes that are synced to its disk. It vouches for nothing that it reads back, so
+// the client verifies every record.
 package storewire
 
 import (

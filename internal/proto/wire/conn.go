@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 // dialTimeout is short, so that a link comes back soon after a silent cut.

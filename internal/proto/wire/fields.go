@@ -16,7 +16,7 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 }
 
 func appendText(dst []byte, text string) []byte {
-	return append(appendNumbers(dst, uint64(len(text))), text...)
+	return uvarint.AppendBytes(dst, text)
 }
 
 func bit(set bool) uint64 {
@@ -25,6 +25,11 @@ func bit(set bool) uint64 {
 	}
 	return 0
 }
+
+// shareSteps is the precision with which a share from 0 to 1 is sent.
+const shareSteps = 1 << 20
+
+func share(of1 float64) uint64 { return uint64(of1 * shareSteps) }
 
 // fields reads a body's uvarints, and remembers whether any was bad.
 type fields struct{ uvarint.Reader }
@@ -35,17 +40,11 @@ func (f *fields) count() int { return int(f.UpTo(1<<31 - 1)) }
 
 func (f *fields) flag() bool { return f.UpTo(1) == 1 }
 
+func (f *fields) share() float64 { return float64(f.UpTo(shareSteps)) / shareSteps }
+
 func (f *fields) duration() time.Duration { return time.Duration(f.UpTo(1<<63 - 1)) }
 
-func (f *fields) text() string {
-	length := f.Length()
-	if f.Bad = f.Bad || length > uint64(len(f.Rest)); f.Bad {
-		return ""
-	}
-	text := string(f.Rest[:length])
-	f.Rest = f.Rest[length:]
-	return text
-}
+func (f *fields) text() string { return string(f.Bytes()) }
 
 // slice reads a range of at most MaxSliceEvents IDs.
 func (f *fields) slice() ids.Range {

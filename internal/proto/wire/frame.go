@@ -8,6 +8,9 @@
 // The length counts the body alone. Frequent messages are lists of uvarints,
 // rare ones are JSON. A Piece frame is followed by its fragments, unframed,
 // since they carry checksums of their own.
+//
+// Invariant: a readout sends fragments only in answer to a builder's grant, and answers a connection's grants in order.
+// So each builder alone decides how many bytes are on their way to it.
 package wire
 
 import (
@@ -22,7 +25,7 @@ import (
 )
 
 // Version is the protocol's version. Both ends must have the same.
-const Version = 2
+const Version = 3
 
 // MaxFrameBytes bounds a frame's body.
 const MaxFrameBytes = 16 << 20
@@ -38,22 +41,26 @@ const (
 	KindSetup                     // dispatcher to builder
 	KindAssign                    // dispatcher to builder
 	KindCancel                    // dispatcher to builder
-	KindRedirect                  // a readout that does not dispatch gives the site.Node to try
+	KindRedirect                  // a node that does not dispatch gives the site.Node to try
 	KindPing                      // builder to dispatcher, and back
 	KindReport                    // builder to dispatcher
 	KindCall                      // dispatcher to readout
 	KindStatus                    // readout to dispatcher
 	KindObstacles                 // builder to dispatcher
+	KindEpoch                     // a builder names its orders, and a dispatcher that has older ones names its own
+	KindOrders                    // builder to a dispatcher that has older ones
+	KindSummons                   // a new dispatcher gives a farm node its site.Node
 )
 
-// Purpose says what a connection to a readout is for.
+// Purpose says what a connection is for.
 type Purpose string
 
 // The purposes of a connection.
 const (
-	ForGrants Purpose = "grants"
-	ForSlices Purpose = "slices"
-	ForCalls  Purpose = "calls"
+	ForGrants  Purpose = "grants"
+	ForSlices  Purpose = "slices"
+	ForCalls   Purpose = "calls"
+	ForSummons Purpose = "summons"
 )
 
 // Hello opens a connection.

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 )
@@ -9,12 +11,13 @@ import (
 // MaxSliceEvents is the most events that one message may ask for or bring.
 const MaxSliceEvents = 1 << 14
 
-// Release tells of IDs of a run that readouts may free: the longest ranges of the whole
-// released set, and those given up as dead time. Any number may be lost, since later ones and Syncs cover them.
+// Release names IDs of a run that readouts may free: the longest ranges of the released set, and the IDs that were
+// given up as dead time. Any number of releases may be lost, since later releases and the dispatcher's calls cover
+// them.
 type Release struct {
 	// Serial rises within a dispatcher's term. Zero means that there is no news.
 	Serial uint64
-	// Set is those two ids.Sets, encoded. Builders pass it on unread.
+	// Set holds the two ids.Sets, encoded. Builders pass it on without reading it.
 	Set []byte
 }
 
@@ -55,20 +58,23 @@ type Grant struct {
 	Run  uint32
 	// Events all lie within MaxSliceEvents of the first.
 	Events ids.Set
-	// Boards, if set, asks only for so many from FirstBoard on. The readout may send more.
+	// If Boards is not 0, only that many boards from FirstBoard on are wanted. The readout may send more.
 	FirstBoard, Boards int
 	// WantHash asks for a hash of the bytes as the readout holds them, which tells
 	// damage at the source from damage in transit.
 	WantHash bool
 	// MaxBytes, if set, ends the piece before the record that would pass it. The first is always sent.
 	MaxBytes int
-	Release  Release
+	// HoldSpill asks the readout to spill nothing for the moment, because the dispatcher is keeping
+	// the backlog within memory by other means. The request lapses when such grants stop.
+	HoldSpill bool
+	Release   Release
 }
 
 // Append frames the grant onto dst.
 func (g *Grant) Append(dst []byte) []byte {
 	return appendFrame(dst, KindGrant, func(b []byte) []byte {
-		b = appendNumbers(b, g.Term, uint64(g.Run), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes))
+		b = appendNumbers(b, g.Term, uint64(g.Run), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes), bit(g.HoldSpill))
 		return g.Release.append(g.Events.Append(b))
 	})
 }
@@ -78,7 +84,7 @@ func DecodeGrant(body []byte) (Grant, error) {
 	f := fieldsOf(body)
 	g := Grant{
 		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), WantHash: f.flag(),
-		MaxBytes: int(f.UpTo(1 << 40)), Events: f.set(), Release: f.release(),
+		MaxBytes: int(f.UpTo(1 << 40)), HoldSpill: f.flag(), Events: f.set(), Release: f.release(),
 	}
 	f.Bad = f.Bad || g.Events.Span().Len() > MaxSliceEvents
 	return g, f.err()
@@ -101,23 +107,31 @@ type Piece struct {
 	Answer Answer
 	// Bytes is the length of the records that follow the frame.
 	Bytes int
+	// PackedBytes, unless 0, is the length of what follows in their place: the records as a packed.Packer leaves them.
+	PackedBytes int
 	// Hash is the XXH3 of those records, if the grant asked for it.
 	Hash uint64
 	// LostPackets is how many the readout knows to have been lost on this connection so far.
 	LostPackets uint32
-	// Gone is all that the readout knows to be released, or those of the events that are given up, if that is the answer.
+	// Gone depends on the answer. For Released it holds all that the readout knows to be released, and for GivenUp
+	// those of the events that were given up.
 	Gone ids.Set
 	// Index has each event's record length, or Lost or Overflow.
 	// It goes through the events from the grant's first, and may end early.
 	Index []uint32
 }
 
+// SentBytes is the length of what follows the frame.
+func (p *Piece) SentBytes() int { return cmp.Or(p.PackedBytes, p.Bytes) }
+
 // Append frames the piece onto dst.
 func (p *Piece) Append(dst []byte) []byte {
 	return appendFrame(dst, KindPiece, func(b []byte) []byte {
-		b = p.Gone.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), p.Hash, uint64(p.LostPackets)))
-		for _, entry := range p.Index {
-			b = binary.LittleEndian.AppendUint32(b, entry)
+		b = p.Gone.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), uint64(p.PackedBytes), p.Hash, uint64(p.LostPackets)))
+		at, bytes := len(b), 4*len(p.Index)
+		b = slices.Grow(b, bytes)[:at+bytes]
+		for i, entry := range p.Index {
+			binary.LittleEndian.PutUint32(b[at+4*i:], entry)
 		}
 		return b
 	})
@@ -127,14 +141,17 @@ func (p *Piece) Append(dst []byte) []byte {
 func (p *Piece) Decode(body []byte) error {
 	f := fieldsOf(body)
 	*p = Piece{
-		Answer: Answer(f.UpTo(uint64(Deposed))), Bytes: int(f.UpTo(1 << 40)), Hash: f.Number(),
+		Answer: Answer(f.UpTo(uint64(Deposed))), Bytes: int(f.UpTo(1 << 40)), PackedBytes: int(f.UpTo(1 << 40)), Hash: f.Number(),
 		LostPackets: uint32(f.UpTo(1<<32 - 1)), Gone: f.set(), Index: p.Index[:0],
 	}
 	if len(f.Rest)%4 != 0 || len(f.Rest)/4 > MaxSliceEvents {
 		return ErrMalformed
 	}
-	for at := 0; at < len(f.Rest); at += 4 {
-		p.Index = append(p.Index, binary.LittleEndian.Uint32(f.Rest[at:]))
+	entries := f.Rest
+	index := slices.Grow(p.Index, len(entries)/4)[:len(entries)/4]
+	for i := range index {
+		index[i] = binary.LittleEndian.Uint32(entries[4*i:])
 	}
+	p.Index = index
 	return f.err()
 }

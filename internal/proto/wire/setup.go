@@ -12,7 +12,7 @@ type Setup struct {
 	// Menus has, by version, the texts of those that a slice may yet be stamped with.
 	Menus  map[string][]byte `json:"menus,omitempty"`
 	Stores []site.Node       `json:"stores"`
-	// Moved is the readouts that are not where the site file has them.
+	// Moved lists the readouts that are not at the address that the site file gives.
 	Moved []site.Node `json:"moved,omitempty"`
 	// Skipped is the readouts that a builder need not reach in order to offer credit.
 	Skipped []int `json:"skipped,omitempty"`
@@ -20,8 +20,8 @@ type Setup struct {
 
 // Obstacles is what keeps a builder from working. It is sent at first, and when it changes.
 type Obstacles struct {
-	// Menus is the versions of those in the Setup that the builder cannot run.
+	// Menus lists the versions of the Setup's menus that the builder cannot run.
 	Menus []string `json:"menus,omitempty"`
-	// Unreached is the readouts that it has no connection to, skipped or not.
+	// Unreached lists the readouts to which the builder has no connection, whether they are skipped or not.
 	Unreached []int `json:"unreached,omitempty"`
 }

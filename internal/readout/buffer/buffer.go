@@ -1,6 +1,6 @@
-// Package buffer is a readout's buffer: one run's fragments, until they are released.
-// They stay in their rings at first, and go to the local disk when they grow old or
-// a ring runs low.
+// Package buffer is a readout's buffer, which holds one fill's fragments until they are released. They stay in their
+// rings at first, and are spilled to the local disk when they grow old or a ring runs low. Its invariant is that a
+// fragment leaves its ring only when it is released, given up, or synced in the spill.
 //
 // A record is all that the readout has of one event: its boards' fragments, end
 // to end. Marks bring records in, and releases free them. Package eventindex decides;
@@ -17,10 +17,11 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -55,10 +56,12 @@ type Buffer struct {
 	mu      sync.Mutex
 	index   *eventindex.Index
 	files   spillFiles
-	changed chan struct{} // made when someone asks, closed at the next mark
+	changed chan struct{} // created on demand, and closed at the next mark
 	closed  bool
+	// heldUntil is when the last request to hold the spill lapses.
+	heldUntil time.Time
 
-	wakeSpill, wakeJournal chan struct{}
+	wakeSpill, wakeJournal pace.WakeUp
 	stop                   context.CancelFunc
 	workers                pace.Group
 	journalErr             error // of the last save; read after workers have ended
@@ -77,8 +80,8 @@ func Open(c Config) (*Buffer, error) {
 		dir:         fmt.Sprintf("run-%d-%d", c.Run, c.Start.UnixMilli()),
 		eventsIn:    c.Metrics.Counter("events_in"),
 		bytesIn:     c.Metrics.Counter("bytes_in"),
-		wakeSpill:   make(chan struct{}, 1),
-		wakeJournal: make(chan struct{}, 1),
+		wakeSpill:   pace.NewWakeUp(),
+		wakeJournal: pace.NewWakeUp(),
 	}
 	if err := buf.recover(); err != nil {
 		return nil, fmt.Errorf("recover run %d: %w", c.Run, err)
@@ -153,10 +156,9 @@ func (buf *Buffer) Boundaries(fromBlock uint64) []uint64 {
 	return slices.Clone(buf.index.Boundaries[min(fromBlock, uint64(len(buf.index.Boundaries))):])
 }
 
-// Mark declares that the events before beamNs are exactly those below nextID, and
-// takes in those since the last mark: the records of the batches, which are in
-// order and need to stay pinned only for the call, and the overflow. The rest are
-// lost. There must be a mark at each block boundary, 0 included.
+// Mark declares that the events before beamNs are exactly those below nextID, and takes in the events since the last
+// mark. batches has their records, in order, and need stay pinned only during the call. overflow has the events that
+// found no room. Any other event in the range is lost. There must be a mark at each block boundary, including time 0.
 func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch, overflow ids.Set) error {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -176,27 +178,30 @@ func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch
 		}
 	}
 	if beamNs == buf.index.NextBoundaryNs() {
-		wake(buf.wakeJournal)
+		buf.wakeJournal.Ask()
 	}
 	buf.index.Mark(beamNs, nextID)
 	buf.index.NoteLag(buf.nowNs())
 	buf.announce()
 	if oldest, _ := buf.index.Oldest(); oldest.Fill >= buf.index.SpillAtFill() {
-		wake(buf.wakeSpill)
+		buf.wakeSpill.Ask()
 	}
 	return nil
 }
 
-// add enters the records of r in batches of the index's size.
+// add enters the records of r into the index, cut into batches of the index's size.
 func (buf *Buffer) add(records *eventindex.Batch, r ids.Range) {
 	for first := r.First; first < r.End; {
 		limit := records.BytesBefore(first) + eventindex.BatchBytes
 		events := 1 + sort.Search(int(min(r.End-first, eventindex.MaxBatchEvents))-1, func(i int) bool {
 			return records.BytesBefore(first+uint64(i)+1) >= limit
 		})
+		if last := first + uint64(events) - 1; events > 1 && records.BytesBefore(last+1)-records.BytesBefore(last) > event.MaxEventBytes {
+			events-- // an event that is too large shares its batch with no other
+		}
 		b := records.Cut(ids.Range{First: first, End: first + uint64(events)})
 		first = b.End
-		if bytes := b.Bytes(); bytes > maxBatchBytes { // several feeders' parts of an event that no builder would take
+		if bytes := b.Bytes(); events == 1 && bytes > event.MaxEventBytes {
 			buf.overflowed(b.Range)
 			continue
 		} else if bytes > 0 {
@@ -209,15 +214,15 @@ func (buf *Buffer) add(records *eventindex.Batch, r ids.Range) {
 	}
 }
 
-// overflowed enters events that came and found no room.
+// overflowed records events that arrived and found no room.
 func (buf *Buffer) overflowed(r ids.Range) {
 	events := buf.index.Overflowed(r, buf.nowNs())
 	buf.config.Metrics.Counter("overflow_events").Add(int64(events))
 	buf.countDead(events)
 }
 
-// Drop enters events of the next mark that found no room, and are to be dead time in every readout.
-// Grants of them are refused as given up, which has the dispatcher name them.
+// Drop records events of the next mark that found no room, and that are to be dead time in every readout. Grants for
+// them are refused as given up, which makes the dispatcher name them as dead time.
 func (buf *Buffer) Drop(s ids.Set) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -233,30 +238,20 @@ func (buf *Buffer) Drop(s ids.Set) {
 func (buf *Buffer) countDead(events uint64) {
 	if events > 0 {
 		buf.config.Metrics.Counter("dead_time_events").Add(int64(events))
-		buf.config.Metrics.Counter(telemetry.Labelled("run_dead_time", fmt.Sprint(buf.config.Run))).Add(int64(events))
 	}
 }
 
 // End ends the run at the furthest mark that the readout has had, in this process or before.
-func (buf *Buffer) End() { buf.end(buf.index.End) }
-
-// EndAt ends the run at the start of a block that has begun. If the marks have
-// gone further, the head moves back and the events since then are dropped: they
-// are no part of the run.
-func (buf *Buffer) EndAt(block uint64) { buf.end(func() { buf.index.EndAt(block) }) }
-
-func (buf *Buffer) end(apply func()) {
+func (buf *Buffer) End() {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.closed {
 		return
 	}
-	apply()
-	if buf.index.Head.Ended {
-		buf.index.DropFrom(buf.index.Head.NextID)
-	}
+	buf.index.End()
+	buf.index.DropFrom(buf.index.Head.NextID)
 	buf.announce()
-	wake(buf.wakeJournal)
+	buf.wakeJournal.Ask()
 }
 
 // Release frees the events in s for good. It may repeat earlier releases, and
@@ -279,7 +274,7 @@ func (buf *Buffer) GiveUp(s ids.Set) {
 	}
 }
 
-// Refusal is the answer to a grant of r, some of which Read has found gone.
+// Refusal returns the answer to a grant of r, after Read has found some of r released or given up.
 func (buf *Buffer) Refusal(r ids.Range) wire.Piece {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -307,8 +302,8 @@ func (buf *Buffer) FirstUnreleased() uint64 {
 	return buf.index.Head.NextID
 }
 
-// Oldest describes the first unreleased event in memory: its ID, its age, and the
-// share of the fullest ring that it keeps from the boards. With none, the ID is the head's.
+// Oldest describes the first unreleased event in memory: its ID, its age, and the share of the fullest ring that cannot
+// be reused because of it. If there is no such event, the ID is the head's.
 func (buf *Buffer) Oldest() (id uint64, age time.Duration, fill float64) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -318,8 +313,8 @@ func (buf *Buffer) Oldest() (id uint64, age time.Duration, fill float64) {
 	return buf.index.Head.NextID, 0, 0
 }
 
-// Paced reports whether memory is being filled by a feeder's backlog, which waits for a spill that
-// works. However full it is then, nothing is about to be lost.
+// Paced reports whether memory is being filled by a feeder that is catching up and can be made to wait for a working
+// spill. Nothing is then about to be lost, however full memory is.
 func (buf *Buffer) Paced() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -333,18 +328,21 @@ func (buf *Buffer) OldestAge() time.Duration {
 }
 
 // SpillFill is the share of SpillBytes in use, from 0 to 1. It is 1 while the
-// disk refuses what needs to be spilled.
+// disk refuses what needs to be spilled, and 0 until a write has shown that the disk works.
 func (buf *Buffer) SpillFill() float64 {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.files.blocked {
 		return 1
 	}
+	if !buf.files.proven {
+		return 0
+	}
 	return min(float64(buf.files.bytes)/float64(max(buf.config.SpillBytes, 1)), 1)
 }
 
-// Close syncs the marks and releases and gives back the memory, with whatever is
-// still in it. The spill stays for the next Open.
+// Close syncs the marks and releases, and gives the memory back, including any events still in it. The spill stays on
+// disk for the next Open.
 func (buf *Buffer) Close() error {
 	buf.mu.Lock()
 	buf.closed = true
@@ -357,11 +355,4 @@ func (buf *Buffer) Close() error {
 	defer buf.mu.Unlock()
 	buf.index.DropFrom(0)
 	return buf.journalErr
-}
-
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

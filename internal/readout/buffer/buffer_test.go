@@ -84,7 +84,7 @@ func TestEventsThatAreGivenUpAreFreedButNeverReadAsReleased(t *testing.T) {
 	r.GiveUp(set(10, 120))
 	r.GiveUp(set(10, 120))
 	must(t, r.write(20))
-	if r.usedBytes() > 0 || r.count("dead_time_events") != 100 || r.count("run_dead_time/9") != 100 || !slices.Equal(r.Released(), set(0, 20)) {
+	if r.usedBytes() > 0 || r.count("dead_time_events") != 100 || !slices.Equal(r.Released(), set(0, 20)) {
 		t.Errorf("%d bytes in use, %d dead, released %v", r.usedBytes(), r.count("dead_time_events"), r.Released())
 	}
 	r.Release(set(0, 120))

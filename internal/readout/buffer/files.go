@@ -15,12 +15,13 @@ type spillFiles struct {
 	last     uint64 // the highest number used
 	writing  uint64 // the file being written, or 0
 	bytes    int64
-	blocked  bool // something is due, and the disk has no room for it or has failed
+	blocked  bool // events are due to be spilled, and the disk is full or has failed
+	proven   bool // some batch has reached the disk
 }
 
 type spillFile struct {
 	bytes   int64
-	batches int // that are still needed
+	batches int // the batches in it that are still needed
 }
 
 // begin numbers a new file, and protects it from deletion.
@@ -28,6 +29,14 @@ func (f *spillFiles) begin() uint64 {
 	f.writing = f.last + 1
 	f.grow(f.writing, 0)
 	return f.writing
+}
+
+// doubt skips a file number, because the last file may end in a torn write. So a file is followed by the next number
+// only if all of it was synced, however many restarts there have been.
+func (f *spillFiles) doubt() {
+	if f.last > 0 {
+		f.last++
+	}
 }
 
 func (f *spillFiles) grow(file uint64, bytes int64) {
@@ -42,11 +51,15 @@ func (f *spillFiles) grow(file uint64, bytes int64) {
 	f.last = max(f.last, file)
 }
 
-func (f *spillFiles) keep(file uint64)          { f.byNumber[file].batches++ }
+func (f *spillFiles) keep(file uint64) {
+	f.byNumber[file].batches++
+	f.proven = true
+}
+
 func (f *spillFiles) forget(p eventindex.Place) { f.byNumber[p.File].batches-- }
 func (f *spillFiles) batches(file uint64) int   { return f.byNumber[file].batches }
 
-// spent lists the files that hold nothing of use, and never will again.
+// spent lists the files that hold no needed batch and are no longer being written.
 func (f *spillFiles) spent() []uint64 {
 	var numbers []uint64
 	for number, file := range f.byNumber {

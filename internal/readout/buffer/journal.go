@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 const (
@@ -25,7 +25,7 @@ type journal struct {
 	run             uint32
 	out             disk.File // nil: the next save writes a new file
 	saved           checkpoint
-	size, rewritten int64 // now, and when it was last written afresh
+	size, rewritten int64 // the file's size now, and just after it was last written afresh
 }
 
 // journalLoop saves the marks and releases, and deletes spent spill files. That is
@@ -48,8 +48,8 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Run, "error", err)
 		}
 		buf.journalErr = err
-		// Even if the save failed: a full disk gets room only this way, and released
-		// events that read as Lost after a restart lose to their real results.
+		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
+		// their released events may read as Lost, but such a verdict loses to the real result.
 		buf.deleteSpill(spent)
 	}
 }
@@ -90,7 +90,7 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 	if err := j.disk.MakeDir(j.dir); err != nil {
 		return err
 	}
-	_ = j.disk.Remove(path + ".new") // of an attempt that failed; if it stays, Create fails
+	_ = j.disk.Remove(path + ".new") // left by a failed attempt; if it cannot be removed, Create reports that
 	if j.out, err = j.disk.Create(path + ".new"); err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 	return j.disk.SyncDir(j.dir)
 }
 
-// writeSynced gives the entry blocks of its own, so that a torn write harms no earlier one.
+// writeSynced writes an entry in disk blocks of its own, so that a torn write harms no earlier entry.
 func (j *journal) writeSynced(entry []byte) error {
 	blocks := disk.Aligned(len(entry))
 	copy(blocks, entry)

@@ -9,11 +9,11 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
-// The journal is a row of entries. Each has the whole state but for the block
-// boundaries that earlier entries gave. Zeros may follow each, since version 2. Little endian:
+// The journal is a sequence of entries. Each has the whole state, except for the block boundaries that earlier entries
+// gave. Since version 2, zeros may follow an entry. Numbers are little endian:
 //
 //	| "KHLD" | version u32 | body bytes u32 | body | CRC-32C of all before it in the entry u32 |
 //	body: | run u32 | flags u32: 1 started, 2 ended | next ID u64 | beam time in ns u64 |

@@ -7,18 +7,19 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
-// The limits of one Read, which bound its Scratch.
+// These are the limits of one Read, which bound its Scratch.
 const (
 	MaxReadEvents     = 1 << 22
 	maxReadSpillBytes = 1 << 30
 )
 
-// The reasons for which some of a range is gone.
+// These errors say why part of a range is no longer in the buffer.
 var (
 	ErrReleased = errors.New("already released")
 	ErrGivenUp  = errors.New("given up")
@@ -60,7 +61,10 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 	if err := buf.gather(marked, scratch); err != nil {
 		return err
 	}
-	return send(scratch.index, scratch.data)
+	if shrunk := ring.Guard(func() { err = send(scratch.index, scratch.data) }); shrunk != nil {
+		return shrunk
+	}
+	return err
 }
 
 // awaitAndPin copies the batches that hold r into s, and pins them. It
@@ -158,8 +162,8 @@ func (buf *Buffer) readSpilled(b *eventindex.Batch, want ids.Range, buffer []byt
 	return []eventindex.Part{part}, err
 }
 
-// appendRecords appends the records of a batch's events from the first on, as many
-// as index has room for, and fills index with their lengths. With no part it leaves both alone.
+// appendRecords appends to data the records of a batch's events, starting at the event numbered first, and writes their
+// lengths to index until it is full. If there are no parts, it changes neither.
 func appendRecords(data [][]byte, index []uint32, parts []eventindex.Part, first int) [][]byte {
 	if len(parts) == 1 {
 		offsets := parts[0].Offsets[first:][:len(index)+1]
@@ -178,7 +182,8 @@ func appendRecords(data [][]byte, index []uint32, parts []eventindex.Part, first
 	return data
 }
 
-// appendPiece joins neighbours in memory, to keep a vectored send short.
+// appendPiece appends a piece to data. It merges the piece with the last one if they are adjacent in memory, to keep a
+// vectored send short.
 func appendPiece(data [][]byte, piece []byte) [][]byte {
 	if len(piece) == 0 {
 		return data

@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 

@@ -6,20 +6,20 @@ import (
 	"log/slog"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 const (
-	// spillAtPercent of the buffer time is the age at which events go to disk. It
-	// lies above the half that a healthy run may use, and leaves the rest for the write.
-	spillAtPercent = 55
-	// spillChecks is how often in one buffer time the ages are looked at.
+	// holdsInDepth sets how long one request to hold the spill lasts: the buffer time divided by this.
+	holdsInDepth = 8
+	// spillChecks is how many times in one buffer time the events' ages are checked.
 	spillChecks = 40
-	// groupBytes is the most that is written for one sync. It holds the largest batch.
+	// groupBytes is the most that is written before one sync. It is large enough for the largest batch.
 	groupBytes = 16 << 20
-	// writeBytes is the most that waits in the disk's queue. On a shared disk the
-	// stores' syncs, which end the need to spill, wait behind it.
+	// writeBytes is the most that the spill has in the disk's queue at once. On a shared disk the stores' syncs wait
+	// behind it, and those syncs are what ends the need to spill.
 	writeBytes        = 1 << 20
 	maxSpillFileBytes = 64 << 20
 )
@@ -38,7 +38,7 @@ type spiller struct {
 func (buf *Buffer) spillLoop(ctx context.Context) {
 	s := spiller{Buffer: buf}
 	defer s.closeFile()
-	defer s.setGauges(0, 0, 0) // no other run may follow to do so
+	defer s.setGauges(0, 0, 0) // there may be no later run to reset them
 	clock, period := buf.config.Clock, max(buf.config.Depth/spillChecks, time.Millisecond)
 	for urgent := buf.wakeSpill; clock.Wait(ctx, clock.UntilBeat(period), urgent); {
 		s.updateGauges()
@@ -48,19 +48,33 @@ func (buf *Buffer) spillLoop(ctx context.Context) {
 			continue
 		}
 		if urgent = buf.wakeSpill; more {
-			wake(buf.wakeSpill)
+			buf.wakeSpill.Ask()
 		}
 	}
 }
 
-// Spill asks for room in the rings, and reports whether waiting may bring any. It
-// cannot if the spill is full, failing or resting, or memory holds nothing to spill.
+// Spill asks for room in the rings, and reports whether waiting may bring any. It will not if the spill is full,
+// failing or on hold, or if memory holds nothing to spill.
 func (buf *Buffer) Spill() (hopeful bool) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	wake(buf.wakeSpill)
+	buf.wakeSpill.Ask()
 	_, spillable := buf.index.Oldest()
-	return spillable && !buf.files.blocked && !buf.closed && !buf.index.SpillRests(buf.nowNs())
+	return spillable && !buf.files.blocked && !buf.closed && !buf.spillHeld()
+}
+
+// HoldSpill pauses the spill for a moment, at the dispatcher's request. A spill that cannot keep up with the excess
+// saves nothing, and takes processor and disk time from the slices that could get through.
+func (buf *Buffer) HoldSpill() {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.heldUntil = buf.config.Clock.Now().Add(buf.config.Depth / holdsInDepth)
+}
+
+// spillHeld reports whether a request to hold the spill is in force. Such a request is ignored while a feeder is
+// catching up, since that feeder waits for the spill and loses nothing however slow it is.
+func (buf *Buffer) spillHeld() bool {
+	return buf.config.Clock.Now().Before(buf.heldUntil) && !buf.index.CatchingUp(buf.nowNs())
 }
 
 var errSpillFull = errors.New("the spill is full")
@@ -75,6 +89,9 @@ func (s *spiller) spillGroup() (more bool, err error) {
 	if err != nil {
 		// After a failed write or sync the file's end cannot be trusted.
 		s.closeFile()
+		s.mu.Lock()
+		s.files.doubt()
+		s.mu.Unlock()
 		return false, err
 	}
 	s.mu.Lock()
@@ -88,16 +105,16 @@ func (s *spiller) spillGroup() (more bool, err error) {
 	return more, nil
 }
 
-// takeDue chooses the next group, and pins it. It also leaves a file that is
-// long enough, or has nothing of use, so that it can be deleted.
+// takeDue chooses the next group of batches to spill, and pins them. It also closes the current file if that is long
+// enough or has no needed batch, so that it can be deleted.
 func (s *spiller) takeDue() (due []eventindex.Batch, more bool, err error) {
 	s.mu.Lock()
-	rests := s.index.SpillRests(s.nowNs())
+	held := s.spillHeld()
 	spent := s.out != nil && (s.files.batches(s.file) == 0 || s.size >= min(maxSpillFileBytes, s.config.SpillBytes/16))
 	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
-	beforeNs := s.nowNs() - int64(s.config.Depth)/100*spillAtPercent
+	beforeNs := s.nowNs() - int64(timing.SpillAge(s.config.Depth))
 	due = s.index.Due(beforeNs, func(b *eventindex.Batch) bool {
-		if rests {
+		if held {
 			return false
 		}
 		room -= roundUp(spillRecordBytes(b.Len(), b.Bytes()), spillAlign)
@@ -146,12 +163,12 @@ func (s *spiller) write(due []eventindex.Batch) (places []eventindex.Place, err 
 		err = s.out.Sync()
 	}
 	if err != nil {
-		_ = s.out.Truncate(at) // or a restart would prefer these records to the ring's, which are sound
+		_ = s.out.Truncate(at) // otherwise a restart would prefer these doubtful records to the sound ones in the ring
 	}
 	return places, err
 }
 
-// prepare makes sure of a buffer, and of a file whose name is durable.
+// prepare makes sure that the spiller has a write buffer, and an open file whose name is durable.
 func (s *spiller) prepare() (err error) {
 	if s.buffer == nil {
 		s.buffer = disk.Aligned(int(min(s.config.SpillBytes, groupBytes)))
@@ -199,7 +216,7 @@ func (s *spiller) updateGauges() {
 	if !waiting {
 		oldest.BeamNs = s.nowNs()
 	}
-	// A finished run sets the gauges to rest once, and then leaves them to the next.
+	// A finished run zeroes the gauges once, and then leaves them to the next run.
 	idle := ended && !waiting && s.SpillFill() == 0
 	if idle && s.gaugesAtRest {
 		return

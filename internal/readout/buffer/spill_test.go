@@ -17,8 +17,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 var update = flag.Bool("update", false, "write the golden files of a new format version")
@@ -287,7 +287,7 @@ func TestATornJournalGivesAnEarlierState(t *testing.T) {
 		}
 	}
 	j.rewritten = -journalSlackBytes
-	c.marks.EndAt(2)
+	c.marks.End()
 	must(t, j.save(c))
 	data, err = os.ReadFile(filepath.Join(dir, journalName))
 	must(t, err)

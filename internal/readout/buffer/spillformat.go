@@ -13,8 +13,9 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // A spill file is a row of spill records, one for each batch. Each starts at a
@@ -30,7 +31,7 @@ const (
 	spillHeaderBytes = 36
 	spillAlign       = 512
 	spillName        = "%d.spill"
-	// maxBatchBytes is a batch that was almost full before it took the largest record.
+	// maxBatchBytes is the largest possible batch: one that was almost full before it took the largest record.
 	maxBatchBytes = eventindex.BatchBytes + event.MaxEventBytes
 )
 
@@ -66,7 +67,8 @@ func appendSpillRecord(dst []byte, run uint32, b *eventindex.Batch) []byte {
 		dst = le.AppendUint32(dst, uint32(b.BytesBefore(id+1)))
 	}
 	for _, piece := range appendRecords(nil, make([]uint32, b.Len()), b.Parts, 0) {
-		dst = append(dst, piece...)
+		for ring.Guard(func() { dst = append(dst, piece...) }) != nil { // its ring has shrunk, and now reads as zeros
+		}
 	}
 	record := dst[start:]
 	le.PutUint32(record[28:], checksum(record[spillHeaderBytes:]))
@@ -115,8 +117,8 @@ func spillReadBytes(b *eventindex.Batch) int {
 	return disk.RoundUp(int(b.Place.At%disk.BlockBytes + b.Place.Bytes))
 }
 
-// readSpillRecord returns errDamaged if the bytes are gone for good. Other
-// errors, such as a lack of descriptors, say nothing about them.
+// readSpillRecord reads a spilled batch. It returns errDamaged if the bytes are gone for good. Other errors, such as a
+// lack of descriptors, may pass.
 func readSpillRecord(d disk.FS, dir string, run uint32, b *eventindex.Batch, buffer []byte) (eventindex.Part, error) {
 	f, err := d.Open(spillPath(dir, b.Place.File), disk.Cache)
 	if err == nil {
@@ -181,9 +183,15 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 		files.grow(file, entry.Bytes)
 		found = append(found, batches...)
 	}
-	// Only the last write can be torn. What it spoilt is left out, so that a feeder can send it again.
+	// Only a file's last write can be torn, and not even that if the file with the next number has records (see
+	// spillFiles.doubt). Records that a torn write damaged are left out, so that a feeder can send them again.
+	written := map[uint64]bool{}
+	for _, b := range found {
+		written[b.Place.File] = true
+	}
+	files.doubt()
 	found = slices.DeleteFunc(found, func(b *eventindex.Batch) bool {
-		if b.Place.File != files.last || files.byNumber[files.last].bytes-b.Place.At > groupBytes {
+		if written[b.Place.File+1] || files.byNumber[b.Place.File].bytes-b.Place.At > groupBytes {
 			return false
 		}
 		_, err := readSpillRecord(d, dir, run, b, disk.Aligned(spillReadBytes(b)))

@@ -1,7 +1,7 @@
 package feed
 
 import (
-	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
@@ -13,11 +13,12 @@ const maxIDJump = 1 << 32
 // A mark that lies beyond all the events sent is in doubt until the next one: a
 // glitch in its ID would otherwise put the rest of the run below the head.
 type checker struct {
-	// marks follows the feeder's. Up to resumed, the head when the feeder was
-	// welcomed, the feeder is repeating itself.
+	// marks follows the feeder's marks. resumed is the buffer's head when the feeder was welcomed; anything up to there
+	// is a repeat.
 	marks   eventindex.Marks
 	resumed eventindex.Head
-	// trusting is for a feeder that sends only some of the events, and whose marks others check.
+	// trusting turns the doubting of marks off. It is for a feeder that sends only some of the events, whose marks are
+	// checked against the other lanes'.
 	trusting bool
 	filled   uint64 // the ID after the highest sent
 
@@ -72,8 +73,8 @@ func (c *checker) mark(m mark) error {
 	return c.pass(m)
 }
 
-// settle accepts the mark in doubt, given an ID that came after it. If that shows it
-// to be wrong, it stands for the events that had been sent before it.
+// settle accepts the mark that is in doubt, given an ID that came after it. If that ID shows the mark to be wrong, the
+// mark is corrected to cover only the events sent before it.
 func (c *checker) settle(laterID uint64) error {
 	m := c.doubted
 	if m == nil {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// clock counts the time for which the process has run, and every limit on a feeder is set by it.
-// It stands still in a pause, after which the feeders' messages are waiting to be read.
+// clock counts the time for which the process has been running, and all timeouts on feeders use it. It stands still
+// while the process is paused, so feeders whose messages were waiting meanwhile are not blamed.
 type clock struct {
 	mu     sync.Mutex
 	now    time.Duration

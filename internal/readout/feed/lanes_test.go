@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
@@ -208,9 +208,9 @@ func TestMistakesInPacketsAreNamed(t *testing.T) {
 		f.dial(test.messages...).awaitRefusal(test.code, text)
 	}
 	d := f.newDriver(0, 0)
-	d.write(changed(0, 7))
-	d.send(mark2(3, 5, 12))
-	d.awaitRefusal(board.CodeMalformed, "kind 7")
+	d.write(f.packet(10, 12, 4))
+	d.send(mark2(3, 1005, 12))
+	d.awaitRefusal(board.CodeOrder, "has had no mark")
 	if head, _ := f.Head(); head.BeamNs != 0 {
 		t.Errorf("the head moved to %+v", head)
 	}

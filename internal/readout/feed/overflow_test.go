@@ -1,15 +1,14 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -71,37 +70,52 @@ func TestARingsOverflowIsDeadTimeOnlyIfTheSiteCausedIt(t *testing.T) {
 		regard       Regard
 		fill         float64
 		paused, back time.Duration
+		meanwhile    *Regard // is heeded in place of the pause
 		want         ids.Set
 	}{
 		"nothing takes its events":   {regard: Regard{Reached: true}, fill: 0.9, want: skipped},
 		"long after a pause":         {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, back: 2 * time.Second, want: skipped},
 		"in a pause":                 {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second},
 		"just after a pause":         {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, back: time.Second / 2},
+		"in a change of dispatcher":  {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second / 5, meanwhile: &Regard{}, want: skipped},
+		"hurried for a moment":       {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second / 5, meanwhile: &Regard{Reached: true, Hurried: true}, back: time.Second / 2, want: skipped},
+		"just after a cut":           {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, meanwhile: &Regard{}, back: time.Second / 2},
 		"cut off":                    {fill: 0.9},
 		"skipped":                    {regard: Regard{Reached: true, Hurried: true}, fill: 0.9},
 		"its driver skips with room": {regard: Regard{Reached: true}, fill: 0.1},
 	} {
-		t.Run(name, func(t *testing.T) {
-			withPiped(t, func(p *piped) {
-				memory, err := ring.Private(1 << 20)
-				must(t, err)
-				defer func() { must(t, memory.Close()) }()
-				memory.Publish(uint64(c.fill * float64(memory.Size())))
-				p.server.rings[fileID{}] = &sharedRing{Reader: ring.NewReader(memory, &p.server.frozen), sessions: 1}
-				heedFor := func(d time.Duration) {
-					for range d / tickPeriod {
-						time.Sleep(tickPeriod)
-						p.server.Heed(c.regard)
+		// Board 5 has the ring that overflows. Board 4 shares it, or has a ring with room.
+		for _, boards := range [][]uint16{{4, 5}, {5}} {
+			t.Run(fmt.Sprint(name, boards), func(t *testing.T) {
+				withPiped(t, func(p *piped) {
+					d := p.drive(boards[0], uint16(len(boards)), 1<<16)
+					d.mark(0, 0)
+					if len(boards) == 1 {
+						other := p.drive(4, 1, 1<<16)
+						other.write(p.packet(0, 5, 4))
+						other.mark(0, 0)
+						other.mark(5, 2)
+						other.mark(10, 5)
 					}
-				}
-				heedFor(2 * time.Second)
-				time.Sleep(c.paused)
-				heedFor(c.back)
-				p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), p.packet(4, 5, 4, 5), mark2(3, 10, 5))
-				synctest.Wait()
-				p.wantGivenUp(c.want)
+					d.write(p.packet(0, 1, boards...), p.sized(1, int(c.fill*(1<<16))))
+					d.mark(5, 2)
+					heedFor := func(d time.Duration, regard *Regard) {
+						for range d / tickPeriod {
+							if time.Sleep(tickPeriod); regard != nil {
+								p.server.Heed(*regard)
+							}
+						}
+					}
+					heedFor(2*time.Second, &c.regard)
+					heedFor(c.paused, c.meanwhile)
+					heedFor(c.back, &c.regard)
+					d.write(p.packet(4, 5, boards...))
+					d.mark(10, 5)
+					p.wantHead(5)
+					p.wantGivenUp(c.want)
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/board"
-	"valmont.example/kestrel/internal/proto/link"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -134,6 +134,7 @@ type feeder struct {
 	conn    net.Conn
 	welcome board.Welcome
 	status  board.Status
+	notices string
 }
 
 var hello = board.Encode(board.KindHello, []byte(board.Magic), uint32(1))
@@ -178,6 +179,9 @@ func (c *feeder) receive() *board.Refusal {
 	switch le.Uint32(header) {
 	case board.KindError:
 		return &board.Refusal{Code: board.Code(le.Uint32(body)), Text: string(body[4:])}
+	case board.KindNotice:
+		c.notices += string(body[4:])
+		return nil
 	case board.KindWelcome:
 		_, err = binary.Decode(body, le, &c.welcome)
 		must(c, err)

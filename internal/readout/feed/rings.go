@@ -6,13 +6,15 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/proto/board"
 )
 
 // ListenForRings opens the socket in a readout's folder. Whoever may write to it may feed the readout.
@@ -38,24 +40,25 @@ func ListenForRings(dir string) (net.Listener, error) {
 
 type fileID struct{ device, inode uint64 }
 
-// sharedRing is a feeder's ring. It has one reader however often the feeder connects.
+// sharedRing is a feeder's ring. All connections that bring the same ring share one reader.
 type sharedRing struct {
-	*ring.Reader
+	window
+	id       fileID
 	sessions int // guarded by the server's lock
 
 	handOver sync.Mutex
-	owner    *session
+	owner    atomic.Pointer[session]
 }
 
-// takeOver makes f the only session that reads the ring, unless a newer one does. A packet
-// can be read only once, so the last owner finishes with its own before f joins any run.
+// takeOver makes f the only session that reads the ring, unless a newer session has it. A packet can be read only once,
+// so the previous owner finishes its current packet before f joins any run.
 func (r *sharedRing) takeOver(f *session) error {
 	replaced := board.Refuse(board.CodeReplaced, "a newer connection has this ring now")
 	r.handOver.Lock()
 	defer r.handOver.Unlock()
-	old := r.owner
+	old := r.owner.Load()
 	if old == nil {
-		r.owner = f
+		r.owner.Store(f)
 		return nil
 	}
 	if old.serial > f.serial {
@@ -64,7 +67,7 @@ func (r *sharedRing) takeOver(f *session) error {
 	old.mu.Lock()
 	defer old.mu.Unlock()
 	old.cancel(replaced)
-	r.owner = f
+	r.owner.Store(f)
 	return nil
 }
 
@@ -101,43 +104,34 @@ func (s *Server) attach(file *os.File) (*sharedRing, error) {
 	id := fileID{stat.Dev, stat.Ino}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := s.rings[id]
-	if r == nil {
+	at := slices.IndexFunc(s.rings, func(r *sharedRing) bool { return r.id == id && r.Ring().Current() })
+	if at < 0 {
 		memory, err := ring.Open(file)
 		if err != nil {
 			return nil, board.Refuse(board.CodeMalformed, "%v", err)
 		}
-		r = &sharedRing{Reader: ring.NewReader(memory, &s.frozen)}
-		s.rings[id] = r
+		at, s.rings = len(s.rings), append(s.rings, &sharedRing{id: id, window: window{Reader: ring.NewReader(memory, &s.frozen)}})
 	}
+	r := s.rings[at]
 	r.sessions++
 	return r, nil
 }
 
-// detach gives a ring back. With no feeder it is kept only while events in it are held.
+// detach gives a ring back. A ring with no feeder stays mapped only while a buffer holds events in it.
 func (s *Server) detach(r *sharedRing) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.sessions--
 }
 
-// fullestRing is the highest share of a feeder's ring that is in use.
-func (s *Server) fullestRing() (fill float64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, r := range s.rings {
-		fill = max(fill, r.Fill())
-	}
-	return fill
-}
-
-// sweepRings unmaps the rings that have neither a feeder nor events.
+// sweepRings refuses the feeders whose rings have shrunk, and unmaps the rings that have neither a feeder nor events.
 func (s *Server) sweepRings() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id, r := range s.rings {
-		if r.sessions == 0 && r.CloseIfIdle() {
-			delete(s.rings, id)
+	s.rings = slices.DeleteFunc(s.rings, func(r *sharedRing) bool {
+		if owner := r.owner.Load(); r.Ring().Shrunk() && owner != nil {
+			owner.cancel(ring.ErrShrunk)
 		}
-	}
+		return r.sessions == 0 && r.closeIfIdle()
+	})
 }

@@ -5,26 +5,27 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
-// Once a stop has been requested, a run ends at its last mark after this long
-// without a new one: the shorter if no feeder is connected.
+// Once a stop has been requested, a run ends at its last mark if no new mark comes for this long: absentPatience if no
+// feeder is connected, and otherwise silentPatience.
 const (
 	absentPatience = 5 * time.Second
 	silentPatience = 30 * time.Second
 )
 
-// run is one run's way from its feeders to its buffer.
+// run carries one fill's data from its feeders to its buffer.
 type run struct {
 	api.Run
 	buffer *buffer.Buffer
 	// onEnd tells the feeders that the run has ended.
-	onEnd func()
+	onEnd  func()
+	stopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool) // or nil
 
 	mu        sync.Mutex
 	merger    merger
@@ -33,14 +34,14 @@ type run struct {
 	standing  standing
 	// now is how long the process has had this run, by the server's clock.
 	now      time.Duration
-	moved    time.Duration // when the head last did
+	moved    time.Duration // when the head last moved
 	stopping time.Duration // for how long the run has been due to end
-	closed   bool          // it takes no more
-	over     bool          // and nothing of it will be asked for
+	closed   bool          // the run takes no more packets or marks
+	over     bool          // it is closed, and no feeder will be asked to resend any of it
 }
 
-// join makes a session the feeder of its lane, and returns the marks that it is to go on from,
-// and whether events may have been sent to nobody.
+// join makes a session the feeder of its lane. It returns the marks from which the feeder is to continue, and whether
+// earlier events may have been sent while nobody was listening.
 func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -65,7 +66,7 @@ func (r *run) leave(l *lane, f *session) {
 	}
 }
 
-// add takes over a packet's pin.
+// add gives a packet to its lane, and takes over the packet's pin.
 func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,8 +108,8 @@ func (r *run) makeWay() bool {
 	return slices.ContainsFunc(r.merger.lanes, (*lane).makeWay)
 }
 
-// pressed reports whether to wait on for a late lane would lose events, in the other readouts or in the other lanes.
-// A feeder on TCP can be held back for one that is catching up. A board that writes a ring cannot.
+// pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
+// feeder on TCP can be held back while another catches up, but a board that writes a ring cannot.
 func (r *run) pressed() bool {
 	return r.standing.Hurried || slices.ContainsFunc(r.merger.lanes, func(l *lane) bool {
 		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || r.now-r.moved >= r.merger.patience)
@@ -116,12 +117,15 @@ func (r *run) pressed() bool {
 }
 
 func (r *run) advance(pressed bool) {
-	r.merger.advance(r.now, pressed, func(s step) {
+	if !r.heedStop() {
+		return
+	}
+	r.merger.advance(r.now, pressed, func(s step) bool {
 		r.moved = r.now
 		r.giveUp(s)
 		// The marks have been checked, so the buffer refuses one only once it has ended.
 		_ = r.buffer.Mark(s.beamNs, s.id, s.batches, s.overflow)
-		r.stop(s.beamNs%int64(r.Block) == 0)
+		return r.heedStop()
 	})
 	if r.merger.ended() {
 		r.buffer.End()
@@ -132,15 +136,21 @@ func (r *run) advance(pressed bool) {
 	}
 }
 
-// stop ends the run if it has reached its stop. The synthetic detector's goes back
-// to a stop that it hears of too late, so that all readouts end at the same ID.
-func (r *run) stop(onBoundary bool) {
-	switch reached := r.stopBlock != 0 && uint64(r.merger.head.BeamNs/int64(r.Block)) >= r.stopBlock; {
-	case reached && !r.External:
-		r.buffer.EndAt(r.stopBlock)
-	case reached && onBoundary:
-		r.buffer.EndAt(uint64(r.merger.head.BeamNs / int64(r.Block)))
+// heedStop reports whether the run may take another mark. If the newest mark is the boundary of the stop's block, or of
+// a later block, it ends the fill there. It never goes back to a stop that it hears of late, since every marked event
+// must be decided.
+func (r *run) heedStop() (mayMark bool) {
+	at := r.merger.head.BeamNs
+	if r.stopOf != nil {
+		stopBlock, mayMark := r.stopOf(r.Number, at)
+		if r.stopBlock = max(r.stopBlock, stopBlock); !mayMark {
+			return false
+		}
 	}
+	if r.stopBlock != 0 && at%int64(r.Block) == 0 && uint64(at/int64(r.Block)) >= r.stopBlock {
+		r.buffer.End()
+	}
+	return true
 }
 
 func (r *run) close() {
@@ -151,15 +161,15 @@ func (r *run) close() {
 	}
 }
 
-// refuseFeeders has them connect again, to a run that has a new buffer.
+// refuseFeeders disconnects the run's feeders, so that they connect again to the run's new buffer.
 func (r *run) refuseFeeders() {
 	for _, f := range r.feeders {
 		f.cancel(board.Refuse(board.CodeOrder, "the marks ran ahead of the other readouts', so this one takes the run afresh"))
 	}
 }
 
-// tick goes on without late feeders, and lets a stop complete when the feeders will
-// never reach it. It returns how long the head has stood still, and the boards that are not waited for.
+// tick stops waiting for late feeders, and completes a stop that the feeders will never reach. It returns how long the
+// head has stood still, and the number of boards that are not waited for.
 func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -175,7 +185,6 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 		patience = silentPatience
 	}
 	abandoned := func() bool { return min(r.stopping, r.now-r.moved) >= patience }
-	r.stop(false)
 	r.advance(abandoned() || r.pressed()) // what the other lanes have sent is part of the run
 	if abandoned() {
 		r.buffer.End()

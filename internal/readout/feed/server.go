@@ -1,16 +1,20 @@
-// Package feed takes the boards' fragments into a readout's buffers: from rings in
-// shared memory, and over TCP.
+// Package feed takes the boards' fragments into a readout's buffers, from rings in shared memory and over TCP. Its
+// invariant is that an event enters the buffer only with the mark that covers it, and that marks never go back. A bad
+// packet, mark or ring costs only its own events.
+//
+// A *mark* says which IDs precede a beam time. A *lane* is one feeder's share of the boards' events. The *inbox* is the
+// readout's own ring, into which packets from TCP are read.
 package feed
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/buffer"
@@ -18,7 +22,11 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-const tickPeriod = 50 * time.Millisecond
+const (
+	tickPeriod = 50 * time.Millisecond
+	// refusalStands is how long a refusal is reported. It is longer than a feeder waits before it connects again.
+	refusalStands = 2 * time.Second
+)
 
 // Config describes a readout to its feeders.
 type Config struct {
@@ -26,6 +34,9 @@ type Config struct {
 	// MemoryBytes is the room for what comes over TCP. It is taken when first needed.
 	MemoryBytes int64
 	Metrics     *telemetry.Set
+	// StopOf is called before each mark. It returns the block at which the fill stops, and whether a mark may follow
+	// the one at headNs. It may be nil.
+	StopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool)
 }
 
 // Server speaks the board protocol, for all the runs that a readout takes.
@@ -33,11 +44,10 @@ type Server struct {
 	Config
 	began time.Time
 	clock clock
-	// frozen keeps the rings' contents for the next process.
-	frozen atomic.Bool
-	// attached counts the feeders of version 2 that could take a run.
-	attached atomic.Int32
+	// frozen stops the rings from being freed, so that their contents remain for the next process.
+	frozen   atomic.Bool
 	accepted atomic.Uint64
+	refusals refusals
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
 	populated chan struct{}
@@ -45,12 +55,17 @@ type Server struct {
 	mu      sync.Mutex
 	runs    []*run // oldest first
 	changed chan struct{}
-	rings   map[fileID]*sharedRing
+	rings   []*sharedRing
+	// attached lists the feeders of version 2 that could take a run.
+	attached []*session
+	// refusal is why a feeder's boards or ring were last refused.
+	refusal   error
+	refusedAt time.Time
 }
 
 // NewServer returns a server with no run.
 func NewServer(c Config) *Server {
-	s := &Server{Config: c, began: time.Now(), changed: make(chan struct{}), populated: make(chan struct{}), rings: map[fileID]*sharedRing{}}
+	s := &Server{Config: c, began: time.Now(), changed: make(chan struct{}), populated: make(chan struct{})}
 	s.clock.timers = map[*timer]struct{}{}
 	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {
 		memory, err := ring.Private(c.MemoryBytes)
@@ -59,17 +74,34 @@ func NewServer(c Config) *Server {
 		}
 		go func() {
 			defer close(s.populated)
-			if err := memory.Populate(); err != nil {
-				slog.Error("cannot take the memory for feeders on TCP", "error", err)
-			}
+			memory.Populate()
 		}()
 		return ring.NewReader(memory, new(atomic.Bool)), nil
 	})
 	return s
 }
 
-// Attached reports whether a feeder of version 2 is connected, and has its memory.
-func (s *Server) Attached() bool { return s.attached.Load() > 0 }
+// Fed returns the boards whose feeder of version 2 is connected and has its memory. If a feeder has just been refused
+// because of its boards or its ring, Fed also returns the reason.
+func (s *Server) Fed() (boards ids.Set, refusal error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.attached {
+		boards.Add(ids.Range{First: uint64(f.hello.FirstBoard), End: uint64(f.hello.FirstBoard) + uint64(f.hello.Boards)})
+	}
+	if time.Since(s.refusedAt) < refusalStands {
+		refusal = s.refusal
+	}
+	return boards, refusal
+}
+
+// unfit records why a feeder that does not fit this readout was refused.
+func (s *Server) unfit(refusal error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refusal, s.refusedAt = refusal, time.Now()
+	return refusal
+}
 
 // Take makes these the runs that feeders write to, oldest first, each with its
 // buffer. When it returns, nothing writes to any other. A run ends at its StopBlock, if
@@ -83,7 +115,7 @@ func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
 			r = was[at]
 		}
 		r.mu.Lock()
-		r.stopBlock = o.StopBlock
+		r.stopBlock = max(r.stopBlock, o.StopBlock)
 		r.mu.Unlock()
 		runs = append(runs, r)
 	}
@@ -108,13 +140,13 @@ func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
 func (s *Server) newRun(o api.Run, h *buffer.Buffer) *run {
 	head, _ := h.Head()
 	resumed, _ := h.Resumed()
-	r := &run{Run: o, buffer: h, onEnd: s.announce, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
+	r := &run{Run: o, buffer: h, onEnd: s.announce, stopOf: s.StopOf, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
 	r.merger = merger{boards: s.Boards, patience: h.Depth() / 2, restarted: resumed || s.began.After(o.Start), head: head}
 	return r
 }
 
-// Freeze leaves all that is in the rings there, whatever the buffers give back from
-// now on. A readout calls it before it closes buffers of runs that are not over.
+// Freeze stops all freeing of the rings, whatever the buffers give back from now on. A readout calls it before it
+// closes the buffers of runs that are not over.
 func (s *Server) Freeze() { s.frozen.Store(true) }
 
 // current returns the runs, and a channel that closes when feeders have news to hear.
@@ -131,8 +163,8 @@ func (s *Server) announce() {
 	s.changed = make(chan struct{})
 }
 
-// Serve takes feeders until ctx ends, and then closes the listeners.
-// One on TCP must admit only peers that have proved the board key, as link.Listen does.
+// Serve takes feeders until ctx ends, and then closes the listeners. A TCP listener must admit only peers that have
+// proved the board key, as link.Listen does.
 func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 	var all sync.WaitGroup
 	defer all.Wait()
@@ -170,8 +202,8 @@ func (s *Server) tick(elapsed time.Duration) {
 	s.Metrics.Gauge("unfed_boards").Set(float64(boards))
 }
 
-// reserve finds room in the inbox, or none. It waits for the spill to make some: a
-// feeder that catches up can send faster than any disk writes, and meanwhile keeps the rest itself.
+// reserve finds room in the inbox, and returns no lease if there is none. It waits while the spill can make room,
+// because a feeder that is catching up can send faster than any disk writes, and keeps the rest itself meanwhile.
 func (s *Server) reserve(ctx context.Context, n int) ([]byte, *ring.Lease, error) {
 	inbox, err := s.inbox()
 	if err != nil {

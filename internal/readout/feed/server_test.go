@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 func TestFragmentsInAnyOrderBecomeRecords(t *testing.T) {
@@ -35,7 +35,7 @@ func TestFragmentsInAnyOrderBecomeRecords(t *testing.T) {
 	c.await(board.Status{NextBlock: 3, TakenNs: 2001, TakenID: 107, ReleasedBelow: 103, Ended: 1})
 }
 
-func TestTheDocumentedExample(t *testing.T) {
+func TestTheBytesOfVersion1(t *testing.T) {
 	text := "01000000 08000000 4b425244 01000000 03000000 10000000 0000000000000000 e803000000000000" +
 		"02000000 30000000 e803000000000000" + hex.EncodeToString(fragmentOf(1000, 4)) + "04000000 10000000 40420f0000000000 e903000000000000"
 	data, err := hex.DecodeString(strings.ReplaceAll(text, " ", ""))
@@ -137,7 +137,7 @@ func TestAnAbandonedRunEndsOnlyAfterAStop(t *testing.T) {
 }
 
 func TestMistakesAreNamed(t *testing.T) {
-	begun, half := slices.Concat(hello, markAt(0, 10)), board.Encode(board.KindFragment, uint64(10), make([]byte, event.MaxEventBytes/2+8))
+	begun := slices.Concat(hello, markAt(0, 10))
 	for text, test := range map[string]struct {
 		code     board.Code
 		messages [][]byte
@@ -148,7 +148,6 @@ func TestMistakesAreNamed(t *testing.T) {
 		"16 bytes, not 8":         {board.CodeMalformed, [][]byte{hello, board.Encode(board.KindMark, uint64(0))}},
 		"multiple of 8":           {board.CodeMalformed, [][]byte{begun, board.Encode(board.KindFragment, make([]byte, 41))}},
 		"an event may have":       {board.CodeLimit, [][]byte{begun, {2, 0, 0, 0, 0xf8, 0xff, 0xff, 0xff}}},
-		"event 10 has more":       {board.CodeLimit, [][]byte{begun, half, half, markAt(1, 11)}},
 		"below 2^63":              {board.CodeLimit, [][]byte{hello, markAt(0, 1<<63)}},
 		"2^32 beyond":             {board.CodeLimit, [][]byte{begun, whole(1 << 40)}},
 		"one mark covers":         {board.CodeLimit, [][]byte{begun, markAt(1, 1<<23)}},
@@ -174,7 +173,7 @@ func TestUnmarkedBytesAreBounded(t *testing.T) {
 	var s sorter
 	s.bytes = make([]byte, maxPendingBytes-64, maxPendingBytes)
 	var r *board.Refusal
-	if err := s.fragment(0, make([]byte, 32)); err != nil || !errors.As(s.fragment(0, make([]byte, 8)), &r) || r.Code != board.CodeLimit {
+	if err := s.fragment(0, make([]byte, 32), 32); err != nil || !errors.As(s.fragment(0, make([]byte, 8), 8), &r) || r.Code != board.CodeLimit {
 		t.Errorf("%v, then %v", err, r)
 	}
 }
@@ -254,7 +253,7 @@ func TestWhatAFeederSentBeforeItClosedIsTaken(t *testing.T) {
 }
 
 // All readouts of the synthetic detector must end at the same ID.
-func TestASyntheticRunGoesBackToAStopThatIsHeardLate(t *testing.T) {
+func TestASyntheticFillEndsAtItsNextBoundaryAfterAStopThatIsHeardLate(t *testing.T) {
 	f := startFed(t)
 	f.run.External = false
 	f.restart()
@@ -263,9 +262,11 @@ func TestASyntheticRunGoesBackToAStopThatIsHeardLate(t *testing.T) {
 	d.send(mark2(3, 0, 0), mark2(3, 1000, 2), mark2(3, 2000, 4), mark2(3, 2500, 5))
 	d.await(board.Status{NextBlock: 3, TakenNs: 2500, TakenID: 5})
 	f.stopAt(1)
-	d.await(board.Status{NextBlock: 2, TakenNs: 1000, TakenID: 2, StopBlock: 1, Ended: board.Ended})
-	f.want(0, 2, "45,45", 0, 2)
-	if f.Release(ids.Of(ids.Range{End: 2})); f.OldestAge() != 0 || d.ring.Tail() != d.ring.Head() {
+	d.await(board.Status{NextBlock: 3, TakenNs: 2500, TakenID: 5, StopBlock: 1})
+	d.send(mark2(3, 3000, 5))
+	d.await(board.Status{NextBlock: 4, TakenNs: 3000, TakenID: 5, StopBlock: 1, Ended: board.Ended})
+	f.want(0, 5, "45,45,45,45,45", 0, 2, 4, 5)
+	if f.Release(ids.Of(ids.Range{End: 5})); f.OldestAge() != 0 || d.ring.Tail() != d.ring.Head() {
 		t.Errorf("the ring still holds %d bytes", d.ring.Head()-d.ring.Tail())
 	}
 }

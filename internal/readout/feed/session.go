@@ -6,10 +6,12 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/board"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/util/rawio"
 )
 
@@ -22,13 +24,17 @@ const (
 // session is one feeder's connection.
 type session struct {
 	*Server
-	conn   net.Conn
-	serial uint64 // in the order of connecting
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	in     *decoder
-	hello  board.Hello
-	ring   *sharedRing // nil on TCP
+	conn     net.Conn
+	serial   uint64 // in the order of connecting
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	in       *decoder
+	protocol protocol
+	hello    board.Hello
+	ring     *sharedRing // nil on TCP
+	// untold is a mistake that has not been reported to the feeder yet. It is sent noticePeriod after the last notice.
+	untold  atomic.Pointer[board.Refusal]
+	noticed time.Time
 
 	// mu is held while a message is taken, and while the ring is read.
 	mu      sync.Mutex
@@ -53,11 +59,11 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	var helpers sync.WaitGroup
 	if err == nil {
 		s.Metrics.Counter("feeder_connections").Add(1)
-		// A feeder of version 1 need not wait for its welcome.
+		// A feeder need not wait for its welcome.
 		var first []byte
 		if first, err = f.news(); err == nil {
 			helpers.Go(func() { f.report(first) })
-			helpers.Go(f.countAttached)
+			helpers.Go(f.protocol.attend)
 			err = f.takeAll()
 		}
 	}
@@ -68,7 +74,7 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	f.farewell(context.Cause(f.ctx))
 }
 
-// limit has a deadline of the connection pass after d, by the server's clock.
+// limit makes a read or write deadline of the connection expire after d, by the server's clock.
 func (f *session) limit(d time.Duration, setDeadline func(time.Time) error) (stop func()) {
 	// A deadline that cannot be set means a closed connection, which the next use reports.
 	return f.clock.after(d, func() { _ = setDeadline(time.Now()) })
@@ -84,7 +90,7 @@ func (f *session) greet() error {
 		return err
 	}
 	h := &f.hello
-	if f.in, *h, err = newDecoder(start, rawio.Reader(f.conn)); err != nil {
+	if err := f.readHello(start, rawio.Reader(f.conn), file != nil); err != nil {
 		return err
 	}
 	if h.Boards == 0 {
@@ -92,26 +98,22 @@ func (f *session) greet() error {
 	}
 	switch {
 	case int(h.FirstBoard) < f.FirstBoard || int(h.FirstBoard)+int(h.Boards) > f.FirstBoard+f.Boards:
-		return board.Refuse(board.CodeLimit, "%d boards from %d: this readout has %d from %d", h.Boards, h.FirstBoard, f.Boards, f.FirstBoard)
+		return f.unfit(board.Refuse(board.CodeLimit, "%d boards from %d: this readout has %d from %d", h.Boards, h.FirstBoard, f.Boards, f.FirstBoard))
 	case h.Lane >= h.Lanes || h.Lanes > board.MaxLanes:
 		return board.Refuse(board.CodeLimit, "lane %d of %d: lanes count from 0, and there may be from 1 to %d", h.Lane, h.Lanes, board.MaxLanes)
 	case h.Flags&^board.Synthetic != 0:
 		return board.Refuse(board.CodeMalformed, "a hello has the unknown flags %#x", h.Flags)
-	case file != nil && f.in.version == 1:
-		return board.Refuse(board.CodeVersion, "a ring needs version 2 of the board protocol")
 	case file != nil:
-		if f.ring, err = f.attach(file); err == nil {
-			err = f.ring.takeOver(f)
+		if f.ring, err = f.attach(file); err != nil {
+			return f.unfit(err)
 		}
+		return f.ring.takeOver(f)
 	}
 	return err
 }
 
-// countAttached counts the feeder for as long as a run could start with it.
+// countAttached lists the feeder as attached, from when its memory is ready until its connection ends.
 func (f *session) countAttached() {
-	if f.in.version == 1 {
-		return
-	}
 	if f.ring == nil {
 		if _, err := f.inbox(); err != nil {
 			f.cancel(board.Refuse(board.CodeLimit, "%v", err))
@@ -122,20 +124,26 @@ func (f *session) countAttached() {
 		case <-f.ctx.Done():
 		}
 	}
-	f.attached.Add(1)
+	s := f.Server
+	s.mu.Lock()
+	s.attached = append(s.attached, f)
+	s.mu.Unlock()
 	<-f.ctx.Done()
-	f.attached.Add(-1)
+	s.mu.Lock()
+	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == f })
+	s.mu.Unlock()
 }
 
 func (f *session) takeAll() error {
 	for {
-		m, err := f.in.next()
+		kind, bodyBytes, err := f.in.next(f.protocol.begins)
 		if err == nil {
-			err = f.take(m)
+			err = f.protocol.take(kind, bodyBytes)
 		}
-		if err != nil {
+		if err != nil && !f.refusals.repeated(f.hello, err) {
 			return err
 		}
+		f.passOver(err)
 	}
 }
 
@@ -144,7 +152,7 @@ func (f *session) leave() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, st := range f.streams {
-		_ = st.checker.settle(board.MaxID) // the connection has its reason to end already
+		_ = st.checker.settle(board.MaxID) // the connection is ending anyway
 		st.run.leave(st.lane, f)
 	}
 	if f.streams = nil; f.ring != nil {

@@ -1,13 +1,13 @@
 package feed
 
 import (
-	"errors"
-	"io"
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/proto/board"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -17,16 +17,18 @@ const doubtPeriod = 250 * time.Millisecond
 
 // stream is one connection's part in one run.
 type stream struct {
-	run     *run
-	lane    *lane
-	checker checker
-	sorter  sorter // for version 1
-	told    board.Status
+	session  *session
+	run      *run
+	lane     *lane
+	checker  checker
+	afterGap bool // events before its first may have been sent to nobody
+	told     board.Status
+	packedTo uint64 // the ID after the last packet from the connection
 }
 
 func (f *session) newStream(r *run) *stream {
-	st := &stream{run: r}
-	st.lane, st.checker.marks, st.sorter.gap = r.join(f)
+	st := &stream{session: f, run: r}
+	st.lane, st.checker.marks, st.afterGap = r.join(f)
 	st.told, st.checker.resumed, st.checker.trusting = r.status(), st.checker.marks.Head, f.hello.Lanes > 1
 	// The welcome must say where the checker starts, whatever other feeders have done since.
 	if head := st.checker.resumed; st.told.Ended == 0 {
@@ -34,10 +36,8 @@ func (f *session) newStream(r *run) *stream {
 	}
 	st.checker.onWrongMark = func() { f.Metrics.Counter("wrong_marks").Add(1) }
 	st.checker.accept = func(from eventindex.Head, m mark) error {
-		if f.in.version == 1 && from.Started {
-			if err := st.sorter.cover(from, m, f.packer(st)); err != nil {
-				return err
-			}
+		if err := f.protocol.cover(st, from, m); err != nil {
+			return err
 		}
 		r.mark(st.lane, f, m)
 		return nil
@@ -45,10 +45,11 @@ func (f *session) newStream(r *run) *stream {
 	return st
 }
 
-// streamOf is nil for a run that takes no more. The feeder will read of that in a status.
+// streamOf returns the connection's stream for a run, or nil if that run takes no more. A status will tell the feeder
+// so.
 func (f *session) streamOf(run uint64) *stream {
 	for _, st := range f.streams {
-		if (f.in.version == 1 || uint64(st.run.Number) == run) && !st.run.isClosed() {
+		if uint64(st.run.Number) == run && !st.run.isClosed() {
 			return st
 		}
 	}
@@ -62,27 +63,20 @@ func (f *session) streamOfPacket(h *board.PacketHead) *stream {
 	return nil
 }
 
-func (f *session) take(m message) error {
-	if m.kind == board.KindPacket {
-		return f.readPacket(m)
-	}
+func (f *session) takeMark(run uint64, m mark) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	st := f.streamOf(m.run)
+	st := f.streamOf(run)
 	if st == nil {
 		return nil
 	}
-	if m.kind == board.KindFragment {
-		fresh, err := st.checker.events(m.id, m.id+1)
-		if !fresh {
-			return err
-		}
-		return st.sorter.fragment(m.id, m.data)
+	if st.checker.marks.Head.Started { // before that, this mark may yet be refused
+		f.readRing(st, m.beamNs, m.id)
 	}
-	if err := errors.Join(f.readRing(st, m.beamNs, m.id), f.ctx.Err()); err != nil {
+	if err := f.ctx.Err(); err != nil {
 		return err
 	}
-	err := st.checker.mark(mark{beamNs: m.beamNs, id: m.id, end: m.kind == board.KindEnd})
+	err := st.checker.mark(m)
 	if doubted := st.checker.doubted; doubted != nil {
 		f.clock.after(doubtPeriod, func() {
 			f.mu.Lock()
@@ -98,25 +92,36 @@ func (f *session) take(m message) error {
 	return err
 }
 
-// readRing takes the ring's packets that a mark covers, and on the way those of earlier runs. The packets
-// of one that is still open wait for its own marks, unless the feeder has gone past the start of this run.
-func (f *session) readRing(st *stream, beamNs int64, below uint64) error {
-	for start := st.run.Start.UnixNano(); f.ring != nil && f.ctx.Err() == nil; {
-		var earlier bool
-		message, lease, err := f.ring.Next(func(message []byte) bool {
-			h, err := board.ParsePacketHead(message)
-			earlier = err == nil && h.StartUnixNs < start && (beamNs > 0 || f.streamOfPacket(&h) == nil)
-			return err != nil || earlier || h.StartUnixNs == start && h.First < below
-		})
-		if message == nil {
-			return err
+// readRing takes from the ring the packets that a mark covers, and any packets of earlier runs that lie before them.
+// The packets of an earlier run that is still open wait for that run's own marks, unless the feeder has gone past the
+// start of this run.
+func (f *session) readRing(st *stream, beamNs int64, below uint64) {
+	if f.ring == nil {
+		return
+	}
+	start := st.run.Start.UnixNano()
+	covered := func(h *board.PacketHead) bool {
+		return h.StartUnixNs == start && h.First < below || h.StartUnixNs < start && (beamNs > 0 || f.streamOfPacket(h) == nil)
+	}
+	for f.ctx.Err() == nil {
+		p := f.ring.next(covered, f.passOver)
+		if p.lease == nil {
+			break
 		}
-		// What is wrong with a run that the feeder has left must not keep it from this one.
-		if err := f.addPacket(message, lease); err != nil && !earlier {
-			return err
+		of, fresh, err := f.check(&p.PacketHead)
+		if beamNs > 0 && (p.Run == st.run.Number) != (p.StartUnixNs == start) {
+			err = board.Refuse(board.CodeMalformed, "the packet of the events %v is of run %d with the start %d, but run %d has the start %d", p.Range, p.Run, p.StartUnixNs, st.run.Number, start)
+		}
+		if f.passOver(err); fresh {
+			f.ring.taken(p.lease, f.passOver)
+			of.add(p.Packet, p.lease)
+		} else {
+			p.lease.Unpin()
 		}
 	}
-	return nil
+	if st.checker.filled < below {
+		f.ring.starve(st.run.Start.Add(time.Duration(beamNs)), st.run.buffer.Depth()/2)
+	}
 }
 
 // check checks a packet's place in its run, and reports whether it has anything new.
@@ -127,70 +132,64 @@ func (f *session) check(h *board.PacketHead) (st *stream, fresh bool, err error)
 	return st, fresh, err
 }
 
-// addPacket takes over the lease.
-func (f *session) addPacket(message []byte, lease *ring.Lease) error {
-	p, err := board.ParsePacket(message)
-	if err != nil {
-		lease.Unpin()
-		return err
+// add gives a packet to the run, which takes over the lease.
+func (st *stream) add(p board.Packet, lease *ring.Lease) {
+	st.run.add(st.lane, st.session, &eventindex.Batch{
+		Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []eventindex.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}},
+	})
+}
+
+// readPacket reads a packet's data from the connection, straight to its place.
+func (f *session) readPacket(p board.Packet) error {
+	if f.ring != nil {
+		return board.Refuse(board.CodeMalformed, "a feeder with a ring must put its packets there")
 	}
+	// The packet's head settles a doubted mark at once, however long its data must wait for room.
+	f.mu.Lock()
 	st, fresh, err := f.check(&p.PacketHead)
-	if fresh {
-		st.run.add(st.lane, f, batchOf(p, lease))
-	} else {
-		lease.Unpin()
+	f.mu.Unlock()
+	for fresh && err == nil && !p.Empty() {
+		// A lane that catches up faster than the others must leave them room to catch up too.
+		for f.ahead() && pace.Sleep(f.ctx, time.Millisecond) {
+		}
+		var part board.Packet
+		part, p = cutPacket(p)
+		bytes := int(part.Offsets[part.Len()])
+		unread := f.in.unread - bytes
+		if bytes > event.MaxEventBytes {
+			st.oversize(part.First, bytes)
+		} else if err = st.pack(part, func(room []byte) error { return st.readData(part, room) }); err != nil {
+			return err
+		}
+		err = f.in.skipData(f.in.unread - unread)
 	}
 	return err
 }
 
-func batchOf(p board.Packet, lease *ring.Lease) *eventindex.Batch {
-	return &eventindex.Batch{Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []eventindex.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}}}
+// cutPacket splits off a packet's first events: as many as have MaxEventBytes together, or else one. It moves no data.
+func cutPacket(p board.Packet) (first, rest board.Packet) {
+	n, _ := slices.BinarySearch(p.Offsets, event.MaxEventBytes+1)
+	n = max(n-1, 1)
+	first, rest = p, p
+	first.End, first.Offsets = p.First+uint64(n), p.Offsets[:n+1]
+	rest.First, rest.Offsets = first.End, nil
+	for i := n; i < len(p.Offsets) && !rest.Empty(); i++ {
+		rest.Offsets = append(rest.Offsets, p.Offsets[i]-p.Offsets[n])
+	}
+	return first, rest
 }
 
-// readPacket reads the rest of a packet from the connection, straight to its place.
-func (f *session) readPacket(m message) error {
-	head, err := board.ParsePacketHead(m.data)
-	if err != nil {
+// readData reads a packet's data into its room in the inbox. A half-read packet blocks the whole inbox, so the time is
+// limited.
+func (st *stream) readData(p board.Packet, room []byte) error {
+	f, limit := st.session, st.run.buffer.Depth()/2
+	defer f.clock.after(limit, func() { f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", limit)) })()
+	jumps := p.First != st.packedTo
+	p.Data, st.packedTo = room, p.End
+	if err := f.in.readData(room); err != nil || !jumps {
 		return err
 	}
-	if f.ring != nil {
-		return board.Refuse(board.CodeMalformed, "a feeder with a ring must put its packets there")
-	}
-	// The head settles a mark in doubt, however long the rest must wait for room.
-	f.mu.Lock()
-	st, fresh, err := f.check(&head)
-	f.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	var room []byte
-	var lease *ring.Lease
-	if fresh {
-		// A lane that catches up faster than the others must leave them room to.
-		for f.ahead() && pace.Sleep(f.ctx, time.Millisecond) {
-		}
-		if room, lease, err = f.reserve(f.ctx, m.bytes); err != nil {
-			return err
-		} else if room == nil {
-			st.run.drop(st.lane, f, head.Range)
-		}
-	}
-	if room == nil {
-		_, err := f.in.in.Discard(m.bytes - len(m.data))
-		return err
-	}
-	// Half a packet holds up the whole inbox.
-	arrived := f.clock.after(st.run.buffer.Depth()/2, func() {
-		f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", st.run.buffer.Depth()/2))
-	})
-	_, err = io.ReadFull(f.in.in, room[copy(room, m.data):])
-	if arrived(); err != nil {
-		lease.Unpin()
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.addPacket(room, lease)
+	return checkLabel(&p)
 }
 
 // ahead reports whether the feeder is to wait for other lanes, in any run.
@@ -200,17 +199,29 @@ func (f *session) ahead() bool {
 	return slices.ContainsFunc(f.streams, func(st *stream) bool { return st.run.ahead(st.lane) })
 }
 
-// packer puts the sorter's packets into the inbox.
-func (f *session) packer(st *stream) packer {
-	return func(head board.PacketHead, ends []uint32, write func([]byte)) error {
-		room, lease, err := f.reserve(f.ctx, board.PacketBytes(len(ends), int(ends[len(ends)-1])))
-		if room != nil {
-			data := head.Lay(room, ends)
-			write(data)
-			st.run.add(st.lane, f, batchOf(board.Packet{PacketHead: head, Offsets: append([]uint32{0}, ends...), Data: data}, lease))
-		} else if err == nil {
-			st.run.drop(st.lane, f, head.Range)
+// pack puts a packet into the inbox, or drops it if there is no room.
+func (st *stream) pack(p board.Packet, write func(data []byte) error) error {
+	bytes := int(p.Offsets[p.Len()])
+	room, lease, err := st.session.reserve(st.session.ctx, board.PacketBytes(int(p.Len()), bytes))
+	if lease == nil {
+		if err == nil {
+			st.run.drop(st.lane, st.session, p.Range)
 		}
 		return err
 	}
+	p.Data = room[len(room)-bytes:]
+	if err := write(p.Data); err != nil {
+		lease.Unpin()
+		return err
+	}
+	st.add(p, lease)
+	return nil
+}
+
+// oversize makes dead time of an event that is too large to be kept.
+func (st *stream) oversize(id uint64, bytes int) {
+	st.session.tooLarge(id, bytes)
+	st.run.mu.Lock()
+	defer st.run.mu.Unlock()
+	st.lane.oversize.Add(ids.One(id))
 }

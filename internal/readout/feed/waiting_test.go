@@ -12,7 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 

@@ -5,10 +5,7 @@
 // count of steps that does not depend on what else has been evaluated.
 package formula
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // Kind is the type of a formula.
 type Kind string
@@ -26,6 +23,12 @@ const (
 	MaxSteps = 4_000_000
 )
 
+// Limits that keep the work of reading a menu in proportion to its text.
+const (
+	MaxMenuTerms = 1_000_000
+	maxDepth     = 64
+)
+
 // Formula is a checked expression. It never changes, so goroutines may share it.
 type Formula struct {
 	op     string // an operator, a function, or one of the three below
@@ -35,11 +38,12 @@ type Formula struct {
 	column int
 	shape  *shape // of a list's rows
 	centre *shape // of the candidate that a cone is around
-	text   string
+	text   string // of a formula with no arguments
 	terms  int
-	// free means that it is about a candidate which an enclosing function supplies.
-	// The others are about the event, and are worked out once for it.
+	// free means that the formula is about one candidate, which an enclosing function supplies. All other formulas are
+	// about the event, and are evaluated once for it.
 	free       bool
+	shared     bool // it is its parser's one copy
 	algorithms []string
 }
 
@@ -51,9 +55,26 @@ const (
 
 // String is the same for formulas that differ only in spelling or in their use of
 // definitions. Menu versions hash it, so its wording is a stored format.
-func (f *Formula) String() string { return f.text }
+func (f *Formula) String() string { return string(f.appendText(nil)) }
 
-// Algorithms names those whose tables the formula reads, in order of appearance.
+func (f *Formula) appendText(dst []byte) []byte {
+	if len(f.args) == 0 {
+		return append(dst, f.text...)
+	}
+	between := ", "
+	if _, infix := operators[f.op]; infix {
+		between = " " + f.op + " "
+	} else {
+		dst = append(dst, f.op...)
+	}
+	dst = f.args[0].appendText(append(dst, '('))
+	for _, arg := range f.args[1:] {
+		dst = arg.appendText(append(dst, between...))
+	}
+	return append(dst, ')')
+}
+
+// Algorithms names the algorithms whose tables the formula reads, in order of appearance.
 func (f *Formula) Algorithms() []string { return f.algorithms }
 
 // shape is the columns of a list's rows.
@@ -70,9 +91,9 @@ func (s *shape) index(names ...string) int {
 
 // apply makes the formula of an operator or function.
 func apply(op string, kind Kind, args ...*Formula) *Formula {
-	f, texts := &Formula{op: op, kind: kind, args: args, terms: 1}, make([]string, len(args))
+	f := &Formula{op: op, kind: kind, args: args, terms: 1}
 	for i, arg := range args {
-		texts[i], f.terms = arg.text, f.terms+arg.terms
+		f.terms += arg.terms
 		f.free = f.free || arg.free && !f.binds(i)
 		for _, name := range arg.algorithms {
 			if !slices.Contains(f.algorithms, name) {
@@ -80,15 +101,10 @@ func apply(op string, kind Kind, args ...*Formula) *Formula {
 			}
 		}
 	}
-	if _, infix := operators[op]; infix {
-		f.text = "(" + strings.Join(texts, " "+op+" ") + ")"
-	} else {
-		f.text = op + "(" + strings.Join(texts, ", ") + ")"
-	}
 	return f
 }
 
-// binds reports whether an argument is about each candidate of the first.
+// binds reports whether an argument is evaluated for each candidate of the first argument.
 func (f *Formula) binds(arg int) bool {
 	return arg == 1 && (f.op == "filter" || f.op == "sum" || f.op == "highest" || f.op == "lowest")
 }

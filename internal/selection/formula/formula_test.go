@@ -62,6 +62,12 @@ func TestWhatFormulasSayAndByWhichCandidates(t *testing.T) {
 		"any(muons, pt > 45) or any(jets, et > 500)":                         "muons1",
 		"count(hard) > 2 || ht == 130":                                       "jets0 jets1",
 		"any(jets, tracks >= 2) and not any(muons, pt > 60)":                 "jets0",
+		"count(muons) >= 2 and any(muons, pt > 45)":                          "muons1",
+		"any(muons, pt > 45) and any(jets, et > 50)":                         "jets0 muons1",
+		"any(muons, pt > 45) and none(muons, pt > 60)":                       "muons1",
+		"any(muons, pt > 45) and count(muons, pt < 10) < 2":                  "muons1",
+		"any(muons, pt > 45) and any(muons, charge > 0)":                     "",
+		"highest(muons, pt) > 45":                                            "muons1",
 		"count(muons, pt > 99) >= 0":                                         "",
 		"count(muons, pt > 99) > -1":                                         "",
 		"any(muons, pt > 99 or eta > 0.5)":                                   "muons2",
@@ -92,7 +98,11 @@ func TestWhatFormulasSayAndByWhichCandidates(t *testing.T) {
 				}
 			}
 			got = nil
-			p.Candidates(func(algorithm string, row int) { got = append(got, fmt.Sprint(algorithm, row)) })
+			for algorithm, rows := range p.Candidates() {
+				for row := range rows.All() {
+					got = append(got, fmt.Sprint(algorithm, row))
+				}
+			}
 		}
 		if slices.Sort(got); strings.Join(slices.Compact(got), " ") != want {
 			t.Errorf("%s gives %v, want %s", text, got, want)
@@ -163,7 +173,11 @@ func FuzzCondition(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		b := newBench(t)
 		if parsed, err := b.Condition(text); err == nil {
-			b.Compile(parsed).Candidates(func(algorithm string, row int) { _ = b.tables[algorithm].Row(row) })
+			for algorithm, rows := range b.Compile(parsed).Candidates() {
+				for row := range rows.All() {
+					_ = b.tables[algorithm].Row(row)
+				}
+			}
 		}
 	})
 }

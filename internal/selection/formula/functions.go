@@ -17,12 +17,12 @@ import (
 type signature struct {
 	takes []Kind
 	gives Kind
-	// Either of is the arithmetic, or build makes the formula.
+	// A signature has either of, which does the arithmetic, or build, which makes the formula.
 	of    func(x, y float64) float64
 	build func(args []*Formula, scope *shape) (*Formula, error)
-	// counts lists the numbers of arguments that will do besides all of them.
+	// counts lists the other numbers of arguments that are accepted, besides len(takes).
 	counts []int
-	// each means that the second argument is about each candidate of the first.
+	// each means that the second argument is evaluated for each candidate of the first.
 	each bool
 }
 

@@ -1,7 +1,7 @@
 package formula
 
-// Gate is a cheap condition without which f cannot hold, or nil. Lines that differ only in their
-// later cuts get the same one, so that one look at it rejects an event for all of them.
+// Gate returns a cheap condition that must hold for f to hold, or nil if there is none. Lines that differ only in their
+// later cuts get the same gate, so one check of it rejects an event for all of them.
 func (f *Formula) Gate() *Formula {
 	switch f.op {
 	case "and":

@@ -14,7 +14,8 @@ var pairColumns = []string{"mass", "pt", "eta", "phi", "charge", "dr", "deta", "
 // The steps of one pair or four-vector, and of one distance.
 const pairSteps, distanceSteps = 64, 4
 
-// kinematics is the places of the columns that say where a candidate goes. charge may be -1.
+// kinematics holds the indexes of the columns that give a candidate's direction and momentum. charge is -1 if there is
+// no such column.
 type kinematics struct{ pt, eta, phi, charge int }
 
 func kinematicsOf(s *shape) (k kinematics, ok bool) {
@@ -37,8 +38,8 @@ func (k kinematics) appendVectors(vectors []exact.Vector, t *trigger.Table, rows
 	return vectors
 }
 
-// pairs never pairs a candidate with itself. If both lists are of one algorithm and have one
-// mass, two candidates make one pair, whose first leg is the harder if it could be either.
+// pairs never pairs a candidate with itself. If both lists come from one algorithm and have the same mass, two
+// candidates make only one pair. If either could be its first leg, the one with the higher pt is.
 func (p *Program) pairs() func([]float64) float64 {
 	a, b := p.inputs[0], p.inputs[1]
 	ka, _ := kinematicsOf(a.shape)
@@ -47,7 +48,7 @@ func (p *Program) pairs() func([]float64) float64 {
 	var vectorsA, vectorsB []exact.Vector
 	return func(candidate []float64) float64 {
 		rowsA, rowsB := a.members(candidate), b.members(candidate)
-		p.table.Reset()
+		p.table.Values = p.table.Values[:0]
 		p.rows, p.legs = p.rows[:0], p.legs[:0]
 		if n := len(rowsA) * len(rowsB); n == 0 || !p.machine.spend(pairSteps*n) {
 			return 0

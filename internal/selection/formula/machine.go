@@ -43,7 +43,7 @@ type Program struct {
 	legs  [][2]int32     // for pairs: each one's rows in the tables of the two inputs
 }
 
-// identity is what programs that may be one have in common.
+// identity is the key by which equal programs are shared.
 type identity struct {
 	op, leaf string
 	column   int
@@ -59,7 +59,8 @@ func (m *Machine) Compile(f *Formula) *Program {
 	if len(f.args) == 0 {
 		key.leaf = f.text
 	}
-	// A list about a candidate may be needed again, for another, while its rows are being gone through.
+	// A list that depends on a candidate is not shared, because it may be needed for another candidate while its rows
+	// are still being read.
 	if p := m.shared[key]; p != nil && (!f.free || f.kind != List) {
 		return p
 	}
@@ -75,9 +76,9 @@ func (p *Program) Holds() (holds, ok bool) {
 	return holds, p.machine.steps <= MaxSteps
 }
 
-// run charges a remembered result's steps again, so that whether a formula runs out
-// of them does not depend on which other lines have seen the event. What is said of the
-// event inside a cut is not charged for each candidate, but has steps of its own.
+// run evaluates the program, or returns its remembered result. It charges a remembered result's steps again, so that
+// whether a formula runs out of steps does not depend on which other lines have seen the event. A part of a cut that is
+// about the whole event is not charged for each candidate, but has its own limit on steps.
 func (p *Program) run(candidate []float64) float64 {
 	switch m := p.machine; {
 	case p.direct:
@@ -187,38 +188,5 @@ func (p *Program) fold(empty float64, with func(x, y float64) float64) func([]fl
 			total = with(total, each.run(list.table.Row(int(row))))
 		}
 		return total
-	}
-}
-
-// Candidates gives those by which a condition holds: the members of the lists that it
-// counts or sums, and both legs of pairs. It leaves out what is under `not`, and the
-// side of an `or` that is false. A candidate may come more than once.
-func (p *Program) Candidates(found func(algorithm string, row int)) {
-	switch {
-	case p.free || p.op == "not":
-	case p.kind == List:
-		for _, row := range p.members(nil) {
-			p.candidate(row, found)
-		}
-	default:
-		if holds, _ := p.Holds(); holds || p.kind != Condition {
-			for i, input := range p.inputs {
-				if !p.binds(i) {
-					input.Candidates(found)
-				}
-			}
-		}
-	}
-}
-
-func (p *Program) candidate(row int32, found func(algorithm string, row int)) {
-	switch p.op {
-	case algorithm:
-		found(p.text, int(row))
-	case "pairs":
-		p.inputs[0].candidate(p.legs[row][0], found)
-		p.inputs[1].candidate(p.legs[row][1], found)
-	default:
-		p.inputs[0].candidate(row, found)
 	}
 }

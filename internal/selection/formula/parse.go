@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,15 +16,23 @@ import (
 
 // Parser turns the texts of one menu into formulas.
 type Parser struct {
+	// Stored means that an earlier program accepted the menu, so that its texts must keep the
+	// meaning which they had then. What is now refused goes into Dropped instead.
+	Stored bool
+	// Dropped describes each part of a stored text that its formula leaves out.
+	Dropped []string
+
+	terms       int // of all formulas so far, and of the work of reading them
 	columnsOf   func(algorithm string) ([]string, error)
 	definitions map[string]ast.Node
 	lists       map[string]*Formula // of algorithms
 	expanded    map[expansion]*Formula
 	expanding   []string
 	conditions  map[expansion]*Formula // by their text
+	parts       map[part]*Formula
 }
 
-// expansion is a definition as it reads where it is used, since it may name columns.
+// expansion identifies a definition at one place of use. The place matters, since a definition may name columns.
 type expansion struct {
 	name  string
 	scope *shape
@@ -33,15 +42,18 @@ type expansion struct {
 func NewParser(columnsOf func(algorithm string) ([]string, error)) *Parser {
 	return &Parser{
 		columnsOf: columnsOf, definitions: map[string]ast.Node{}, lists: map[string]*Formula{},
-		expanded: map[expansion]*Formula{}, conditions: map[expansion]*Formula{},
+		expanded: map[expansion]*Formula{}, conditions: map[expansion]*Formula{}, parts: map[part]*Formula{},
 	}
 }
 
 // Define gives a text a name. Only its syntax is checked until it is used.
 func (p *Parser) Define(name, text string) (err error) {
-	p.definitions[name], err = syntax(text)
+	p.definitions[name], err = p.syntax(text)
 	return err
 }
+
+// Defines reports whether a name has been given to a text.
+func (p *Parser) Defines(name string) bool { return p.definitions[name] != nil }
 
 // Condition reads a statement about an event.
 func (p *Parser) Condition(text string) (*Formula, error) {
@@ -61,32 +73,50 @@ func (p *Parser) Cut(algorithm, text string) (*Formula, error) {
 	return p.read(text, list.shape)
 }
 
-// AtLeast holds if so many of an algorithm's candidates pass all the cuts, of which there must be one.
+// AtLeast returns the condition that at least count of an algorithm's candidates pass all the cuts. There must be at
+// least one cut.
 func (p *Parser) AtLeast(count int, algorithm string, cuts []*Formula) *Formula {
-	slices.SortFunc(cuts, func(a, b *Formula) int { return cmp.Compare(a.text, b.text) })
+	slices.SortFunc(cuts, func(a, b *Formula) int { return cmp.Compare(a.String(), b.String()) })
 	all := cuts[0]
 	for _, cut := range cuts[1:] {
 		all = apply("and", Condition, all, cut)
 	}
-	return apply(">=", Condition, length(filter(p.lists[algorithm], all)), number(float64(count)))
+	return p.share(apply(">=", Condition, length(filter(p.lists[algorithm], all)), number(float64(count))))
 }
 
 func (p *Parser) read(text string, scope *shape) (*Formula, error) {
 	key := expansion{text, scope}
-	if f := p.conditions[key]; f != nil {
-		return f, nil
+	if p.conditions[key] == nil {
+		tree, err := p.syntax(text)
+		if err == nil {
+			p.conditions[key], err = p.want(Condition, tree, scope)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	tree, err := syntax(text)
-	if err == nil {
-		p.conditions[key], err = p.want(Condition, tree, scope)
+	if p.terms += p.conditions[key].terms; p.terms > MaxMenuTerms && !p.Stored {
+		return nil, fmt.Errorf("the menu's formulas have more than %d terms in all, with their definitions written out", MaxMenuTerms)
 	}
-	return p.conditions[key], err
+	return p.conditions[key], nil
 }
 
-func syntax(text string) (ast.Node, error) {
+// lineComment matches a `//` comment, which the library would drop. It also matches closed `/* */` comments, so that a
+// `//` inside one is skipped.
+var lineComment = regexp.MustCompile(`(?s:/\*.*?\*/)|(//.*)`)
+
+func (p *Parser) syntax(text string) (ast.Node, error) {
 	const maxBytes = 4096
 	if len(text) > maxBytes {
 		return nil, fmt.Errorf("an expression may have at most %d characters", maxBytes)
+	}
+	// YAML folds a formula's lines into one, so such a comment would take all the lines after it.
+	for _, match := range lineComment.FindAllStringSubmatch(text, -1) {
+		if dropped := match[1]; dropped != "" && !p.Stored {
+			return nil, errors.New("`//` would drop all that follows it; divide with `/`, and write a comment as `/* ... */`")
+		} else if dropped != "" {
+			p.Dropped = append(p.Dropped, fmt.Sprintf("a formula ignores `%.200s`", dropped))
+		}
 	}
 	tree, err := parser.Parse(text)
 	if at, ok := errors.AsType[*file.Error](err); ok {
@@ -108,7 +138,32 @@ func (p *Parser) want(kind Kind, n ast.Node, scope *shape) (*Formula, error) {
 	case f.kind != kind:
 		return nil, fmt.Errorf("`%s` is %s, where %s is needed", n, f.kind, kind)
 	}
-	return f, nil
+	return p.share(f), nil
+}
+
+// part is the key by which equal formulas are shared.
+type part struct {
+	op, text string
+	column   int
+	centre   *shape
+	args     [4]*Formula
+}
+
+// share gives the menu's one copy of a formula. Lines mostly differ in a threshold
+// or two, so this makes a large menu several times smaller in memory.
+func (p *Parser) share(f *Formula) *Formula {
+	if f.shared {
+		return f
+	}
+	key := part{op: f.op, text: f.text, column: f.column, centre: f.centre}
+	for i, arg := range f.args {
+		f.args[i] = p.share(arg)
+		key.args[i] = f.args[i]
+	}
+	if p.parts[key] == nil {
+		p.parts[key], f.shared = f, true
+	}
+	return p.parts[key]
 }
 
 func (p *Parser) translate(n ast.Node, scope *shape, wanted Kind) (*Formula, error) {
@@ -148,8 +203,8 @@ func number(value float64) *Formula {
 	return &Formula{op: constant, kind: Number, value: value, terms: 1, text: strconv.FormatFloat(value, 'g', -1, 64)}
 }
 
-// name is a definition, an algorithm or a column. Definitions come first, so that
-// a later program's new algorithm or column cannot change a stored menu.
+// name resolves a name to a definition, an algorithm or a column. Definitions come first, so that a later program's new
+// algorithm or column cannot change a stored menu.
 func (p *Parser) name(name string, scope *shape, wanted Kind) (*Formula, error) {
 	switch {
 	case p.definitions[name] != nil:
@@ -169,6 +224,9 @@ func (p *Parser) expand(name string, scope *shape, wanted Kind) (*Formula, error
 	}
 	if slices.Contains(p.expanding, name) {
 		return nil, errors.New("it is defined by itself")
+	}
+	if p.terms++; len(p.expanding) == maxDepth && !p.Stored {
+		return nil, fmt.Errorf("definitions may be nested at most %d deep", maxDepth)
 	}
 	p.expanding = append(p.expanding, name)
 	f, err := p.translate(p.definitions[name], scope, wanted)

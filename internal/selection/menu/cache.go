@@ -1,31 +1,49 @@
 package menu
 
-import "sync"
+import (
+	"sync"
 
-// Cache parses each stored menu once, for readers that meet the same one in block
-// after block. The zero value is ready, and is safe for concurrent use. The menus
-// that it returns are shared, so they must not be changed.
-type Cache struct{ parsed, outlined sync.Map }
+	"k8s.io/utils/lru"
+)
 
-// ParseStored is the function of that name, remembered.
+// CachedMenus is how many menus a cache keeps. A parsed menu of 1,000 lines takes about 10 MB,
+// and a site may be recalibrated hundreds of times, but only a few menus are in use at once.
+const CachedMenus = 4
+
+// Cache spares readers that meet the same stored menu in block after block from parsing it each
+// time. The zero value is ready, and is safe for concurrent use. The menus that it
+// returns are shared, so they must not be changed.
+type Cache struct {
+	mu     sync.Mutex
+	recent *lru.Cache
+}
+
+// cacheKey includes the text, so that a file which has the wrong text for its version is still refused.
+type cacheKey struct {
+	version, text string
+	outline       bool
+}
+
+// ParseStored is the package's ParseStored with a cache.
 func (c *Cache) ParseStored(version string, text []byte) (*Menu, error) {
-	return remember(&c.parsed, ParseStored, version, text)
+	return c.remember(cacheKey{version, string(text), false}, ParseStored)
 }
 
-// Outline is the function of that name, remembered.
+// Outline is the package's Outline with a cache.
 func (c *Cache) Outline(version string, text []byte) (*Menu, error) {
-	return remember(&c.outlined, Outline, version, text)
+	return c.remember(cacheKey{version, string(text), true}, Outline)
 }
 
-// remember keys by the text too, so that a file with a wrong one is still refused.
-func remember(known *sync.Map, parse func(string, []byte) (*Menu, error), version string, text []byte) (*Menu, error) {
-	key := [2]string{version, string(text)}
-	if m, ok := known.Load(key); ok {
-		return m.(*Menu), nil
+func (c *Cache) remember(key cacheKey, parse func(string, []byte) (*Menu, error)) (*Menu, error) {
+	c.mu.Lock()
+	if c.recent == nil {
+		c.recent = lru.New(CachedMenus)
 	}
-	m, err := parse(version, text)
-	if err == nil {
-		known.Store(key, m)
+	parsed, known := c.recent.Get(key)
+	if !known { // callers that come together, as the readers of a run's blocks do, wait for one parse
+		parsed = sync.OnceValues(func() (*Menu, error) { return parse(key.version, []byte(key.text)) })
+		c.recent.Add(key, parsed)
 	}
-	return m, err
+	c.mu.Unlock()
+	return parsed.(func() (*Menu, error))()
 }

@@ -1,6 +1,7 @@
 package menu
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -18,7 +19,7 @@ type Constant struct {
 	Boards map[int]float64
 }
 
-// String is part of a menu's version.
+// String formats the constant. The menu's version hashes this text, so it cannot change.
 func (c Constant) String() string {
 	parts := []string{formatNumber(c.Value)}
 	for _, board := range slices.Sorted(maps.Keys(c.Boards)) {
@@ -27,8 +28,8 @@ func (c Constant) String() string {
 	return strings.Join(parts, ", ")
 }
 
-// calibrate gives a value to each constant of the algorithms in use. One that
-// only other algorithms read is allowed, and left out of the version.
+// calibrate gives a value to each constant of the algorithms in use. The menu may also set a constant that only unused
+// algorithms read, which is left out of its version.
 func (p *parser) calibrate(root, both, stageTwo *yaml.Node) {
 	m, given, later := p.menu, p.constants(both, "calibration"), p.constants(stageTwo, "stage2_calibration")
 	m.Calibration, m.StageTwoCalibration = map[string]Constant{}, map[string]Constant{}
@@ -62,10 +63,22 @@ func (p *parser) constants(n *yaml.Node, section string) map[string]Constant {
 		if value := resolve(e.value); value != nil && value.Kind == yaml.MappingNode {
 			given[name] = p.table(value, name)
 		} else {
-			given[name] = Constant{Value: p.number(e.value, name)}
+			given[name] = Constant{Value: p.constant(e.value, name)}
 		}
 	}
 	return given
+}
+
+// constant reads a value, which must lie in the range that each algorithm in use declares for the constant.
+func (p *parser) constant(n *yaml.Node, name string) float64 {
+	value := p.number(n, name)
+	for _, spec := range p.menu.Algorithms {
+		if r, limited := spec.Ranges[name]; limited && !r.Has(value) {
+			p.doubtf(n, "%s is %v, and algorithm %s takes %v", name, value, spec.Name, r)
+			break
+		}
+	}
+	return value
 }
 
 // table reads `{default: 1, boards: {7: 1.02}}`.
@@ -76,32 +89,36 @@ func (p *parser) table(n *yaml.Node, name string) Constant {
 		}
 	}
 	fields := p.fields(n, name, "default", "boards")
-	c := Constant{p.number(p.required(n, fields, "default"), "default"), map[int]float64{}}
+	c := Constant{p.constant(p.required(n, fields, "default"), name), map[int]float64{}}
 	for _, e := range p.entries(fields["boards"], "boards") {
 		board, err := strconv.Atoi(e.key.Value)
 		if err != nil || board < 0 || board > parcel.MaxMember || strconv.Itoa(board) != e.key.Value {
 			p.failf(e.key, "%q is not a board's number", e.key.Value)
 		}
-		if value := p.number(e.value, name); value != c.Value {
+		if value := p.constant(e.value, name); value != c.Value {
 			c.Boards[board] = value
 		}
 	}
 	return c
 }
 
-// CalibratedBoards is the size of the smallest detector that has every board in the menu's tables.
-func (m *Menu) CalibratedBoards() (boards int) {
+// Fits fails unless a detector with that many boards has every board in the menu's tables.
+func (m *Menu) Fits(boards int) error {
+	last := -1
 	for _, constants := range []map[string]Constant{m.Calibration, m.StageTwoCalibration} {
 		for _, c := range constants {
 			for board := range c.Boards {
-				boards = max(boards, board+1)
+				last = max(last, board)
 			}
 		}
 	}
-	return boards
+	if last >= boards {
+		return fmt.Errorf("menu %s has a constant for board %d, and the detector's last is %d", m.Name, last, boards-1)
+	}
+	return nil
 }
 
-// recalibrated reports whether stage two's own constants bear on an algorithm's rows.
+// recalibrated reports whether stage two's own constants affect an algorithm's rows.
 func (m *Menu) recalibrated(algorithm string) bool {
 	for _, i := range m.withNeeds(algorithm) {
 		for name := range m.Algorithms[i].Calibration {

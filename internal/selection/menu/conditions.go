@@ -13,7 +13,7 @@ import (
 
 var (
 	definitionPattern = regexp.MustCompile(`^[A-Za-z]\w*$`)
-	// formulaPattern tells which kind of cut one that is wrong was meant to be, for the message alone.
+	// formulaPattern guesses whether an invalid cut was meant as a formula. It only chooses the error message.
 	formulaPattern = regexp.MustCompile(`[-+*/(&|]|\b(and|or|not)\b|^\w+$`)
 )
 
@@ -22,6 +22,7 @@ func (p *parser) readDefinitions(n *yaml.Node) {
 		spec, err := p.find(algorithm)
 		return spec.Columns, err
 	})
+	p.formulas.Stored = p.stored
 	for _, e := range p.entries(n, "define") {
 		name := e.key.Value
 		if _, taken := trigger.Lookup(name); taken && !p.stored {
@@ -55,8 +56,9 @@ func (p *parser) requirements(list *yaml.Node, stage int) (requirements []Requir
 	return requirements
 }
 
-// counted reads an algorithm, a count and cuts. It stays in that form, on which the
-// versions of stored menus rest, unless a cut is more than a comparison with a number.
+// counted reads a requirement that is written as an algorithm, a count and cuts. The requirement keeps that form,
+// because the versions of stored menus depend on it. It becomes a formula only if a cut is more than a comparison with
+// a number.
 func (p *parser) counted(n *yaml.Node, stage int) Requirement {
 	fields := p.fields(n, "a requirement", "algorithm", "count", "cuts")
 	algorithm := p.required(n, fields, "algorithm")
@@ -70,6 +72,9 @@ func (p *parser) counted(n *yaml.Node, stage int) Requirement {
 			p.cuts[key], err = parseCut(text, spec.Columns)
 		}
 		plain := p.cuts[key]
+		if len(plain) > 0 && p.formulas.Defines(plain[0].Column) {
+			p.doubtf(cut, "%s is both a definition and a column, and the cut takes the column; rename the definition", plain[0].Column)
+		}
 		if r.Cuts = append(r.Cuts, plain...); err == nil {
 			continue
 		}

@@ -5,7 +5,6 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/selection/formula"
 )
 
 // Evaluator judges one event after another under one menu, in the calling
@@ -39,15 +38,6 @@ type line struct {
 	stages [2][]*requirement
 }
 
-// group is the lines that begin with the same algorithms and gate. A rejected event costs one look
-// at each group and at each different first requirement, however many lines there are.
-type group struct {
-	first []*table // none for the lines with no stage one
-	least int      // candidates
-	gate  *formula.Program
-	lines [][]int // by first requirement
-}
-
 // Result is a [parcel.Outcome] with lists in place of sets, so that making one
 // allocates nothing. The lists are in no order, and may repeat a member.
 type Result struct {
@@ -64,9 +54,14 @@ func (r *Result) Outcome() parcel.Outcome {
 	}
 }
 
-// reset leaves nothing but a reason.
+// reset clears the result, and sets its reason.
 func (r *Result) reset(reason parcel.Reason) *Result {
-	*r = Result{reason, false, r.Passed[:0], r.Fired[:0], r.Failed[:0], r.Streams[:0], r.Unexamined[:0]}
+	r.Reason, r.Partly = reason, false
+	r.Passed = r.Passed[:0]
+	r.Fired = r.Fired[:0]
+	r.Failed = r.Failed[:0]
+	r.Streams = r.Streams[:0]
+	r.Unexamined = r.Unexamined[:0]
 	return r
 }
 
@@ -76,7 +71,7 @@ func NewEvaluator(m *Menu, boards int) *Evaluator {
 	for _, s := range m.Streams {
 		ev.prescales = append(ev.prescales, newLottery("stream", s.Name))
 	}
-	routes, alike := map[parcel.Set]*route{}, map[*requirement]int{}
+	routes, on := map[parcel.Set]*route{}, []int(nil)
 	for i, l := range m.Lines {
 		stages := [2][]*requirement{ev.compile(1, l.Stage1), ev.compile(2, l.Stage2)}
 		ev.lines = append(ev.lines, line{&route{streams: l.Streams}, newLottery("line", l.Name), l.Sample, stages})
@@ -87,33 +82,15 @@ func NewEvaluator(m *Menu, boards int) *Evaluator {
 		if m.needsWhole(l) {
 			ev.whole = append(ev.whole, i)
 		}
-		ev.addToGroup(i, stages[0], alike)
+		on = append(on, i)
 		key := parcel.SetOf(l.Streams...)
 		if routes[key] == nil {
 			routes[key], ev.routes = ev.lines[i].route, append(ev.routes, ev.lines[i].route)
 		}
 		ev.lines[i].route = routes[key]
 	}
+	ev.groups = newGroups(ev.lines, on)
 	return ev
-}
-
-// addToGroup notes in alike the place of each first requirement in its group.
-func (ev *Evaluator) addToGroup(line int, stageOne []*requirement, alike map[*requirement]int) {
-	var first *requirement
-	var own group
-	if len(stageOne) > 0 {
-		first, own = stageOne[0], group{first: stageOne[0].tables, least: stageOne[0].least, gate: stageOne[0].gate}
-	}
-	at := slices.IndexFunc(ev.groups, func(g group) bool { return g.gate == own.gate && slices.Equal(g.first, own.first) })
-	if at < 0 {
-		at, ev.groups = len(ev.groups), append(ev.groups, own)
-	}
-	g := &ev.groups[at]
-	g.least = min(g.least, own.least)
-	if _, known := alike[first]; !known {
-		alike[first], g.lines = len(g.lines), append(g.lines, nil)
-	}
-	g.lines[alike[first]] = append(g.lines[alike[first]], line)
 }
 
 // StageOne makes e the current event and rejects or parks it. An event that some
@@ -181,7 +158,7 @@ func (ev *Evaluator) Screen(e *event.Event, setting parcel.Setting) *Result {
 	return r
 }
 
-// StageTwo makes final what StageOne just returned for the current event.
+// StageTwo turns the result that StageOne just returned for the current event into a final one.
 func (ev *Evaluator) StageTwo() *Result {
 	r := &ev.result
 	if r.Reason != parcel.Parked {
@@ -212,8 +189,8 @@ func (ev *Evaluator) Full(e *event.Event, setting parcel.Setting) parcel.Outcome
 	return ev.StageTwo().Outcome()
 }
 
-// Passing is those of the given lines whose requirements for a stage, 1 or 2,
-// hold in the current event. It ignores samples and prescales.
+// Passing returns those of the given lines whose requirements for a stage, 1 or 2, hold in the current event. It
+// ignores samples and prescales.
 func (ev *Evaluator) Passing(stage int, lines parcel.Set) parcel.Set {
 	r := ev.result.reset(parcel.Unjudged)
 	for i := range lines.All() {
@@ -224,54 +201,16 @@ func (ev *Evaluator) Passing(stage int, lines parcel.Set) parcel.Set {
 	return parcel.SetOf(r.Passed...)
 }
 
-// Candidates gives those that meet a line's requirements in the current event, as rows of
-// the tables that Table gives. It runs only what the line does. A candidate may come more than once.
-func (ev *Evaluator) Candidates(line int, found func(algorithm string, row int)) {
-	for stage, requirements := range ev.lines[line].stages {
-		for _, r := range requirements {
-			if ev.ask(r, line) != met {
-				return
-			}
-			r.candidates(func(algorithm string, row int) {
-				// Stage two's constants may have changed what is found, and with it the rows' numbers.
-				if final := ev.Table(algorithm); final != nil && final.Len() == ev.named(stage+1, algorithm).Len() {
-					found(algorithm, row)
-				}
-			})
-		}
-	}
-}
-
-// examine runs stage one of the lines whose streams' early prescales drop the event, or of the others.
+// examine runs stage one of some lines. If dropped is set, those are the lines whose streams all drop the event by
+// their early prescales. Otherwise they are the other lines.
 func (ev *Evaluator) examine(dropped bool) {
 	for i := range ev.groups {
 		ev.examineGroup(&ev.groups[i], dropped)
 	}
 }
 
-func (ev *Evaluator) examineGroup(g *group, dropped bool) {
-	counted := false
-	for _, alike := range g.lines {
-		for _, i := range alike {
-			if ev.lines[i].dropped != dropped || !ev.samples(i) {
-				continue
-			}
-			if !counted {
-				if candidates, good := ev.fillAll(g.first); good && (candidates < g.least || shut(g.gate)) {
-					return
-				}
-				counted = true
-			}
-			if g.first != nil && ev.ask(ev.lines[i].stages[0][0], i) == unmet {
-				break
-			}
-			ev.try(i, 1, &ev.result.Passed)
-		}
-	}
-}
-
-// try adds a line to passing if its requirements for the stage hold, and to Failed
-// if it gets as far as one that fails.
+// try adds a line to passing if its requirements for the stage hold. It adds the line to Failed if it reaches a
+// requirement that cannot be evaluated.
 func (ev *Evaluator) try(line, stage int, passing *[]int) {
 	for _, r := range ev.lines[line].stages[stage-1] {
 		switch ev.ask(r, line) {

@@ -12,14 +12,14 @@ import (
 
 const maxFiles = 1024
 
-// ReadFile gives a menu as one document that needs no other. If its file includes others, they
-// are checked as they are put together, so that errors can give the file and the line.
+// ReadFile returns a menu as one self-contained document. If its file includes other files, they are checked while they
+// are put together, so that errors can name the file and the line.
 func ReadFile(path string) ([]byte, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	document, err := loadDocument(text)
+	document, err := loadDocument(text, false)
 	if err != nil || valueOf(document.Content[0], "include") == nil {
 		return text, nil // Parse will say what is wrong with it
 	}
@@ -52,7 +52,8 @@ type assembly struct {
 	included []string
 }
 
-// note records the file of n and all below it, and ends its anchors with a suffix that keeps them apart from other files'.
+// note records the file that n and its descendants come from. It adds a suffix to their anchors, to keep them apart
+// from the anchors of other files.
 func (a *assembly) note(n *yaml.Node, file, suffix string) {
 	if a.files[n] = file; n.Anchor != "" {
 		n.Anchor += suffix

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 func (p *parser) readFingerprints(n *yaml.Node) {
@@ -40,6 +41,20 @@ func (m *Menu) WithFingerprints(program string, fingerprints map[string]string) 
 	})
 }
 
+// FatalFingerprint is the fingerprint of an algorithm that killed or hung its process on the fixed events. It says
+// nothing about the algorithm's rows. Earlier releases also gave it to an algorithm whose set-up took over 2 s.
+const FatalFingerprint = "fatal"
+
+// FatalAlgorithms returns the indexes in Algorithms of the algorithms that have the FatalFingerprint.
+func (m *Menu) FatalAlgorithms() (fatal parcel.Set) {
+	for i, spec := range m.Algorithms {
+		if m.Fingerprints[spec.Name] == FatalFingerprint {
+			fatal = fatal.Union(parcel.SetOf(i))
+		}
+	}
+	return fatal
+}
+
 // ChangedError names an algorithm whose output has changed, though its version has not.
 type ChangedError struct {
 	Menu, Algorithm string
@@ -51,12 +66,12 @@ func (e ChangedError) Error() string {
 		"put it back as it was, and register the change as a new version", e.Version, e.Algorithm, e.Menu)
 }
 
-// Changed lists the algorithms whose stored fingerprints differ from those given,
-// but not those that may differ only because they need one of them.
+// Changed lists the algorithms whose stored fingerprints differ from the given ones. It leaves out an algorithm that
+// needs a changed one, since that alone may explain the difference.
 func (m *Menu) Changed(fingerprints map[string]string) (changed []ChangedError) {
 	differs := func(i int) bool {
 		stored, ok := m.Fingerprints[m.Algorithms[i].Name]
-		return ok && stored != fingerprints[m.Algorithms[i].Name]
+		return ok && stored != FatalFingerprint && stored != fingerprints[m.Algorithms[i].Name]
 	}
 	for i, spec := range m.Algorithms {
 		if differs(i) && !slices.ContainsFunc(m.withNeeds(spec.Name)[1:], differs) {
@@ -75,9 +90,9 @@ var fixedEvents []byte
 // FixedBoards is the size of their detector.
 const FixedBoards = 24
 
-// Fingerprint hashes the rows that one of the menu's Algorithms gives on fixed events, and
-// where it fails. It leaves the algorithm's work out, so one may be made faster. The
-// algorithm runs in this process, which it may kill or hang.
+// Fingerprint hashes the rows that one of the menu's Algorithms gives on the fixed events, and the events on which it
+// fails. The hash ignores how much work the algorithm does, so an algorithm may be made faster. The algorithm runs in
+// this process, and may kill or hang it.
 func (ts *tables) Fingerprint(algorithm int) uint64 {
 	var events []event.Event
 	for rest := fixedEvents; len(rest) > 0; {
@@ -93,12 +108,12 @@ func (ts *tables) Fingerprint(algorithm int) uint64 {
 	for _, e := range events {
 		if own.menu == nil || own.boards != len(e.Offsets) {
 			own = newTables(ts.menu, len(e.Offsets))
-			own.OnRun = ts.OnRun
+			own.Supervisor = ts.Supervisor
 		}
 		own.Load(&e)
 		if t := own.stages[0].tables[algorithm]; own.fill(t) {
 			for _, value := range t.Values {
-				// Not its bits, since processors give a NaN different ones.
+				// Hash the number's text and not its bits, because a NaN has different bits on different processors.
 				text = append(strconv.AppendFloat(text, value, 'x', -1, 64), ' ')
 			}
 		} else {

@@ -6,8 +6,8 @@ import (
 	"math/bits"
 )
 
-// lottery keeps one event in N by a hash of the event's identity and of the
-// name of what is drawing. Replay depends on it, so the hash cannot change.
+// lottery keeps one event in N, chosen by a hash of the event's identity and of the name of the line or stream. Replay
+// depends on the hash, so it cannot change.
 type lottery uint64
 
 func newLottery(kind, name string) lottery {

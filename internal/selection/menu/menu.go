@@ -6,7 +6,9 @@
 package menu
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/formula"
@@ -34,10 +36,9 @@ type Menu struct {
 	Name string
 	// Version is a hash of everything that can affect an outcome.
 	Version string
-	// Rules is how failures are judged, and is part of the version. It is 2, except in
-	// menus that earlier programs stored, whose decisions must replay as they were.
-	// Under rules 1 a failing algorithm takes the event from every line, and running
-	// out of steps is no failure.
+	// Rules says how an algorithm's failure is judged, and is part of the version. It is 2, except in menus that
+	// earlier releases stored, whose decisions must replay unchanged. Under Rules 1, a failing algorithm takes the
+	// event away from every line, and running out of steps is not a failure.
 	Rules int
 	// Fingerprints has the hash of each algorithm's output on fixed events, as the
 	// program named in FingerprintedBy found it. They are no part of the version.
@@ -47,6 +48,9 @@ type Menu struct {
 	// each algorithm and each calibration constant that was left to default.
 	// Any binary either parses it to the same Version or refuses it.
 	Text []byte
+	// Doubts says where a stored menu may not mean what its author wrote. A new menu
+	// is refused for any of them, but a stored one judges as it always has.
+	Doubts []string
 	// Streams is sorted by name. An index is that stream's bit.
 	Streams []Stream
 	// Lines is in the order written. An index is that line's bit.
@@ -72,7 +76,7 @@ type Stream struct {
 // Line selects an event for its streams if all its requirements hold.
 type Line struct {
 	Name string
-	// Owner is who answers for it: a label, and no part of the version.
+	// Owner names who is responsible for the line. It is only a label, and no part of the version.
 	Owner string
 	// Streams are indexes into the menu's Streams, in order.
 	Streams []int
@@ -98,7 +102,7 @@ type Requirement struct {
 	Formula   *formula.Formula
 }
 
-// Algorithms names those that run when a line gets as far as the requirement.
+// Algorithms names the algorithms that run when a line reaches the requirement.
 func (r Requirement) Algorithms() []string {
 	if r.Formula != nil {
 		return r.Formula.Algorithms()
@@ -106,13 +110,26 @@ func (r Requirement) Algorithms() []string {
 	return []string{r.Algorithm}
 }
 
-// Algorithms names those that the line's requirements do, in order of name.
+// Algorithms names the algorithms of all the line's requirements, sorted by name.
 func (l *Line) Algorithms() (all []string) {
 	for _, r := range slices.Concat(l.Stage1, l.Stage2) {
 		all = append(all, r.Algorithms()...)
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// Warning tells users of the menu's Doubts. It is empty if there are none.
+func (m *Menu) Warning() string {
+	const most = 5
+	if len(m.Doubts) == 0 {
+		return ""
+	}
+	text := strings.Join(m.Doubts[:min(len(m.Doubts), most)], "; ")
+	if len(m.Doubts) > most {
+		text += fmt.Sprintf("; and %d more", len(m.Doubts)-most)
+	}
+	return fmt.Sprintf("menu %s judges as it always has, which may not be what its author meant: %s", m.Version, text)
 }
 
 // Levels is the number of prescale levels that differ. It is at least 1.

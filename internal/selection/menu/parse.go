@@ -9,6 +9,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/selection/formula"
+	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 // Parse reads and checks a menu against the algorithms in this binary.
@@ -42,7 +43,7 @@ func ParseStored(version string, text []byte) (*Menu, error) {
 // whose algorithms this binary lacks. Its lines have no requirements, so it can
 // name the bits of an outcome but must not judge.
 func Outline(version string, text []byte) (*Menu, error) {
-	m, _, err := (&parser{outline: true}).parse(text)
+	m, _, err := (&parser{outline: true, stored: true}).parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("menu %s: %w", version, err)
 	}
@@ -59,7 +60,7 @@ type parser struct {
 	formulas   *formula.Parser
 	lines      map[string]*yaml.Node // by name
 	cuts       map[[2]string][]Cut   // by algorithm and text
-	stored     bool                  // the text was checked when it was stored, against the algorithms of its day
+	stored     bool                  // the text was checked when it was stored, by the rules and algorithms of its day
 }
 
 var errTooLong = fmt.Errorf("a menu may be at most %d MiB long, all its files together", MaxTextBytes>>20)
@@ -68,12 +69,24 @@ func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 	if len(text) > MaxTextBytes {
 		return nil, nil, errTooLong
 	}
-	document, err := loadDocument(text)
+	document, err := loadDocument(text, p.stored)
 	if err != nil {
 		return nil, nil, err
 	}
 	m, err := p.read(document.Content[0], slices.Clone(text))
+	if err == nil && p.stored && !p.outline {
+		m.Doubts = slices.Concat(yamlfile.Dropped(document), p.formulas.Dropped, m.Doubts)
+	}
 	return m, document, err
+}
+
+// doubtf refuses a new menu. A stored menu has made decisions that must replay, so for it doubtf only records a doubt.
+func (p *parser) doubtf(at *yaml.Node, format string, args ...any) {
+	if p.stored {
+		p.menu.Doubts = append(p.menu.Doubts, p.place(at)+": "+fmt.Sprintf(format, args...))
+	} else {
+		p.failf(at, format, args...)
+	}
 }
 
 func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {

@@ -19,7 +19,7 @@ func parsePinned(text []byte) (*Menu, error) {
 	return pinned(m, document)
 }
 
-// pinned is m with the defaults written into its document. A menu with no text gets the document's.
+// pinned returns m with its defaults written into its document. If m has no text, it gets the document's.
 func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	versions, constants := map[string]string{}, map[string]string{}
 	for _, spec := range m.Algorithms {
@@ -32,7 +32,7 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil {
 		return m, nil
 	}
-	stored, err := reparse(document)
+	stored, err := new(parser).reparse(document)
 	if errors.Is(err, errTooLong) {
 		return nil, err
 	} else if err != nil || stored.Version != m.Version {
@@ -42,23 +42,23 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 }
 
 // reparse makes a menu of a document that has been edited.
-func reparse(document *yaml.Node) (*Menu, error) {
+func (p *parser) reparse(document *yaml.Node) (*Menu, error) {
 	text, err := yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1))
 	if err != nil {
 		return nil, err
 	}
-	m, _, err := new(parser).parse(text)
+	m, _, err := p.parse(text)
 	return m, err
 }
 
 // edited is the menu after a change to its text.
 func (m *Menu) edited(edit func(root *yaml.Node)) (*Menu, error) {
-	_, document, err := new(parser).parse(m.Text)
+	document, err := loadDocument(m.Text, true)
 	if err != nil {
 		return nil, err
 	}
 	edit(document.Content[0])
-	return reparse(document)
+	return (&parser{stored: true}).reparse(document)
 }
 
 // remove takes a key out of a map.
@@ -90,8 +90,8 @@ func complete(root *yaml.Node, key string, entries map[string]string) (added int
 	return added
 }
 
-// addSection puts an empty map before the last key. That is usually `lines`, so a
-// line can still be added at the end of a copy.
+// addSection inserts an empty map before the root's last key. That key is usually `lines`, so a user can still add a
+// line at the end of a copy of the menu.
 func addSection(root *yaml.Node, key string) *yaml.Node {
 	section := &yaml.Node{Kind: yaml.MappingNode}
 	root.Content = slices.Insert(root.Content, max(0, len(root.Content)-2), scalar(key), section)

@@ -20,8 +20,8 @@ func rangesOf(boards parcel.Set) (ranges []boardRange) {
 	return ranges
 }
 
-// Prefetch lets memory work while an event is judged. It asks for the start boards of the
-// next event, and for the offsets of the one after, by which the next call finds its boards.
+// Prefetch starts to load later events into the processor's cache while the current one is judged. It loads the start
+// boards of the next event, and the offsets of the event after that, which the next call needs to find its boards.
 func (ev *Evaluator) Prefetch(next *event.Event, offsetsAfter []uint32) {
 	prefetch.Slice(offsetsAfter)
 	for _, boards := range ev.start {

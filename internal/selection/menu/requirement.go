@@ -2,7 +2,6 @@ package menu
 
 import (
 	"math"
-	"time"
 
 	"valmont.example/kestrel/internal/selection/formula"
 )
@@ -11,7 +10,7 @@ import (
 // share it, and it is worked out once for each event.
 type requirement struct {
 	tables []*table
-	// least is how many candidates they must have in all for it to hold.
+	// least is the number of candidates that the tables must have together for the requirement to hold.
 	least   int
 	cuts    []cut
 	formula *formula.Program // if not nil, in place of cuts
@@ -19,7 +18,7 @@ type requirement struct {
 
 	serial uint64 // of the event that answer is about
 	answer answer
-	took   time.Duration // by its formula
+	effort // of its formula
 }
 
 // answer is what a requirement says of an event.
@@ -38,7 +37,7 @@ type cut struct {
 	value    float64
 }
 
-// compile must come before the first event, while the tables are empty.
+// compile binds requirements to their tables. It must be called before the first event, while the tables are empty.
 func (ts *tables) compile(stage int, requirements []Requirement) (compiled []*requirement) {
 	shared := ts.stages[stage-1].shared
 	for _, r := range requirements {
@@ -131,20 +130,6 @@ func (r *requirement) count() answer {
 		}
 	}
 	return unmet
-}
-
-// candidates gives those by which a requirement that is met holds.
-func (r *requirement) candidates(found func(algorithm string, row int)) {
-	if r.formula != nil {
-		r.formula.Candidates(found)
-		return
-	}
-	t := r.tables[0]
-	for row := range t.Len() {
-		if r.accepts(t.Row(row)) {
-			found(t.spec.Name, row)
-		}
-	}
 }
 
 func (r *requirement) accepts(row []float64) bool {

@@ -14,7 +14,7 @@ func (m *Menu) LinesNeeding(algorithm string) parcel.Set {
 	return m.linesWhere(func(l Line) bool { return ok && !l.Off && slices.Contains(m.withNeeds(l.Algorithms()...), failing) })
 }
 
-// SwitchableLines is the lines that may be switched off without an operator's word.
+// SwitchableLines returns the lines that control may switch off without an operator's command.
 func (m *Menu) SwitchableLines() parcel.Set {
 	return m.linesWhere(func(l Line) bool {
 		return l.Switchable || !slices.ContainsFunc(l.Streams, func(s int) bool { return m.Streams[s].Protected })

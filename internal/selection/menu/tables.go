@@ -10,16 +10,34 @@ import (
 	"valmont.example/kestrel/trigger"
 )
 
+// Supervisor watches over the process in which algorithms run. It identifies each algorithm by its index in the menu's
+// Algorithms, and so can tell which one killed or hung the process.
+type Supervisor interface {
+	// SetUp calls setUp, which makes an instance of an algorithm, and reports
+	// whether the current event is still wanted afterwards.
+	SetUp(algorithm int, setUp func()) (wanted bool)
+	// Enter is called as an algorithm starts on an event.
+	Enter(algorithm int)
+	// Clock is the processor time that has been spent on events. It stands still in SetUp.
+	Clock() time.Duration
+}
+
+type unsupervised struct{}
+
+func (unsupervised) SetUp(_ int, setUp func()) bool { setUp(); return true }
+func (unsupervised) Enter(int)                      {}
+func (unsupervised) Clock() time.Duration           { return 0 }
+
 // tables runs a menu's algorithms on the current event, each when it is first
 // asked for and at most once.
 type tables struct {
-	// OnRun, unless nil, is told of each algorithm as it starts, by its place in the
-	// menu's Algorithms. A supervisor thus knows which one killed or hung the process.
-	OnRun func(algorithm int)
-	// Fatal is the algorithms that are known to do so on the current event. They fail without running.
+	// Supervisor is told what runs. The default one does nothing.
+	Supervisor Supervisor
+	// Fatal holds the algorithms that are known to kill or hang the process on the current event. They fail without
+	// running.
 	Fatal parcel.Set
-	// Clock, unless nil, times algorithms and formulas for [Evaluator.Cost].
-	Clock func() time.Duration
+	// Timed turns on the timing of algorithms and formulas, for [Evaluator.Cost] and [Evaluator.Apportion].
+	Timed bool
 
 	menu       *Menu
 	boards     int
@@ -28,11 +46,13 @@ type tables struct {
 	serial     uint64 // of the current event
 	work       uint64
 	needsWhole bool // an algorithm has asked for a board that is not yet fetched
+	unwanted   bool // the supervisor has given the event up
+	ran        []*table
 	failures   []Failure
 }
 
-// stage is the tables that one stage reads, as the menu's Algorithms. Stage two has
-// stage one's, except where its own constants make a difference.
+// stage holds the tables that one stage reads, in the order of the menu's Algorithms. Stage two shares stage one's
+// tables, except where its own constants make a difference.
 type stage struct {
 	tables   []*table
 	formulas *formula.Machine
@@ -46,11 +66,30 @@ type table struct {
 	needs     []*table
 	stage     int               // whose constants it has
 	algorithm trigger.Algorithm // nil until first needed
-	input     trigger.Input
+	given     given
 	serial    uint64 // of the event that the rows belong to
-	took      time.Duration
-	charged   uint64 // the last call of Cost that counted it
-	good      bool   // neither it nor any that it needs has failed on that event
+	effort
+	charged uint64 // the last costing that counted it
+	good    bool   // neither it nor any that it needs has failed on that event
+}
+
+// given is an algorithm's input. All of it is copied afresh for each run, so that
+// an algorithm which changes it, by sorting a table for example, affects no other.
+type given struct {
+	trigger.Input
+	event  event.Event
+	tables []trigger.Table
+}
+
+func (g *given) of(e *event.Event, needs []*table) *trigger.Input {
+	g.event = *e
+	g.Event, g.Work, g.Exhausted = &g.event, 0, false
+	g.Needs = g.Needs[:0]
+	for i, need := range needs {
+		g.tables[i].CopyFrom(&need.Table)
+		g.Needs = append(g.Needs, &g.tables[i])
+	}
+	return &g.Input
 }
 
 // FailureKind is a way in which an algorithm fails on an event.
@@ -86,7 +125,7 @@ func (f Failure) Error() string {
 }
 
 func newTables(m *Menu, boards int) tables {
-	ts := tables{menu: m, boards: boards}
+	ts := tables{Supervisor: unsupervised{}, menu: m, boards: boards}
 	for s := range ts.stages {
 		own := make([]*table, len(m.Algorithms))
 		named := func(name string) *table {
@@ -102,7 +141,7 @@ func newTables(m *Menu, boards int) tables {
 		}
 		for _, t := range own {
 			for _, name := range t.spec.Needs[len(t.needs):] {
-				t.needs, t.input.Needs = append(t.needs, named(name)), append(t.input.Needs, &named(name).Table)
+				t.needs, t.given.tables = append(t.needs, named(name)), append(t.given.tables, trigger.Table{})
 			}
 		}
 		ts.stages[s] = stage{own, formula.NewMachine(func(name string) *trigger.Table { return &named(name).Table }), map[string]*requirement{}}
@@ -119,11 +158,27 @@ func (ts *tables) named(stage int, name string) *table {
 
 // Load makes e the current event, without running anything.
 func (ts *tables) Load(e *event.Event) {
-	ts.event, ts.work, ts.needsWhole, ts.failures = e.Watching(&ts.needsWhole), 0, false, ts.failures[:0]
+	ts.event = e.Watching(&ts.needsWhole)
+	ts.work, ts.needsWhole, ts.unwanted = 0, false, false
+	ts.ran, ts.failures = ts.ran[:0], ts.failures[:0]
 	ts.serial++
 	ts.stages[0].formulas.Next()
 	ts.stages[1].formulas.Next()
 }
+
+// Distrust discards the algorithm instances that have run on the current event. Call it if the event was overwritten
+// while they read it, since that could leave their scratch memory in a state that no real event could produce.
+func (ts *tables) Distrust() {
+	for _, t := range ts.ran {
+		t.algorithm = nil
+	}
+}
+
+// Menu is the menu whose algorithms these are.
+func (ts *tables) Menu() *Menu { return ts.menu }
+
+// Event is the current event, as algorithms see it.
+func (ts *tables) Event() *event.Event { return &ts.event }
 
 // Work is the steps that algorithms have taken on the current event.
 func (ts *tables) Work() uint64 { return ts.work }
@@ -140,9 +195,9 @@ func (ts *tables) Failure() error {
 	return ts.failures[0]
 }
 
-// Table is an algorithm's candidates in the current event, under stage two's constants,
-// valid until the next. It runs the algorithm if need be. It is nil if the menu does not use
-// the algorithm or if it fails.
+// Table returns an algorithm's candidates in the current event, under stage two's constants, and runs the algorithm if
+// necessary. The table is valid until the next event. It is nil if the menu does not use the algorithm, or if the
+// algorithm fails.
 func (ts *tables) Table(algorithm string) *trigger.Table {
 	if t := ts.named(2, algorithm); t != nil && ts.serial > 0 && ts.fill(t) {
 		return &t.Table
@@ -172,16 +227,13 @@ func (ts *tables) fill(t *table) bool {
 	}
 	if ts.Fatal.Has(t.index) {
 		ts.fail(t, Fatal, nil)
-	} else if !ts.needsWhole {
+	} else if !ts.needsWhole && !ts.unwanted {
 		ts.run(t)
 	}
 	return t.good
 }
 
 func (ts *tables) run(t *table) {
-	if ts.OnRun != nil {
-		ts.OnRun(t.index)
-	}
 	returned := false
 	defer func() {
 		if !returned {
@@ -190,15 +242,20 @@ func (ts *tables) run(t *table) {
 		}
 	}()
 	if t.algorithm == nil {
-		t.algorithm = t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards))
+		setUp := func() { t.algorithm = t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards)) }
+		if ts.unwanted = !ts.Supervisor.SetUp(t.index, setUp); ts.unwanted {
+			returned = true
+			return
+		}
 	}
+	ts.Supervisor.Enter(t.index)
 	t.Reset()
-	t.input.Event, t.input.Work, t.input.Exhausted = &ts.event, 0, false
-	start := ts.now()
-	t.algorithm.Run(&t.input, &t.Table)
+	in, start := t.given.of(&ts.event, t.needs), ts.now()
+	ts.ran = append(ts.ran, t)
+	t.algorithm.Run(in, &t.Table)
 	t.took = ts.now() - start
-	returned, ts.work = true, ts.work+t.input.Work
-	if t.input.Exhausted && ts.menu.Rules > 1 {
+	returned, ts.work = true, ts.work+in.Work
+	if in.Exhausted && ts.menu.Rules > 1 {
 		ts.fail(t, Exhausted, nil)
 	} else {
 		t.good = true
@@ -206,10 +263,10 @@ func (ts *tables) run(t *table) {
 }
 
 func (ts *tables) now() time.Duration {
-	if ts.Clock == nil {
+	if !ts.Timed {
 		return 0
 	}
-	return ts.Clock()
+	return ts.Supervisor.Clock()
 }
 
 func (ts *tables) fail(t *table, kind FailureKind, panicked any) {

@@ -46,7 +46,7 @@ func addRequirements(facts map[string]string, line string, stage int, requiremen
 	}
 }
 
-// stageOneFacts is those on which stage one's outcome depends.
+// stageOneFacts returns the facts on which stage one's outcome depends.
 func (m *Menu) stageOneFacts() map[string]string {
 	facts := map[string]string{}
 	var algorithms []string

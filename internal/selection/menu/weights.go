@@ -6,10 +6,9 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// Weight is how many events one stands for that went on to stage two with the given lines
-// passed: the inverse of its chance of surviving the prescales at that level. Any stream that
-// selects an event keeps it for all the others, each by a lottery of its own. For one line's
-// yield, multiply by that line's Sample.
+// Weight returns how many events a single event stands for, given the lines that it passed in stage one. It is the
+// inverse of the event's chance of surviving the prescales at that level. Each stream draws independently, and one
+// stream that keeps the event keeps it for all the others. For one line's yield, multiply by that line's Sample.
 func (m *Menu) Weight(passed parcel.Set, level int) float64 {
 	return m.jointPrescale(slices.Collect(m.StreamsOf(passed).All()), level)
 }

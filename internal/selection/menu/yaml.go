@@ -35,8 +35,12 @@ func (r *reader) failf(at *yaml.Node, format string, args ...any) {
 }
 
 // loadDocument returns the text's only document.
-func loadDocument(text []byte) (*yaml.Node, error) {
-	document, err := yamlfile.Document(text)
+func loadDocument(text []byte, stored bool) (*yaml.Node, error) {
+	load := yamlfile.Document
+	if stored {
+		load = yamlfile.StoredDocument
+	}
+	document, err := load(text)
 	if errors.Is(err, yamlfile.ErrEmpty) {
 		return nil, errors.New("the menu is empty; one that is meant to reject everything says `name: none`")
 	}

@@ -1,6 +1,7 @@
 package reco_test
 
 import (
+	"flag"
 	"math"
 	"slices"
 	"testing"
@@ -13,6 +14,23 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
+
+var menuFile = flag.String("menu", "", "a `file` to benchmark in place of the reference menu, such as what examples/large-menu writes")
+
+func benchedMenu(b *testing.B) *menu.Menu {
+	if *menuFile == "" {
+		return referenceMenu(b, 0, false)
+	}
+	text, err := menu.ReadFile(*menuFile)
+	if err != nil {
+		b.Fatal(err)
+	}
+	m, err := menu.Parse(*menuFile, text)
+	if err != nil {
+		b.Fatal(err)
+	}
+	return m
+}
 
 // coldEvents lays collisions out as a builder does: on huge pages, in slices that have a piece from each
 // readout. They are far larger than the processor's caches, so a pass over them finds each in main memory.
@@ -59,7 +77,7 @@ func draw(s sample, n int, wanted func(collision int) bool) (collisions []int) {
 // measure judges the events in turn. Its ns/op is the mean. The other figures take
 // each event's least time in any pass, so other work on the machine moves them less.
 func measure(b *testing.B, s sample, collisions []int, judge func(ev *menu.Evaluator, e *event.Event)) {
-	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
+	ev := menu.NewEvaluator(benchedMenu(b), s.Detector.Boards)
 	events := coldEvents(b, s, collisions)
 	least := slices.Repeat([]float64{math.Inf(1)}, len(events))
 	timed := func(i int) {
@@ -94,7 +112,7 @@ func BenchmarkStageOne(b *testing.B) {
 // BenchmarkStageTwo judges the events that pass stage one. As on the farm, that includes stage one again.
 func BenchmarkStageTwo(b *testing.B) {
 	s := fullSample(b)
-	ev := menu.NewEvaluator(referenceMenu(b, 0, false), s.Detector.Boards)
+	ev := menu.NewEvaluator(benchedMenu(b), s.Detector.Boards)
 	var e event.Event
 	parked := make([]bool, s.Len())
 	for i := range parked {

@@ -7,8 +7,8 @@ import (
 	"valmont.example/kestrel/internal/selection/exact"
 )
 
-// step is the search of one layer. The hits in the outermost layer, in far and
-// in near predict its hit, and acrossMM and zMM are how far off that may be.
+// step describes the search of one layer. The hits in the outermost layer and in the layers far and near predict the
+// hit in this one. acrossMM and zMM are how far the prediction may be off.
 type step struct {
 	last, layer, far, near detector.Layer // last was searched before
 	acrossMM, zMM          float64

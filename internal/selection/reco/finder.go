@@ -133,7 +133,7 @@ func (f *finder) follow(n int) {
 // write adds a row of trackColumns.
 func (f *finder) write(out *trigger.Table, t *track) {
 	pt := f.pt(t.bend)
-	out.Values = append(out.Values, pt, t.eta, t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
+	out.Add(pt, t.eta, t.phi, math.Copysign(1, -t.bend), t.d0, t.z0, pt*t.cot)
 }
 
 func (f *finder) pt(bend float64) float64 {

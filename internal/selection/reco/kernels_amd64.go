@@ -10,7 +10,7 @@ import (
 
 //go:generate go run -C asm . -out ../kernels_amd64.s
 
-// kernels is the best that this processor can run. Only tests change it.
+// kernels is the best instruction set that this processor can run. Only tests change it.
 var kernels = func() instructionSet {
 	switch x := &cpu.X86; {
 	case !x.HasAVX2 || !x.HasBMI1 || !x.HasBMI2 || !x.HasPOPCNT:
@@ -75,19 +75,20 @@ func (c *candidates) fitQuickly() {
 	}
 }
 
-// unpackQuickly unpacks those of the boards from first to last that are there and have room.
+// unpackQuickly unpacks the boards from first to last, skipping any that is absent or for which there is no room.
 func (r *reader) unpackQuickly(first, last int) {
 	boards, offsets := r.boards[first:last+1], r.offsets[first:last+1]
 	switch kernels {
 	case avx512:
-		r.hits = r.hits[:unpackAVX512(r.hits, boards, r.stamp, r.event.Data, offsets)]
+		r.hits = r.hits[:unpackAVX512(r.hits, boards, r.stamp, r.event.Memory(), offsets)]
 	case avx2:
-		r.hits = r.hits[:unpackAVX2(r.hits, boards, r.stamp, r.event.Data, offsets)]
+		r.hits = r.hits[:unpackAVX2(r.hits, boards, r.stamp, r.event.Memory(), offsets)]
 	}
 }
 
-// findQuickly sets ends for the windows before the first that has no room, or a board that
-// is not unpacked and regular. It leaves their hits in found, past its length.
+// findQuickly finds the hits of the windows in order, and sets their ends. It stops at the first window for which there
+// is no room, or that touches a board which is not unpacked and regular. It leaves the hits in found, beyond the
+// slice's length.
 func (r *reader) findQuickly(found []detector.Hit, ends []int, windows []window, boards []unpacked) (done, work int) {
 	switch ends = ends[:len(windows)]; kernels {
 	case avx512:

@@ -2,8 +2,10 @@ package reco_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -45,13 +47,13 @@ func TestPairCraftedFromTheDocsIsSaved(t *testing.T) {
 	}
 }
 
-// The reference values are the medians of the files' own opposite-charge pairs.
-func TestRealDimuonsPeakWhereTheyShould(t *testing.T) {
+// A peak is a window of mass. It gives the median and the number of a file's pairs in it, and the share that must be saved.
+type peak struct{ from, to, median, inFile, kept float64 }
+
+func expectPeaks(t *testing.T, files []string, peaks ...peak) {
+	t.Helper()
 	sc := smallScenario()
-	sc.Signal = []string{"../../../../shared/data/MuRun2010B_0.csv", "../../../../shared/data/Zmumu_Run2011A_masses.csv"}
-	if _, err := os.Stat(sc.Signal[0]); err != nil {
-		t.Skipf("needs CMS open data in ../shared/data: %v", err)
-	}
+	sc.Signal = files
 	s := newSample(t, sc)
 	ev := menu.NewEvaluator(referenceMenu(t, 0, false), sc.Detector.Boards)
 	var e event.Event
@@ -61,13 +63,41 @@ func TestRealDimuonsPeakWhereTheyShould(t *testing.T) {
 			masses = append(masses, column(ev, "dimuons", "mass")...)
 		}
 	}
-	for _, peak := range []struct{ from, to, median, inFile, kept float64 }{{2.9, 3.3, 3.095, 1035, 0.5}, {80, 100, 90.70, 9148, 0.9}} {
-		inside := slices.DeleteFunc(slices.Clone(masses), func(m float64) bool { return m < peak.from || m >= peak.to })
-		if t.Logf("saved %d of %.0f", len(inside), peak.inFile); float64(len(inside)) < peak.kept*peak.inFile {
+	for _, p := range peaks {
+		inside := slices.DeleteFunc(slices.Clone(masses), func(m float64) bool { return m < p.from || m >= p.to })
+		if t.Logf("saved %d of %.0f", len(inside), p.inFile); float64(len(inside)) < p.kept*p.inFile {
 			t.Fatal("too few")
 		}
-		wantNear(t, "median mass", median(inside), peak.median, 0.005)
+		wantNear(t, "median mass", median(inside), p.median, 0.005)
 	}
+}
+
+func TestDimuonsFromAFilePeakWhereTheyShould(t *testing.T) {
+	const pairs, muonMass = 200, 0.10566
+	text := "px1,py1,pz1,Q1,px2,py2,pz2,Q2\n"
+	for _, decay := range []struct{ mass, pt float64 }{{3.097, 8}, {91.19, 46}} {
+		// Both muons have the same transverse momentum and rapidity, so the angle between them sets the mass.
+		apart := 2 * math.Asin(math.Sqrt(decay.mass*decay.mass/4-muonMass*muonMass)/decay.pt)
+		for i := range pairs {
+			phi, pz := float64(i), decay.pt*math.Sinh(3*float64(i)/pairs-1.5)
+			text += fmt.Sprintf("%g,%g,%g,1,%g,%g,%g,-1\n", decay.pt*math.Cos(phi), decay.pt*math.Sin(phi), pz, decay.pt*math.Cos(phi+apart), decay.pt*math.Sin(phi+apart), pz)
+		}
+	}
+	file := filepath.Join(t.TempDir(), "pairs.csv")
+	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectPeaks(t, []string{file}, peak{2.9, 3.3, 3.097, pairs, 0.9}, peak{80, 100, 91.19, pairs, 0.9})
+}
+
+// The files are CMS's, from the CERN Open Data Portal's records 700 and 545. The reference values are the medians of their opposite-charge pairs.
+func TestRealDimuonsPeakWhereTheyShould(t *testing.T) {
+	folder := os.Getenv("KESTREL_PUBLISHED_FILES")
+	if folder == "" {
+		t.Skip("set KESTREL_PUBLISHED_FILES to a folder that has the files")
+	}
+	files := []string{filepath.Join(folder, "MuRun2010B_0.csv"), filepath.Join(folder, "Zmumu_Run2011A_masses.csv")}
+	expectPeaks(t, files, peak{2.9, 3.3, 3.095, 1035, 0.5}, peak{80, 100, 90.70, 9148, 0.9})
 }
 
 func TestSignalFilesTakeTheProtectedShare(t *testing.T) {

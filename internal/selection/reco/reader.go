@@ -89,8 +89,9 @@ func layers(read ...detector.Layer) func(boards int) []int {
 	}
 }
 
-// run calls search, which takes candidates in batches so that their waits overlap. That
-// matters only if it is cut short: the rows are then those of taking them one at a time.
+// run calls search, which takes candidates in batches so that their cache misses overlap. Batching changes the rows
+// only if the search is cut short. In that case run repeats it with one candidate at a time, whose rows are the defined
+// result.
 func (r *reader) run(in *trigger.Input, out *trigger.Table, search func()) {
 	for _, r.batch = range [...]int{maxBatch, 1} {
 		out.Reset()
@@ -117,7 +118,7 @@ func (r *reader) begin(e *event.Event) {
 	}
 }
 
-// exhausted reports whether to stop. Batches give up early, so that little is done twice.
+// exhausted reports whether the search must stop. A batched search gives up early, so that little work is repeated.
 func (r *reader) exhausted() bool {
 	return r.work > workLimit || r.batch > 1 && (r.full || r.work > workLimit/4)
 }

@@ -28,28 +28,31 @@ const (
 	maxTracks     = 8192
 )
 
-var fieldCalibration = map[string]float64{"field_tesla": detector.FieldTesla}
+var (
+	fieldCalibration = map[string]float64{"field_tesla": detector.FieldTesla}
+	fieldRange       = map[string]trigger.Range{"field_tesla": {Min: 0.1, Max: 10}}
+)
 
 var muonStations = layers(detector.MuonInner, detector.MuonMiddle, detector.MuonOuter)
 
 var stubSpec = trigger.Spec{
-	Name: "muon_stubs", Version: 1, Stage: 1, Columns: []string{"pt", "eta", "phi"}, Calibration: fieldCalibration,
+	Name: "muon_stubs", Version: 1, Stage: 1, Columns: []string{"pt", "eta", "phi"}, Calibration: fieldCalibration, Ranges: fieldRange,
 	StartBoards: muonStations, New: newStubs,
 	Doc: "Hits in all three muon stations that line up. It reads no tracker board (pt in GeV, and coarse).",
 }
 
 var stageOne = []trigger.Spec{
 	{
-		Name: "muons", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration, StartBoards: muonStations, New: newMuons,
+		Name: "muons", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration, Ranges: fieldRange, StartBoards: muonStations, New: newMuons,
 		Doc: "Tracks that lead to a stub in all three muon stations (pt, pz in GeV; d0, z0 in mm).",
 	},
 	{
 		Name: "clusters", Version: 1, Stage: 1, Columns: clusterColumns, StartBoards: layers(detector.ECal, detector.HCal), New: newClusters,
-		Calibration: map[string]float64{"energy_scale": 1}, ByBoard: []string{"energy_scale"},
+		Calibration: map[string]float64{"energy_scale": 1}, Ranges: map[string]trigger.Range{"energy_scale": {Min: 0.1, Max: 10}}, ByBoard: []string{"energy_scale"},
 		Doc: "Calorimeter clusters around a deposit of 2 GeV or more (et in GeV).",
 	},
 	{
-		Name: "cluster_tracks", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration,
+		Name: "cluster_tracks", Version: 1, Stage: 1, Columns: trackColumns, Calibration: fieldCalibration, Ranges: fieldRange,
 		Needs: []string{"clusters"}, NeedsWhole: true, New: newClusterTracks,
 		Doc: "Tracks above 2 GeV around calorimeter clusters (pt, pz in GeV; d0, z0 in mm).",
 	},
@@ -57,7 +60,7 @@ var stageOne = []trigger.Spec{
 
 var stageTwo = []trigger.Spec{
 	{
-		Name: "tracks", Version: 1, Stage: 2, Columns: trackColumns, Calibration: fieldCalibration, New: newAllTracks,
+		Name: "tracks", Version: 1, Stage: 2, Columns: trackColumns, Calibration: fieldCalibration, Ranges: fieldRange, New: newAllTracks,
 		Doc: "All tracks above 0.5 GeV (pt, pz in GeV; d0, z0 in mm).",
 	},
 	{

@@ -8,9 +8,9 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/trigger"
 )
 

@@ -52,8 +52,8 @@ func sortKey(z0 float64) uint32 {
 	return 0
 }
 
-// sort orders the tracks by z0 and then pt. It counts the bytes of their keys,
-// and compares only equal ones, since half of all comparisons are mispredicted.
+// sort orders the tracks by z0 and then by pt. It uses a radix sort, and compares only tracks with equal keys, because
+// half of all comparisons are mispredicted.
 func (v *vertexFinder) sort() {
 	var places [3][256]uint32
 	for _, t := range v.prompt {

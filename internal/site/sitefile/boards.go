@@ -2,10 +2,10 @@ package sitefile
 
 import "valmont.example/kestrel/internal/site"
 
-// assignBoards gives each readout a contiguous run of at least one board, so that
+// AssignBoards gives each readout a contiguous run of at least one board, so that
 // the busiest readout carries as few bytes as any such split allows. There must be
 // no more readouts than boards.
-func assignBoards(readouts []site.Node, boardBytes []float64) {
+func AssignBoards(readouts []site.Node, boardBytes []float64) {
 	var low, high float64
 	for _, b := range boardBytes {
 		high += b

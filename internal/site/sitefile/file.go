@@ -9,8 +9,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/internal/util/durable"
 )
@@ -24,8 +24,10 @@ var Example []byte
 type File struct {
 	*site.Site
 	Scenario scenario.Scenario
-	stated   stated
-	cabling  []cable // by readout; nil if the file states none
+	// GivesScenario is false if the file has no such key, and so has not asked for the toy detector's menu.
+	GivesScenario bool
+	stated        stated
+	cabling       []cable // by readout; nil if the file states none
 }
 
 // document is the YAML form of a site.
@@ -43,15 +45,15 @@ type document struct {
 
 // group is one entry of a role's list: like nodes on one or more hosts.
 type group struct {
-	Hosts   string `yaml:"hosts"`
-	Nodes   *int   `yaml:"nodes,omitempty"`
-	Port    int    `yaml:"port,omitempty"`
-	Rack    *int   `yaml:"rack,omitempty"`
-	Workers int    `yaml:"workers,omitempty"`
+	Hosts      string `yaml:"hosts"`
+	Nodes      *int   `yaml:"nodes,omitempty"`
+	Port       int    `yaml:"port,omitempty"`
+	Rack       *int   `yaml:"rack,omitempty"`
+	Workers    int    `yaml:"workers,omitempty"`
+	Dispatcher bool   `yaml:"dispatcher,omitempty"`
 	// These are for readouts.
 	Boards        int     `yaml:"boards,omitempty"`
 	FragmentBytes float64 `yaml:"fragment_bytes,omitempty"`
-	Dispatcher    bool    `yaml:"dispatcher,omitempty"`
 }
 
 // SetShort takes a bare host pattern.
@@ -98,7 +100,7 @@ func Parse(path string, text []byte) (*File, error) {
 	if err := s.layOut(&f, lines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	s.ScenarioText = s.Scenario.Text()
+	s.ScenarioText, s.GivesScenario = s.Scenario.Text(), !f.Scenario.IsZero()
 	return s, nil
 }
 

@@ -67,8 +67,8 @@ func (l *layout) add(role site.Role, g group) error {
 	if role != site.Readout && (g.Boards != 0 || g.FragmentBytes != 0) {
 		return errors.New("only readouts have boards")
 	}
-	if role != site.Readout && g.Dispatcher {
-		return errors.New("only a readout can be the dispatcher")
+	if role != site.Readout && role != site.Farm && g.Dispatcher {
+		return errors.New("only a farm node or a readout can be the dispatcher")
 	}
 	each := 1
 	if g.Nodes != nil {

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // Local lays the scenario's cluster out on this machine, with its files under dir.
@@ -17,7 +17,7 @@ func Local(sc scenario.Scenario, dir string) *File {
 	if abs, err := filepath.Abs(dir); err == nil {
 		dir = abs
 	}
-	s := &File{Scenario: sc, Site: &site.Site{ScenarioText: sc.Text(), Dir: dir, Credentials: filepath.Join(dir, "credentials")}}
+	s := &File{Scenario: sc, GivesScenario: true, Site: &site.Site{ScenarioText: sc.Text(), Dir: dir, Credentials: filepath.Join(dir, "credentials")}}
 	c := sc.Cluster
 	counts := map[site.Role]int{site.Readout: c.Readout, site.Farm: c.Farm, site.Store: c.Store, site.Control: c.Control}
 	a, b := 1+rand.IntN(254), rand.IntN(256)
@@ -34,6 +34,6 @@ func Local(sc scenario.Scenario, dir string) *File {
 		}
 	}
 	s.Config = ConfigOf(sc)
-	assignBoards(s.Nodes[:c.Readout], s.FragmentBytes)
+	AssignBoards(s.Nodes[:c.Readout], s.FragmentBytes)
 	return s
 }

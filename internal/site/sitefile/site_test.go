@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 const large = `dir: /var/lib/kestrel
@@ -130,7 +130,7 @@ func TestBoardsAreCoveredAndBalanced(t *testing.T) {
 	}
 	for count := 1; count <= len(sizes); count++ {
 		readouts := make([]site.Node, count)
-		assignBoards(readouts, sizes)
+		AssignBoards(readouts, sizes)
 		next := 0
 		for _, n := range readouts {
 			if n.FirstBoard != next || n.Boards < 1 {

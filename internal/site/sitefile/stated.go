@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/harness/scenario"
-	"valmont.example/kestrel/internal/proto/profile"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
-// stated is what a site file itself says of the detector and the nodes' room. The rest comes from its scenario.
+// stated holds what a site file itself says about the detector and about the nodes' memory and disk. Whatever the file
+// leaves out comes from its scenario.
 type stated struct {
 	Boards        *int            `yaml:"boards,omitempty"`
 	EventBytes    *int            `yaml:"event_bytes,omitempty"`
@@ -99,7 +100,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	}
 	readouts := s.Nodes[:len(s.Of(site.Readout))]
 	if cabled == 0 {
-		assignBoards(readouts, s.FragmentBytes)
+		AssignBoards(readouts, s.FragmentBytes)
 		return nil
 	}
 	next := 0

@@ -45,9 +45,7 @@ func (l Lines) Decode(node *yaml.Node, key string, target any) error {
 	if _, known := l[key]; !known {
 		l[key] = node.Line
 	}
-	if node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
+	node = resolve(node)
 	value := reflect.ValueOf(target).Elem()
 	if whole, ok := target.(*yaml.Node); ok {
 		*whole = *node
@@ -92,46 +90,77 @@ func (l Lines) decodeMap(node *yaml.Node, key string, value reflect.Value) error
 	if node.Kind != yaml.MappingNode {
 		return l.Errorf(key, "expected `key: value` pairs, with keys from: %s", known)
 	}
-	var merged map[string]yaml.Node // resolves aliases and << merges, and refuses repeated keys
-	if err := node.Decode(&merged); err != nil {
-		return syntaxError(err)
+	pairs, err := pairsOf(node)
+	if err != nil {
+		return err
 	}
-	for _, name := range keysByLine(merged) {
-		child, path := merged[name], strings.TrimPrefix(key+"."+name, ".")
-		l[path] = keyLine(node, name, child.Line)
-		field := slices.Index(names, name)
-		if field < 0 {
+	given := make([]bool, len(names))
+	for pair := range slices.Chunk(pairs, 2) {
+		path, field := strings.TrimPrefix(key+"."+pair[0].Value, "."), slices.Index(names, pair[0].Value)
+		if field >= 0 && given[field] {
+			continue
+		}
+		if l[path] = pair[0].Line; field < 0 {
 			return l.Errorf(path, "unknown key; the keys here are: %s", known)
 		}
-		if err := l.Decode(&child, path, value.FieldByIndex(fields[field]).Addr().Interface()); err != nil {
+		given[field] = true
+		if err := l.Decode(pair[1], path, value.FieldByIndex(fields[field]).Addr().Interface()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func keysByLine(nodes map[string]yaml.Node) []string {
-	var keys []string
-	for key := range nodes {
-		keys = append(keys, key)
-	}
-	place := func(key string) []int { return []int{nodes[key].Line, nodes[key].Column} }
-	slices.SortFunc(keys, func(a, b string) int { return slices.Compare(place(a), place(b)) })
-	return keys
-}
-
-func keyLine(mapping *yaml.Node, name string, otherwise int) int {
+// pairsOf lists a map's keys and values alternately, followed by those that `<<` merges into the map. If a key appears
+// twice, its first value counts. The library's own decoding takes time that is quadratic in the number of keys.
+func pairsOf(mapping *yaml.Node) (pairs []*yaml.Node, err error) {
+	var merged []*yaml.Node
+	seen := map[string]int{}
 	for pair := range slices.Chunk(mapping.Content, 2) {
-		if pair[0].Value == name {
-			return pair[0].Line
+		key, value := pair[0], resolve(pair[1])
+		if key.Kind != yaml.ScalarNode {
+			return nil, fmt.Errorf("line %d: a key must be a plain name", key.Line)
+		} else if line, twice := seen[key.Value]; twice {
+			return nil, fmt.Errorf("line %d: mapping key %q already defined at line %d", key.Line, key.Value, line)
+		}
+		switch seen[key.Value] = key.Line; {
+		case key.Value != "<<":
+			pairs = append(pairs, pair...)
+		case value.Kind == yaml.SequenceNode:
+			merged = value.Content
+		default:
+			merged = []*yaml.Node{value}
 		}
 	}
-	return otherwise
+	for _, from := range merged {
+		if from = resolve(from); from.Kind != yaml.MappingNode {
+			return nil, fmt.Errorf("line %d: `<<` merges only maps", seen["<<"])
+		}
+		more, err := pairsOf(from)
+		if err != nil {
+			return nil, err
+		}
+		pairs = append(pairs, more...)
+	}
+	return pairs, nil
 }
+
+func resolve(n *yaml.Node) *yaml.Node {
+	if n.Kind == yaml.AliasNode {
+		return n.Alias
+	}
+	return n
+}
+
+// maxItems is enough for a list of boards, or of a site's nodes.
+const maxItems = 1 << 16
 
 func (l Lines) decodeList(node *yaml.Node, key string, value reflect.Value) error {
 	if node.Kind != yaml.SequenceNode {
 		return l.Errorf(key, "expected a list, with each item on a line that begins with `- `")
+	}
+	if len(node.Content) > maxItems {
+		return l.Errorf(key, "a list may have at most %d items", maxItems)
 	}
 	value.SetZero()
 	for i, item := range node.Content {
@@ -147,10 +176,16 @@ func (l Lines) decodeList(node *yaml.Node, key string, value reflect.Value) erro
 	return nil
 }
 
+const maxNumberBytes = 100
+
 // decodeScalar goes by the text, so quotes make no difference and a leading
 // zero does not mean octal.
 func decodeScalar(node *yaml.Node, target any) (err error) {
 	text := strings.TrimSpace(node.Value)
+	// Some of the parsers below take quadratic time in the digits.
+	if len(text) > maxNumberBytes && reflect.TypeOf(target).Elem().Kind() != reflect.String {
+		return fmt.Errorf("%.20q... is too long for a number", text)
+	}
 	switch target := target.(type) {
 	case *Bytes:
 		return target.UnmarshalText([]byte(text))

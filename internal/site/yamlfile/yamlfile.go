@@ -15,6 +15,9 @@ import (
 // MaxBytes is the size of the largest file. Parsing takes up to a hundred times as much memory.
 const MaxBytes = 4 << 20
 
+// maxFlowMarks bounds the library's memory, which is about a kilobyte for each mark inside one pair of brackets.
+const maxFlowMarks = 500_000
+
 // ErrEmpty means that a text has nothing but comments and space.
 var ErrEmpty = errors.New("the file is empty")
 
@@ -34,8 +37,31 @@ func ReadFile(path string) ([]byte, error) {
 	return text, err
 }
 
-// Document parses a text's only document, whose Content[0] is its root.
+// Document parses a text's only document, whose Content[0] is its root. It refuses
+// one of which YAML would drop a part, or whose aliases make it longer than the limit.
 func Document(text []byte) (*yaml.Node, error) {
+	marks := 0
+	for _, mark := range []byte("[]{},") {
+		marks += bytes.Count(text, []byte{mark})
+	}
+	if marks > maxFlowMarks {
+		return nil, fmt.Errorf("the file has more than %d brackets and commas", maxFlowMarks)
+	}
+	document, err := StoredDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	if dropped := Dropped(document); len(dropped) > 0 {
+		return nil, errors.New(dropped[0] + "; put the value in quotes")
+	}
+	if (sizes{}).of(document) > MaxBytes {
+		return nil, fmt.Errorf("%w, with its aliases written out", errTooLong)
+	}
+	return document, nil
+}
+
+// StoredDocument is Document for a text that an earlier program accepted, and that must keep the meaning which it had then.
+func StoredDocument(text []byte) (*yaml.Node, error) {
 	if len(text) > MaxBytes {
 		return nil, errTooLong
 	}

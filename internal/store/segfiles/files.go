@@ -7,6 +7,8 @@
 //	NAME-x.open   a writer's buffer segment; salvaged after a crash
 //	NAME-x.tmp    anything else being written; removed after a crash
 //	*.damaged     an open segment with bad sectors, whose readable parcels were salvaged
+//
+// Invariant: a file gets a sealed name only after all of it is synced, and a crash loses no parcel that was acknowledged.
 package segfiles
 
 import (
@@ -21,10 +23,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -42,23 +45,24 @@ func sealedAt(file string) (segment.ID, bool) {
 // Observer is told what the folder holds. Calls about one segment come in the
 // order in which its file changed.
 type Observer interface {
-	// Found and Sealed announce a segment from before the start, and a new one.
+	// Found announces a segment that was on disk at the start, and Sealed a new one.
 	Found(id segment.ID)
 	Sealed(id segment.ID, parts []api.Part)
-	// Damaged reports whether the ledger may never have counted the segment.
+	// Damaged announces damage to a segment. It returns true if the ledger may never have accepted that segment.
 	Damaged(id segment.ID) (unclaimed bool)
 	Deleted(id segment.ID)
 	// Opened and Closed enclose the time in which a file may hold acknowledged
 	// parcels that are in no sealed segment.
 	Opened(path string)
 	Closed(path string)
-	// LostParcels comes before Closed, if some of them could not be read.
+	// LostParcels is called before Closed if some of the file's parcels could not be read.
 	LostParcels()
 }
 
 // Config is what Open needs.
 type Config struct {
 	FS          disk.FS
+	Store       int // the store's index
 	BufferBytes int64
 	Observer    Observer
 	Metrics     *telemetry.Set
@@ -71,7 +75,10 @@ type Files struct {
 	Config
 	written *telemetry.Counter
 	room    room
-	// changing orders changes to a sealed file with the Observer's news of them.
+	// denied is the path of a file that this process was not permitted to open. It is cleared once the file can be
+	// opened.
+	denied atomic.Pointer[string]
+	// changing holds locks that keep each change to a sealed file in order with the Observer's call about it.
 	changing [64]sync.Mutex
 
 	mu        sync.Mutex
@@ -115,7 +122,7 @@ func (s *Files) load(dir string) error {
 				s.MarkDamaged(id, cmp.Or(e.Damage, io.ErrUnexpectedEOF))
 			}
 		case isOpen && e.Damage != nil:
-			s.corruptOpen(file, e.Damage) // it stays, for a start at which it can be read
+			s.corruptOpen(file, e.Damage) // the file is kept, in case a later start can read it
 		case isOpen:
 			s.room.add(e.Bytes)
 			s.Observer.Opened(file)
@@ -160,7 +167,7 @@ func (s *Files) Read(id segment.ID, from disk.Source) (disk.File, error) {
 	if !s.Has(id) {
 		return nil, fs.ErrNotExist
 	}
-	f, err := s.FS.Open(Path(id), from)
+	f, err := s.openFile(Path(id), from)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.MarkDamaged(id, err)
 	}
@@ -182,8 +189,8 @@ func (s *Files) MarkDamaged(id segment.ID, cause error) {
 	}
 }
 
-// damaged reports a segment, and salvages the intact parcels of an unclaimed buffer segment. Such a
-// one is never offered again, and its other copy may have another length, so it cannot be mended.
+// damaged reports a damaged segment. If it is an unclaimed buffer segment, its intact parcels are salvaged into a new
+// one. Such a segment cannot be mended, because it is never offered again, and its other copy may have another length.
 func (s *Files) damaged(id segment.ID) {
 	if s.Observer.Damaged(id) && id.Kind == segment.Buffer {
 		s.Observer.Opened(Path(id))
@@ -199,8 +206,8 @@ func (s *Files) MarkIntact(id segment.ID, parts []api.Part) {
 	}
 }
 
-// Delete removes a segment, if doomed still says so once nothing else can touch
-// the file. The removal is not synced: a file that returns is deleted again.
+// Delete removes a segment, if doomed still returns true once the file is locked. The removal is not synced, since a
+// file that reappears after a crash is simply deleted again.
 func (s *Files) Delete(id segment.ID, doomed func(segment.ID) bool) error {
 	defer s.lock(id)()
 	if !doomed(id) {
@@ -219,7 +226,8 @@ func (s *Files) Delete(id segment.ID, doomed func(segment.ID) bool) error {
 	return nil
 }
 
-// remove deletes a file that holds nothing of value, unless a segment has been sealed in its place. If it stays, Tend tries again.
+// remove deletes a file that holds nothing of value, unless a segment has been sealed under its name. If that fails,
+// Tend tries again.
 func (s *Files) remove(file string) {
 	if id, ok := sealedAt(file); ok {
 		defer s.lock(id)()

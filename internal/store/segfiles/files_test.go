@@ -16,8 +16,8 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/disk"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 

@@ -1,23 +1,26 @@
 package segfiles
 
 import (
+	"errors"
+	"io/fs"
 	"time"
 
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 const (
-	// warnAhead is one fill: a disk that will not last it is filling.
+	// warnAhead is the length of one fill. A disk that will be full sooner than that counts as filling.
 	warnAhead = 12 * time.Hour
 	// The archive's growth is measured over growthWindow, and extrapolated at most
 	// trustedWindows times as far as it has been measured.
 	growthWindow   = 10 * time.Minute
 	trustedWindows = 100
-	// lowPercent of the disk left is too little, whoever took the rest.
+	// lowPercent is the free share of the disk below which it counts as filling, whatever has used the rest.
 	lowPercent = 2
 	// leastRoomBytes is about two of a builder's largest writes.
 	leastRoomBytes = 64 << 20
-	// refusalShown keeps a disk that fails now and then from looking well in between.
+	// refusalShown is how long a refused write is reported, so that a disk which fails now and then does not look well
+	// in between.
 	refusalShown = 2 * time.Second
 )
 
@@ -31,8 +34,29 @@ type Health struct {
 	Failing          bool    // it refuses writes for another reason
 }
 
-// growth follows the bytes of results and archives. Free space would be a poor
-// guide, since the buffer comes and goes in it.
+// openFile opens a file for reading. If permission is denied, it remembers the path for an alarm, and does not treat
+// the file as damaged.
+func (s *Files) openFile(path string, from disk.Source) (disk.File, error) {
+	f, err := s.FS.Open(path, from)
+	if errors.Is(err, fs.ErrPermission) {
+		s.denied.Store(&path)
+	}
+	return f, err
+}
+
+// Denied reports whether a file that the store was not permitted to read still cannot be read.
+func (s *Files) Denied() bool {
+	path := s.denied.Swap(nil)
+	if path != nil {
+		if f, err := s.openFile(*path, disk.Cache); err == nil {
+			_ = f.Close() // only opened
+		}
+	}
+	return s.denied.Load() != nil
+}
+
+// growth follows the total size of results and archives. Free space would be a poor guide to the trend, since the
+// buffer grows and shrinks in it.
 type growth []sample
 
 type sample struct {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/store/disk/disktest"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 func TestArchiveThatFillsTheDiskIsForeseenAFillAhead(t *testing.T) {

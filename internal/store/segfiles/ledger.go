@@ -30,7 +30,7 @@ func (s *Files) Ledger() (string, error) {
 
 // SetLedger durably ties the store to a ledger.
 func (s *Files) SetLedger(id string) error {
-	left, err := s.Ledger() // by an attempt that failed
+	left, err := s.Ledger() // left by an attempt that failed
 	if err == nil && left != "" {
 		err = s.FS.Remove(ledgerPrefix + url.PathEscape(left))
 	}

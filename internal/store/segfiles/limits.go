@@ -2,12 +2,11 @@ package segfiles
 
 import "valmont.example/kestrel/internal/proto/api"
 
-// How far, in percent, each kind of write may fill the buffer. Only stage two
-// frees room, and it needs room itself: for second copies, and for the verdicts
-// that complete a block. So parking must stop first. Results and
-// archives are outside the buffer, and bounded by the disk alone.
+// These limits say how far, in percent, each kind of write may fill the buffer. Only stage two frees room, and it needs
+// room itself, for second copies and for the verdicts that complete a block. So parking must stop first. Results and
+// archives are outside the buffer, and are bounded only by the disk.
 const (
-	offeredPercent = 94 // what writers are told; the gap to the next covers their writes in flight
+	offeredPercent = api.ParkingStopsAtPercent // what writers are told; the gap to the next covers their writes in flight
 	parkingPercent = 96
 	copyingPercent = 98
 )
@@ -23,7 +22,7 @@ func (b Buffer) capacity() int64 { return min(b.Limit, b.Disk) }
 
 func (b Buffer) left(percent int64) int64 { return max(0, b.capacity()/100*percent-b.Used) }
 
-// Fits reports whether there is room for a record, which is an event or not.
+// Fits reports whether there is room for a record. event says whether the record is an event or a sheet.
 func (b Buffer) Fits(purpose Purpose, event bool, bytes int64) bool {
 	switch {
 	case purpose == Replacement:

@@ -6,7 +6,7 @@ import (
 	"path"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // Purpose says why a segment is being written, which settles the room it may
@@ -38,7 +38,8 @@ type OpenSegment struct {
 	builder *segment.Builder
 	parts   partList
 	charged int64
-	opened  bool // the Observer knows of it
+	flushed int64 // the end of what the file holds, without the zeros that fill its last block
+	opened  bool  // the Observer knows of it
 
 	// buffer[:ready] is the file from base on, and buffer[ready:filled] is the
 	// start of a record's head. The last, partial block is kept after a write and
@@ -47,6 +48,8 @@ type OpenSegment struct {
 	buffer        *disk.Buffer
 	base          int64
 	ready, filled int
+	staging       int    // how much of buffer is filled between writes
+	free          func() // gives buffer back
 
 	// poison is the first failure of the disk. The kernel may then have dropped
 	// the data and forgotten the error, so the file is never written again.
@@ -68,11 +71,18 @@ func (s *Files) create(kind segment.Kind, name uint64, purpose Purpose) (*OpenSe
 	}
 	d := &OpenSegment{files: s, purpose: purpose, builder: segment.NewBuilder(kind, name)}
 	d.path = path.Join(kind.String(), fmt.Sprintf("%016x-%08x%s", name, uint32(s.Clock.Uint64()), suffix))
-	var err error
+	standby := purpose == Live && d.ID().Standby(s.Store)
+	err := d.allocate(standby)
+	if err != nil {
+		return nil, err
+	}
 	if d.file, err = s.FS.Create(d.path); err != nil {
+		d.free()
 		return nil, d.fail(err)
 	}
-	d.buffer = disk.NewBuffer()
+	if standby {
+		d.file.Uncache()
+	}
 	d.ready = len(segment.AppendHeader(d.buffer[:0], kind, name))
 	d.filled = d.ready
 	if kind == segment.Buffer {
@@ -90,6 +100,24 @@ func (s *Files) create(kind segment.Kind, name uint64, purpose Purpose) (*OpenSe
 		return nil, err
 	}
 	return d, nil
+}
+
+// cachedStagingBytes is taken between writes to the page cache: little enough to stay in the core's cache.
+const cachedStagingBytes = 256 << 10
+
+// allocate takes the memory in which records wait. Each write of a standby copy waits for the disk,
+// so it is as large as can be (journal/stores-processor-time.md).
+func (d *OpenSegment) allocate(standby bool) error {
+	if !standby {
+		d.buffer = disk.NewBuffer()
+		d.staging, d.free = cachedStagingBytes, d.buffer.Free
+		return nil
+	}
+	huge, err := disk.NewHugeBuffer()
+	if err == nil {
+		d.buffer, d.staging, d.free = huge.Bytes, disk.BufferBytes, huge.Free
+	}
+	return err
 }
 
 func (d *OpenSegment) admit(bytes int, event bool) error {
@@ -111,11 +139,8 @@ func (d *OpenSegment) fail(err error) error {
 	return d.poison
 }
 
-// stagingBytes is how much is taken between writes: little enough to stay in the core's cache.
-const stagingBytes = 256 << 10
-
 // Space is where the writer's next bytes go. When it is empty, Flush or Sync.
-func (d *OpenSegment) Space() []byte { return d.buffer[d.filled:stagingBytes] }
+func (d *OpenSegment) Space() []byte { return d.buffer[d.filled:d.staging] }
 
 // Advance takes n bytes that were put in Space. After ErrFull or
 // segment.ErrDamaged the parcels before the refused record can be synced and sealed.
@@ -151,7 +176,7 @@ func (d *OpenSegment) Write(records []byte) (int, error) {
 	return len(records), nil
 }
 
-// Taken is how many of the writer's bytes the next Sync will make durable.
+// Taken is how many of the writer's bytes have been accepted. The next Sync makes the whole parcels among them durable.
 func (d *OpenSegment) Taken() int64 { return d.base + int64(d.ready) - segment.HeaderBytes }
 
 // Committed is how many of the writer's bytes are in whole parcels.
@@ -163,26 +188,32 @@ func (d *OpenSegment) Ended() bool { return d.builder.Ended() }
 // ID is what Seal would now return.
 func (d *OpenSegment) ID() segment.ID { return d.builder.ID() }
 
-// Flush writes all that was taken, which frees Space.
+// Flush frees Space. It writes all that was taken, but for at most a few bytes of an unfinished parcel.
 func (d *OpenSegment) Flush() error {
+	return d.writeUpTo(int(segment.WriteEnd(d.base+int64(d.ready), d.builder.Committed()) - d.base))
+}
+
+// writeUpTo writes buffer[:end], with zeros to fill its last block, and keeps the rest for the next write.
+func (d *OpenSegment) writeUpTo(end int) error {
 	if d.poison != nil {
 		return d.poison
 	}
-	var head [segment.HeadBytes]byte
-	waiting := copy(head[:], d.buffer[d.ready:d.filled])
-	blocks := d.buffer[:disk.RoundUp(d.ready)]
-	clear(blocks[d.ready:])
-	if _, err := d.file.WriteAt(blocks, d.base); err != nil {
+	var few [4 * segment.HeadBytes]byte
+	waiting := append(few[:0], d.buffer[end:d.filled]...)
+	blocks := d.buffer[:disk.RoundUp(end)]
+	clear(blocks[end:])
+	_, err := d.file.WriteAt(blocks, d.base)
+	if copy(d.buffer[end:], waiting); err != nil {
 		return d.fail(err)
 	}
-	done := d.ready &^ (disk.BlockBytes - 1)
+	d.flushed = d.base + int64(end)
+	done := end &^ (disk.BlockBytes - 1)
 	d.files.written.Add(int64(done))
-	d.base, d.ready = d.base+int64(done), copy(d.buffer[:], d.buffer[done:d.ready])
-	d.filled = d.ready + copy(d.buffer[d.ready:], head[:waiting])
+	d.base, d.ready, d.filled = d.base+int64(done), d.ready-done, copy(d.buffer[:], d.buffer[done:d.filled])
 	return nil
 }
 
-// Sync makes all that was taken durable.
+// Sync makes all whole parcels durable.
 func (d *OpenSegment) Sync() error {
 	if err := d.Flush(); err != nil {
 		return err
@@ -227,14 +258,35 @@ func (d *OpenSegment) writeTail() error {
 			return d.fail(err)
 		}
 	}
+	if d.purpose == Live && d.cutBack(end) != nil {
+		return d.poison
+	}
 	d.ready = int(end - d.base)
 	for tail := d.builder.Tail(); len(tail) > 0 && d.poison == nil; {
 		n := copy(d.buffer[d.ready:], tail)
 		d.ready, d.filled, tail = d.ready+n, d.ready+n, tail[n:]
-		_ = d.Flush() // kept as poison
+		_ = d.writeUpTo(d.ready) // kept as poison
 	}
 	d.files.written.Add(int64(d.ready))
 	return d.poison
+}
+
+// cutBack durably removes what the file holds beyond end, if anything. Salvage knows a torn
+// write by its zeros, so it would take an index that was torn over older bytes for damage.
+//
+// Whole blocks go first. A file system may zero the rest of a block before it stores the new
+// length, and salvage takes zeros for damage too if they are far from the file's end.
+func (d *OpenSegment) cutBack(end int64) error {
+	for _, size := range [...]int64{int64(disk.RoundUp(int(end))), end} {
+		if size >= d.flushed {
+			continue
+		}
+		if d.fail(d.file.Truncate(size)) != nil || d.fail(d.file.Sync()) != nil {
+			return d.poison
+		}
+		d.flushed = size
+	}
+	return nil
 }
 
 // publish renames the synced file, and returns where it now is.
@@ -262,7 +314,7 @@ func (d *OpenSegment) Discard() {
 
 func (d *OpenSegment) close() {
 	_ = d.file.Close() // only Sync's word counts
-	d.buffer.Free()
+	d.free()
 	d.buffer = nil
 }
 

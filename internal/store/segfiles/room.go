@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -46,7 +46,7 @@ func (r *room) add(bytes int64) {
 	r.change(bytes)
 }
 
-// count takes note of a sealed segment's bytes, which are negative when it goes.
+// count adds a sealed segment's bytes to the totals. They are negative for a segment that is deleted.
 func (r *room) count(kind segment.Kind, bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -74,8 +74,8 @@ func (r *room) take(purpose Purpose, event bool, bytes int64) error {
 	return nil
 }
 
-// setFailing takes why the disk refused a write, or nil once it has taken one, and
-// reports whether that is news.
+// setFailing records why the disk refused a write, or with nil that it works again. It reports whether the state has
+// changed.
 func (r *room) setFailing(cause error, now time.Time) (changed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -6,13 +6,13 @@ import (
 	"io/fs"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/store/disk"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
-// maxSalvageBytes bounds the memory for one file. Writers move on at a fraction of it.
+// maxSalvageBytes bounds the memory for salvaging one file. Writers end their segments at a fraction of this size.
 const maxSalvageBytes = 2 << 30
 
-// readTries is how often a file must fail to read before the fault is taken to last.
+// readTries is how many times reading a file must fail before the fault is taken to be permanent.
 const readTries = 4
 
 // abandoned is a Live file that a crash or a disk error left unsealed, or a damaged sealed one.
@@ -23,7 +23,7 @@ type abandoned struct {
 	fileBytes int64 // how far it may hold parcels
 	charged   int64
 	tries     int
-	sealed    bool // it stays, since only the ledger may have it deleted
+	sealed    bool // the file is kept afterwards, since only the ledger may order its deletion
 }
 
 func parseOpenName(file string) (name uint64, ok bool) {
@@ -91,7 +91,7 @@ func (s *Files) salvage(f abandoned) error {
 		return nil
 	case disk.Damaged(err) && f.tries >= readTries:
 		if !f.sealed {
-			s.corruptOpen(f.path, err) // it stays, for a start at which it can be read
+			s.corruptOpen(f.path, err) // the file is kept, in case a later start can read it
 		}
 		return nil
 	}
@@ -131,12 +131,12 @@ func (s *Files) corruptOpen(file string, cause error) {
 	s.Log.Error("an open segment is damaged; its lost parcels are left to the other copy", "file", file, "cause", cause)
 }
 
-// readAll reads around bad sectors, once they have had readTries to pass.
+// readAll reads a file to be salvaged. After readTries failures it skips bad sectors, and counts them.
 func (s *Files) readAll(f abandoned) (data []byte, badBlocks int, err error) {
 	if f.fileBytes > maxSalvageBytes {
 		return nil, 0, fmt.Errorf("it has %d bytes, more than any writer sends", f.fileBytes)
 	}
-	file, err := s.FS.Open(f.path, disk.Cache)
+	file, err := s.openFile(f.path, disk.Cache)
 	if err != nil {
 		return nil, 0, err
 	}

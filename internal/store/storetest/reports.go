@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/mirror/mirrortest"
+	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/syncstate"

@@ -14,9 +14,9 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
-	"valmont.example/kestrel/internal/store/disk"
 	"valmont.example/kestrel/internal/store/segfiles"
-	"valmont.example/kestrel/internal/store/storeclient"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 

@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// copies is the ledger's copy orders.
+// copies holds the ledger's orders to copy segments.
 type copies struct {
 	queue  []api.CopyOrder // from the last reply, most urgent first
 	busy   map[segment.ID]bool
@@ -44,7 +44,7 @@ func (a *State) NextCopy() (api.CopyOrder, bool) {
 	return api.CopyOrder{}, false
 }
 
-// CopyEnded notes the end of a copy: after Sealed if it was made, or else with its failure.
+// CopyEnded records the end of a copy. If the copy was made, call it after Sealed with a nil failure.
 func (a *State) CopyEnded(id segment.ID, failure *api.CopyFailure) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 // maxOfferedRanges keeps a request to a few megabytes of JSON.
 const maxOfferedRanges = 100_000
 
-// inventory is the list that the ledger last asked for.
+// inventory is the list of this store's segments that the ledger last asked for.
 type inventory struct {
 	number uint64
 	page   int
@@ -19,9 +19,8 @@ type inventory struct {
 	due    bool
 }
 
-// round is the work of showing the ledger everything that was here at one
-// moment: first the files then open must be sealed, and then every segment that
-// is not accepted must be sent.
+// round is the work of showing the ledger everything that the store held at one moment. First the files that were then
+// open must be sealed, and then every segment that the ledger has not accepted must be offered.
 type round struct {
 	number, finished uint64
 	open             map[string]bool
@@ -47,7 +46,7 @@ func (a *State) Request() api.StoreSync {
 	}
 }
 
-// next takes the segments in a state whose turn it is to be sent.
+// next returns the segments in a state that are next in turn to be sent, and marks them as sent.
 func (a *State) next(s state) []segment.ID {
 	list := a.inState(s)
 	list = list[:min(len(list), api.MaxOffers)]
@@ -133,7 +132,8 @@ func (a *State) Apply(sent api.StoreSync, orders api.StoreOrders) {
 		}
 	}
 	for _, id := range orders.Delete {
-		// One sealed anew since the request must be offered first: the order was about the old file.
+		// A segment that was sealed again since the request must be offered first, because the order was about the old
+		// file.
 		if e := a.segments[id]; e == nil || e.state != deleted && (e.state != unsettled || e.changed < sent.Seq) {
 			a.set(id, doomed, nil)
 		}
@@ -142,7 +142,7 @@ func (a *State) Apply(sent api.StoreSync, orders api.StoreOrders) {
 	a.begin(orders)
 }
 
-// answered notes what the ledger has now seen.
+// answered records that the ledger has seen a request.
 func (a *State) answered(sent api.StoreSync) {
 	a.lossesTold = max(a.lossesTold, sent.Losses)
 	for _, offer := range sent.Offers {
@@ -169,7 +169,7 @@ func (a *State) turnPage(page *api.InventoryPage, settled map[segment.ID]bool) {
 	a.news = a.news || inv.due
 }
 
-// begin starts the work that new numbers ask for.
+// begin starts an inventory, a round or a scrub, if the orders have a new number for it.
 func (a *State) begin(orders api.StoreOrders) {
 	if n := orders.Inventory; n != 0 && n != a.inventory.number {
 		a.inventory = inventory{number: n, rest: slices.SortedFunc(maps.Keys(a.segments), segment.ID.Compare), due: true}

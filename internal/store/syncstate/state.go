@@ -1,6 +1,9 @@
-// Package syncstate is a store's side of api.StoreSync: what it has told the
-// ledger, and what the ledger has asked of it. It does no I/O and reads no
-// clock. Its shell reports what happens on disk and does the work it hands out.
+// Package syncstate is a store's side of api.StoreSync: what the store has told the ledger, and what the ledger has
+// asked of it. Its invariant is that a round is reported as finished only when every parcel that was acknowledged
+// before it began has been offered to the ledger, or reported lost.
+//
+// The package does no I/O and reads no clock. Its caller reports what happens on disk, and does the work that it hands
+// out.
 package syncstate
 
 import (
@@ -27,7 +30,7 @@ const (
 type entry struct {
 	state     state
 	parts     []api.Part // while unsettled
-	described bool       // it has parts though it is no buffer segment
+	described bool       // the ledger has asked for its parts, although it is not a buffer segment
 	changed   uint64     // the last request built before its state was set
 	sent      uint64     // the last request that carried it in this state
 }
@@ -37,14 +40,14 @@ type State struct {
 	mu       sync.Mutex
 	seq      uint64
 	segments map[segment.ID]*entry
-	// active is the segments that are neither listed nor accepted, so that a call
-	// costs nothing for the many that are.
+	// active holds the segments that are neither listed nor accepted, so that a call costs nothing for the many that
+	// are.
 	active  map[segment.ID]*entry
 	open    map[string]bool
-	retired bool // so it takes no writes
+	retired bool // the store is retired, and so takes no writes
 	news    bool // there is something to say that no request has carried
 
-	losses, lossesTold uint64 // open segments that lost parcels, and how many of those the ledger knows of
+	losses, lossesTold uint64 // how many open segments have lost parcels, and how many of those the ledger knows of
 
 	inventory inventory
 	round     round
@@ -89,8 +92,8 @@ func (a *State) Sealed(id segment.ID, parts []api.Part) {
 	a.set(id, unsettled, parts)
 }
 
-// Damaged notes a failed checksum, and reports whether that is news, and if so
-// whether the segment is not known to be accepted.
+// Damaged records a failed checksum. news is false if the damage was known already. unclaimed means that the ledger is
+// not known to have accepted the segment.
 func (a *State) Damaged(id segment.ID) (news, unclaimed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -161,7 +164,7 @@ func (a *State) LostParcels() {
 	a.losses, a.news = a.losses+1, true
 }
 
-// ToDescribe is the segments whose sheets must be read before they can be offered.
+// ToDescribe lists the segments whose sheets must be read before they can be offered.
 func (a *State) ToDescribe() []segment.ID { return a.list(undescribed) }
 
 // ToDelete is the doomed segments.

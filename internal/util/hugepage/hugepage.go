@@ -1,5 +1,5 @@
-// Package hugepage maps memory so that it can be on huge pages. Events pass through
-// far more memory than the TLB covers, and a miss is dear in a virtual machine.
+// Package hugepage maps memory so that it can be on huge pages. Events pass through far more memory than the TLB
+// covers, and a TLB miss is expensive in a virtual machine.
 package hugepage
 
 import (
@@ -7,9 +7,10 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -30,11 +31,20 @@ type Mapping struct {
 // hand: the kernel does so for shared memory only where huge pages are its default.
 func Map(fd, bytes, protection int) (*Mapping, error) {
 	const private = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
-	reserved, err := unix.Mmap(-1, 0, RoundUp(bytes)+Bytes, unix.PROT_NONE, private)
+	// A file on hugetlbfs can be mapped only at the edge of one of its own pages, whose size it gives as its block size.
+	var file unix.Stat_t
+	if fd >= 0 {
+		if err := unix.Fstat(fd, &file); err != nil {
+			return nil, os.NewSyscallError("fstat", err)
+		}
+	}
+	edge := max(Bytes, int(file.Blksize))
+	reserved, err := unix.Mmap(-1, 0, bytes+2*edge, unix.PROT_NONE, private)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	m := &Mapping{Bytes: reserved[-uintptr(unsafe.Pointer(&reserved[0]))%Bytes:][:bytes:bytes], reserved: reserved, shared: fd >= 0}
+	skip := edge - int(uintptr(unsafe.Pointer(&reserved[0]))%uintptr(edge))
+	m := &Mapping{Bytes: reserved[skip:][:bytes:bytes], reserved: reserved, shared: fd >= 0}
 	flags := private
 	if m.shared {
 		flags = unix.MAP_SHARED
@@ -49,26 +59,27 @@ func Map(fd, bytes, protection int) (*Mapping, error) {
 // Close unmaps the memory.
 func (m *Mapping) Close() error { return unix.Munmap(m.reserved) }
 
-// Populate takes the pages of so many bytes, from a huge page's edge on. It uses all cores:
-// in a virtual machine, one can need seconds for each gigabyte. Private memory may be
-// in use meanwhile, but shared memory must be new.
-func (m *Mapping) Populate(from, bytes int) error {
-	var parts errgroup.Group
+// Populate makes the kernel allocate the pages of a range, which must start at a huge page's edge. It uses all cores,
+// because in a virtual machine one core can need seconds for each gigabyte. Private memory may be in use meanwhile, but
+// shared memory must be new.
+func (m *Mapping) Populate(from, bytes int) {
+	var parts sync.WaitGroup
 	memory := m.Bytes[from:min(from+RoundUp(bytes), len(m.Bytes))]
 	for part := range slices.Chunk(memory, RoundUp(len(memory)/runtime.GOMAXPROCS(0)+1)) {
-		parts.Go(func() error {
+		parts.Go(func() {
 			for page := range slices.Chunk(part, Bytes) {
 				// Most kernels give shared memory huge pages only when told to collapse a range, of which one page must exist.
 				if m.shared {
 					page[0] = 0
 					_ = unix.Madvise(page, unix.MADV_COLLAPSE) // only speed depends on it
 				}
-				if err := unix.Madvise(page, unix.MADV_POPULATE_WRITE); err != nil {
-					return os.NewSyscallError("madvise", err)
+				// Atomically adding 0 writes to the page without changing what other goroutines store in it.
+				// MADV_POPULATE_WRITE would need Linux 5.14.
+				for at := 0; at < len(page); at += os.Getpagesize() {
+					atomic.AddUint32((*uint32)(unsafe.Pointer(&page[at])), 0)
 				}
 			}
-			return nil
 		})
 	}
-	return parts.Wait()
+	parts.Wait()
 }

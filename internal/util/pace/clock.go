@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// Clock is a node's time, goroutines and random numbers. Code that has them from nowhere else can run in the simulation.
+// Clock gives a node its time, goroutines and random numbers. Code that takes all three from a Clock can run in the
+// simulation.
 type Clock interface {
 	rand.Source
 	Now() time.Time

@@ -1,4 +1,4 @@
-// Package prefetch asks memory early for what will soon be read, so that waits overlap.
+// Package prefetch loads memory into the processor's cache before it is read, so that cache misses overlap.
 package prefetch
 
 import "unsafe"

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Clock makes short waits with a timer of the kernel's. Each of Go's own timers wakes
-// the monitor thread as well, which tells on a process that works briefly and often.
+// Clock makes short waits with a kernel timer. Go's own timers also wake the runtime's monitor thread, which is a
+// noticeable cost in a process that works briefly and often.
 type Clock struct {
 	fd   uintptr
 	file *os.File
@@ -26,8 +26,8 @@ func NewClock() (*Clock, error) {
 	return &Clock{fd: uintptr(fd), file: file, due: Of(file)}, nil
 }
 
-// leastSleep is long enough for the caller to be parked. With the monitor asleep,
-// nothing else would let the process's other goroutines run, or poll their sockets.
+// leastSleep is long enough for the calling goroutine to be parked. While the runtime's monitor thread sleeps, nothing
+// else would let the other goroutines run, or poll their sockets.
 const leastSleep = 50 * time.Microsecond
 
 // Sleep waits for d, and always for a moment. Nothing interrupts it.

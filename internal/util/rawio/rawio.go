@@ -31,6 +31,14 @@ func Reader(conn io.Reader) io.Reader {
 	return conn
 }
 
+// Writer writes conn as a Stream if it is a plain socket.
+func Writer(conn io.Writer) io.Writer {
+	if plain, ok := conn.(syscall.Conn); ok {
+		return Of(plain)
+	}
+	return conn
+}
+
 // call is a read or write under way. A closure in its place would be allocated each time.
 type call struct {
 	bytes       []byte
@@ -62,7 +70,7 @@ func begin(bytes []byte) *call {
 	return c
 }
 
-// end takes the error of the waiting, if any.
+// end finishes the call and returns its result. err is the error, if any, from waiting for the socket.
 func (c *call) end(name string, err error) (int, error) {
 	defer calls.Put(c)
 	if c.bytes = nil; err == nil && c.errno != 0 {

@@ -28,7 +28,8 @@ func (s *Set) Snapshot() Snapshot {
 	}
 }
 
-// withoutIdleLabels keeps a family of hundreds from costing anything while all is well.
+// withoutIdleLabels drops the labelled values that are zero, so that a family of hundreds adds nothing to a snapshot
+// while all is well.
 func withoutIdleLabels[V int64 | float64](values map[string]V) map[string]V {
 	maps.DeleteFunc(values, func(name string, value V) bool { return value == 0 && strings.Contains(name, "/") })
 	return values

@@ -28,13 +28,6 @@ func (s *Set) Counter(name string) *Counter {
 	return instrument[Counter](&s.counters, name)
 }
 
-// Forget leaves a counter out of snapshots from now on.
-func (s *Set) Forget(counter string) {
-	if s != nil {
-		s.counters.Delete(counter)
-	}
-}
-
 // Gauge returns the gauge of that name, making it if need be.
 func (s *Set) Gauge(name string) *Gauge {
 	if s == nil {

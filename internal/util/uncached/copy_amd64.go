@@ -10,17 +10,27 @@ import (
 
 const lineBytes = 64
 
-// Copy copies all of src.
-func Copy(dst, src []byte) {
+// Begin starts to copy all of src. It copies the ragged ends, and leaves the whole cache lines between them.
+func Begin(dst, src []byte) Copying {
 	dst = dst[:len(src)]
 	head := int(-uintptr(unsafe.Pointer(unsafe.SliceData(dst))) % lineBytes)
-	if lines := (len(src) - head) / lineBytes; lines > 0 && cpu.X86.HasAVX2 {
-		copy(dst[:head], src)
-		copyLines(&dst[head], &src[head], lines)
-		dst, src = dst[head+lines*lineBytes:], src[head+lines*lineBytes:]
+	whole := (len(src) - head) &^ (lineBytes - 1)
+	if whole <= 0 || !cpu.X86.HasAVX2 {
+		copy(dst, src)
+		return Copying{}
 	}
-	copy(dst, src)
+	copy(dst[:head], src)
+	copy(dst[head+whole:], src[head+whole:])
+	return Copying{Dst: &dst[head], Src: &src[head], Bytes: whole}
+}
+
+// Finish copies what is left, and makes all of it visible to other cores. It may be called again.
+func (c *Copying) Finish() {
+	if c.Bytes > 0 {
+		copyLines(c.Dst, c.Src, c.Done, c.Bytes)
+		*c = Copying{}
+	}
 }
 
 //go:noescape
-func copyLines(dst, src *byte, lines int)
+func copyLines(dst, src *byte, from, to int)

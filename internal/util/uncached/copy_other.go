@@ -2,5 +2,11 @@
 
 package uncached
 
-// Copy copies all of src.
-func Copy(dst, src []byte) { copy(dst[:len(src)], src) }
+// Begin copies all of src at once.
+func Begin(dst, src []byte) Copying {
+	copy(dst[:len(src)], src)
+	return Copying{}
+}
+
+// Finish has nothing left to do.
+func (*Copying) Finish() {}

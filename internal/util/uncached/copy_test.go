@@ -11,6 +11,11 @@ import (
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
+func copyAll(dst, src []byte) {
+	c := Begin(dst, src)
+	c.Finish()
+}
+
 func TestCopyWritesItsBytesAndNoOthersAtAnyAlignment(t *testing.T) {
 	src := make([]byte, 300)
 	for i := range src {
@@ -19,7 +24,7 @@ func TestCopyWritesItsBytesAndNoOthersAtAnyAlignment(t *testing.T) {
 	for at := range 65 {
 		for n := range len(src) {
 			got, want := make([]byte, 500), make([]byte, 500)
-			Copy(got[at:], src[1:1+n])
+			copyAll(got[at:], src[1:1+n])
 			if copy(want[at:], src[1:1+n]); !bytes.Equal(got, want) {
 				t.Fatalf("%d bytes at %d: %x", n, at, got)
 			}
@@ -31,9 +36,10 @@ func TestCopyWritesItsBytesAndNoOthersAtAnyAlignment(t *testing.T) {
 func BenchmarkMemory(b *testing.B) {
 	const each, step = 64 << 20, 128 << 10
 	m, err := hugepage.Map(-1, each*runtime.GOMAXPROCS(0), unix.PROT_READ|unix.PROT_WRITE)
-	if err != nil || m.Populate(0, len(m.Bytes)) != nil {
+	if err != nil {
 		b.Fatal(err)
 	}
+	m.Populate(0, len(m.Bytes))
 	defer func() { _ = m.Close() }()
 	run := func(name string, move func(cold, otherCold, warm []byte)) {
 		b.Run(name, func(b *testing.B) {
@@ -49,7 +55,7 @@ func BenchmarkMemory(b *testing.B) {
 	}
 	run("read", func(cold, _, _ []byte) { bytes.IndexByte(cold, 1) })
 	run("write", func(cold, _, warm []byte) { copy(cold, warm) })
-	run("write-uncached", func(cold, _, warm []byte) { Copy(cold, warm) })
+	run("write-uncached", func(cold, _, warm []byte) { copyAll(cold, warm) })
 	run("copy", func(cold, other, _ []byte) { copy(cold, other) })
-	run("copy-uncached", func(cold, other, _ []byte) { Copy(cold, other) })
+	run("copy-uncached", func(cold, other, _ []byte) { copyAll(cold, other) })
 }

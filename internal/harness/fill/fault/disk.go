@@ -12,9 +12,6 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// LogName is the file in a node's folder that holds its output.
-const LogName = "node.log"
-
 // How much corrupt_disk damages.
 const (
 	corruptFiles = 10

@@ -11,8 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 
@@ -114,7 +115,7 @@ func TestRollbackRestoresTheEarlierDisk(t *testing.T) {
 	write(t, dir, "buffer/goes.seg", "sealed", 0)
 	write(t, dir, "etcd/db", "head", 0)
 	write(t, dir, "etcd/db", "after a hole", 1<<20)
-	write(t, dir, LogName, "first", 0)
+	write(t, dir, launch.LogName, "first", 0)
 	want := contents(t, dir)
 	earlier := &snapshot{dir: filepath.Join(t.TempDir(), "copy"), lengths: map[string]int64{}}
 	must(t, earlier.take(dir))
@@ -124,8 +125,8 @@ func TestRollbackRestoresTheEarlierDisk(t *testing.T) {
 	must(t, os.Remove(filepath.Join(dir, "buffer/goes.seg")))
 	write(t, dir, "etcd/db", "HEAD", 0)
 	write(t, dir, "archive/new.seg", "new", 0)
-	write(t, dir, LogName, " second", 5)
-	want[LogName] = "first second"
+	write(t, dir, launch.LogName, " second", 5)
+	want[launch.LogName] = "first second"
 
 	must(t, wipe(dir))
 	if left := contents(t, dir); len(left) != 1 {

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"valmont.example/kestrel/internal/harness/fill/firewall"
-	"valmont.example/kestrel/internal/harness/fill/supervise"
-	"valmont.example/kestrel/internal/harness/scenario"
+	"valmont.example/kestrel/internal/launch/firewall"
+	"valmont.example/kestrel/internal/launch/supervise"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -41,8 +41,8 @@ type Injector struct {
 	Processes map[site.Node]*supervise.Process // of this machine
 	Firewall  *firewall.Firewall
 	Scratch   string // a folder on the nodes' disk, for rollback's copies
-	// Leader names the control leader, or the last one known if ctx ends first.
-	Leader func(ctx context.Context) string
+	// Leader names the control leader or the farm node that dispatches, or the last one known if ctx ends first.
+	Leader func(ctx context.Context, role site.Role) string
 	// Record hears of a fault when it is applied, and again when it is undone.
 	Record func(Applied)
 }
@@ -82,7 +82,7 @@ func (in *Injector) run(ctx context.Context, f Fault, start time.Time) {
 	}
 	if f.Leader && SleepUntil(ctx, at.Add(-leaderNotice)) {
 		asking, cancel := context.WithTimeout(ctx, leaderNotice*4/5)
-		leader := in.Leader(asking)
+		leader := in.Leader(asking, site.Role(f.Role))
 		cancel()
 		f.Nodes = slices.DeleteFunc(f.Nodes, func(n site.Node) bool { return n.Name() != leader })
 	}

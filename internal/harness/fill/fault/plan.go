@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/scenario"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // maxFaults bounds what `every` can expand to.

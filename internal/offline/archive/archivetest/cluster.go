@@ -43,7 +43,7 @@ func (r *Run) Serve(t testing.TB) *Cluster {
 		t.Fatal(err)
 	}
 	for _, b := range r.Blocks {
-		record := api.Block{BlockCut: b.Cut, Run: Number, State: api.Complete, Counts: b.Sheet.Counts()}
+		record := api.Block{BlockCut: b.Cut, Run: Number, Fill: Number, FillBlock: b.Cut.Block, State: api.Complete, Counts: b.Sheet.Counts()}
 		parcels := []parcel.Parcel{b.Parcel}
 		if b.Second != nil {
 			parcels, record.Shares = append(parcels, *b.Second), []api.Share{api.ShareOf(&b.Sheet), api.ShareOf(&b.Second.Sheet)}
@@ -108,7 +108,7 @@ func (c *Cluster) Set(b api.Block) {
 
 // Reopen makes a block open, with those sources.
 func (c *Cluster) Reopen(n int, sources ...api.Source) {
-	c.Set(api.Block{BlockCut: c.Block(n).BlockCut, Run: Number, State: api.Open, Sources: sources})
+	c.Set(api.Block{BlockCut: c.Block(n).BlockCut, Run: Number, Fill: Number, FillBlock: c.Block(n).FillBlock, State: api.Open, Sources: sources})
 }
 
 // Runs is as in api.Client.
@@ -116,6 +116,7 @@ func (c *Cluster) Runs(context.Context) ([]api.RunInfo, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	info := c.info
+	info.Fill = Number
 	info.Blocks, info.IDs = uint64(len(c.blocks)), ids.Range{End: c.blocks[len(c.blocks)-1].End}
 	return []api.RunInfo{info}, nil
 }

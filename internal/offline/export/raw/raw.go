@@ -48,6 +48,15 @@ type Header struct {
 	archive.Summary
 	Stream string `json:"stream"` // empty: every saved event
 	Boards int    `json:"boards"`
+	// InRun is set if the run is not the first of its fill. Run and Block are the fill's, as in the sheet and the fragments.
+	InRun *InRun `json:"in_run,omitempty"`
+}
+
+// InRun is a block as users know it.
+type InRun struct {
+	Run      uint32 `json:"run"`
+	Block    uint64 `json:"block"`
+	OffsetNs int64  `json:"offset_ns"` // the fill's beam time at the run's start
 }
 
 // Front is all of a file that comes before its events.

@@ -7,16 +7,15 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 )
 
-// A batch has at most MaxBatchEvents, and less than BatchBytes before its last
-// event. That bounds what is read from the spill for one event's sake.
+// A batch has at most MaxBatchEvents events, and fewer than BatchBytes before its last event. That bounds how much must
+// be read from the spill to get one event.
 const (
 	BatchBytes     = 256 << 10
 	MaxBatchEvents = 4096
 )
 
-// Batch is the records of consecutive events. It is the unit that is freed and
-// spilled. Parts are never changed in place, so a copy of a Batch stays readable
-// while the index moves on.
+// Batch holds the records of consecutive events. It is the unit that is freed and spilled. Parts are never changed in
+// place, so a copy of a Batch stays readable while the index moves on.
 type Batch struct {
 	ids.Range
 	// The events' beam times are taken to be evenly spaced from FirstNs to LastNs.
@@ -25,7 +24,7 @@ type Batch struct {
 	Place           Place  // set once spilled
 }
 
-// Part is what one feeder has of each of a batch's events. An event's record is its parts end to end.
+// Part is one feeder's data for each event of a batch. An event's record is its parts joined end to end.
 type Part struct {
 	// The batch's event i is Data[Offsets[i]:Offsets[i+1]].
 	Offsets []uint32
@@ -54,7 +53,7 @@ func (b *Batch) BytesBefore(id uint64) (bytes int) {
 	return bytes
 }
 
-// Cut is the events r of a batch that is in memory. It pins nothing.
+// Cut returns the events r of a batch that is in memory, as a new batch. It pins nothing.
 func (b *Batch) Cut(r ids.Range) *Batch {
 	cut := &Batch{Range: r, FirstNs: b.timeOf(r.First), LastNs: b.timeOf(r.End - 1), Parts: make([]Part, len(b.Parts))}
 	for i, p := range b.Parts {
@@ -77,7 +76,8 @@ func (b *Batch) Unpin() {
 	}
 }
 
-// Fill is the share that the batch keeps from its writer, of the ring in which that is most.
+// Fill is the share of a ring that cannot be reused while the batch is pinned. With several rings it is the highest
+// such share.
 func (b *Batch) Fill() (fill float64) {
 	for i := range b.Parts {
 		fill = max(fill, b.Parts[i].Lease.Fill())
@@ -85,7 +85,7 @@ func (b *Batch) Fill() (fill float64) {
 	return fill
 }
 
-// ringShare is the share that the batch's own records take, of the ring in which that is most.
+// ringShare is the share of a ring that the batch's own records take. With several rings it is the highest such share.
 func (b *Batch) ringShare() (share float64) {
 	for _, p := range b.Parts {
 		share = max(share, float64(p.Offsets[b.Len()]-p.Offsets[0])/float64(p.Lease.RingBytes()))
@@ -100,8 +100,8 @@ func (b *Batch) timeOf(id uint64) int64 { return b.FirstNs + int64(b.spacingNs()
 // residenceStep is the most by which one event's residence is overstated.
 const residenceStep = 500 * time.Microsecond
 
-// leave reports the residence of the events r of the batch, which stop needing
-// memory now. Close events are reported together, with the age of the oldest.
+// leave reports how long the events r of the batch have stayed in memory, now that they no longer need it. Events that
+// came close together are reported as one group, with the age of the oldest.
 func (b *Batch) leave(r ids.Range, nowNs int64, report func(time.Duration, uint64)) {
 	together := 1 + uint64(float64(residenceStep)/max(b.spacingNs(), 1))
 	for ; !r.Empty(); r.First += together {

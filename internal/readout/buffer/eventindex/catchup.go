@@ -7,13 +7,13 @@ import (
 
 // catchUp follows how far the marks are behind the clock.
 type catchUp struct {
-	mostLagNs int64 // since they last gained
+	mostLagNs int64 // the largest lag since the marks last gained on the clock
 	until     int64
 }
 
 var noCatchUp = catchUp{mostLagNs: math.MinInt64, until: math.MinInt64}
 
-// NoteLag is to be called after each mark. What the marks gain by dead time is no catching up.
+// NoteLag must be called after each mark. Time that the marks gain through dead time does not count as catching up.
 func (ix *Index) NoteLag(nowNs int64) {
 	c, lag := &ix.catchUp, nowNs-ix.Head.BeamNs
 	if c.mostLagNs = max(c.mostLagNs, lag); c.mostLagNs-lag <= int64(ix.Depth/8) {
@@ -24,8 +24,8 @@ func (ix *Index) NoteLag(nowNs int64) {
 	}
 }
 
-// CatchingUp reports whether the marks have lately gained on the clock, and the oldest
-// events in memory come from feeders that wait for room. A board that writes a ring does not.
+// CatchingUp reports whether the marks have lately gained on the clock, and the oldest events in memory come from
+// feeders that can wait for room. A board that writes a ring cannot wait.
 func (ix *Index) CatchingUp(nowNs int64) bool {
 	batches := ix.inMemory()
 	return nowNs < ix.catchUp.until && len(batches) > 0 && !slices.ContainsFunc(batches[0].Parts, func(p Part) bool { return !p.Lease.Reserved })

@@ -25,14 +25,14 @@ type Hooks struct {
 type Index struct {
 	Marks
 	Released ids.Set
-	// Overflow is the events that found no room, until they are released.
+	// Overflow holds the events that found no room, until they are released.
 	Overflow ids.Set
-	// GivenUp is the events that the dispatcher has made dead time.
+	// GivenUp holds the events that the dispatcher has declared dead time.
 	GivenUp ids.Set
 	// Depth is how long memory is meant to last.
 	Depth time.Duration
 
-	// recalled is the marks that a restart found, which may be ahead of the head.
+	// recalled holds the marks that were found on disk after a restart. They may be ahead of the head.
 	recalled Marks
 
 	hooks   Hooks
@@ -40,7 +40,7 @@ type Index struct {
 	batches []*Batch // sorted and disjoint; each has an unreleased event
 	// Batches spill in order, so all below this ID are spilled. Above it, only some that a restart found are.
 	spilledTo   uint64
-	largestMark float64 // lately, as a share of its ring
+	largestMark float64 // the most data that one mark has lately brought, as a share of its ring
 	deadTime    deadTime
 	catchUp     catchUp
 }
@@ -60,8 +60,8 @@ func (ix *Index) Lacking(r ids.Range) ids.Set {
 	return lacking
 }
 
-// Add enters a batch that the index lacks, and is to unpin it. Batches found in
-// the spill are entered first, and the others in order.
+// Add enters a batch that the index lacks, and takes over the duty to unpin it. Batches that were found in the spill
+// must be entered first, and the others in order.
 func (ix *Index) Add(b *Batch) {
 	at, to := ix.search(b.Range)
 	if at != to {
@@ -95,7 +95,6 @@ func (ix *Index) search(r ids.Range) (from, to int) {
 func (ix *Index) Release(s ids.Set, nowNs int64) {
 	for _, r := range s {
 		if !ix.Released.Covers(r) {
-			ix.deadTime.released += ix.gone.Missing(r).Len()
 			ix.Released.Add(r)
 			ix.forget(r, nowNs)
 		}
@@ -108,7 +107,6 @@ func (ix *Index) GiveUp(s ids.Set, nowNs int64) uint64 {
 	fresh := s.Minus(ix.gone)
 	dead := fresh.Minus(ix.Overflow).Len()
 	for _, r := range fresh {
-		ix.deadTime.wasted += r.Clip(ids.Range{End: ix.spilledTo}).Len()
 		ix.deadTime.givenUpUntil = nowNs + ix.lately()
 		ix.GivenUp.Add(r)
 		ix.forget(r, nowNs)
@@ -156,8 +154,8 @@ func (ix *Index) DropFrom(id uint64) {
 	ix.dropCovered(ids.Range{First: id, End: ^uint64(0)}, func(r ids.Range) bool { return r.First >= id })
 }
 
-// dropCovered drops the batches overlapping r that are covered. Those inside r
-// are taken to be; only the two at its edges can have other events.
+// dropCovered drops the batches that overlap r and that covered accepts. Batches wholly inside r are dropped without
+// asking, since only the two at its edges can have other events.
 func (ix *Index) dropCovered(r ids.Range, covered func(ids.Range) bool) {
 	from, to := ix.search(r)
 	if from < to && !covered(ix.batches[from].Range) {
@@ -201,7 +199,7 @@ func (ix *Index) firstWanted(b *Batch) uint64 { return ix.gone.Missing(b.Range)[
 type Oldest struct {
 	ID     uint64
 	BeamNs int64
-	Fill   float64 // of the ring that it holds up
+	Fill   float64 // the share of its ring that cannot be reused because of it
 }
 
 // Oldest returns the first unreleased event in memory, if any.
@@ -215,13 +213,13 @@ func (ix *Index) Oldest() (Oldest, bool) {
 	return Oldest{id, b.timeOf(id), b.Fill()}, true
 }
 
-// SpillAtFill leaves the beam a quarter of its ring while the spill is written, or
-// room for two marks' events if that is more, up to half.
+// SpillAtFill is the share of a ring at which spilling begins. It leaves the beam a quarter of the ring while the spill
+// is written, or room for two marks' events if that is more, but at most half.
 func (ix *Index) SpillAtFill() float64 { return max(0.5, min(0.75, 1-2*ix.largestMark)) }
 
-// Weigh takes all the batches of one mark.
+// Weigh takes all the batches of one mark, and updates the estimate of how much one mark brings.
 func (ix *Index) Weigh(batches []*Batch) {
-	const kept = 0.99 // at each mark
+	const kept = 0.99 // the share of the old estimate that is kept at each mark
 	var share float64
 	for _, b := range batches {
 		share += b.ringShare()
@@ -229,9 +227,8 @@ func (ix *Index) Weigh(batches []*Batch) {
 	ix.largestMark = max(kept*ix.largestMark, share)
 }
 
-// Due returns copies of the oldest batches in memory: those with an unreleased
-// event from before beforeNs, or that hold up SpillAtFill of a ring. It stops
-// at the first for which fits says no.
+// Due returns copies of the oldest batches in memory that should be spilled: those with an unreleased event from before
+// beforeNs, and those that hold up SpillAtFill of a ring. It stops at the first batch that fits refuses.
 func (ix *Index) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
 	var due []Batch
 	for _, b := range ix.inMemory() {
@@ -246,13 +243,10 @@ func (ix *Index) Due(beforeNs int64, fits func(*Batch) bool) []Batch {
 	return due
 }
 
-// Spilled records that the batch r, the oldest that Due returned and that has
-// not been reported yet, is durable at place. It returns how many of its events
-// were still unreleased.
+// Spilled records that the batch r is durable at place. Batches must be reported in the order in which Due returned
+// them. It returns how many of the batch's events were still unreleased.
 func (ix *Index) Spilled(r ids.Range, place Place, nowNs int64) uint64 {
 	ix.spilledTo = r.End
-	ix.deadTime.spilled += r.Len()
-	ix.deadTime.wasted += ix.GivenUp.Within(r).Len()
 	found := ix.Overlapping(r)
 	if len(found) == 0 { // released while it was being written
 		ix.hooks.Unspill(place)

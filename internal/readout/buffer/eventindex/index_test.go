@@ -142,7 +142,6 @@ func TestMarks(t *testing.T) {
 	}{
 		"on a boundary":   {(*Marks).End, []uint64{5, 7, 7}},
 		"within a block":  {func(m *Marks) { m.Mark(21, 8); m.End(); m.End() }, []uint64{5, 7, 7, 8}},
-		"back at a block": {func(m *Marks) { m.Mark(21, 8); m.EndAt(1) }, []uint64{5, 7}},
 		"before any mark": {func(m *Marks) { *m = Marks{Block: 10}; m.End() }, []uint64{0}},
 	} {
 		m := begun()

@@ -33,7 +33,7 @@ type Marks struct {
 // NextBoundaryNs is the beam time of the first boundary that has no mark yet.
 func (m *Marks) NextBoundaryNs() int64 { return int64(len(m.Boundaries)) * int64(m.Block) }
 
-// Check says why a mark cannot come next, if it cannot.
+// Check returns an error that says why a mark cannot come next, or nil if it can.
 func (m *Marks) Check(beamNs int64, nextID uint64) error {
 	switch head := m.Head; {
 	case head.Ended:
@@ -67,23 +67,11 @@ func (m *Marks) End() {
 	m.Head.Started, m.Head.Ended = true, true
 }
 
-// EndAt ends the run at the start of a block that the head has reached or passed.
-func (m *Marks) EndAt(block uint64) {
-	if m.Head.Ended || block >= uint64(len(m.Boundaries)) {
-		return
-	}
-	m.backTo(int(block))
-	m.Head.Ended = true
-}
-
 // rewind moves the head back to the start of the block that has id.
 func (m *Marks) rewind(id uint64) {
 	after, _ := slices.BinarySearch(m.Boundaries, id+1)
-	m.backTo(after - 1)
-}
-
-func (m *Marks) backTo(block int) {
-	id := m.Boundaries[block]
+	block := after - 1
+	id = m.Boundaries[block]
 	m.Boundaries = slices.Clip(m.Boundaries[:block+1])
 	m.Head = Head{NextID: id, BeamNs: int64(block) * int64(m.Block), Filled: min(m.Head.Filled, id), Started: true}
 }

@@ -18,7 +18,8 @@ func (ix *Index) Rewind() {
 // Recalled is the head from which Rewind went back.
 func (ix *Index) Recalled() Head { return ix.recalled.Head }
 
-// Furthest is the marks to be saved: those that a restart found, while they are ahead.
+// Furthest returns the marks to save in the journal. Those are the marks that a restart found, for as long as they are
+// ahead of the head.
 func (ix *Index) Furthest() Marks {
 	if !ix.Head.Ended && ix.Head.BeamNs < ix.recalled.Head.BeamNs {
 		return ix.recalled

@@ -1,0 +1,13 @@
+# Production's number of nodes, at a rate that a few machines carry. nodes.py writes the site file.
+name: many-nodes
+rate: 500
+buffer_bytes: 64MiB # which also keeps each builder's slots small
+spill_bytes: 64MiB
+beam: [{for: 5s, rate: 0.1, to: 1.0}, {for: 75s, rate: 1.0}]
+steps:
+  - {at: 15s, do: kill, role: farm, leader: true, for: 5s}
+  - {at: 25s, do: kill, role: control, leader: true, for: 5s}
+  - {at: 40s, do: kill, role: farm, rack: 1, for: 10s}
+  - {at: 40s, do: kill, role: store, rack: 1, for: 10s}
+  - {at: 40s, do: kill, role: control, rack: 1, for: 10s}
+expect: {dead_time: 0, max_residence: 1s, shed: none, spill: none}

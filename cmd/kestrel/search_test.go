@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// The silent board makes 50 events incomplete at the first rate, and 100 at the second, which is too many on any machine.
+func TestEveryMachineOfASiteFindsTheSameTopRate(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	net := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	s.write("site.yaml", strings.ReplaceAll("readout: [N1]\nstore: [N1, N2]\ncontrol: [N2]\nfarm: [N2]\n", "N", net))
+	s.write("s.yaml", strings.Replace(small, "spill: allowed", "spill: allowed, incomplete: 75", 1)+
+		"beam: [{for: 1s}]\nsteps: [{at: 500ms, do: silence_board, board: 3, for: 250ms}]\n")
+	s.run("site init site.yaml", 0)
+	on := func(host int) *program {
+		return s.start(fmt.Sprintf("search s.yaml --repeats 1 --precision 1 --site site.yaml --dir rehearsal --host %s%d", net, host))
+	}
+	for _, p := range []*program{on(1), on(2)} {
+		if out := s.finish(p, 0); !strings.Contains(out, "highest rate: 200 events/s passed 1 of 1; 400 failed") {
+			t.Error(out)
+		}
+	}
+}
+
+func TestAFillDoesNotPretendToSteerASitesOwnBoards(t *testing.T) {
+	t.Parallel()
+	s := newScratch(t)
+	s.write("site.yaml", "board_program: none\nreadout: [127.0.0.1]\nstore: [{hosts: 127.0.0.1, nodes: 3}]\ncontrol: [127.0.0.1]\nfarm: [127.0.0.1]\n")
+	s.write("s.yaml", "beam: [{for: 1s}]\n")
+	s.run("site init site.yaml", 0)
+	for _, command := range []string{"fill", "search"} {
+		if out := s.run(command+" s.yaml --site site.yaml --host 127.0.0.1", 1); !strings.Contains(out, "rehearse with --play") {
+			t.Error(out)
+		}
+	}
+	if out := s.run("menu try reference", 0); !strings.Contains(out, "the toy detector's generated collisions") {
+		t.Error(out)
+	}
+}

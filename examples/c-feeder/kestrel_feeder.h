@@ -1,0 +1,265 @@
+// kestrel_feeder.h gives a Kestrel readout its boards' events through a ring in shared memory. It makes the
+// fragments, packets and marks, and connects again after any break. Writing never waits for the readout.
+// Include it first, in one file of a site's board_program, and use it from one thread. feeder.c shows how.
+//
+//	kestrel_open   makes the ring
+//	kestrel_wait   talks to the readout for some milliseconds
+//	kestrel_run    is the run that is to be written now, if any
+//	kestrel_event  writes one collision
+//	kestrel_mark   says that all collisions before a time have been written
+//
+// It assumes a little-endian processor. docs/formats/ring.md describes what goes on underneath.
+#ifndef KESTREL_FEEDER_H
+#define KESTREL_FEEDER_H
+#ifndef _GNU_SOURCE
+#define _GNU_SOURCE
+#endif
+#include <poll.h>
+#include <stdatomic.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <sys/un.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_MAX_RUNS = 4 };
+enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
+
+struct kestrel_ring {
+  char magic[4];
+  uint32_t version;
+  uint64_t size;
+  _Alignas(64) _Atomic uint64_t head;
+  _Alignas(64) _Atomic uint64_t tail;
+  _Alignas(4096) char packets[];
+};
+
+struct kestrel_header { uint32_t kind, bytes; };
+struct kestrel_packet { struct kestrel_header header; uint32_t run, events; uint64_t start, first, first_ns, last_ns; };
+struct kestrel_status { uint64_t next_block, taken_ns, taken_id, released_below, stop_block, ended; };
+struct kestrel_welcome { char magic[4]; uint32_t version, run; uint16_t first_board, boards; uint64_t start, block_ns; struct kestrel_status status; };
+
+// Beam times are nanoseconds from a run's start, which is in nanoseconds since 1970.
+struct kestrel_run {
+  uint32_t number;
+  int64_t start, block_ns;
+  int64_t taken_ns;  // the readout had the run up to here already, from an earlier process of this program
+  int64_t length_ns; // where the next run takes its place, or else INT64_MAX
+  int64_t marked_ns; // the newest mark, or -1
+  uint64_t dropped;  // the events that found the ring full
+
+  // The rest is the header's own.
+  int64_t event_ns, sent_ns;
+  uint64_t marked_id, next_id, blocks, next_block, *boundaries;
+  bool welcomed, ended;
+};
+
+struct kestrel_feeder {
+  uint16_t first_board, boards;
+  int patience_s; // how long the readout may be away before kestrel_wait gives up
+
+  // The rest is the header's own. The staged packet is the events that are not in the ring yet.
+  struct kestrel_ring *ring;
+  int file, link, run_count;
+  int64_t seen;
+  struct kestrel_run runs[KESTREL_MAX_RUNS]; // oldest first
+  struct kestrel_packet staged;
+  uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
+  char *data;
+};
+
+static inline void kestrel_check(bool good, const char *what) {
+  if (!good) perror(what), exit(1);
+}
+
+static inline uint64_t kestrel_setting(const char *name) {
+  if (!getenv(name)) fprintf(stderr, "%s is not set: name this program as board_program in the site file, and the readout will start it\n", name), exit(1);
+  return strtoull(getenv(name), NULL, 10);
+}
+
+static inline int64_t kestrel_clock(clockid_t clock) {
+  struct timespec t;
+  clock_gettime(clock, &t);
+  return t.tv_sec * INT64_C(1000000000) + t.tv_nsec;
+}
+
+// kestrel_now is the present as beam time, but no later than the run's end.
+static inline int64_t kestrel_now(const struct kestrel_run *r) {
+  int64_t now = kestrel_clock(CLOCK_REALTIME) - r->start;
+  return now < r->length_ns ? now : r->length_ns;
+}
+
+// kestrel_open takes its settings from the environment. It ends the program if it cannot make the ring.
+static inline struct kestrel_feeder *kestrel_open(void) {
+  struct kestrel_feeder *f = calloc(1, sizeof *f);
+  kestrel_check(f && (f->data = malloc(KESTREL_MAX_EVENT_BYTES)), "memory");
+  f->first_board = kestrel_setting("KESTREL_FIRST_BOARD"), f->boards = kestrel_setting("KESTREL_BOARDS");
+  f->patience_s = 10, f->link = -1, f->seen = kestrel_clock(CLOCK_MONOTONIC);
+  uint64_t size = kestrel_setting("KESTREL_RING_BYTES") / 8 * 8;
+  f->file = memfd_create("ring", MFD_CLOEXEC);
+  kestrel_check(f->file >= 0 && ftruncate(f->file, sizeof *f->ring + size) == 0, "the ring's file");
+  f->ring = mmap(NULL, sizeof *f->ring + size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, f->file, 0);
+  kestrel_check(f->ring != MAP_FAILED, "the ring's memory");
+  memcpy(f->ring->magic, "KRNG", 4), f->ring->version = 1, f->ring->size = size;
+  for (uint32_t byte = 0; byte < 256; byte++) {
+    uint32_t crc = byte;
+    for (int bit = 0; bit < 8; bit++) crc = crc >> 1 ^ (crc & 1 ? 0x82F63B78 : 0);
+    f->crc_table[byte] = crc;
+  }
+  return f;
+}
+
+static inline uint32_t kestrel_crc32c(const struct kestrel_feeder *f, const char *data, size_t n) {
+  uint32_t crc = ~0u;
+#ifdef __SSE4_2__
+  for (unsigned long long word; n >= 8; data += 8, n -= 8) memcpy(&word, data, 8), crc = __builtin_ia32_crc32di(crc, word);
+#endif
+  while (n--) crc = crc >> 8 ^ f->crc_table[(uint8_t)(crc ^ *data++)];
+  return ~crc;
+}
+
+// kestrel_flush moves the staged packet into the ring, or drops it if the ring is full.
+static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r) {
+  struct kestrel_ring *ring = f->ring;
+  uint32_t events = f->staged.events, index_bytes = (events + events % 2) * 4, bytes = sizeof f->staged + index_bytes + f->staged_bytes;
+  uint64_t head = atomic_load(&ring->head), rest = ring->size - head % ring->size, at = bytes > rest ? head + rest : head;
+  if (events == 0 || at + bytes - atomic_load(&ring->tail) > ring->size) {
+    r->dropped += events;
+  } else {
+    if (at != head) memset(ring->packets + head % ring->size, 0, 8);
+    f->staged.header = (struct kestrel_header){KESTREL_PACKET, bytes - 8}, f->ends[events] = 0;
+    char *to = mempcpy(ring->packets + at % ring->size, &f->staged, sizeof f->staged);
+    memcpy(mempcpy(to, f->ends, index_bytes), f->data, f->staged_bytes);
+    atomic_store(&ring->head, at + bytes);
+  }
+  f->staged.events = f->staged_bytes = 0;
+}
+
+// kestrel_send_marks stops at a full socket, which takes so short a message whole or not at all.
+static inline void kestrel_send_marks(struct kestrel_feeder *f) {
+  for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++)
+    while (f->link >= 0 && r->welcomed && !r->ended && (r->next_block < r->blocks || r->sent_ns < r->marked_ns)) {
+      bool boundary = r->next_block < r->blocks;
+      struct { struct kestrel_header header; uint64_t ns, id, run; } mark = {{KESTREL_MARK, 24}, r->marked_ns, r->marked_id, r->number};
+      if (boundary) mark.ns = r->next_block * r->block_ns, mark.id = r->boundaries[r->next_block];
+      if (send(f->link, &mark, sizeof mark, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return;
+      r->sent_ns = mark.ns, r->next_block += boundary;
+    }
+}
+
+// kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
+// mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
+static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  if (beam_ns <= r->event_ns || beam_ns < r->marked_ns || next_id < r->next_id || (beam_ns == r->marked_ns && next_id != r->marked_id)) return false;
+  kestrel_flush(f, r);
+  for (; (int64_t)r->blocks * r->block_ns <= beam_ns; r->boundaries[r->blocks++] = next_id)
+    if (r->blocks % 4096 == 0) kestrel_check((r->boundaries = realloc(r->boundaries, (r->blocks + 4096) * sizeof *r->boundaries)) != NULL, "memory");
+  r->marked_ns = beam_ns, r->marked_id = r->next_id = next_id;
+  kestrel_send_marks(f);
+  return true;
+}
+
+// kestrel_event writes one collision: a payload for each board, in order. One with a NULL base is a board that has sent nothing.
+// It marks every few milliseconds and at each block's boundary; call kestrel_mark when no event has come for as long.
+// It returns false, and says why on standard error, if it leaves the event out. The run can go on.
+static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+  size_t bytes = 0;
+  for (int b = 0; b < f->boards; b++) bytes += payloads[b].iov_base ? 32 + (payloads[b].iov_len + 7) / 8 * 8 : 0;
+  if (bytes > KESTREL_MAX_EVENT_BYTES) return fprintf(stderr, "event %ju has %zu bytes: an event may have %d\n", (uintmax_t)id, bytes, KESTREL_MAX_EVENT_BYTES), false;
+  if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
+  if (beam_ns >= (int64_t)r->blocks * r->block_ns || beam_ns >= r->marked_ns + KESTREL_MARK_NS) kestrel_mark(f, r, beam_ns, id);
+  if (id != r->next_id || f->staged_bytes + bytes > KESTREL_PACKET_BYTES || f->staged.events == KESTREL_PACKET_EVENTS) kestrel_flush(f, r);
+  if (f->staged.events == 0) f->staged = (struct kestrel_packet){.run = r->number, .start = r->start, .first = id, .first_ns = beam_ns};
+  for (int b = 0; b < f->boards; b++) {
+    if (!payloads[b].iov_base) continue;
+    uint32_t length = 32 + (payloads[b].iov_len + 7) / 8 * 8;
+    struct { uint8_t magic, version; uint16_t board; uint32_t length; } head = {0x4B, 1, f->first_board + b, length};
+    struct { uint64_t id, beam_ns; uint32_t run, crc; } tail = {id, beam_ns, r->number, 0};
+    char *fragment = f->data + f->staged_bytes;
+    memset(mempcpy(mempcpy(fragment, &head, 8), payloads[b].iov_base, payloads[b].iov_len), 0, -payloads[b].iov_len % 8);
+    memcpy(fragment + length - 24, &tail, 20);
+    tail.crc = kestrel_crc32c(f, fragment, length - 4);
+    memcpy(fragment + length - 4, &tail.crc, 4);
+    f->staged_bytes += length;
+  }
+  f->ends[f->staged.events++] = f->staged_bytes;
+  f->staged.last_ns = r->event_ns = beam_ns, r->next_id = id + 1;
+  return true;
+}
+
+// kestrel_run is the run whose beam is on, or NULL. The pointer is good until the next kestrel_wait.
+static inline struct kestrel_run *kestrel_run(struct kestrel_feeder *f) {
+  for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++)
+    if (!r->ended && r->marked_ns < r->length_ns) {
+      if (f->staged.start != (uint64_t)r->start) f->staged.events = f->staged_bytes = 0; // of a run that has ended
+      return kestrel_now(r) >= 0 ? r : NULL;
+    }
+  return NULL;
+}
+
+static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct kestrel_welcome *w) {
+  int kept = 0; // earlier runs that the readout no longer names are over
+  for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) {
+    int64_t before = w->start - r->start;
+    if (before > 0 && before < r->length_ns) r->length_ns = before;
+    if (before <= 0 || (r->welcomed && !r->ended)) f->runs[kept++] = *r;
+    else free(r->boundaries);
+  }
+  struct kestrel_run *r = f->runs;
+  for (f->run_count = kept; r < f->runs + kept && (uint64_t)r->start != w->start;) r++;
+  if (r == f->runs + kept) {
+    kestrel_check(++f->run_count <= KESTREL_MAX_RUNS, "too many runs");
+    *r = (struct kestrel_run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .taken_ns = w->status.taken_ns,
+                              .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
+  }
+  r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
+}
+
+static inline bool kestrel_receive(struct kestrel_feeder *f) {
+  struct kestrel_header h;
+  if (recv(f->link, &h, sizeof h, MSG_WAITALL) != sizeof h) return false;
+  char *body = calloc((size_t)h.bytes + sizeof(struct kestrel_welcome), 1);
+  bool whole = body && recv(f->link, body, h.bytes, MSG_WAITALL) == h.bytes;
+  if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body);
+  if (whole && (h.kind == KESTREL_ERROR || h.kind == KESTREL_NOTICE)) fprintf(stderr, "the readout says: %s\n", body + 4);
+  for (int i = 0; whole && h.kind == KESTREL_STATUS && i < f->run_count; i++)
+    if (f->runs[i].number == *(uint64_t *)(body + sizeof(struct kestrel_status))) f->runs[i].ended = ((struct kestrel_status *)body)->ended;
+  free(body);
+  return whole;
+}
+
+// kestrel_attach returns a connection on which the ring has been handed over, or -1.
+static inline int kestrel_attach(struct kestrel_feeder *f) {
+  struct { struct kestrel_header header; char magic[4]; uint32_t version; uint16_t first_board, boards, lane, lanes; uint64_t flags; }
+      hello = {{KESTREL_HELLO, 24}, {'K', 'B', 'R', 'D'}, 2, f->first_board, f->boards, 0, 1, 0};
+  union { struct cmsghdr header; char room[CMSG_SPACE(sizeof f->file)]; } rights = {
+      {.cmsg_len = CMSG_LEN(sizeof f->file), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS}};
+  memcpy(CMSG_DATA(&rights.header), &f->file, sizeof f->file);
+  struct msghdr message = {.msg_iov = &(struct iovec){&hello, sizeof hello}, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
+  struct sockaddr_un address = {AF_UNIX, "boards.sock"};
+  int link = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  kestrel_check(link >= 0, "socket");
+  for (int i = 0; i < f->run_count; i++) f->runs[i].welcomed = false;
+  if (connect(link, (struct sockaddr *)&address, sizeof address) == 0 && sendmsg(link, &message, MSG_NOSIGNAL) > 0) return link;
+  close(link);
+  return -1;
+}
+
+// kestrel_wait waits up to so many milliseconds for word from the readout. Call it every few milliseconds.
+// It returns false once the readout has been away for patience_s, when the program should end.
+static inline bool kestrel_wait(struct kestrel_feeder *f, int milliseconds) {
+  if (f->link < 0) f->link = kestrel_attach(f);
+  if (f->link >= 0) f->seen = kestrel_clock(CLOCK_MONOTONIC);
+  if (poll(&(struct pollfd){.fd = f->link, .events = POLLIN}, 1, milliseconds) > 0 && !kestrel_receive(f))
+    close(f->link), f->link = -1, usleep(milliseconds * 1000);
+  kestrel_send_marks(f);
+  return f->link >= 0 || kestrel_clock(CLOCK_MONOTONIC) - f->seen < f->patience_s * INT64_C(1000000000);
+}
+
+#endif

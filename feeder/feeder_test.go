@@ -1,0 +1,189 @@
+package feeder
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/boardtest"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const ms = int64(time.Millisecond)
+
+// rig is boards 4 and 5 in a run whose blocks last 10 ms. The test itself writes the run.
+type rig struct {
+	*boardtest.Readout
+	*Run
+	settings api.Run
+	live     context.Context
+	finish   chan error // what take is to return
+	served   chan error
+}
+
+func withRig(t *testing.T, test func(r *rig)) { withRingOf(t, 1, test) }
+
+func withRingOf(t *testing.T, ringBytes int64, test func(r *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{Readout: &boardtest.Readout{TB: t}, finish: make(chan error), served: make(chan error, 1)}
+		taken := make(chan struct{})
+		go func() {
+			r.served <- Serve(t.Context(), Config{FirstBoard: 4, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: r.Dial}, func(ctx context.Context, run *Run) error {
+				r.live, r.Run = ctx, run
+				close(taken)
+				select {
+				case err := <-r.finish:
+					return err
+				case <-t.Context().Done():
+					return nil
+				}
+			})
+		}()
+		r.settings = api.Run{Number: 3, Start: time.Now().Add(time.Second), Block: 10 * time.Millisecond}
+		r.Welcome(r.settings, board.Status{})
+		if <-taken; r.Now() != 0 {
+			t.Errorf("the run was handed over at %d ns", r.Now())
+		}
+		test(r)
+	})
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func payloadOf(id uint64) []byte { return bytes.Repeat([]byte{byte(id)}, int(id%3)*100_000) }
+
+// write gives event 100 + n the time of 3n + 1 ms.
+func (r *rig) write(first, end uint64) {
+	for id := first; id < end; id++ {
+		r.must(r.Event(id, (3*int64(id-100)+1)*ms, payloadOf(id), []byte{}))
+	}
+}
+
+// want checks the events that have come, and the IDs at the boundaries from a block on.
+func (r *rig) want(events ids.Range, fromBlock int64, boundaries ...uint64) {
+	r.Helper()
+	got := r.Got()
+	var came ids.Set
+	for _, p := range got.Packets {
+		for i := range p.Len() {
+			if e, whole := event.Parse(p.Data[p.Offsets[i]:p.Offsets[i+1]], 3, p.First+i, 6); whole || len(e.Missing()) != 4 || !bytes.Equal(e.Payload(4), payloadOf(e.ID)) {
+				r.Fatalf("event %d lacks boards %v, or has the wrong bytes", e.ID, e.Missing())
+			}
+		}
+		came.Add(p.Range)
+	}
+	var marked []uint64
+	for _, m := range got.Marks {
+		if m.BeamNs == (fromBlock+int64(len(marked)))*10*ms {
+			marked = append(marked, m.NextID)
+		}
+	}
+	if !slices.Equal(came, ids.Of(events)) || !slices.Equal(marked, boundaries) {
+		r.Errorf("events %v and boundaries %v; want %v and %v", came, marked, events, boundaries)
+	}
+}
+
+func TestEventsBringTheirMarksAndAreSentAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 108)
+		r.must(r.Mark(45*ms, 108))
+		r.want(ids.Range{First: 100, End: 108}, 0, 100, 103, 107, 108, 108)
+
+		r.HangUp()
+		time.Sleep(time.Second)
+		r.Welcome(r.settings, board.Status{NextBlock: 2, TakenNs: 10 * ms, TakenID: 103})
+		r.want(ids.Range{First: 103, End: 108}, 2, 107, 108, 108)
+
+		r.must(r.Event(108, 46*ms, payloadOf(108), []byte{}))
+		r.finish <- nil
+		if ends := r.Got().Ends; !slices.Equal(ends, []board.Mark{{BeamNs: 46*ms + 1, NextID: 109, Run: 3}}) {
+			t.Errorf("the run ends at %+v", ends)
+		}
+		r.want(ids.Range{First: 103, End: 109}, 2, 107, 108, 108)
+	})
+}
+
+func TestAFullRingDropsEventsUntilOthersAreReleased(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 140)
+		r.must(r.Mark(120*ms, 140))
+		dropped := r.Dropped()
+		r.Tell(3, board.Status{ReleasedBelow: 140})
+		r.must(r.Mark(121*ms, 140))
+		r.write(140, 150)
+		if r.must(r.Mark(150*ms, 150)); dropped == 0 || r.Dropped() != dropped {
+			t.Errorf("%d events were dropped, and then %d", dropped, r.Dropped())
+		}
+	})
+}
+
+func TestAStopEndsTheContextAndAFailureEndsNoRun(t *testing.T) {
+	withRig(t, func(r *rig) {
+		if r.Tell(3, board.Status{Ended: board.Ended}); r.live.Err() == nil {
+			t.Error("the run goes on")
+		}
+	})
+	withRig(t, func(r *rig) {
+		broken := errors.New("no card")
+		r.finish <- broken
+		if err := <-r.served; !errors.Is(err, broken) || len(r.Got().Ends) > 0 {
+			t.Errorf("%v, with the ends %v", err, r.Got().Ends)
+		}
+	})
+}
+
+func TestAnEventThatIsTooLargeIsShownToTheReadout(t *testing.T) {
+	for _, payloadBytes := range []int{event.MaxEventBytes, 30 << 20} { // the second is larger than the ring
+		withRingOf(t, 20<<20, func(r *rig) {
+			r.write(100, 102)
+			r.must(r.Event(102, 7*ms, make([]byte, payloadBytes), nil))
+			r.write(103, 105)
+			r.must(r.Mark(15*ms, 105))
+			var came, tooLarge ids.Set
+			for _, p := range r.Got().Packets {
+				if came.Add(p.Range); len(p.Data) > event.MaxEventBytes {
+					tooLarge.Add(p.Range)
+				}
+			}
+			if !slices.Equal(came, ids.Of(ids.Range{First: 100, End: 105})) || !slices.Equal(tooLarge, ids.Of(ids.One(102))) {
+				t.Errorf("%v came, and %v were too large", came, tooLarge)
+			}
+		})
+	}
+}
+
+func TestMistakesAreNamedAndCostOnlyThemselves(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 102)
+		for text, err := range map[string]error{
+			"for 2 boards":              r.Event(102, 7*ms, nil),
+			"event 101 at":              r.Event(101, 7*ms, nil, nil),
+			"at 5 ns goes back":         r.Event(102, 5, nil, nil),
+			"ID 101) goes back":         r.Mark(7*ms, 101),
+			"(4000000 ns, ID 102) goes": r.Mark(4*ms, 102),
+		} {
+			if err == nil || !strings.Contains(err.Error(), text) {
+				t.Errorf("%v lacks %q", err, text)
+			}
+		}
+		r.write(102, 103)
+		r.must(r.Mark(9*ms, 103))
+		r.want(ids.Range{First: 100, End: 103}, 0, 100)
+	})
+	if _, err := FromEnvironment(); err == nil || !strings.Contains(err.Error(), "board_program") {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,249 @@
+package feeder
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+const (
+	// PacketBytes and PacketEvents are the sizes at which a packet is best ended.
+	PacketBytes, PacketEvents = 256 << 10, 4096
+	// markEvery is the most beam time that Event lets pass without a mark.
+	markEvery = 4 * time.Millisecond
+)
+
+// Run is a run as its boards see it, which is a whole fill. The IDs and the beam time go on through the fill, however
+// operators divide it into runs. Its methods must be called from one goroutine.
+type Run struct {
+	// Number is what the fragments carry.
+	Number uint32
+	// Start is the moment of beam time 0. All beam times are nanoseconds from then.
+	Start time.Time
+	Block time.Duration
+	// TakenNs is the beam time up to which the readout already has the run, from an earlier process of this program.
+	TakenNs int64
+	// Settings is the run as docs/api.md describes it.
+	Settings json.RawMessage
+
+	feeder      *feeder
+	startUnixNs int64
+	live        context.Context // ends when the run takes no more
+	stop        context.CancelFunc
+
+	// These are the writer's own.
+	position uint64   // after the newest packet
+	unmarked []packet // since the last mark
+	nextID   uint64   // after the newest event or mark
+	eventNs  int64    // of the newest event
+	dropped  uint64
+	staged   struct { // the events that Event has yet to put into a packet
+		Events
+		ends []uint32
+		data []byte
+	}
+
+	// These are guarded by feeder.mu. The writer alone changes the marks, and so may read them.
+	newest     mark
+	boundaries []uint64 // the first ID of each block that has begun
+	lengthNs   int64
+	written    bool
+	status     board.Status
+}
+
+// mark says that the events before a beam time are those below an ID.
+type mark struct {
+	ns int64
+	id uint64
+}
+
+// Events names consecutive events, and gives the beam times of the first and the last.
+type Events struct {
+	First           uint64
+	Count           int
+	FirstNs, LastNs int64
+}
+
+// Packet is room in the ring for consecutive events.
+type Packet struct {
+	head    board.PacketHead
+	message []byte
+}
+
+// packet is what the feeder remembers of a Packet.
+type packet struct {
+	ids.Range
+	run     *Run
+	serial  uint64
+	message []byte
+	next    uint64 // the position after it
+	mark    mark   // the first that covers it
+}
+
+func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *Run {
+	now := time.Now() // Start gets its monotonic reading, so that a step of the clock does not move the beam
+	r := &Run{
+		Number: w.Run, Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
+		feeder: f, startUnixNs: w.StartUnixNs, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
+	}
+	r.live, r.stop = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *Run) write(serving context.Context, take func(context.Context, *Run) error) error {
+	defer context.AfterFunc(serving, r.stop)()
+	r.position = r.feeder.ring.Head()
+	err := take(r.live, r)
+	switch {
+	case serving.Err() != nil:
+		return nil
+	case err != nil && (r.live.Err() == nil || !errors.Is(err, context.Canceled)):
+		return err
+	}
+	err = r.Mark(max(r.newest.ns, r.eventNs+1), r.nextID)
+	r.feeder.update(func() { r.written = true })
+	return err
+}
+
+func (r *Run) stopIfLongEnough() {
+	if r.newest.ns >= r.lengthNs {
+		r.stop()
+	}
+}
+
+// Now is the present, as beam time.
+func (r *Run) Now() int64 { return int64(time.Since(r.Start)) }
+
+// LengthNs is the beam time at which another run is to take this one's place, or else the largest int64.
+func (r *Run) LengthNs() int64 {
+	r.feeder.mu.Lock()
+	defer r.feeder.mu.Unlock()
+	return r.lengthNs
+}
+
+// Dropped counts the events for which the ring had no room.
+func (r *Run) Dropped() uint64 { return r.dropped }
+
+// Event writes one collision: a payload for each board, in order. A nil payload is a board that has sent nothing, which
+// makes the event incomplete; an empty one is a board that saw nothing. IDs are consecutive, and beam times do not go back.
+//
+// Event marks every few milliseconds and at each block's boundary. Call Mark when no event has come for as long.
+// After an error the event is left out, and the run can go on. An event that is too large is no error:
+// the readout makes it dead time, and raises an alarm that names the limit.
+func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
+	bytes := 0
+	for _, payload := range payloads {
+		if payload != nil {
+			bytes += event.MinFragmentBytes + (len(payload)+7)&^7
+		}
+	}
+	switch {
+	case len(payloads) != r.feeder.Boards:
+		return fmt.Errorf("feeder: event %d has %d payloads, for %d boards", id, len(payloads), r.feeder.Boards)
+	case id < r.nextID || beamNs < max(r.eventNs, r.newest.ns, 0):
+		return fmt.Errorf("feeder: event %d at %d ns goes back: the run has reached ID %d and %d ns", id, beamNs, r.nextID, max(r.eventNs, r.newest.ns, 0))
+	}
+	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || beamNs >= r.newest.ns+int64(markEvery)) && beamNs > r.newest.ns {
+		if err := r.Mark(beamNs, id); err != nil {
+			return err
+		}
+	}
+	if bytes > event.MaxEventBytes {
+		r.tooLarge(id, beamNs, bytes)
+		return nil
+	}
+	s := &r.staged
+	if id != r.nextID || len(s.data)+bytes > PacketBytes || s.Count == PacketEvents {
+		r.flush()
+	}
+	if s.Count == 0 {
+		s.First, s.FirstNs = id, beamNs
+	}
+	for i, payload := range payloads {
+		if payload != nil {
+			s.data = event.AppendFragment(s.data, uint16(r.feeder.FirstBoard+i), r.Number, id, beamNs, payload)
+		}
+	}
+	s.Count, s.LastNs, s.ends = s.Count+1, beamNs, append(s.ends, uint32(len(s.data)))
+	r.nextID, r.eventNs = id+1, beamNs
+	return nil
+}
+
+// tooLarge writes zeros in place of an event that is too large, so that the readout sees its size. They take at most half of a large ring.
+func (r *Run) tooLarge(id uint64, beamNs int64, bytes int) {
+	bytes = min(bytes, max(int(r.feeder.ring.Size()/2)&^7, event.MaxEventBytes+8))
+	if p, fits := r.Reserve(Events{First: id, Count: 1, FirstNs: beamNs, LastNs: beamNs}, bytes); fits {
+		clear(p.Lay([]uint32{uint32(bytes)}))
+	}
+}
+
+func (r *Run) flush() {
+	s := &r.staged
+	if s.Count == 0 {
+		return
+	}
+	if p, fits := r.reserve(s.Events, len(s.data)); fits {
+		copy(p.Lay(s.ends), s.data)
+	}
+	s.Count, s.ends, s.data = 0, s.ends[:0], s.data[:0]
+}
+
+// Reserve takes room for events whose fragments come to dataBytes, or reports that the ring is full. It is for a program
+// that writes whole fragments in place, from several goroutines if need be, and has done so before its next Mark.
+// Such a program must itself mark each block's boundary.
+func (r *Run) Reserve(events Events, dataBytes int) (_ Packet, fits bool) {
+	r.flush()
+	r.nextID, r.eventNs = events.First+uint64(events.Count), events.LastNs
+	return r.reserve(events, dataBytes)
+}
+
+func (r *Run) reserve(events Events, dataBytes int) (p Packet, fits bool) {
+	f, span := r.feeder, ids.Range{First: events.First, End: events.First + uint64(events.Count)}
+	if p.message, r.position = f.ring.Reserve(r.position, board.PacketBytes(events.Count, dataBytes)); p.message == nil {
+		r.dropped += span.Len()
+		return p, false
+	}
+	p.head = board.PacketHead{Range: span, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: events.FirstNs, LastNs: events.LastNs}
+	if f.Lanes > 0 {
+		r.unmarked, f.serial = append(r.unmarked, packet{Range: span, run: r, serial: f.serial, message: p.message, next: r.position}), f.serial+1
+	}
+	return p, true
+}
+
+// Lay is given the offset in the data at which each of the packet's events ends. It returns the room for the data.
+func (p *Packet) Lay(ends []uint32) (data []byte) { return p.head.Lay(p.message, ends) }
+
+func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r.Block) }
+
+// Mark says that every event before a beam time has been written, and that the next will have nextID. Nothing is built until a mark
+// covers it. Any block that has begun since the last mark is taken to begin at nextID. So a program that joins
+// a run late, and knows where the earlier blocks began, should first mark their boundaries.
+func (r *Run) Mark(beamNs int64, nextID uint64) error {
+	if beamNs <= r.eventNs || beamNs < r.newest.ns || nextID < r.nextID || beamNs == r.newest.ns && nextID != r.newest.id {
+		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.nextID, r.eventNs, r.newest.ns)
+	}
+	r.flush()
+	r.nextID = nextID
+	f := r.feeder
+	f.ring.Publish(r.position)
+	f.update(func() {
+		for r.newest = (mark{beamNs, nextID}); r.nextBoundaryNs() <= beamNs; {
+			r.boundaries = append(r.boundaries, nextID)
+		}
+		for _, p := range r.unmarked {
+			p.mark = r.newest
+			f.kept = append(f.kept, p)
+		}
+		f.free()
+		r.stopIfLongEnough()
+	})
+	r.unmarked = r.unmarked[:0]
+	return nil
+}

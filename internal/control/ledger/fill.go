@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"sort"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// ending is what a fill's record says of its end.
+type ending struct {
+	// Settling means that the readouts have ended the fill, and the stores have yet to show how far it goes.
+	Settling bool          `json:"settling,omitempty"`
+	Last     *api.BlockCut `json:"last,omitempty"`    // the readouts' last block, while settling
+	GivenUp  packedSet     `json:"given_up,omitzero"` // blocks that are not to wait for more claims
+	// Released is the ID at which the dispatcher ended the fill, after releasing all IDs before it. The fill can reach
+	// further, if an earlier dispatcher had gone past that ID.
+	Released *uint64 `json:"released,omitempty"`
+	// EndsAtBoundary means that the last block is known to have its full length.
+	EndsAtBoundary bool  `json:"ends_at_boundary,omitempty"`
+	Gaps           []gap `json:"gaps,omitempty"`
+}
+
+// gap is a range of unclaimed IDs at the start of a block whose bounds the ledger inferred from claims. The boards'
+// marks may place those IDs in an earlier block. So a result that turns up for them is assigned to a block by its IDs,
+// and not by the number in its sheet.
+type gap struct {
+	IDs   ids.Range `json:"ids"`
+	Block uint64    `json:"block"`
+}
+
+// final reports whether the ledger has the range of the fill's last block.
+func (f *fill) final() bool { return f.Ended && !f.Settling }
+
+// expects reports whether a block must still wait for claims.
+func (f *fill) expects(number uint64) bool { return !f.heard || !f.final() && !f.GivenUp.Has(number) }
+
+// needsRound reports whether a fill waits for the stores to offer all that they hold.
+func (f *fill) needsRound() bool {
+	return !f.heard && (f.Settling || len(f.GivenUp.Set) > 0 || f.Ended && !f.drained() && !f.claimed.Covers(f.span()))
+}
+
+// reopenEnd makes the ledger ask the stores once more how far the fill reaches.
+func (f *fill) reopenEnd() { f.Settling, f.heard, f.asked = true, false, 0 }
+
+func (f *fill) schedule() api.Schedule {
+	s := f.Schedule
+	if len(s.Menus) == 0 {
+		s.Menus = []api.MenuChange{{Menu: f.Menu}}
+	}
+	return s
+}
+
+// fill is the beam from one start to its stop, in which the boards count IDs and beam time without a break.
+type fill struct {
+	fillRecord
+	runs  []*run    // in order, and never empty
+	start time.Time // on the monotonic clock
+	front front
+	// claimed is every ID that some segment has won. It is kept forever, since a
+	// parcel can turn up at any time, and is one range once the fill has drained.
+	claimed ids.Set
+	log     claimLog
+	// Each block whose range is known is either in a volume or in blocks.
+	volumes []*volume // in order
+	blocks  map[uint64]*block
+	reach   map[uint64]uint64 // for blocks whose range is not known: where their claimed IDs end
+	open    map[uint64]*work  // by block, whether its range is known or not
+
+	// asked is the serial at which the stores were asked to offer all that they hold, so that the fill or a block could
+	// end. heard means that they have done so.
+	asked uint64
+	heard bool
+	// lateHeard is the time of the last sign that more IDs are coming for a late run.
+	lateHeard time.Time
+	// heldAt is when a readout last said that it still holds the fill, which has ended.
+	heldAt time.Time
+
+	// These fields are derived from volumes and blocks.
+	cuts       uint64
+	ids        ids.Range
+	firstOpen  uint64
+	recountDue bool // an archive was destroyed or has returned since the last count
+}
+
+type fillRecord struct {
+	api.Run // its first run
+	origin
+	Schedule api.Schedule `json:"schedule,omitzero"`
+	// BlocksAtStop is as in [api.OpenRun].
+	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
+	// Moves maps the menu under which events were parked to the menu that now decides them.
+	Moves map[string]string `json:"moves,omitempty"`
+	ending
+	unconfirmed
+}
+
+// count is the number of blocks whose range is known.
+func (f *fill) count() uint64 { return f.cuts }
+
+// include extends the fill's count and span by blocks whose range has become known.
+func (f *fill) include(blocks, span ids.Range) {
+	if blocks.First == 0 {
+		f.ids.First = span.First
+	}
+	if blocks.End > f.cuts {
+		f.cuts, f.ids.End = blocks.End, span.End
+	}
+}
+
+func (f *fill) findVolume(number uint64) (at int, found bool) {
+	at = sort.Search(len(f.volumes), func(i int) bool { return f.volumes[i].Blocks.End > number })
+	return at, at < len(f.volumes) && f.volumes[at].Blocks.Has(number)
+}
+
+// volumeOf returns the volume that a block is filed in, or nil.
+func (f *fill) volumeOf(number uint64) *volume {
+	if at, found := f.findVolume(number); found {
+		return f.volumes[at]
+	}
+	return nil
+}
+
+// block returns a block's record, or nil if the block is filed or not known.
+func (f *fill) block(number uint64) *block { return f.blocks[number] }
+
+// closedWhole reports whether every ID of a closed block got a decision.
+func (f *fill) closedWhole(number uint64) bool {
+	if v := f.volumeOf(number); v != nil {
+		return !v.Damaged.Has(number)
+	}
+	return f.blocks[number] != nil && f.blocks[number].whole()
+}
+
+func (f *fill) drained() bool { return f.final() && f.firstOpen == f.count() }
+
+// span is the IDs of the blocks whose range is known.
+func (f *fill) span() ids.Range { return f.ids }

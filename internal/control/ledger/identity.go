@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// A store's number names its disk, and every record of a copy uses it. So the number never follows the
+// store's place in the site file, which shifts when an entry is taken out. The file says only at which
+// addresses there are stores. A disk that belongs to the ledger keeps its number wherever it runs, and an
+// empty disk takes the number of the store that was at its address.
+
+// list builds the table of members from the site file's nodes and the stored records.
+func (ms *members) list(nodes []site.Node, records []memberRecord) {
+	byName, unused := map[string]memberRecord{}, 0
+	for _, r := range records {
+		if byName[r.Node.Name()] = r; r.Node.Role == site.Store {
+			unused = max(unused, r.Node.Index+1)
+		}
+	}
+	// Each listed node first takes the record that was made at its address.
+	matched := make([]*memberRecord, len(nodes))
+	for i, n := range nodes {
+		if r, ok := byName[n.Name()]; ok && (r.Node.DataAddr() == n.DataAddr() || n.Role == site.Readout) {
+			matched[i] = &r
+			delete(byName, n.Name())
+		}
+		if n.Role == site.Store {
+			unused = max(unused, n.Index+1)
+		}
+	}
+	atAddress := map[string]memberRecord{}
+	for _, r := range records {
+		key := string(r.Node.Role) + r.Node.DataAddr()
+		if _, left := byName[r.Node.Name()]; left && r.Node.Port != 0 && r.Boot >= atAddress[key].Boot {
+			atAddress[key] = r
+		}
+	}
+	for i, n := range nodes {
+		if r, ok := atAddress[string(n.Role)+n.DataAddr()]; ok && matched[i] == nil {
+			matched[i] = &r
+			delete(byName, r.Node.Name())
+		}
+	}
+	var renumbered []*member
+	for i, n := range nodes {
+		record := memberRecord{Standing: api.Present}
+		inPlace, left := byName[n.Name()]
+		switch {
+		case matched[i] != nil:
+			record = *matched[i]
+		case left && inPlace.Standing != api.Retired && n.Role == site.Store: // its entry was given another host
+			record = inPlace
+			delete(byName, n.Name())
+		case n.Role == site.Store && slices.ContainsFunc(records, func(r memberRecord) bool { return r.Node.Name() == n.Name() }):
+			n.Index, unused = unused, unused+1
+		}
+		was := record.Node
+		if n.Role == site.Store && was.Role != "" {
+			n.Index = was.Index
+		}
+		record.Node = n
+		m := ms.add(record)
+		if m.listed = true; was.Role != "" && was.Index != n.Index {
+			ms.dirty[memberPrefix+was.Name()] = nil
+			renumbered = append(renumbered, m)
+		}
+	}
+	// A farm node has no disk, so its number does follow its place. Its standing follows its address.
+	for _, m := range renumbered {
+		ms.save(m)
+	}
+	for _, r := range records {
+		if _, left := byName[r.Node.Name()]; left && ms.byName[r.Node.Name()] == nil && (r.Node.Role == site.Farm || r.Node.Role == site.Store) {
+			ms.add(r)
+		}
+	}
+}
+
+// listedAt returns the store that the site file has at a node's address, or nil.
+func (ms *members) listedAt(node site.Node) *store {
+	at := slices.IndexFunc(ms.stores, func(st *store) bool { return st.listed && node.Port != 0 && st.Node.SameAddress(node) })
+	if at < 0 {
+		return nil
+	}
+	return ms.stores[at]
+}
+
+// numberForEmpty is the number under which a store with an empty disk is to run. It never takes
+// the number of a listed store at another address.
+func (ms *members) numberForEmpty(node site.Node) int {
+	named := ms.byName[node.Name()]
+	if named != nil && named.Node.SameAddress(node) {
+		return node.Index
+	}
+	if st := ms.listedAt(node); st != nil {
+		return st.Node.Index
+	}
+	if named != nil && named.listed {
+		return ms.stores[len(ms.stores)-1].Node.Index + 1
+	}
+	return node.Index
+}
+
+// followDisk records that a store's disk now runs at another address than the ledger had for it.
+func (mb *membership) followDisk(node site.Node) error {
+	ms := mb.members
+	m := ms.byName[node.Name()]
+	if m != nil && m.Node.SameAddress(node) {
+		return nil
+	}
+	if m != nil && m.listed && m.store.begun && m.store.live {
+		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), m.Node.DataAddr(), node.DataAddr())
+	}
+	displaced := ms.listedAt(node)
+	switch {
+	case displaced == nil && (m == nil || !m.listed):
+		return nil // it is a store that joins
+	case m == nil:
+		m = ms.add(memberRecord{Node: node, Standing: api.Present})
+	}
+	// Each address in the site file keeps one member, so that a new ledger still waits for all of them.
+	switch {
+	case displaced == nil:
+	case m.listed:
+		node.Rack = displaced.Node.Rack
+		mb.moveStore(displaced, m.Node)
+	case displaced.Boot == 0 && displaced.segments() == 0: // no store has ever run at that entry of the site file
+		m.listed, node.Rack = true, displaced.Node.Rack
+		ms.stores = slices.DeleteFunc(ms.stores, func(st *store) bool { return st == displaced })
+		delete(ms.byName, displaced.Node.Name())
+		ms.dirty[memberPrefix+displaced.Node.Name()] = nil
+	default:
+		m.listed, node.Rack, displaced.listed = true, displaced.Node.Rack, false
+	}
+	mb.moveStore(m.store, node)
+	return nil
+}
+
+func (mb *membership) moveStore(st *store, to site.Node) {
+	to.Index = st.Node.Index
+	st.Node = to
+	mb.members.save(st.member)
+	mb.reviewAll(st)
+	mb.orders.revise()
+}

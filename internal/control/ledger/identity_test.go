@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// relist restarts the rig's ledger with the nodes of a role on these hosts, and describes them.
+func (r *rig) relist(role site.Role, hosts string) string {
+	var nodes []site.Node
+	for _, n := range r.config.Nodes {
+		if n.Role != role {
+			nodes = append(nodes, n)
+		}
+	}
+	for i, host := range strings.Fields(hosts) {
+		nodes = append(nodes, site.Node{Role: role, Index: i, Host: host, Port: 1, Rack: i % 3})
+	}
+	r.config.Nodes = nodes
+	r.elect()
+	var found []string
+	for _, m := range r.Members() {
+		if m.Node.Role == role {
+			found = append(found, fmt.Sprint(m.Node.Index, m.Node.Host, map[bool]string{true: "-retired"}[m.Standing == api.Retired]))
+		}
+	}
+	return strings.Join(found, " ")
+}
+
+func TestAFarmNodesStandingFollowsItsAddress(t *testing.T) {
+	r := newRig(t, 1)
+	r.relist(site.Farm, "a b c d")
+	r.pass(time.Second)
+	for _, name := range []string{"farm-0", "farm-2"} {
+		r.must(r.SetStanding("op", api.SetStanding{Node: name, Standing: api.Retired}, r.clock))
+	}
+	for range 2 { // the second leader reads what the first has stored
+		if got := r.relist(site.Farm, "b c d"); got != "0b 1c-retired 2d" {
+			t.Errorf("the farm is %s", got)
+		}
+	}
+}
+
+func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
+	r := newRig(t, 1)
+	r.relist(site.Store, "a b c d e f")
+	for i, d := range r.disks {
+		d.node.Host, d.node.Port, d.next.Boot = string(rune('a'+i)), 1, 7
+	}
+	r.pass(time.Second)
+	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock))
+	r.pass(time.Second)
+	for _, step := range [][2]string{
+		{"b c d e f", "0a-retired 1b 2c 3d 4e 5f"},
+		{"f e d c b", "0a-retired 1b 2c 3d 4e 5f"},
+		{"new b c d e f", "0a-retired 1b 2c 3d 4e 5f 6new"},
+		{"a b moved d e f", "0a-retired 1b 2moved 3d 4e 5f"},
+		{"b c d e f new", "0a-retired 1b 2c 3d 4e 5f 6new"},
+	} {
+		if got := r.relist(site.Store, step[0]); got != step[1] {
+			t.Errorf("with %q the stores are %s", step[0], got)
+		}
+	}
+	r.pass(time.Second)
+	for host, want := range map[string]int{"c": 2, "new": 6, "unlisted": 7} {
+		orders, err := r.StoreSync(api.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: host, Port: 1}}, r.clock)
+		if err != nil || !orders.Held || orders.Renumber == nil || *orders.Renumber != want {
+			t.Errorf("an empty disk at %s is told %+v, %v", host, orders, err)
+		}
+	}
+	copied := api.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "new", Port: 1}, Ledger: "test"}
+	if _, err := r.StoreSync(copied, r.clock); !errors.Is(err, api.ErrConflict) {
+		t.Errorf("a second store-1 is told %v", err)
+	}
+}

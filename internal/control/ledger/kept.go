@@ -1,0 +1,60 @@
+package ledger
+
+// The ledger keeps a segment while it may be the only copy of some verdicts. The reason can lapse: a late run may
+// archive its IDs, or a store may return with the archive that was thought destroyed. The segment then goes through the
+// usual checks again, as under a new leader. This file itself deletes nothing.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+// reviewKeptEvery is how often the reasons for keeping segments are checked.
+const reviewKeptEvery = 5 * time.Second
+
+// keptSegment is a segment that stays on its stores, which need not offer it again for now.
+type keptSegment struct {
+	needed  func() bool // the reason for keeping it still holds
+	holders []*store    // the stores that have it; empty if the segment has a record, which names them
+}
+
+func (k *keptSegment) addHolder(st *store) {
+	if !slices.Contains(k.holders, st) {
+		k.holders = append(k.holders, st)
+	}
+}
+
+// keep leaves a segment on its stores for as long as it is needed.
+func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) {
+	if dl.kept[id] == nil {
+		dl.kept[id] = &keptSegment{needed: needed, holders: holders}
+		dl.history.record("ledger", "segment kept", fmt.Sprintf("%v has verdicts that no archive is known to replace", id))
+	}
+}
+
+// reviewKept sends the kept segments that are no longer needed through the usual checks for deletion.
+func (dl *deletions) reviewKept() {
+	if dl.now.Sub(dl.keptReviewed) < reviewKeptEvery {
+		return
+	}
+	dl.keptReviewed = dl.now
+	var spent []segment.ID
+	for id, k := range dl.kept {
+		if !k.needed() {
+			spent = append(spent, id)
+		}
+	}
+	slices.SortFunc(spent, segment.ID.Compare)
+	for _, id := range spent {
+		for _, st := range dl.kept[id].holders {
+			st.askAbout(id)
+		}
+		delete(dl.kept, id)
+		if s := dl.segments.byID[id]; s != nil {
+			dl.dropIfSpent(s)
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func (r *rig) mask(board int, masked bool) api.Mask {
+	mask, err := r.MaskBoards("op", api.MaskBoards{Boards: []int{board}, Masked: masked}, 4, r.clock)
+	r.must(err)
+	return mask
+}
+
+func (r *rig) beamTime() time.Duration { return r.clock.Sub(r.Orders().Open[0].Start) }
+
+func (r *rig) report(report api.BlockReport) {
+	report.Run = 1
+	_, err := r.ReportBlocks(report, r.clock)
+	r.must(err)
+}
+
+// The rig's beam has 100 events a second.
+func TestAMaskNeverBeginsInThePast(t *testing.T) {
+	for name, learn := range map[string]func(*rig){
+		"old marks":              func(r *rig) { r.report(api.BlockReport{Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}) },
+		"marks that stand still": func(r *rig) { r.cut(3, false); r.report(api.BlockReport{Front: api.Front{BeamNs: 3e9, NextID: 300}}) },
+		"a new leader":           func(r *rig) { r.cut(3, false); r.elect(); r.pass(time.Second) },
+	} {
+		r := newRig(t, 1)
+		r.pass(20 * time.Second)
+		learn(r)
+		want := uint64(100 * (r.beamTime() + r.members.notice()).Seconds())
+		if mask := r.mask(2, true); mask.FromID+1 < want || mask.FromID > want+1 {
+			t.Errorf("%s: the mask begins at ID %d, and the beam will be at %d", name, mask.FromID, want)
+		}
+	}
+}
+
+func TestAMaskWaitsBrieflyToHearWhereTheBeamIs(t *testing.T) {
+	r := newRig(t, 1)
+	r.pass(20 * time.Second)
+	if err := r.AwaitFront(r.clock); !errors.Is(err, ErrAgain) {
+		t.Errorf("with no report, it gets %v", err)
+	}
+	r.pass(frontPatience)
+	r.must(r.AwaitFront(r.clock)) // the readouts may be down
+	r.pass(20 * time.Second)
+	r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime() - time.Second), NextID: 8e6}})
+	r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime()), NextID: 9e6}})
+	if r.must(r.AwaitFront(r.clock)); r.mask(2, true).FromID < 9.5e6 {
+		t.Error("the mask does not go by the newest rate")
+	}
+}
+
+func TestAnUnconfirmedChangeHoldsBackNoOtherCommand(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"mask": func(r *rig) { r.mask(2, true) },
+		"menu": func(r *rig) { _, err := r.SwitchMenu("op", "v2", r.clock); r.must(err) },
+		"move": func(r *rig) { r.MoveBacklog("op", 1, []string{r.head.Menu}, "v2", r.clock) },
+		"next": func(r *rig) {
+			_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+			r.must(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+			r.pass(5 * time.Second)
+			r.mask(1, true)
+			r.pass(time.Second)
+			confirmed := r.Orders().Open[0].Schedule
+			change(r)
+			wanted := r.Orders().Open[0].Schedule
+			for _, d := range r.disks {
+				d.silent = d.node.Rack != 0
+			}
+			r.pass(mirrorPatience + time.Second)
+			_, err := r.StopRun("op", 0, r.clock)
+			r.must(err)
+			for range 2 { // a new leader does the same
+				r.pass(SilentAfter + mirrorPatience + time.Second)
+				if orders := r.OrdersFor(0); orders == nil || !orders.Open[0].Stop || !sameSchedule(orders.Open[0].Schedule, confirmed) {
+					t.Fatalf("the orders are %+v; want the stop, and the schedule %+v", orders, confirmed)
+				}
+				r.elect()
+			}
+			for _, d := range r.disks {
+				d.silent = false
+			}
+			if r.pass(2 * time.Second); !sameSchedule(r.OrdersFor(0).Open[0].Schedule, wanted) {
+				t.Errorf("with the stores back, the schedule is %+v, and not %+v", r.Orders().Open[0].Schedule, wanted)
+			}
+		})
+	}
+}
+
+func sameSchedule(a, b api.Schedule) bool {
+	return slices.Equal(a.Menus, b.Menus) && slices.Equal(a.Masks, b.Masks)
+}
+
+func TestALateChangeIsRecordedWhereItBegan(t *testing.T) {
+	r := newRig(t, 1)
+	r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+	r.pass(5 * time.Second)
+	r.cut(3, false)
+	first := r.mask(1, true).FromID
+	_, err := r.SwitchMenu("op", "v2", r.clock)
+	r.must(err)
+	due := r.Orders().Open[0].Menus[1].FromBlock
+	r.pass(5 * time.Second)
+	second, entries := r.mask(2, true).FromID, r.HistoryLen()
+	for range 2 {
+		r.report(api.BlockReport{Late: api.Late{Menus: []api.Delay{{Due: due, Began: due + 2}}, Masks: []api.Delay{{Due: first, Began: first + 200}}}})
+	}
+	if got := r.Orders().Open[0].Menus[1].FromBlock; got != due+2 || r.HistoryLen() != entries+2 {
+		t.Errorf("the menu begins at block %d, and not %d; the history has %+v", got, due+2, r.History(entries))
+	}
+	r.report(api.BlockReport{Ended: true, Total: 3, Front: api.Front{NextID: second + 50}, Late: api.Late{KnownMasks: 1}})
+	want := []api.MaskChange{{FromID: first, GivenNs: 4.5e9, Boards: parcel.SetOf(1), BeganID: first + 200}, {FromID: second, GivenNs: 9.5e9, Boards: parcel.SetOf(1, 2), BeganID: second + 50}}
+	if got := r.fills.get(1).Schedule.Masks; !slices.Equal(got, want) {
+		t.Errorf("the masks are %+v, and not %+v", got, want)
+	}
+}
+
+func TestAMaskAllowsForABeamThatComesBackFromADip(t *testing.T) {
+	r := newRig(t, 1)
+	r.pass(10 * time.Second)
+	var nextID uint64
+	second := func(events uint64) {
+		r.pass(time.Second)
+		nextID += events
+		r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime()), NextID: nextID}})
+	}
+	for _, events := range []uint64{1000, 1000, 10} {
+		second(events)
+	}
+	if ahead := r.mask(1, true).FromID - nextID; ahead < 600 {
+		t.Errorf("just after a dip, the mask is %d events ahead of the beam", ahead)
+	}
+	for range 100 {
+		second(10)
+	}
+	if ahead := r.mask(2, true).FromID - nextID; ahead > 10 {
+		t.Errorf("long after it, the mask is %d events ahead", ahead)
+	}
+}
+
+func TestTheWinningResultsShowWhereAChangeBegan(t *testing.T) {
+	none, one, both := parcel.Set(""), parcel.SetOf(1), parcel.SetOf(1, 2)
+	for name, c := range map[string]struct {
+		masked parcel.Set
+		judged ids.Range
+		want   []uint64
+	}{
+		"as ordered":                {one, ids.Range{First: 100, End: 200}, []uint64{100, 200, 300}},
+		"a later mask reaches back": {both, ids.Range{First: 50, End: 150}, []uint64{100, 200, 300}},
+		"a late mask":               {none, ids.Range{First: 50, End: 150}, []uint64{150, 200, 300}},
+		"two late masks":            {none, ids.Range{First: 150, End: 250}, []uint64{250, 250, 300}},
+		"a late unmask":             {both, ids.Range{First: 250, End: 350}, []uint64{100, 200, 350}},
+	} {
+		r := newRig(t, 1)
+		f := r.fills.get(1)
+		f.Schedule.Masks = []api.MaskChange{{FromID: 100, Boards: one}, {FromID: 200, Boards: both}, {FromID: 300}}
+		r.schedules.noteJudged(f, 0, parcel.Setting{Masked: c.masked}, ids.Of(c.judged))
+		for i, change := range f.Schedule.Masks {
+			if change.Begins() != c.want[i] {
+				t.Errorf("%s: the masks are %+v, and should begin at %v", name, f.Schedule.Masks, c.want)
+			}
+		}
+	}
+	for menu, want := range map[string]uint64{"old": 5, "new": 3, "of a move": 3} {
+		r := newRig(t, 1)
+		f, entries := r.fills.get(1), r.HistoryLen()
+		f.Schedule.Menus = []api.MenuChange{{Menu: "of a move"}, {FromBlock: 1, Menu: "old"}, {FromBlock: 3, Menu: "new"}}
+		f.Moves = map[string]string{"new": "of a move"}
+		r.schedules.noteJudged(f, 4, parcel.Setting{Menu: menu}, ids.Of(ids.One(400)))
+		if got := f.Schedule.Menus[2].FromBlock; got != want || (r.HistoryLen() > entries) != (want != 3) {
+			t.Errorf("with the menu %q in block 4, the last change begins at block %d, and the history has %+v", menu, got, r.History(entries))
+		}
+	}
+}
+
+func TestADispatcherMovesNoChangeThatBeganInAClosedBlock(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(3, false)
+	f := r.fills.get(1)
+	open := f.block(2).First
+	f.Schedule.Masks = []api.MaskChange{{FromID: open - 10, Boards: parcel.SetOf(1)}, {FromID: open + 10}}
+	f.Schedule.Menus = []api.MenuChange{{Menu: "first"}, {FromBlock: 1, Menu: "second"}, {FromBlock: 2, Menu: "third"}}
+	f.firstOpen = 2
+	r.schedules.noteLate(f, api.BlockReport{Late: api.Late{
+		Masks: []api.Delay{{Due: open - 10, Began: open - 7}, {Due: open + 10, Began: open + 13, Change: 1}},
+		Menus: []api.Delay{{Due: 1, Began: 2}, {Due: 2, Began: 3}},
+	}})
+	if s := f.Schedule; s.Masks[0].Begins() != open-10 || s.Masks[1].Begins() != open+13 || s.Menus[1].FromBlock != 1 || s.Menus[2].FromBlock != 3 {
+		t.Errorf("with the IDs below %d closed, the schedule is %+v", open, s)
+	}
+}

@@ -1,0 +1,314 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// leastSlices is how many slices a measurement covers at least, however rare they are.
+	leastSlices = 4
+	// A measurement that differs from a limit by over this factor is a change, and replaces it. Others are averaged into it over Timing.Buffer.
+	abrupt = 1.5
+	// forgetting is how fast a limit that is no longer being met is taken to rise, as a share of it each second.
+	forgetting = 0.05
+)
+
+// resource is one thing that can be short. machine matters only for a readout.
+type resource struct {
+	kind    api.Resource
+	machine int
+}
+
+var (
+	theFarm   = resource{kind: api.FarmResource}
+	theStores = resource{kind: api.StoresResource}
+)
+
+// limit is what a resource delivered each second while it was the bottleneck and work was waiting.
+// It is in the units of capacity.cost. The farm's is for one builder, so that it falls as soon as builders go.
+type limit struct {
+	resource
+	perS float64
+	// measured is the seconds over which it is averaged.
+	measured float64
+}
+
+// sums describes a stretch of time and the attempts that ended in it. Times are in seconds.
+type sums struct {
+	// elapsed is the stretch's length. staffed is that times the number of builders that were
+	// present, and pressed is the part of staffed in which work was waiting for the site.
+	elapsed, staffed, pressed float64
+
+	slices float64
+	done   work
+	// busy is the time for which the builders were fetching or judging, added up.
+	busy float64
+	// building and writing add up the attempts' stages, and waited is the part of building that they spent waiting for one readout.
+	building, writing, waited float64
+	// took adds up the attempts' whole times, and unseen is the part that their builders did not see, having stopped or fallen behind.
+	took, unseen float64
+}
+
+// fold fades s, and adds a newer stretch to it.
+func (s *sums) fold(kept float64, n sums) {
+	*s = sums{
+		kept*s.elapsed + n.elapsed, kept*s.staffed + n.staffed, kept*s.pressed + n.pressed, kept*s.slices + n.slices, n.done.plus(kept, s.done),
+		kept*s.busy + n.busy, kept*s.building + n.building, kept*s.writing + n.writing, kept*s.waited + n.waited,
+		kept*s.took + n.took, kept*s.unseen + n.unseen,
+	}
+}
+
+// ratio is a/b, or 0 if nothing has been measured.
+func ratio(a, b float64) float64 {
+	if b <= 0 {
+		return 0
+	}
+	return a / b
+}
+
+// capacity measures how much each resource can deliver.
+//
+// While work waits, whatever the site delivers is the limit of the resource at which its attempts spend their time.
+// That limit is remembered for as long as the overload lasts, since a prescale that relieves the resource also hides it.
+// The builders report their busy time, so the farm's capacity is known before it is reached.
+type capacity struct {
+	timing   timing.Timing
+	machines machines
+	prices   prices
+
+	recent sums
+	fresh  sums // since recent was last brought up to date
+	limits []limit
+	// measured means that recent has covered its full time at least once.
+	measured bool
+	// builders is the number of builders that are present.
+	builders float64
+
+	// blocked is how long there has been work and no result.
+	blocked time.Duration
+	// Attempts that were given before resumed lived through an outage, and are not measured.
+	resumed time.Duration
+	// The next result begins a measurement if resuming, and that is not used until it has its full length if settling.
+	resuming, settling bool
+	measuredSince      time.Duration
+	limpsUntil         time.Duration // until then, a second outage counts as slowness
+}
+
+func newCapacity(c Config) capacity {
+	return capacity{
+		timing: c.Timing, machines: newMachines(c), prices: prices{fetchShare: 0.5, eventBytes: float64(c.EventBytes)},
+		resumed: math.MinInt64, resuming: true, limpsUntil: math.MinInt64,
+	}
+}
+
+// note takes an attempt that has ended, with the work that it made durable.
+func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work) {
+	if r.Ending == wire.Durable {
+		if c.blocked > c.timing.Park {
+			if now >= c.limpsUntil {
+				c.resumed, c.resuming = now, true
+			}
+			c.limpsUntil = now + c.timing.Buffer
+		}
+		c.blocked = 0
+	}
+	if a.given < c.resumed {
+		return
+	}
+	if c.resuming {
+		c.fresh, c.resuming, c.settling, c.measuredSince = sums{}, false, true, now
+		return
+	}
+	f, took := &c.fresh, min(now-a.given, c.timing.Buffer/2).Seconds()
+	f.slices, f.done, f.took = f.slices+1, f.done.plus(1, done), f.took+took
+	if a.silenced {
+		f.unseen += took
+		return
+	}
+	f.unseen += max(took-(r.Fetching+r.Judging+r.Writing).Seconds(), 0)
+	f.building, f.writing, f.waited = f.building+(r.Fetching+r.Judging).Seconds(), f.writing+r.Writing.Seconds(), f.waited+r.Waited.Seconds()
+	c.machines.note(r)
+}
+
+// tick takes the time that has passed. working means that there is unfinished work, pressed
+// that some of the live beam is waiting for the site, and overloaded that the ladder is in use.
+// Results come in bursts as far apart as a typical attempt lasts, so a measurement covers that time.
+func (c *capacity) tick(elapsed, typical time.Duration, builders float64, working, pressed, overloaded bool) {
+	f, memory := &c.fresh, min(max(typical, c.timing.Buffer/8), c.timing.Park).Seconds()
+	if c.builders = builders; working {
+		c.blocked += elapsed
+	}
+	if working || f.elapsed < memory {
+		f.elapsed, f.staffed = f.elapsed+elapsed.Seconds(), f.staffed+elapsed.Seconds()*builders
+	}
+	if pressed {
+		f.pressed += elapsed.Seconds() * builders
+	}
+	// Measuring from one result to another keeps the gaps between rare slices from showing as changes of speed.
+	if f.slices == 0 || c.settling && f.elapsed < memory {
+		return
+	}
+	c.settling, c.measured = false, true
+	kept := max(1-f.elapsed/memory, 1-f.slices/leastSlices, 0)
+	c.recent.fold(kept, *f)
+	c.machines.fold(kept)
+	c.revise(f.elapsed, overloaded)
+	*f = sums{}
+}
+
+// revise moves the limits on by so many seconds.
+func (c *capacity) revise(elapsed float64, overloaded bool) {
+	bottleneck, met := c.bottleneck(), c.pressed() && c.recent.done.events > 0
+	if !met && !overloaded {
+		c.limits = c.limits[:0]
+	}
+	if met && c.limitOf(bottleneck) == nil {
+		c.limits = append(c.limits, limit{resource: bottleneck})
+	}
+	for i := range c.limits {
+		switch l, delivered := &c.limits[i], c.delivered(c.limits[i].resource); {
+		case !met || l.resource != bottleneck:
+			l.perS = max(l.perS*(1+forgetting*elapsed), delivered)
+		case delivered > l.perS*abrupt || delivered < l.perS/abrupt:
+			l.perS, l.measured = delivered, 0
+		default: // a new limit follows the measurements closely, since the first of them may be from the middle of a change
+			l.measured = min(l.measured+elapsed/4, c.timing.Buffer.Seconds())
+			l.perS += (delivered - l.perS) * min(ratio(elapsed, l.measured), 1)
+		}
+	}
+}
+
+// pressed reports whether work has lately been waiting for the site most of the time.
+func (c *capacity) pressed() bool { return c.recent.pressed > c.recent.staffed/2 }
+
+// workingFor is how long the site has been seen to work without an outage.
+func (c *capacity) workingFor(now time.Duration) time.Duration {
+	if c.resuming || c.blocked > c.timing.Park {
+		return 0
+	}
+	return now - c.measuredSince
+}
+
+// limitOf is nil if the resource has met no limit.
+func (c *capacity) limitOf(r resource) *limit {
+	if i := slices.IndexFunc(c.limits, func(l limit) bool { return l.resource == r }); i >= 0 {
+		return &c.limits[i]
+	}
+	return nil
+}
+
+// cost is what some work costs a resource.
+func (c *capacity) cost(r resource, w work) float64 {
+	switch r.kind {
+	case api.FarmResource:
+		return c.prices.farm(w)
+	case api.StoresResource:
+		return c.prices.stores(w)
+	}
+	return w.fetching(c.machines.all[r.machine].firstStep)
+}
+
+// delivered is the cost that a resource has lately met each second, in the units of a limit.
+func (c *capacity) delivered(r resource) float64 {
+	if r == theFarm {
+		return ratio(c.cost(r, c.recent.done), c.recent.staffed)
+	}
+	return ratio(c.cost(r, c.recent.done), c.recent.elapsed)
+}
+
+// eventsPerS is the rate at which events have lately become durable.
+func (c *capacity) eventsPerS() float64 { return ratio(c.recent.done.events, c.recent.elapsed) }
+
+// waiting is the share of the attempts' time in their builders that goes to waiting for a readout.
+func (c *capacity) waiting() float64 {
+	waited, _ := c.machines.blame(c.recent.waited)
+	return ratio(waited, c.recent.building)
+}
+
+// farmBusy is the share of their time in which the builders work, and do not just wait for a readout.
+func (c *capacity) farmBusy() float64 {
+	return min(ratio(c.recent.busy, c.recent.staffed)*(1-c.waiting()), 1)
+}
+
+// storesBusy compares the mean write with one so slow that its builder stops. Stores that are at their limit keep builders near that point.
+func (c *capacity) storesBusy() float64 {
+	return min(ratio(c.recent.writing, c.recent.slices)/(c.timing.SlowWrite()*3/4).Seconds(), 1)
+}
+
+// readoutBusy estimates the share of its time in which the slowest readout machine works. A server
+// with a mean queue of n is busy for n/(n+1) of the time, and the queue is the attempts that wait for that machine.
+func (c *capacity) readoutBusy() float64 {
+	_, waited := c.machines.blame(c.recent.waited)
+	queue := ratio(waited, c.recent.elapsed)
+	return queue / (queue + 1)
+}
+
+func (c *capacity) slowestReadout() resource {
+	return resource{api.ReadoutResource, c.machines.slowest}
+}
+
+// bottleneck is the resource that holds the attempts up. It is meaningful while work is waiting. Builders see only a part of the
+// wait for a machine that queues, since several may be slow, and a full window holds up the grants to others. So its own word counts too.
+func (c *capacity) bottleneck() resource {
+	farm, stores, readout := max(c.farmBusy(), ratio(c.recent.unseen, c.recent.took)), c.storesBusy(), c.waiting()
+	if m := &c.machines.all[c.machines.slowest]; m.dedicated && m.queues() {
+		readout = max(2*readout, m.processor)
+	}
+	switch {
+	case farm >= max(stores, readout):
+		return theFarm
+	case stores >= readout:
+		return theStores
+	}
+	return c.slowestReadout()
+}
+
+// seconds is how long some work keeps a resource busy, by its limit.
+func (c *capacity) seconds(l limit, w work) float64 {
+	if l.resource == theFarm {
+		return c.cost(theFarm, w) / max(l.perS*c.builders, math.SmallestNonzeroFloat32)
+	}
+	return ratio(c.cost(l.resource, w), l.perS)
+}
+
+// time is how many seconds some work keeps the scarcest resource busy.
+func (c *capacity) time(w work) float64 {
+	longest := c.load(theFarm, c.farmBusy(), w)
+	for _, l := range c.limits {
+		longest = max(longest, c.seconds(l, w))
+	}
+	return longest
+}
+
+// load is how many seconds some work keeps a resource busy. If the resource has met
+// no limit, that follows from the share of its time in which it has been busy.
+func (c *capacity) load(r resource, busy float64, w work) float64 {
+	switch l := c.limitOf(r); {
+	case l != nil:
+		return c.seconds(*l, w)
+	case r == theFarm && c.builders == 0 && w.events > 0:
+		return math.MaxFloat32
+	case busy == 0 || c.recent.done.events == 0:
+		return 0
+	}
+	return c.seconds(limit{resource: r, perS: c.delivered(r) / busy}, w)
+}
+
+// sharedBusy is how busy the resources are that every attempt needs, whichever builder has it.
+func (c *capacity) sharedBusy() float64 {
+	if c.pressed() && c.bottleneck() != theFarm {
+		return 1
+	}
+	return max(c.readoutBusy(), c.storesBusy())
+}
+
+// Carrying reports whether a fair part of the live beam is getting through, so that every readout which is asked must be at work.
+func (d *Dispatcher) Carrying(now time.Duration) bool {
+	return now < d.flow.liveUntil && d.capacity.eventsPerS() > d.rate/4
+}

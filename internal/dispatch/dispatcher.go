@@ -1,0 +1,191 @@
+// Package dispatch cuts a run's IDs into slices, gives them to the builders that
+// are expected to finish them first, gives them out again when they are late, and
+// gathers what is durable into the set that readouts may release. When the site
+// cannot keep up it climbs the overload ladder, as far as naming dead time.
+//
+// One model makes all of these choices (journal/one-model.md):
+//
+//   - capacity.go measures what each resource can deliver, and costs.go what each way of building a slice asks of it.
+//   - assign.go serves the earliest deadline that can still be met, and bounds the work in flight by time.
+//   - hedge.go pays for copies of slices from what the beam leaves of the shared resources.
+//   - ladder.go and buffer.go compute the lowest step at which the backlog stays within its room, and spill.go whether the spill can be counted on first.
+//
+// It is a state machine with no I/O and no clock: times are passed in, counted
+// from the run's start and negative before it. It keeps nothing durable, and a slice given out twice
+// costs only time, since the ledger lets one result win.
+//
+// Invariant: every marked ID is released, or is in a queue, or is in an attempt
+// that has not been taken back.
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/dispatch/losses"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
+)
+
+// TickEvery is how often Tick must be called.
+const TickEvery = 10 * time.Millisecond
+
+// Config describes the site to a dispatcher.
+type Config struct {
+	Timing   timing.Timing
+	Readouts int
+	// EventBytes is a first guess, which results correct.
+	EventBytes int
+	// SpillBytes is what the readouts' disks hold together when the first of them is full.
+	SpillBytes int64
+	// BufferBytes is how many bytes of parked events the stores hold together, counting one copy of each.
+	BufferBytes int64
+	// Nodes tells which readouts share a machine, and with whom. Without it, each has its own.
+	Nodes []site.Node
+	// Stamp says how the IDs of a block are to be judged, from first on.
+	Stamp func(block, first uint64) Stamp
+}
+
+// ConfigFor describes a site. The caller adds the Stamp.
+func ConfigFor(s *site.Site) Config {
+	readouts := s.Of(site.Readout)
+	return Config{
+		Timing: timing.For(len(readouts), s.ReadoutBuffer), Readouts: len(readouts), EventBytes: s.EventBytes(),
+		SpillBytes: s.UsableSpillBytes(readouts), BufferBytes: int64(len(s.Of(site.Store))) * s.BufferBytes / 2, Nodes: s.Nodes,
+	}
+}
+
+// Stamp is what holds for a range of IDs, whatever the load.
+type Stamp struct {
+	Menu string
+	// Masked is the boards that are out of the detector, and Cover is as in [wire.Assign].
+	Masked, Cover parcel.Set
+	// Skip lists the readouts that are not to be asked. If that is all of them, the IDs are dead time.
+	Skip []int
+	// Until is the ID at which the stamp ends. If that is not past first, those IDs must wait.
+	Until uint64
+}
+
+// Order is a message for a builder: an assignment, or the cancelling of one.
+type Order struct {
+	To *Builder
+	wire.Assign
+	Cancel bool
+}
+
+// Dispatcher dispatches one run. It is not safe for concurrent use.
+type Dispatcher struct {
+	config   Config
+	timing   timing.Timing
+	sizer    sizer
+	beam     beam
+	builders farm
+	capacity capacity
+	copies   copies
+	memory   memory
+	spills   spills
+	buffer   buffer
+	ladder   ladder
+	losses   losses.Book
+	menus    map[string]wire.MenuCosts // by version, as the builders describe them
+
+	// These are as of the last Tick. rate is the beam's, in events a second.
+	ticked           time.Duration
+	rate, sharedBusy float64
+
+	released ids.Set
+	givenUp  ids.Set // named as dead time, and not yet released
+	// The queues: IDs that were never given out, those that were, and dead time that is still to be recorded.
+	fresh, again, dead ids.Set
+
+	attempts map[uint64]*attempt
+	order    []*attempt // by number, with ended ones until the next Tick
+	numbered uint64
+	flow     flow
+	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
+	inFlight         work
+	flying, backlogs int
+
+	release   wire.Release
+	releaseAt time.Duration // when release was encoded
+	newsSince time.Duration // when the sets first grew past release
+	news      bool
+	urgent    bool // dead time has been named since the readouts were last called
+
+	// DeferBacklog leaves spilled events where they are for now.
+	DeferBacklog bool
+	// Counts rises until the caller resets it.
+	Counts
+}
+
+// Counts is what has happened to events.
+type Counts struct {
+	// Retried were given out again.
+	Retried uint64
+	// Losses are those that have become certain.
+	Losses []api.BlockLoss
+}
+
+// New makes a dispatcher.
+func New(c Config) *Dispatcher {
+	if c.Stamp == nil {
+		c.Stamp = func(_, _ uint64) Stamp { return Stamp{Until: math.MaxUint64} }
+	}
+	d := &Dispatcher{
+		config: c, timing: c.Timing, capacity: newCapacity(c),
+		sizer:    sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
+		copies:   copies{budget: copiesInHand},
+		memory:   memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
+		buffer:   buffer{bytes: float64(max(c.BufferBytes, 1))},
+		ladder:   ladder{steps: stepsOf(nil)},
+		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{},
+	}
+	d.survey(0)
+	return d
+}
+
+// Tick runs the timers: it takes back late slices, moves on the ladder, and appends
+// to orders the cancelling of attempts whose slices are durable already.
+func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
+	elapsed := max(0, now-d.ticked)
+	d.ticked = now
+	d.order = slices.DeleteFunc(d.order, func(a *attempt) bool { return a.ended })
+	d.beam.forget(now - marksKept*d.timing.Buffer)
+	d.builders.wake(now)
+	// A dispatcher that was held up itself has reports waiting, and blames nobody.
+	if elapsed > d.timing.Patience/2 {
+		for _, a := range d.order {
+			a.builder.heard, a.advanced, a.excused = now, now, min(now-a.given, a.excused+elapsed)
+		}
+	}
+	orders = d.watch(now, orders)
+	d.survey(now)
+	d.giveUpOldest(now)
+	d.Losses = d.losses.Take(d.Losses, d.givenUp.Within(d.beam.all()), d.released, func(id uint64) (uint64, ids.Range) {
+		block, span, _ := d.beam.blockOf(id)
+		return block, span
+	})
+	d.plan(now, elapsed)
+	return orders
+}
+
+// plan brings the measurements up to date, and computes the ladder's step from them.
+func (d *Dispatcher) plan(now, elapsed time.Duration) {
+	t, c := d.timing, &d.capacity
+	d.rate = d.beam.rate(now, t.Park)
+	b := d.backlog(now)
+	// The live beam presses if more of it is queued than is gathered for a slice, or if the site has had it for long.
+	pressed := d.rate > 0 && (b.queued > 2*d.rate*t.Gather.Seconds() || b.unfinished > d.rate*t.Park.Seconds())
+	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
+	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
+	d.sharedBusy = c.sharedBusy()
+	d.steerBuffer(now)
+	if c.builders > 0 { // no step would help a site that has no builder
+		d.climb(now, b)
+	}
+}

@@ -1,0 +1,100 @@
+package dispatch
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// mostCopies is the copies that one finished slice pays for when the readouts and the stores have room, up to copiesInHand.
+	mostCopies, copiesInHand = 0.1, 32
+	// leastLate is how long a slice may take, however quick the others are.
+	leastLate = 210 * time.Millisecond
+	// probeEvery is how often one slice is hedged when nothing shows that another builder would be quicker.
+	probeEvery = 2 * time.Second
+)
+
+// copies is the budget for giving out a slice that a live builder already has: as a hedge, or as a trial of a doubtful builder.
+// A copy goes to a builder with room, so what it spends is the time of the readouts and the stores.
+type copies struct {
+	budget  float64
+	probeAt time.Duration // the earliest time for the next probe
+}
+
+// earn takes a finished slice. Copies get half of what the beam leaves of the resources that all builders share.
+func (c *copies) earn(sharedBusy float64) {
+	c.budget = min(c.budget+min(mostCopies, (1-sharedBusy)/2), copiesInHand)
+}
+
+// spareCopy reports whether a copy that nothing depends on can be afforded, with enough left for the slices that need a hedge.
+func (d *Dispatcher) spareCopy() bool { return d.copies.budget > copiesInHand/2 && d.sharedBusy < 1 }
+
+// watch applies the two rules for a slice that is held up. If its builder is silent, it is
+// given out again. If it is late, it gets a hedge, provided that another builder is likely to be quicker.
+func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
+	for _, a := range d.order {
+		b := a.builder
+		switch a.silenced = a.silenced || now-b.heard > d.timing.Patience; {
+		case a.cancelled:
+		case d.released.Covers(a.slice) && (a.from != fromTrial || d.late(now, a)):
+			orders = append(orders, d.cancel(a))
+		case now-b.heard > d.timing.Patience:
+			if !b.silent {
+				d.builders.doubt(b, now)
+			}
+			b.silent = true
+			d.takeBack(a)
+		case !a.takenBack && d.late(now, a) && d.payForHedge(now, a):
+			d.builders.suspend(b, now+d.timing.Patience) // so that the hedge goes elsewhere
+			d.takeBack(a)
+		}
+	}
+	return orders
+}
+
+// usual is how long an attempt can be expected to take.
+func (d *Dispatcher) usual(a *attempt) time.Duration {
+	usual := max(leastLate/2, d.flow.typical)
+	switch {
+	case a.seen.Stage == wire.Writing: // the builder moves a slow write to other stores by itself, which fetches nothing again
+		return max(usual, d.timing.Park/2)
+	case a.halved: // it is with the quickest builder, and late already
+		return usual / 2
+	}
+	return usual
+}
+
+// late reports whether a new attempt is likely to finish before this one. That is so if this one has stopped moving, or has taken
+// twice the usual time, unless it is fetching at a pace that will soon bring the rest.
+func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
+	usual, took, still := d.usual(a), now-a.given-a.excused, now-a.advanced
+	if a.seen.Stage != wire.Writing && still > max(leastLate, d.timing.Patience, d.flow.typical) {
+		return true
+	}
+	fetched := float64(a.seen.Bytes) / (float64(a.slice.Len()) * a.each.fetched * d.sizer.eventBytes)
+	closing := a.seen.Stage == wire.Fetching && still < 2*d.timing.NoteEvery() && float64(took)*(1-fetched) < float64(usual)*fetched
+	return took > 2*usual && !closing
+}
+
+// due reports whether a slice's events would miss their deadline if a hedge waited any longer.
+func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
+	return !a.backlog && now >= d.memory.losingUntil && now-a.collided+2*d.flow.typical > d.timing.Buffer*3/4
+}
+
+// payForHedge decides whether a late attempt gets a hedge. Another builder is likely to be quicker if it has finished a slice
+// that was given well after this one. Otherwise all may be waiting for the same readout or stores, and hedges would only add
+// to that queue. While the beam waits for the site, only a slice that is due gets one, since that counts as beam. If there is no later slice to tell by, one hedge finds out.
+func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
+	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
+	if elsewhere && d.flow.newest > a.given+d.usual(a)/2 && (c.budget >= 1 && !d.capacity.pressed() || d.due(now, a)) {
+		c.budget = max(c.budget-1, 0)
+		return true
+	}
+	quiet := len(d.fresh)+len(d.again) == 0 && now-d.flow.given > d.timing.Patience/2
+	if now < c.probeAt || (!quiet || !elsewhere) && now-a.advanced < probeEvery {
+		return false
+	}
+	c.probeAt = now + probeEvery
+	return true
+}

@@ -1,0 +1,66 @@
+package host
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Health is what a dispatcher reports for control's alarms. It is zero on a node that does not lead.
+type Health struct {
+	Dispatching bool
+	// Events wait for the Awaited readouts, and are built without the Skipped.
+	Awaited, Skipped, OutOfStep []int
+	// Slow names the readouts that keep the dispatcher waiting, or else its own node.
+	Slow []string
+	// Rate is the beam's rate, in events a second.
+	Rate float64
+}
+
+// Health tells how the readouts are doing.
+func (n *Node) Health(now time.Time) Health {
+	l, h := n.lead, Health{Dispatching: n.lead != nil && n.turn.Leading(now)}
+	if !h.Dispatching || l.session.fill == nil {
+		return h
+	}
+	t := l.session.fill
+	h.Rate, h.Slow = t.rate.perS, l.slow(now)
+	for i := range l.peers {
+		switch f := &t.readouts[i]; {
+		case l.skipped(i) || f.Ended && l.behind(t, i) && t.late == nil:
+			if !l.masked(t, i) {
+				h.Skipped = append(h.Skipped, i)
+			}
+		case l.stuck(now, t, i):
+			h.Awaited = append(h.Awaited, i)
+		case f.Outvoted:
+			h.OutOfStep = append(h.OutOfStep, i)
+		}
+	}
+	return h
+}
+
+// Ladder returns the dispatcher's rung on the overload ladder, or the zero value if this node does not dispatch.
+func (n *Node) Ladder() (rung dispatch.Rung) {
+	if n.lead != nil {
+		rung = n.lead.session.dispatcher.Ladder()
+	}
+	return rung
+}
+
+// Loads is how near each resource is to its limit. It is nil unless this node dispatches a fill.
+func (n *Node) Loads() []api.Load {
+	if n.lead == nil || n.lead.session.fill == nil {
+		return nil
+	}
+	return n.lead.session.dispatcher.Loads()
+}
+
+// SlowBuilders names the farm nodes that this node's dispatcher finds slow.
+func (n *Node) SlowBuilders() []string {
+	if n.lead == nil {
+		return nil
+	}
+	return n.lead.session.dispatcher.Slow()
+}

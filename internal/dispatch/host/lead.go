@@ -1,0 +1,322 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/dispatch/marks"
+	"valmont.example/kestrel/internal/dispatch/succession"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// witnessCount is how many readouts are asked for their marks as they come. An ID exists once two have marked it.
+	witnessCount = 2
+	// judgingSpacing, times the number of readouts, is the time between two looks at all of them.
+	judgingSpacing = 100 * time.Microsecond
+)
+
+// lead is what a node knows while it dispatches. None of it needs to survive a restart.
+type lead struct {
+	node      *Node
+	tenure    uint64     // the number of its first session
+	peers     []peer     // by readout
+	witnesses []int      // the first readouts in line whose marks are coming
+	fills     []*tracker // of the open fills, and then of the late ones
+	session   *session
+	// judged and advanced are the times of the last calls of judge and advance.
+	judged, advanced time.Time
+	began            time.Time
+	standing         wire.Standing // when it last judged
+	// unsure means that another dispatcher may be running with more of the site, so this one must not declare a loss or
+	// close a block. outnumberedAt is when it last heard fewer than half of the readouts.
+	unsure        bool
+	outnumberedAt time.Time
+	informed      bool      // as in wire.Call
+	delay         delay     // of this process itself
+	news          uint64    // counts the times that all readouts were to be called at once
+	reminded      time.Time // when control was last told of a forgotten end
+	reported      time.Time // when control last took a report
+}
+
+// tracker follows one fill on all readouts.
+type tracker struct {
+	id      wire.FillID
+	ordered *api.OpenRun
+	// late is nil unless the fill has ended in the ledger.
+	late     *api.LateFill
+	start    time.Time // on the monotonic clock
+	vote     marks.Vote
+	released ids.Set
+	// stop is the latest block at which any readout or dispatcher is known to end the fill, or 0.
+	stop uint64
+	// hold is the block at which readouts are asked to wait for the stop, or 0.
+	hold     uint64
+	stopping *stopRequest // nil until this dispatcher begins to choose one
+	readouts []follower
+	ballots  []*marks.Ballot // scratch
+	stamps   stamps
+	rate     meter
+	report   reporter
+}
+
+// follower is one readout's part in a fill.
+type follower struct {
+	marks.Ballot
+	heard           bool
+	synced, unsaved bool          // as in its wire.FillStatus
+	missed          []wire.Missed // likewise
+	hold            uint64        // the block at whose start it waits for the stop, or 0
+	moved           time.Time     // when its marks were last seen to move, or to be as far as any
+}
+
+func newLead(n *Node, now time.Time) *lead {
+	l := &lead{node: n, peers: make([]peer, len(n.Readouts)), news: 1, began: now}
+	for i := range l.peers {
+		l.peers[i].heard, l.peers[i].reached = now, now
+	}
+	l.session = newSession(l)
+	l.tenure = l.session.number
+	l.track(now)
+	return l
+}
+
+// drained reports whether the fill has ended, and all of it is released.
+func (t *tracker) drained() bool {
+	all := ids.Range{End: t.vote.NextID}
+	if t.vote.Ended {
+		all.First = t.vote.Boundaries[0]
+	}
+	return t.vote.Ended && t.released.Covers(all)
+}
+
+// release adds IDs that are durable. The set may be in messages, so it is copied.
+func (t *tracker) release(durable ids.Set) {
+	if fresh := durable.Minus(t.released); len(fresh) > 0 {
+		t.released = t.released.Clone()
+		t.released.AddSet(fresh)
+	}
+}
+
+// track keeps a tracker for each fill that the orders have open or late.
+func (l *lead) track(now time.Time) {
+	var fills []*tracker
+	follow := func(ordered *api.OpenRun, late *api.LateFill) {
+		id := wire.FillIDOf(&ordered.Run)
+		t := &tracker{id: id, start: ordered.StartOn(now), vote: marks.Vote{Block: ordered.Block}, stamps: newStamps()}
+		if i := slices.IndexFunc(l.fills, func(t *tracker) bool { return t.id == id && (t.late == nil) == (late == nil) }); i >= 0 {
+			t = l.fills[i]
+		} else {
+			t.readouts = slices.Repeat([]follower{{moved: now}}, len(l.peers))
+		}
+		if t.ordered, t.late = ordered, late; late != nil {
+			t.release(ids.Of(ids.Range{End: late.Released}))
+		}
+		fills = append(fills, t)
+	}
+	orders := &l.node.orders
+	for i := range orders.Open {
+		follow(&orders.Open[i], nil)
+	}
+	for i := range orders.Late {
+		follow(&orders.Late[i].OpenRun, &orders.Late[i])
+	}
+	l.fills = fills
+	if s := l.session; s.fill != nil && !slices.Contains(fills, s.fill) {
+		l.restartSession()
+	}
+}
+
+func (l *lead) restartSession() {
+	l.session.end()
+	l.session = newSession(l)
+}
+
+func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
+	p := &l.peers[readout]
+	if p.told.IsZero() { // the call was made before this node dispatched
+		return
+	}
+	p.answered, p.heard, p.halted = now, now, false
+	l.endCall(now, p)
+	for _, t := range l.fills {
+		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
+			if stop := t.observe(now, readout, status, p.brief); stop > t.stop {
+				t.stop, l.node.out.CallAll = stop, true
+			}
+			if hold := t.readouts[readout].hold; t.hold == 0 && hold != 0 { // an earlier dispatcher has announced a stop
+				t.hold, l.node.out.CallAll = hold, true
+			}
+		}
+	}
+	// Counting takes a look at every readout, so it waits for the next step unless all witnesses have answered.
+	if slices.Contains(l.witnesses, readout) && !slices.ContainsFunc(l.witnesses, func(i int) bool { return !l.peers[i].called.IsZero() }) {
+		l.advance(now)
+	}
+}
+
+// observe records what a readout's answer says about the fill. A readout that does not hold a late fill has nothing to
+// add to it.
+func (t *tracker) observe(now time.Time, readout int, status *wire.Status, brief bool) (stopBlock uint64) {
+	s, f := wire.FillStatus{FillProgress: wire.FillProgress{Ended: t.late != nil}}, &t.readouts[readout]
+	if i := slices.IndexFunc(status.Fills, func(s wire.FillStatus) bool { return s.FillID == t.id }); i >= 0 {
+		s = status.Fills[i]
+	}
+	if s.BeamNs != f.BeamNs {
+		f.moved = now
+	}
+	if t.release(s.Released); brief {
+		s.Released = f.Released
+	}
+	f.FillProgress, f.heard, f.synced, f.unsaved, f.hold = s.FillProgress, true, s.Synced, s.Unsaved, s.HoldBlock
+	f.missed = s.Missed
+	return s.StopBlock
+}
+
+// inherit adopts the readouts' reports of changes that reached other dispatchers late. It ignores a report that goes
+// beyond the vote, so that a wrong mark cannot postpone a change.
+func (t *tracker) inherit() {
+	for i := range t.readouts {
+		for _, missed := range t.readouts[i].missed {
+			reached := t.vote.NextID
+			if missed.Menu {
+				reached = uint64(len(t.vote.Boundaries))
+			}
+			if !t.readouts[i].Outvoted && missed.Until <= reached {
+				t.stamps.inherit(missed)
+			}
+		}
+	}
+}
+
+func (l *lead) step(now time.Time) {
+	n := l.node
+	// A dispatcher that has only just begun judges at every step, so that it calls for builders as soon as it may.
+	if now.Sub(l.began) < AnswerWithin || now.Sub(l.judged) >= time.Duration(len(l.peers))*judgingSpacing {
+		l.judge(now)
+	}
+	if now.Sub(l.advanced) >= dispatch.TickEvery || len(l.witnesses) == 0 {
+		l.advance(now)
+	}
+	l.chooseWitnesses(now)
+	l.session.tick(now)
+	if n.turn.SummonsDue(now) {
+		n.out.Summon = l.session.missing()
+	}
+}
+
+// judge looks at every readout, for this dispatcher's own standing, for those that hold up the rest, and for a stop.
+func (l *lead) judge(now time.Time) {
+	n := l.node
+	l.judged = now
+	n.turn.SetMeans(succession.Means{Readouts: l.hearsMost(now), Builders: l.session.staffed(now)})
+	if standing := n.turn.Claim(now).Standing; standing != l.standing {
+		l.standing, n.out.CallAll = standing, true
+	}
+	l.judgePeers(now)
+	l.informed = l.hasHeardAll(now)
+	for _, t := range l.fills {
+		l.chooseStop(now, t)
+	}
+}
+
+// advance counts the votes, and passes the outcome on.
+func (l *lead) advance(now time.Time) {
+	n := l.node
+	l.advanced = now
+	for _, t := range l.fills {
+		if !l.count(now, t) {
+			t.vote, t.report = marks.Vote{Block: t.vote.Block}, reporter{}
+			if n.out.CallAll = true; t == l.session.fill {
+				l.restartSession()
+			}
+		}
+		t.inherit()
+		t.rate.observe(now, t.vote.NextID)
+	}
+	due := l.due()
+	if l.session.fill != nil && l.session.fill != due {
+		n.out.CallAll = true
+		l.restartSession()
+	}
+	l.session.follow(now, due)
+}
+
+// due returns the fill to give out now, or nil. A late fill is a backlog of mostly incomplete events, so it never holds
+// up an open fill.
+func (l *lead) due() *tracker {
+	for _, t := range l.fills {
+		if !t.drained() && (t.late == nil || len(l.node.orders.Open) == 0 && t.vote.NextID > t.late.Released) {
+			return t
+		}
+	}
+	return nil
+}
+
+// count advances a fill's vote. It reports false if the vote has gone further than the readouts' ends allow, and must
+// start again. That happens when the only readout that had some marks is lost.
+func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
+	t.ballots = t.ballots[:0]
+	var furthestNs int64
+	awaited, ended, stuckBefore := false, false, now.Add(-l.stuckAfter())
+	for i := range t.readouts {
+		f := &t.readouts[i]
+		f.Live = !f.Ended && !l.skipped(i)
+		furthestNs, awaited, ended = max(furthestNs, f.BeamNs), awaited || f.Live, ended || f.Ended
+	}
+	for i := range t.readouts {
+		f := &t.readouts[i]
+		if f.BeamNs == furthestNs && !ended {
+			f.moved = now
+		}
+		f.Live = f.Live && !f.moved.Before(stuckBefore)
+		if f.Live || f.NextID > 0 || f.BeamNs > 0 {
+			t.ballots = append(t.ballots, &f.Ballot)
+		}
+	}
+	if ended && !awaited {
+		return t.vote.End(slices.DeleteFunc(t.ballots, func(b *marks.Ballot) bool { return !b.Ended }))
+	}
+	t.vote.Count(t.ballots)
+	return true
+}
+
+// chooseWitnesses picks the readouts that are asked for their marks as they come.
+func (l *lead) chooseWitnesses(now time.Time) {
+	var before [witnessCount]int
+	were := before[:copy(before[:], l.witnesses)]
+	l.witnesses = l.witnesses[:0]
+	t := l.session.fill
+	if t == nil || t.vote.Ended || now.Before(t.start.Add(-2*l.node.calls.Every)) || !l.node.turn.Leading(now) && len(l.session.builders) == 0 {
+		return
+	}
+	for _, i := range l.node.readouts {
+		if len(l.witnesses) == witnessCount {
+			return
+		}
+		if !l.skipped(i) && !l.stuck(now, t, i) && !t.readouts[i].Ended {
+			l.witnesses = append(l.witnesses, i)
+			l.node.out.CallAll = l.node.out.CallAll || !slices.Contains(were, i)
+		}
+	}
+}
+
+// meter measures how fast IDs come.
+type meter struct {
+	since  time.Time
+	nextID uint64
+	perS   float64
+}
+
+func (m *meter) observe(now time.Time, nextID uint64) {
+	const window = 500 * time.Millisecond
+	switch took := now.Sub(m.since); {
+	case m.nextID == 0 || nextID < m.nextID:
+		m.since, m.nextID = now, nextID
+	case took >= window:
+		*m = meter{now, nextID, float64(nextID-m.nextID) / took.Seconds()}
+	}
+}

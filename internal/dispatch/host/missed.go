@@ -1,0 +1,33 @@
+package host
+
+// missedChanges says, by a change's number, how far other dispatchers went without it. Positions are blocks for menus, and IDs for masks.
+type missedChanges map[int]missedChange
+
+type missedChange struct {
+	// until is the end of what other dispatchers may have given out without the change.
+	until uint64
+	// begins is the position from which this dispatcher stamps the change, if placed is set.
+	begins uint64
+	placed bool
+}
+
+// place returns where a change is to begin: at earliest, or past all that others may have given out without it.
+// The stamps before the position fixed no longer change.
+func (all missedChanges) place(change int, earliest, fixed uint64) uint64 {
+	c := all[change]
+	if c.placed && c.begins < fixed { // to move it now would lift it from the events in between
+		return max(earliest, min(c.until, c.begins))
+	}
+	earliest = max(earliest, c.until)
+	all[change] = missedChange{c.until, max(earliest, fixed), true}
+	return earliest
+}
+
+// forgetAfter forgets where the changes after the last one begin, since control has taken them back.
+func (all missedChanges) forgetAfter(last int) {
+	for change, c := range all {
+		if change > last {
+			all[change] = missedChange{until: c.until}
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const (
+	// ReportEvery is how often BlockReport should be called.
+	ReportEvery = 50 * time.Millisecond
+	// frontEvery is how often control is told where the beam is, when no block closes.
+	frontEvery = 250 * time.Millisecond
+)
+
+// reporter tracks how much of a fill has been reported to the ledger.
+type reporter struct {
+	next uint64 // the first block that it lacks
+	last time.Time
+}
+
+// BlockReport is the next report to make to the ledger, if one is due.
+func (n *Node) BlockReport(now time.Time) (report api.BlockReport, due bool) {
+	if n.lead == nil {
+		return report, false
+	}
+	if fill := n.forgotten(); fill != 0 && now.Sub(n.lead.reminded) >= frontEvery { // the stores will show how far it went
+		n.lead.reminded = now
+		return api.BlockReport{Run: fill, Ended: true}, true
+	}
+	var oldest *tracker
+	for _, t := range n.lead.fills {
+		if t.late != nil && t != n.lead.session.fill {
+			continue
+		}
+		r := n.lead.blockReport(now, t)
+		if (len(r.Blocks) > 0 || r.Ended || now.Sub(t.report.last) >= frontEvery) && (oldest == nil || t.report.last.Before(oldest.report.last)) {
+			report, oldest = r, t
+		}
+	}
+	if oldest != nil {
+		oldest.report.last = now
+	}
+	return report, oldest != nil
+}
+
+// Reported records the ledger's answer to a report, which is the first block that the ledger lacks.
+func (n *Node) Reported(fill uint32, lacking uint64) {
+	if n.lead == nil {
+		return
+	}
+	n.lead.reported = n.stepped
+	for _, t := range n.lead.fills {
+		if t.id.Number == fill {
+			t.report.next = lacking
+		}
+	}
+}
+
+func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
+	v := &t.vote
+	report := api.BlockReport{
+		Run: t.id.Number, Total: v.Wanted(),
+		Front: api.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS},
+	}
+	if t == l.session.fill {
+		report.Skipped = l.node.Health(now).Skipped
+	}
+	closed, settled := v.Wanted(), l.settled(t)
+	if l.unsure || t.late != nil { // a late fill's blocks are made from what the stores offer
+		return report
+	}
+	if report.Late = l.followed(t).late; !settled {
+		closed = min(closed, uint64(v.BeamNs/int64(v.Block))) // a short block may yet grow
+	}
+	for block := t.report.next; block < closed && len(report.Blocks) < api.MaxBlockCuts; block++ {
+		menu, _ := t.stamps.menus.at(block)
+		report.Blocks = append(report.Blocks, api.BlockCut{
+			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu,
+		})
+	}
+	report.Ended = settled && t.report.next+uint64(len(report.Blocks)) >= report.Total
+	return report
+}
+
+// settled reports whether the ledger may be told of a fill's end. The whole fill must be released, and every readout
+// that is waited for must know that and have the fill's end on its disk. A readout whose disk fails is excused if
+// another readout has the end on disk. At least one must remember it, or a restart would take the fill up again.
+func (l *lead) settled(t *tracker) bool {
+	if !t.drained() {
+		return false
+	}
+	remembered := slices.ContainsFunc(t.readouts, func(f follower) bool { return f.synced })
+	for i := range t.readouts {
+		f := &t.readouts[i]
+		if ended := f.synced || f.unsaved && remembered; !l.skipped(i) && (!ended || len(t.released.Minus(f.Released)) > 0) {
+			return false
+		}
+	}
+	return true
+}

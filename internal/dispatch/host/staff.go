@@ -1,0 +1,139 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	// buildersSilentAfter is longer than the time between the pings of a builder that has no work.
+	buildersSilentAfter = 450 * time.Millisecond
+	// spareOwnFrom is the farm size from which the hosting node's own builder gets no slices, so that building cannot
+	// starve the dispatcher. That costs such a farm at most 3% of its capacity. A smaller farm needs little
+	// dispatching.
+	spareOwnFrom = 32
+)
+
+// Ping records a sign of life from a builder that has nothing to report.
+func (n *Node) Ping(now time.Time, b *dispatch.Builder) {
+	if s := n.sessionOf(b); s != nil {
+		s.heard(now, b)
+	}
+}
+
+// Queued records how long a builder's message waited in this process. A dispatcher whose messages queue for long is
+// replaced.
+func (n *Node) Queued(waited time.Duration) { n.turn.Queued(waited) }
+
+// heard records that a builder has spoken. The node's own builder is reachable however badly the node is cut off, so it
+// counts only if it is the whole farm.
+func (s *session) heard(now time.Time, b *dispatch.Builder) {
+	if b != s.own || len(s.lead.node.Farm) == 1 {
+		s.spoken = now
+	}
+}
+
+// staffed reports whether the session has builders that have recently spoken.
+func (s *session) staffed(now time.Time) bool {
+	return len(s.builders) > 0 && now.Sub(s.spoken) < buildersSilentAfter
+}
+
+// missing returns the site file's farm nodes that have no builder at this dispatcher. Farm nodes that joined the site
+// later find the dispatcher by themselves.
+func (s *session) missing() (farm []site.Node) {
+	joined := make(map[string]bool, len(s.names))
+	for _, name := range s.names {
+		joined[name] = true
+	}
+	for _, node := range s.lead.node.Farm {
+		if !joined[node.Name()] {
+			farm = append(farm, node)
+		}
+	}
+	return farm
+}
+
+// Join adds a builder. It returns nil unless this node dispatches.
+func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builder {
+	if n.lead == nil {
+		return nil
+	}
+	s := n.lead.session
+	if len(s.builders) == 0 {
+		n.lead.rejoined(now)
+	}
+	s.revise()
+	b := s.dispatcher.Join(name, sliceBytes)
+	s.builders, s.obstacles[b] = append(s.builders, b), nil
+	if s.names[b] = name; name == n.Self.Name() {
+		s.own = b
+	}
+	s.heard(now, b)
+	s.send(Message{Order: dispatch.Order{To: b}, Setup: s.setup})
+	return b
+}
+
+// sessionOf is the session that a builder belongs to, or nil if that has ended.
+func (n *Node) sessionOf(b *dispatch.Builder) *session {
+	if n.lead != nil {
+		if _, joined := n.lead.session.obstacles[b]; joined {
+			return n.lead.session
+		}
+	}
+	return nil
+}
+
+// Report takes a builder's report.
+func (n *Node) Report(now time.Time, b *dispatch.Builder, report wire.Report) {
+	if s := n.sessionOf(b); s != nil {
+		if s.heard(now, b); b == s.own && len(s.builders) >= spareOwnFrom {
+			report.Credit = 0
+		}
+		s.dispatcher.Report(s.beamTime(now), b, report)
+		s.assign(now)
+	}
+}
+
+// Hinder records what a builder says keeps it from working.
+func (n *Node) Hinder(b *dispatch.Builder, obstacles wire.Obstacles) {
+	if s := n.sessionOf(b); s != nil {
+		s.setObstacles(b, &obstacles)
+	}
+}
+
+func (s *session) setObstacles(b *dispatch.Builder, obstacles *wire.Obstacles) {
+	s.countReach(s.obstacles[b], -1)
+	s.countReach(obstacles, 1)
+	s.obstacles[b] = obstacles
+}
+
+func (s *session) countReach(obstacles *wire.Obstacles, by int) {
+	if obstacles == nil {
+		return
+	}
+	s.said += by
+	for i := range s.reaching {
+		if !slices.Contains(obstacles.Unreached, i) {
+			s.reaching[i] += by
+		}
+	}
+}
+
+// Leave removes a builder whose connection has ended.
+func (n *Node) Leave(now time.Time, b *dispatch.Builder) {
+	if s := n.sessionOf(b); s != nil {
+		s.dispatcher.Leave(b)
+		s.setObstacles(b, nil)
+		delete(s.obstacles, b)
+		delete(s.names, b)
+		if b == s.own {
+			s.own = nil
+		}
+		s.builders = slices.DeleteFunc(s.builders, func(other *dispatch.Builder) bool { return other == b })
+		s.assign(now)
+	}
+}

@@ -1,0 +1,214 @@
+package host
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const never = math.MaxUint64
+
+// stamps is the schedule that a dispatcher really follows in a fill. Its invariant: once a slice has been stamped, the menu and the mask
+// of every ID that the beam had reached by then are fixed. An order that comes late therefore begins at the beam's
+// head, a retry or a spilled slice is stamped like its neighbours, and no change is ever seen to flip back.
+type stamps struct {
+	menus steps[string]
+	masks steps[parcel.Set]
+	// The stamps of the blocks below fixedBlock, and of the IDs below fixedID, no longer change.
+	fixedBlock, fixedID uint64
+	orders              api.Epoch // the last that were taken in
+	// Control's ID for a mask is an estimate, so the mask also waits for the marks to reach the time of its command.
+	marks   pastMarks
+	floors  []uint64 // for each of the first changes of mask, the ID at that time
+	lagging bool     // the marks have not reached the time of the next
+	late    api.Late // what control must be told, so that its record is what happened
+
+	missedMenus, missedMasks missedChanges
+}
+
+func newStamps() stamps { return stamps{missedMenus: missedChanges{}, missedMasks: missedChanges{}} }
+
+// inherit records a readout's report that a change reached another dispatcher late. The orders are then applied again.
+func (st *stamps) inherit(m wire.Missed) {
+	all := st.missedMasks
+	if m.Menu {
+		all = st.missedMenus
+	}
+	if c := all[m.Change]; m.Until > c.until {
+		c.until = m.Until
+		all[m.Change], st.orders = c, api.Epoch{}
+	}
+}
+
+// followed takes in any new orders, and returns the schedule that a fill follows.
+func (l *lead) followed(t *tracker) *stamps {
+	t.stamps.marks.add(mark{t.vote.BeamNs, t.vote.NextID})
+	if epoch := l.node.orders.Epoch(); epoch != t.stamps.orders || t.stamps.lagging {
+		t.stamps.orders = epoch
+		if t.stamps.follow(&t.ordered.Schedule); t.stamps.lagging && !t.vote.Ended {
+			t.stamps.late.Masks = nil // it is not yet known where they begin
+		}
+	}
+	return &t.stamps
+}
+
+func (s *session) followed() *stamps { return s.lead.followed(s.fill) }
+
+func (st *stamps) follow(ordered *api.Schedule) {
+	st.followMenus(ordered)
+	st.followMasks(ordered.Masks)
+}
+
+func (st *stamps) followMenus(ordered *api.Schedule) {
+	var due, menus steps[string]
+	var earliest uint64
+	st.missedMenus.forgetAfter(ordered.MenuChanges())
+	for _, change := range ordered.Menus {
+		earliest = st.missedMenus.place(change.Number, max(earliest, change.FromBlock), st.fixedBlock)
+		due, menus = append(due, step[string]{change.FromBlock, change.Menu}), append(menus, step[string]{earliest, change.Menu})
+	}
+	menus[0].from = 0 // control drops the changes whose blocks are all closed
+	st.menus = st.menus.splice(st.fixedBlock, menus)
+	st.late.Menus = st.menus.delays(due)
+}
+
+// followMasks applies the ordered changes of mask. A change that would begin before the beam time of its command is
+// moved to that time.
+func (st *stamps) followMasks(changes []api.MaskChange) {
+	var due, masks steps[parcel.Set]
+	var earliest uint64
+	st.missedMasks.forgetAfter(len(changes))
+	st.floors, st.lagging = st.floors[:min(len(st.floors), len(changes))], false
+	for i, change := range changes {
+		floor, reached := st.marks.idAt(change.GivenNs)
+		if i < len(st.floors) {
+			floor = st.floors[i]
+		} else if st.lagging = st.lagging || !reached; !st.lagging {
+			st.floors = append(st.floors, floor)
+		}
+		earliest = st.missedMasks.place(i+1, max(earliest, floor, change.Begins()), st.fixedID)
+		due, masks = append(due, step[parcel.Set]{change.Begins(), change.Boards}), append(masks, step[parcel.Set]{earliest, change.Boards})
+	}
+	st.masks = st.masks.splice(st.fixedID, masks)
+	st.late.Masks, st.late.KnownMasks = st.masks.delays(due), len(masks)
+}
+
+// stamp is the menu, the mask and the readouts to skip for a slice that begins at first.
+func (s *session) stamp(block, first uint64) dispatch.Stamp {
+	n, st := s.lead.node, s.followed()
+	st.fixedBlock, st.fixedID = uint64(len(s.fill.vote.Boundaries)), s.fill.vote.NextID
+	stamp := dispatch.Stamp{Menu: s.menuOf(block)}
+	stamp.Masked, stamp.Until = st.masks.at(first)
+	for _, later := range st.masks[st.masks.after(first):] {
+		stamp.Cover = stamp.Cover.Union(later.value)
+	}
+	masks := !stamp.Masked.Empty()
+	for i, unasked := range s.unasked {
+		if p := &s.lead.peers[i]; p.excused && !p.givenUp && !api.AllMasked(n.Readouts[i], stamp.Masked.Union(stamp.Cover)) {
+			stamp.Until = first // it has been unmasked since it was last judged, and is about to be waited for again
+		} else if first >= unasked || masks && api.AllMasked(n.Readouts[i], stamp.Masked) {
+			stamp.Skip = append(stamp.Skip, i)
+		} else {
+			stamp.Until = min(stamp.Until, unasked)
+		}
+	}
+	return stamp
+}
+
+// noteUnasked works out what each readout can be asked for: one that has ended or is
+// given up on still serves what it has, as long as it answers. Slices that would wait in vain are taken back.
+func (s *session) noteUnasked() {
+	l, recall := s.lead, false
+	for i := range s.unasked {
+		f, unasked := &s.fill.readouts[i], uint64(never)
+		switch {
+		case l.skipped(i) && (!l.peers[i].givenUp && !l.peers[i].excused || l.silent(s.now, i)):
+			unasked = 0
+		case l.skipped(i) || f.Ended:
+			unasked = f.NextID
+		}
+		recall = recall || unasked < min(s.unasked[i], s.fill.vote.NextID)
+		s.unasked[i] = unasked
+	}
+	if recall {
+		s.orders = s.dispatcher.Recall(s.orders)
+	}
+}
+
+// firstUnreleased is the lowest ID that may yet be given out.
+func (s *session) firstUnreleased() uint64 {
+	t := s.fill
+	if len(t.vote.Boundaries) == 0 {
+		return 0
+	}
+	if first := t.vote.Boundaries[0]; len(t.released) == 0 || t.released[0].First > first {
+		return first
+	}
+	return t.released[0].End
+}
+
+// notNeeded reports whether no slice will ask a readout for anything, as things stand.
+func (s *session) notNeeded(readout int) bool {
+	if s.fill == nil {
+		return api.AllMasked(s.lead.node.Readouts[readout], s.lead.node.orders.Masked)
+	}
+	first := s.firstUnreleased()
+	masked, until := s.followed().masks.at(first)
+	return first >= s.unasked[readout] || until == never && api.AllMasked(s.lead.node.Readouts[readout], masked)
+}
+
+// menuOf is a block's menu. One that no builder could run gives way to the next that was ordered.
+func (s *session) menuOf(block uint64) string {
+	menus := s.followed().menus
+	at := menus.after(block) - 1
+	for at < len(menus)-1 && s.dropped[menus[at].value] {
+		at++
+	}
+	return menus[at].value
+}
+
+// neededMenus returns the texts of the menus that a slice may still be stamped with.
+func (s *session) neededMenus() map[string][]byte {
+	boundaries, first := s.fill.vote.Boundaries, s.firstUnreleased()
+	open := uint64(max(sort.Search(len(boundaries), func(i int) bool { return boundaries[i] > first }), 1) - 1)
+	menus, needed := s.followed().menus, map[string][]byte{}
+	last := menus[len(menus)-1].value
+	delete(s.dropped, last)
+	for _, step := range menus[menus.after(open)-1:] {
+		menu := step.value
+		if menu != last && s.blocksAll(menu, last) {
+			s.dropped[menu] = true
+		}
+		if s.dropped[menu] {
+			continue
+		}
+		if text, ordered := s.lead.node.orders.Menus[menu]; ordered {
+			needed[menu] = text.Text
+		} else {
+			needed[menu] = s.setup.Menus[menu]
+		}
+	}
+	return needed
+}
+
+// blocksAll reports whether an earlier menu helps to leave every builder without work. A builder
+// works only if it can run all that are needed.
+func (s *session) blocksAll(menu, last string) (blocks bool) {
+	for _, b := range s.builders {
+		var refused []string
+		if obstacles := s.obstacles[b]; obstacles != nil {
+			refused = obstacles.Menus
+		}
+		if slices.Contains(refused, menu) {
+			blocks = true
+		} else if !slices.Contains(refused, last) {
+			return false
+		}
+	}
+	return blocks
+}

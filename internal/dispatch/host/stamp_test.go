@@ -1,0 +1,52 @@
+package host
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestAnOrderThatComesLateBeginsAtTheHeadAndIsReported(t *testing.T) {
+	one, two := parcel.SetOf(1), parcel.SetOf(1, 2)
+	ordered := api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}, Masks: []api.MaskChange{{FromID: 100, Boards: one}}}
+	st := newStamps()
+	st.follow(&ordered)
+	st.fixedBlock, st.fixedID = 5, 450
+	ordered.Menus = append(ordered.Menus, api.MenuChange{FromBlock: 3, Menu: "b"}, api.MenuChange{FromBlock: 9, Menu: "c"})
+	ordered.Masks = append(ordered.Masks, api.MaskChange{FromID: 100, Boards: two}, api.MaskChange{FromID: 800})
+	check := func(want api.Late) {
+		t.Helper()
+		st.follow(&ordered)
+		menus, masks := steps[string]{{0, "a"}, {5, "b"}, {9, "c"}}, steps[parcel.Set]{{100, one}, {450, two}, {800, ""}}
+		if !slices.Equal(st.menus, menus) || !slices.Equal(st.masks, masks) || !reflect.DeepEqual(st.late, want) {
+			t.Errorf("it follows %v and %v, and reports %+v", st.menus, st.masks, st.late)
+		}
+	}
+	late := api.Late{Menus: []api.Delay{{Due: 3, Began: 5, Change: 1}}, Masks: []api.Delay{{Due: 100, Began: 450, Change: 1}}, KnownMasks: 3}
+	check(late)
+	st.fixedBlock, st.fixedID = 7, 700
+	check(late)
+	ordered.Menus[1].FromBlock, ordered.Masks[1].BeganID = 5, 450 // control has recorded it
+	check(api.Late{KnownMasks: 3})
+}
+
+func TestAMaskWaitsForTheMarksToReachItsCommand(t *testing.T) {
+	ordered := api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}, Masks: []api.MaskChange{{FromID: 100, GivenNs: 3e9, Boards: parcel.SetOf(1)}}}
+	st := newStamps()
+	for _, c := range []struct {
+		mark   mark
+		begins uint64
+	}{{mark{1e9, 50}, 100}, {mark{2e9, 200}, 200}, {mark{4e9, 600}, 400}, {mark{5e9, 900}, 400}} {
+		st.marks.add(c.mark)
+		if st.follow(&ordered); st.masks[0].from != c.begins {
+			t.Errorf("with the marks at %+v, the masks are %v", c.mark, st.masks)
+		}
+		st.fixedID = c.mark.nextID
+	}
+	if want := []api.Delay{{Due: 100, Began: 400}}; !slices.Equal(st.late.Masks, want) {
+		t.Errorf("it reports %+v", st.late)
+	}
+}

@@ -1,0 +1,223 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// These backlogs are shares of the events that the readouts' memory holds.
+const (
+	// The ladder is first climbed when the backlog reaches back over leastBacklog, and would pass mostBacklog before a step could take effect.
+	leastBacklog, mostBacklog = 0.45, 0.65
+	// From then on the backlog is steered towards heldBacklog. That keeps the bottleneck busy, and leaves room for the next fault.
+	heldBacklog = 0.4
+)
+
+const (
+	// tolerance is the error that is allowed for in a measured capacity, so that noise does not move the ladder.
+	tolerance = 0.05
+	// sameCapacity is the share by which two steps may differ and still count as carrying the same.
+	sameCapacity = 0.005
+	// leastJudging is what stage one gets for a slice that is late already.
+	leastJudging = 150 * time.Millisecond
+)
+
+// Rung is where the dispatcher stands on the overload ladder.
+type Rung = wire.Rung
+
+// ladder is the choice of how slices are built when the site cannot keep up.
+type ladder struct {
+	// declared is what the menu of the last slice says of its levels.
+	declared wire.MenuCosts
+	// undeclared is the share of the bytes that its lines are seen to fetch beyond that, and levels has the sum.
+	undeclared float64
+	levels     []wire.LevelCost
+	steps      []step
+	at         int // the step in use
+	// short means that the site cannot carry the beam with every event built whole and judged.
+	short bool
+	// shortSince is when that began, or else when the last outage ended.
+	shortSince time.Duration
+	// spent means that no step can carry the beam.
+	spent bool
+	// overloaded means that memory and spill have stopped absorbing the shortfall.
+	overloaded bool
+	// inherited is where the last dispatcher stood. It holds until this one has measured the site, and at most until inheritedUntil.
+	inherited      Rung
+	inheritedUntil time.Duration
+}
+
+// follow takes the costs of the menu that the next slice has.
+func (d *Dispatcher) follow(costs wire.MenuCosts) {
+	l := &d.ladder
+	if costs.Menu == l.declared.Menu && slices.Equal(costs.Levels, l.declared.Levels) {
+		return
+	}
+	l.declared, l.undeclared, l.levels, l.steps = costs, 0, slices.Clone(costs.Levels), stepsOf(costs.Levels)
+	l.at = min(l.at, len(l.steps)-1)
+	d.capacity.machines.startFrom(costs.Start)
+}
+
+// learnFetched takes the share of its events' bytes that an attempt in two steps fetched. One that did not fit its builder is believed at once.
+func (l *ladder) learnFetched(s step, share float64, tooLarge bool) {
+	if beyond := share - s.work(l.declared.Levels).fetched; tooLarge {
+		l.undeclared = max(l.undeclared, beyond)
+	} else {
+		l.undeclared = smooth(l.undeclared, beyond)
+	}
+	for i, cost := range l.declared.Levels {
+		l.levels[i].Fetched = min(cost.Fetched+max(l.undeclared, 0), 1)
+	}
+}
+
+// stepsOf lists the steps that a menu's levels allow, from the one that loses least.
+func stepsOf(levels []wire.LevelCost) []step {
+	if len(levels) == 0 {
+		return []step{{}}
+	}
+	steps, top := []step{{}, {parking: parkAll}}, len(levels)-1
+	for level := range levels {
+		steps = append(steps, step{level: level, early: true})
+	}
+	return append(steps, step{top, true, parkBusy}, step{top, true, parkAll})
+}
+
+// withBuffer is a step, with the prescales that the buffer needs if those are higher.
+func (d *Dispatcher) withBuffer(s step) step {
+	s.level = max(s.level, min(d.buffer.level, len(d.ladder.levels)-1))
+	return s
+}
+
+// step is how the next slice is to be built.
+func (d *Dispatcher) step() step {
+	l := &d.ladder
+	if l.inherited.Early && len(l.levels) > 0 {
+		return d.withBuffer(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
+	}
+	return d.withBuffer(l.steps[l.at])
+}
+
+// inherit takes the rung of a builder's last slice. Under overload, a new dispatcher that began
+// with whole events would use up the readouts' memory before it found that the site is short. A fill that has yet to begin inherits nothing.
+func (d *Dispatcher) inherit(now time.Duration, recent Rung) {
+	if l := &d.ladder; recent.Early && recent.Level >= l.inherited.Level && !d.capacity.measured && now > 0 {
+		l.inherited, l.inheritedUntil = recent, now+d.timing.Buffer/2
+	}
+}
+
+// Ladder is the setting that the next slice would get.
+func (d *Dispatcher) Ladder() Rung { return Rung{Level: d.step().level, Early: d.step().early} }
+
+// carries is the events a second that the site can take at a step. It is 0 if the step is not open now.
+func (d *Dispatcher) carries(s step) float64 {
+	if s.parking != parkNone && !d.mayPark(s) {
+		return 0
+	}
+	return 1 / max(d.capacity.time(d.withBuffer(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
+}
+
+// mayPark reports whether the stores have the speed and the room for a step's unjudged events.
+func (d *Dispatcher) mayPark(s step) bool {
+	unreported := (d.inFlight.unjudged + d.capacity.recent.done.unjudged) * d.capacity.prices.eventBytes / d.buffer.bytes
+	below := ParkAllBelow
+	if s.early {
+		below = lastParkBelow
+	}
+	return d.buffer.fill+unreported < below && d.capacity.storesBusy() < 0.5
+}
+
+// backlog is the live events that are neither durable nor given up.
+type backlog struct {
+	// unfinished counts them, and queued counts those that no builder has.
+	unfinished, queued float64
+	// reach is the events from the oldest of them to the head. A ring is free only up to that one.
+	reach float64
+	// room is the events that the readouts' memory holds.
+	room float64
+}
+
+func (d *Dispatcher) backlog(now time.Duration) backlog {
+	live := d.beam.all().Clip(ids.Range{First: d.inMemoryFrom(now), End: math.MaxUint64})
+	unfinished := d.released.Missing(live).Minus(d.givenUp)
+	b := backlog{
+		unfinished: float64(unfinished.Len()), queued: float64(d.fresh.Within(live).Len() + d.again.Within(live).Len()),
+		room: min(d.rate*d.timing.Buffer.Seconds(), d.memory.room),
+	}
+	if len(unfinished) > 0 {
+		b.reach = float64(live.End - unfinished[0].First)
+	}
+	return b
+}
+
+// climb computes the step from the capacities and the backlog.
+func (d *Dispatcher) climb(now time.Duration, b backlog) {
+	l, t := &d.ladder, d.timing
+	whole, most := d.carries(step{}), 0.0
+	for _, s := range l.steps {
+		most = max(most, d.carries(s))
+	}
+	l.short, l.spent = whole < d.rate, most < d.rate
+	working := d.capacity.workingFor(now)
+	if !l.short || working == 0 || d.capacity.settling {
+		l.shortSince = now
+	}
+	if l.inherited.Early && (d.capacity.measured || now > l.inheritedUntil) {
+		l.inherited, l.overloaded = Rung{}, true
+	}
+	d.weighSpill(now, b, whole)
+	// A step acts only on new slices, so the backlog that counts is the one left when the builders have finished those that they have.
+	coming := b.queued + d.rate*min(d.capacity.time(d.inFlight), t.Live.Seconds())
+	losing := now+t.Park < d.memory.losingUntil
+	switch {
+	case losing && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any measurement
+		l.overloaded = true
+	case l.overloaded:
+		l.overloaded = whole < d.rate*(1+tolerance)
+	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !d.spills.absorbs:
+		// Where slices are slow, the latest of them need more of the memory, and so does a retry.
+		allowed := min(mostBacklog*b.room, giveUpAbove*b.room-d.rate*1.5*d.flow.typical.Seconds())
+		l.overloaded = b.reach > leastBacklog*b.room && max(coming, b.reach)+(d.rate-whole)*t.Park.Seconds() > allowed
+	}
+	switch {
+	case !l.overloaded:
+		l.at = 0
+	case losing:
+		l.at = d.lowestStep(math.Inf(1), most)
+	default:
+		l.at = d.lowestStep(d.rate+(coming-heldBacklog*b.room)/(t.Buffer/2).Seconds(), most)
+	}
+	d.holdSpill(b, most)
+}
+
+// lowestStep is the first step that carries the events a second that are needed, or else the most that any step does.
+func (d *Dispatcher) lowestStep(needed, most float64) int {
+	l := &d.ladder
+	for i, s := range l.steps {
+		margin := 1 - tolerance
+		if i < l.at {
+			margin = 1 + tolerance
+		}
+		if carried := d.carries(s); carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
+			return i
+		}
+	}
+	return l.at
+}
+
+// parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
+// Unless the step parks everything, only a slice that takes far longer than the others is cut short.
+func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Duration {
+	switch {
+	case d.buffer.fill >= parkStragglersBelow, a.Range.First < d.inMemoryFrom(now):
+		return 0
+	case s.parking == parkAll:
+		return time.Millisecond
+	case d.ladder.short || d.ladder.overloaded:
+		return max(2*d.timing.Park, 2*d.flow.typical)
+	}
+	return max(d.timing.Park-a.Age-d.sizer.fetching, leastJudging, 2*d.flow.typical)
+}

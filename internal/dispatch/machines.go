@@ -1,0 +1,103 @@
+package dispatch
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
+)
+
+// These are shares of the time for which a machine's processors are in use.
+const workingAbove, crowdedAbove, saturatedAbove = 0.4, 0.75, 0.9
+
+// machine is the readouts that share one port and one processor.
+type machine struct {
+	names  []string
+	boards parcel.Set
+	// dedicated means that it runs nothing but readouts. Otherwise whatever relieves the farm or the stores relieves it too.
+	dedicated bool
+	// firstStep is the share of its boards that are fetched for every event even at the top level. No prescale relieves it of those.
+	firstStep float64
+	// processor and heldUp are the worst in the last loads of its readouts.
+	processor float64
+	heldUp    bool
+	// catchingUp means that one of its readouts has just come back, or has just taken a feeder's backlog. Its processors are then busy only for a while.
+	catchingUp bool
+	// waited is the seconds that recent attempts have waited for it, and fresh is the part that is still to be folded in.
+	waited, fresh float64
+}
+
+// saturated reports whether its processors have no time to spare.
+func (m *machine) saturated() bool { return m.processor > saturatedAbove }
+
+// queues reports whether a wait for it is known to be a queue. A machine that only answers late has little to do.
+func (m *machine) queues() bool { return m.saturated() || m.dedicated && m.processor > workingAbove }
+
+// machines follows the queues at the readouts' machines.
+type machines struct {
+	all     []machine
+	of      []int // by readout
+	slowest int
+}
+
+func newMachines(c Config) machines {
+	m := machines{of: make([]int, c.Readouts)}
+	hosts := map[string]int{}
+	for readout := range c.Readouts {
+		node := site.Node{Role: site.Readout, Index: readout}
+		if i := slices.IndexFunc(c.Nodes, func(n site.Node) bool { return n.Role == site.Readout && n.Index == readout }); i >= 0 {
+			node = c.Nodes[i]
+		}
+		at, known := hosts[node.Host]
+		if !known || node.Host == "" {
+			shared := slices.ContainsFunc(c.Nodes, func(n site.Node) bool { return n.Host == node.Host && n.Role != site.Readout })
+			at, hosts[node.Host] = len(m.all), len(m.all)
+			m.all = append(m.all, machine{dedicated: node.Host != "" && !shared && !node.Loopback()})
+		}
+		m.of[readout] = at
+		on := &m.all[at]
+		on.names, on.boards = append(on.names, node.Name()), on.boards.Union(parcel.SetBelow(node.FirstBoard+node.Boards).Minus(parcel.SetBelow(node.FirstBoard)))
+	}
+	return m
+}
+
+// startFrom takes the boards that every event needs.
+func (m *machines) startFrom(start parcel.Set) {
+	for i := range m.all {
+		if each := &m.all[i]; each.dedicated {
+			each.firstStep = ratio(float64(each.boards.Intersect(start).Len()), float64(each.boards.Len()))
+		}
+	}
+}
+
+func (m *machines) note(r wire.Result) {
+	if r.Slowest < len(m.of) {
+		m.all[m.of[r.Slowest]].fresh += r.Waited.Seconds()
+	}
+}
+
+// fold fades the earlier waits, and adds the fresh ones.
+func (m *machines) fold(kept float64) {
+	m.slowest = 0
+	for i := range m.all {
+		each := &m.all[i]
+		if each.waited, each.fresh = kept*each.waited+each.fresh, 0; each.waited > m.all[m.slowest].waited {
+			m.slowest = i
+		}
+	}
+}
+
+// namesOf names the readouts on a readout's machine.
+func (m *machines) namesOf(readout int) []string { return m.all[m.of[readout]].names }
+
+// blame is how much of the attempts' waiting is the readouts' doing, in all and at the slowest machine. Where
+// the readouts share a machine with the builders, a busy processor delays any of them by chance, so only a wait that stands out counts.
+func (m *machines) blame(waited float64) (all, slowest float64) {
+	slowest = m.all[m.slowest].waited
+	if m.all[m.slowest].dedicated {
+		return waited, slowest
+	}
+	slowest = max(slowest-ratio(waited-slowest, float64(len(m.all)-1)), 0)
+	return slowest, slowest
+}

@@ -1,0 +1,174 @@
+// Package marks works out which IDs a fill has, and where its blocks begin, from the marks of all readouts.
+//
+// Invariant: no single wrong mark counts. An ID exists once two readouts have marked it, and a block
+// begins where two say so. A readout is believed alone only when no other is left to ask.
+package marks
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// Ballot is what one readout's marks say of a fill.
+type Ballot struct {
+	wire.FillProgress
+	// Live means that more marks can be expected from it.
+	Live bool
+	// Outvoted means that the readout's ID at the last boundary differs from the one on which two others agree.
+	Outvoted bool
+}
+
+// Vote follows one fill. Callers set Block, and only read the rest.
+type Vote struct {
+	Block time.Duration
+	// Boundaries is the first IDs of the blocks so far. Once ended, the last entry is the end.
+	Boundaries []uint64
+	agreed     bool // two readouts gave the last boundary
+	// The events before BeamNs are those below NextID.
+	NextID uint64
+	BeamNs int64
+	Ended  bool
+}
+
+// Wanted returns the first block whose boundary the readouts are asked for. That is the last decided boundary, which
+// shows which readouts are out of step.
+func (v *Vote) Wanted() uint64 { return max(uint64(len(v.Boundaries)), 1) - 1 }
+
+// boundaryIn is a readout's mark at the start of a block. The end of a short block is not one.
+func (v *Vote) boundaryIn(b *Ballot, block uint64) (uint64, bool) {
+	first, known := b.Boundary(block)
+	return first, known && b.BeamNs >= int64(block)*int64(v.Block)
+}
+
+// Count moves the vote on, as far as the ballots allow.
+func (v *Vote) Count(ballots []*Ballot) {
+	if v.Ended {
+		return
+	}
+	for v.decide(ballots) {
+	}
+	if len(v.Boundaries) == 0 {
+		return
+	}
+	for _, b := range ballots {
+		if first, known := v.boundaryIn(b, v.Wanted()); known {
+			b.Outvoted = v.agreed && first != v.Boundaries[v.Wanted()]
+		}
+	}
+	front := seconded(ballots)
+	if front == nil {
+		return
+	}
+	// No ID is taken that may lie beyond the next boundary.
+	next, nextID, bounded := uint64(len(v.Boundaries)), front.NextID, false
+	for _, b := range ballots {
+		if first, known := v.boundaryIn(b, next); known {
+			nextID, bounded = min(nextID, first), true
+		}
+	}
+	if nextNs := int64(next) * int64(v.Block); nextID >= v.NextID && (bounded || front.BeamNs < nextNs) {
+		v.NextID, v.BeamNs = nextID, max(v.BeamNs, min(front.BeamNs, nextNs-1))
+	}
+}
+
+// decide settles the next boundary, if it can. If no two readouts agree it takes the lowest ID, since that invents no
+// event.
+func (v *Vote) decide(ballots []*Ballot) bool {
+	block := uint64(len(v.Boundaries))
+	var said []uint64
+	awaited := false
+	for _, b := range ballots {
+		first, known := v.boundaryIn(b, block)
+		switch {
+		case !known:
+			awaited = awaited || b.Live
+		case slices.Contains(said, first):
+			v.begin(first, true)
+			return true
+		default:
+			said = append(said, first)
+		}
+	}
+	if awaited || len(said) == 0 {
+		return false
+	}
+	v.begin(slices.Min(said), false)
+	return true
+}
+
+func (v *Vote) begin(first uint64, agreed bool) {
+	v.NextID, v.BeamNs, v.agreed = max(v.NextID, first), int64(len(v.Boundaries))*int64(v.Block), agreed
+	v.Boundaries = append(v.Boundaries, v.NextID)
+}
+
+// seconded returns the furthest mark that a second readout has also reached. If only one readout is live, it returns
+// that readout's mark.
+func seconded(ballots []*Ballot) *Ballot {
+	var first, second, only *Ballot
+	live := 0
+	for _, b := range ballots {
+		if b.Live {
+			live, only = live+1, b
+		}
+		switch {
+		case first == nil || b.after(first):
+			first, second = b, first
+		case second == nil || b.after(second):
+			second = b
+		}
+	}
+	switch {
+	case live == 1:
+		return only
+	case second == nil:
+		return first
+	}
+	return second
+}
+
+func (b *Ballot) after(o *Ballot) bool {
+	return b.NextID > o.NextID || b.NextID == o.NextID && b.BeamNs > o.BeamNs
+}
+
+// endOf returns the end of a fill that has ended on all these readouts. The end is the furthest mark that two of them
+// have, or follows the last event of which any has a fragment, whichever is later.
+func endOf(ballots []*Ballot) (nextID uint64, beamNs int64) {
+	if b := seconded(ballots); b != nil {
+		nextID = b.NextID
+	}
+	for _, b := range ballots {
+		if !b.Outvoted {
+			nextID, beamNs = max(nextID, min(b.Filled, b.NextID)), max(beamNs, b.BeamNs)
+		}
+	}
+	return nextID, beamNs
+}
+
+// End ends the vote, given the ballots of the readouts on which the fill has ended, once the boundaries up to
+// the end are known. It reports false if that end contradicts what the vote has said so far.
+func (v *Vote) End(ballots []*Ballot) (consistent bool) {
+	nextID, beamNs := endOf(ballots)
+	last := uint64(beamNs / int64(v.Block))
+	for !v.Ended && uint64(len(v.Boundaries)) <= last {
+		if len(ballots) == 0 {
+			v.begin(0, false)
+		} else if !v.decide(ballots) {
+			return true
+		}
+	}
+	// A boundary stands even if one readout alone has marked it, since the ledger may have the block before.
+	nextID = max(nextID, v.Boundaries[min(last, v.Wanted())])
+	switch {
+	case v.Ended:
+		return nextID == v.NextID
+	case nextID < v.NextID || uint64(len(v.Boundaries)) > last+1:
+		return false
+	}
+	if beamNs%int64(v.Block) != 0 || nextID > v.Boundaries[last] {
+		v.Boundaries = append(v.Boundaries, nextID)
+	}
+	v.NextID, v.BeamNs, v.Ended = nextID, beamNs, true
+	return true
+}

@@ -1,0 +1,175 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// Events are given up when a readout's memory passes giveUpAbove, down to giveUpTo. The
+	// rest is for the word to get round, and the gap keeps the ranges of dead time few.
+	giveUpAbove, giveUpTo = 0.90, 0.86
+	// An overload that lasts gains nothing from a full memory, and has many chances to overflow it. So
+	// it leaves lastingMargin more, and up to mostMargin on top for readouts that are slow to answer.
+	lastingMargin, mostMargin = 0.08, 0.15
+	// windowSteps is in how many steps the first live ID moves by the length of the live window. Each step leaves one range behind.
+	windowSteps = 10
+)
+
+// Load is a readout's word on its buffer.
+type Load = wire.Load
+
+type readoutLoad struct {
+	Load
+	events       uint64 // from Oldest to the head
+	heard, since time.Duration
+	// paced is when it last had a backlog from feeders that can wait, for which it reports an age and no fill.
+	paced   time.Duration
+	spilled bool // its spill has been seen to take events
+}
+
+// memory is what the dispatcher knows of the readouts' memories. It keeps the worst of each figure.
+type memory struct {
+	readouts []readoutLoad
+	// Every ID below unspilledFrom has left every memory. Reports come late, so a readout whose
+	// spill keeps up is presumed to have spilled all that was due: the IDs below presumedSpilled.
+	unspilledFrom, presumedSpilled uint64
+	// room is how many events fit in the memory that is nearest to full, which has those from oldest on. It is infinite if none is near.
+	room   float64
+	oldest uint64
+
+	// busy is the highest share of time in which a readout machine's processors are in use.
+	busy    float64
+	busiest int // the readout that has it
+
+	// Dead time has been named since losingSince, and counts as going on until losingUntil.
+	losingSince, losingUntil time.Duration
+	liveFrom                 uint64
+}
+
+// Load takes a readout's word on its buffer, which must come at least once in a quarter of Timing.Buffer.
+// It may be repeated. The zero Load stands for one that is silent, or is not waited for.
+func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
+	r := &d.memory.readouts[readout]
+	if now-r.heard > d.timing.Park || r.Load == (Load{}) {
+		r.since = now
+	}
+	if l.Age > 0 && l.MemoryFill == 0 {
+		r.paced = now
+	}
+	if r.heard = now; l != r.Load {
+		r.Load, r.events = l, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
+		r.spilled = r.spilled || l.SpillFill > 0 && l.SpillFill < spillFull
+	}
+}
+
+// survey finds the worst of the loads. A readout that has just come back is given time
+// to spill first: what the others have kept for it must not be given up for its sake.
+func (d *Dispatcher) survey(now time.Duration) {
+	m, s, t := &d.memory, &d.spills, d.timing
+	if s.keepsUp() {
+		m.presumedSpilled = d.beam.idAt(now - t.Live)
+	}
+	m.unspilledFrom, m.room, m.busy, s.fill, s.works, s.behind = math.MaxUint64, math.Inf(1), 0, 0, true, false
+	machines := &d.capacity.machines
+	for i := range machines.all {
+		machines.all[i].processor, machines.all[i].heldUp, machines.all[i].catchingUp = 0, false, false
+	}
+	fullest := 0.5 // below this the fill says too little of the room
+	for i := range m.readouts {
+		r := &m.readouts[i]
+		if now-r.heard > t.Park || r.Load == (Load{}) {
+			continue
+		}
+		oldest, behind := r.Oldest, r.Age > t.Live+t.Buffer/8
+		if !behind && r.SpillFill < spillFull {
+			oldest = max(oldest, m.presumedSpilled)
+		}
+		m.unspilledFrom, s.works = min(m.unspilledFrom, oldest), s.works && r.spilled
+		on := &machines.all[machines.of[i]]
+		on.processor, on.heldUp = max(on.processor, r.Processor), on.heldUp || r.HeldUp
+		on.catchingUp = on.catchingUp || now-max(r.since, r.paced) < t.Buffer/2
+		if r.Processor > m.busy {
+			m.busy, m.busiest = r.Processor, i
+		}
+		if r.SpillFill > s.fill {
+			s.fill, s.fullest = r.SpillFill, i
+		}
+		if s.behind = s.behind || behind; r.MemoryFill == 0 || now-r.since < t.Buffer/2 {
+			continue
+		}
+		s.lagged = s.lagged || behind && !s.held && d.capacity.blocked < t.Park
+		if r.MemoryFill > fullest {
+			fullest, m.room, m.oldest = r.MemoryFill, float64(r.events)/r.MemoryFill, r.Oldest
+		}
+	}
+}
+
+// inMemoryFrom is the first ID that is still live: its memory will run out unless it is built.
+func (d *Dispatcher) inMemoryFrom(now time.Duration) uint64 {
+	return min(d.beam.idAt(now-d.timing.Live), d.memory.unspilledFrom)
+}
+
+// filledFrom is the ID from which the events up to the head fill so much of the fullest memory, less the margin.
+func (d *Dispatcher) filledFrom(share float64) uint64 {
+	head := d.beam.head()
+	if m := &d.memory; d.ladder.short && d.ticked < m.losingUntil && d.ticked-m.losingSince > d.timing.Buffer/2 {
+		share -= lastingMargin + min(mostMargin, float64(d.sizer.fetching)/float64(d.timing.Buffer))
+	}
+	if math.IsInf(d.memory.room, 1) {
+		return 0
+	}
+	return head - min(head, uint64(math.Ceil(share*d.memory.room)))
+}
+
+// giveUpOldest is the ladder's last step. It names the oldest events in memory as dead time
+// before any readout overflows, so that all lose the same ones. An attempt that has them already may still win.
+func (d *Dispatcher) giveUpOldest(now time.Duration) {
+	m := &d.memory
+	over := ids.Range{First: m.oldest, End: d.filledFrom(giveUpAbove)}
+	if d.beam.ended || over.Empty() || len(d.released.Missing(over).Minus(d.givenUp)) == 0 {
+		return
+	}
+	over.End = d.filledFrom(giveUpTo)
+	d.giveUp(now, ids.Set{over})
+	if now >= m.losingUntil {
+		m.losingSince = now
+	}
+	m.losingUntil, d.urgent = now+d.timing.Buffer/2, true
+}
+
+func (d *Dispatcher) giveUp(now time.Duration, s ids.Set) {
+	for _, r := range s.Minus(d.released).Minus(d.givenUp) {
+		d.givenUp.Add(r)
+		queued := append(d.fresh.Within(r), d.again.Within(r)...)
+		d.dequeue(r)
+		d.dead.AddSet(queued)
+		d.note(now)
+	}
+}
+
+// GivenUp is a copy of the set of IDs that are named as dead time, and have no durable record yet.
+func (d *Dispatcher) GivenUp() ids.Set { return d.givenUp.Clone() }
+
+// feasibleFrom is the first ID whose deadline a new slice can still meet. Work is not begun
+// that the spill or dead time would overtake, since the bottleneck would pay for it and gain nothing.
+func (d *Dispatcher) feasibleFrom(now time.Duration) uint64 {
+	m, t := &d.memory, d.timing
+	lead := min(d.flow.typical*5/4+2*t.Gather, t.Live*4/5)
+	var from uint64
+	switch {
+	case d.spills.keepsUp() && d.spills.absorbs:
+		from = d.beam.idAt(now - t.Live + lead)
+	case d.ladder.overloaded && (d.ladder.spent || now < m.losingUntil) && !math.IsInf(m.room, 1):
+		from = d.filledFrom(giveUpTo) + d.beam.since(now-lead)
+	default:
+		return d.inMemoryFrom(now)
+	}
+	if step := d.beam.since(now - t.Live/windowSteps); from > d.beam.all().First && (m.liveFrom < from || m.liveFrom > from+2*step) {
+		m.liveFrom = from + step
+	}
+	return m.liveFrom
+}

@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// judgingTarget is how long stage one should take for a slice.
+	judgingTarget = 100 * time.Millisecond
+	// A slice in two steps has more events, up to mostEnlarged times, so that it brings fetchedTarget of a whole slice's bytes.
+	fetchedTarget, mostEnlarged = 0.6, 3.5
+	// leastFetchShare is the least part of a builder's time that fetching is taken to cost.
+	leastFetchShare = 0.05
+	// splitBytes is the size from which a retry is quicker in two halves.
+	splitBytes = 8 << 20
+)
+
+// SliceEvents is the size of a full slice of up to sliceBytes, for events that
+// each take stage one so long on the builder as a whole.
+func SliceEvents(sliceBytes int, eventBytes, eventJudgingNs float64) uint64 {
+	bySize := float64(sliceBytes) / max(eventBytes, 1)
+	byCost := float64(judgingTarget) / max(eventJudgingNs, 1)
+	return uint64(max(1, min(bySize, byCost, wire.MaxSliceEvents)))
+}
+
+// enlarged is how many times as many events a slice has, if it fetches so much of their bytes. Its messages cost the same.
+func enlarged(fetched float64) float64 { return min(max(fetchedTarget/fetched, 1), mostEnlarged) }
+
+// sizer learns what events weigh and cost, and sizes slices by it.
+type sizer struct {
+	sliceBytes int
+	eventBytes float64
+	// eventJudgingNs is the time for which stage one keeps a builder busy with one event, with no prescale.
+	eventJudgingNs float64
+	// What those stages take for a slice of whole events, and the part of fetching that is a wait for one readout.
+	fetching, judging, waiting time.Duration
+}
+
+// smooth moves an average a sixteenth of the way to a sample.
+func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/16 }
+
+// learn takes a result. judged is its cost in stage one, in events with no prescale.
+func (s *sizer) learn(a *attempt, r wire.Result, judged float64) {
+	bytes := float64(r.Bytes) / float64(a.slice.Len())
+	if r.Ending == wire.TooLarge {
+		s.eventBytes = max(s.eventBytes, 2*bytes)
+	}
+	if r.Ending != wire.Durable {
+		return
+	}
+	if busy := ratio(float64(r.Busy)*float64(r.Judging), float64(r.Fetching+r.Judging)); judged >= 1 {
+		s.eventJudgingNs = smooth(s.eventJudgingNs, busy/judged)
+	}
+	if !a.step.early {
+		s.eventBytes = smooth(s.eventBytes, bytes)
+	}
+	if !a.step.early && r.Unjudged == 0 {
+		s.fetching, s.judging, s.waiting = smooth(s.fetching, r.Fetching), smooth(s.judging, r.Judging), smooth(s.waiting, r.Waited)
+	}
+}
+
+// fetchShare is the part of a builder's own time for a whole slice that goes to fetching it.
+// Receiving goes on during a wait for a readout, so it is never taken to be free.
+func (s *sizer) fetchShare() float64 {
+	if s.fetching+s.judging <= s.waiting {
+		return 0.5
+	}
+	return max(float64(s.fetching-s.waiting)/float64(s.fetching-s.waiting+s.judging), leastFetchShare)
+}
+
+// sliceEvents is the size of a full slice for a builder, if each event asks so much of it. Builders
+// that have slowed down get less, so that they still finish in time.
+func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
+	s, prices := &d.sizer, &d.capacity.prices
+	bytes := int(float64(min(s.sliceBytes, b.sliceBytes)) * enlarged(each.fetched))
+	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
+	if d.sharedBusy == 1 { // smaller slices would cost the bottleneck more messages
+		return uint64(events)
+	}
+	inTime := float64(d.timing.Park/2) / max(d.flow.pace*prices.farm(each), 1)
+	return uint64(min(events, max(inTime, events/4, 1)))
+}

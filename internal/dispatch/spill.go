@@ -1,0 +1,92 @@
+package dispatch
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const (
+	// spillFull is the fill at which a spill is not counted on.
+	spillFull = 0.95
+	// A spill takes a fair part of a core from heavySpill bytes a second on each machine. Below lightSpill, even a starved readout can afford it.
+	lightSpill, heavySpill = 10e6, 200e6
+)
+
+// spills is what the dispatcher knows of the readouts' spills, and whether it counts on them. It keeps the worst of each figure.
+type spills struct {
+	fill    float64
+	fullest int // the readout that has that fill
+	// works means that every readout's spill has taken events.
+	works bool
+	// behind means that some spill has not taken what is due.
+	behind bool
+	// lagged means that a spill has been behind, or has slowed the bottleneck, since the site became short.
+	lagged bool
+	// competes means that a spill would have taken the bottleneck's processor at some time since the site became short.
+	competes bool
+	// before is the whole events a second that the site carried before the spill began.
+	before float64
+
+	// absorbs means that events which cannot be built in time may be left to the spill.
+	absorbs bool
+	// held means that the readouts are asked not to spill.
+	held bool
+}
+
+// spillLoad is the share of the fullest spill that is taken. A site without a spill has none to run out of.
+func (d *Dispatcher) spillLoad() float64 {
+	if !d.memory.readouts[d.spills.fullest].spilled {
+		return 0
+	}
+	return d.spills.fill / spillFull
+}
+
+// keepsUp reports whether events can be relied on to leave memory when they reach the age of Timing.Live.
+func (s *spills) keepsUp() bool { return s.works && !s.behind && s.fill < spillFull && !s.held }
+
+// weighSpill decides whether the spill absorbs what the site cannot carry, which is the beam less so many whole events a second.
+//
+// It does if it can take them for longer than the ladder needs to act, and then the slices that are in flight. A spill that has not yet been seen
+// to work is trusted until the backlog is overdue. Any spill is trusted until the shortage has lasted for a while, or while the bottleneck is catching up, since an outage leaves the same signs and passes by itself.
+func (d *Dispatcher) weighSpill(now time.Duration, b backlog, whole float64) {
+	s, l, t, excess := &d.spills, &d.ladder, d.timing, max(d.rate-whole, 0)
+	// A spill that shares a processor or a disk with the bottleneck shows in what the site carries. The farm's machines are taken to be apart from it.
+	due := ids.Range{First: d.beam.all().First, End: d.beam.idAt(now - t.Live)}
+	r := d.capacity.bottleneck()
+	passing := r.kind == api.ReadoutResource && d.capacity.machines.all[r.machine].catchingUp
+	if !s.keepsUp() || due.Empty() || d.released.Covers(due) || r == theFarm || passing {
+		s.before = whole
+	} else if whole < min(s.before, d.rate)*(1-2*tolerance) {
+		s.lagged = true
+	}
+	s.competes = (l.short || l.overloaded) && (s.competes || !passing && d.spillCompetes(excess))
+	trusted := !s.lagged && (s.works || b.unfinished <= mostBacklog*b.room) || !l.overloaded && (passing || now-l.shortSince < t.Park)
+	room := (spillFull - s.fill) * float64(d.config.SpillBytes) / max(d.sizer.eventBytes, 1)
+	s.absorbs = trusted && !s.competes && (!l.overloaded || l.spent) && room > excess*(t.Buffer/2).Seconds()+d.rate*d.flow.typical.Seconds()
+}
+
+// spillCompetes reports whether spilling so many events a second would take a processor that is short. That is so if the bottleneck is
+// a readout's processor, since spilling costs it about as much as sending. It is also so for a heavy spill on a crowded machine that others share.
+func (d *Dispatcher) spillCompetes(excess float64) bool {
+	r, machines := d.capacity.bottleneck(), d.capacity.machines.all
+	eventBytes := d.sizer.eventBytes / float64(len(machines))
+	if m := &machines[r.machine]; r.kind == api.ReadoutResource && (m.heldUp || m.dedicated && m.saturated()) {
+		return d.rate*eventBytes > lightSpill
+	}
+	busiest := machines[d.capacity.machines.of[d.memory.busiest]]
+	return !busiest.dedicated && d.memory.busy > crowdedAbove && excess*eventBytes > heavySpill
+}
+
+// holdSpill decides whether the readouts may spill, when the best step carries so many events a second. A spill that competes is held. Under
+// overload so is one that has lagged, unless most of the beam is at stake. Once the backlog is under control, either is let go for a straggler that would otherwise be lost.
+func (d *Dispatcher) holdSpill(b backlog, most float64) {
+	s, l := &d.spills, &d.ladder
+	if !l.overloaded {
+		s.held, s.lagged = s.competes, s.lagged && l.short
+		return
+	}
+	straggler := !l.spent && b.unfinished <= leastBacklog*b.room && b.reach >= mostBacklog*b.room
+	s.held = (s.competes || s.lagged && most >= d.rate/2) && !straggler
+}

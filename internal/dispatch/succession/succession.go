@@ -1,0 +1,248 @@
+// Package succession decides when a node dispatches.
+//
+// Invariant: two dispatchers at once cost only work, since the result that wins has the last word on its
+// slice. So there is no consensus, and nothing here is kept on a disk. The rules only have to make one
+// dispatcher likely, and to replace a bad one quickly:
+//
+//   - Control publishes a line: two farm nodes, called hosts, and then the readouts.
+//   - Every call to a readout carries the caller's wire.Claim. The readout follows the best claim
+//     that it hears, and names that dispatcher in its answers.
+//   - A node in line that does not dispatch watches those answers. It takes over when they have
+//     named no dispatcher that satisfies it for a while. The later its place, the longer it waits.
+//   - A dispatcher yields when the answers name a better one.
+//
+// A dispatcher that works is not replaced by one that is merely earlier in line, since every handover costs
+// residence. The one exception is that a host takes the duty back from a readout.
+//
+// The package has no I/O and no clock.
+package succession
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// Watchers is how many nodes at the front of the line watch all the readouts. Each of the rest watches only
+	// its own. Only watchers take over from a dispatcher that lacks builders, since the whole farm may be down.
+	Watchers = 3
+	// trial is how long a challenger has to win the builders over from the dispatcher that it challenges.
+	trial = 500 * time.Millisecond
+	// After a challenge, a node rests before it makes another. The rest doubles with each challenge, and goes back to
+	// firstRest after a long time without one.
+	firstRest, longestRest = 5 * time.Second, 5 * time.Minute
+	// summonAgainAfter is how long a dispatcher stays without builders before it calls for them again.
+	summonAgainAfter = time.Second
+)
+
+// Means is what a dispatcher has to work with.
+type Means struct {
+	// Readouts means that most of the readouts that may be running have lately answered it.
+	Readouts bool
+	// Builders means that builders have lately spoken to it.
+	Builders bool
+}
+
+// Turn is one node's part in the succession. It is not safe for concurrent use.
+type Turn struct {
+	calls timing.Calls
+	self  wire.Candidate
+	place int // -1 if the node is not in line
+	lag   lag
+
+	dispatching bool
+	followed    bool // some readout has said so since the node began to dispatch
+	means       Means
+	// rival is the best other dispatcher that the readouts name, and rivalAt its last known call.
+	rival   wire.Claim
+	rivalAt time.Time
+	// satisfiedAt is the last sign of a dispatcher that this node need not replace.
+	satisfiedAt time.Time
+
+	// A challenge is a takeover from a dispatcher that has readouts and builders.
+	challengedAt time.Time
+	rest         time.Duration
+	summonedAt   time.Time
+}
+
+// New returns the Turn of a node that is not yet in line, on a site with the given number of readouts.
+func New(now time.Time, self wire.Candidate, readouts int, calls timing.Calls, patience time.Duration) *Turn {
+	return &Turn{calls: calls, self: self, place: -1, satisfiedAt: now, lag: newLag(now, readouts, patience)}
+}
+
+// SetPlace sets the node's place in line, or -1 if it has none. A node that has just become first in line starts to
+// dispatch without waiting. If that was needless, the readouts' first answers make it yield.
+func (t *Turn) SetPlace(now time.Time, place int) {
+	if t.place < 0 {
+		t.satisfiedAt = now
+	}
+	if place == 0 && t.place != 0 && !t.rivalLives(now) {
+		t.satisfiedAt = now.Add(-t.calls.Silence)
+	}
+	t.place = place
+}
+
+// Place is the node's place in line, or -1.
+func (t *Turn) Place() int { return t.place }
+
+// Watches reports whether the node calls all the readouts while it does not dispatch.
+func (t *Turn) Watches() bool { return t.place >= 0 && t.place < Watchers }
+
+// Dispatching reports whether the node calls the readouts as a dispatcher, and takes builders.
+func (t *Turn) Dispatching() bool { return t.dispatching }
+
+// Leading reports whether the node dispatches, some readout follows it, and it knows of none that follows a better claim.
+// One that dispatches without leading only stands by for builders, and decides no loss.
+func (t *Turn) Leading(now time.Time) bool { return t.dispatching && t.followed && !t.outranked(now) }
+
+// Rival is the other dispatcher that the readouts follow, if they have lately heard from one.
+func (t *Turn) Rival(now time.Time) (rival wire.Candidate, lives bool) {
+	return t.rival.Candidate, t.rivalLives(now)
+}
+
+// Claim is what the node says of itself in a call.
+func (t *Turn) Claim(now time.Time) wire.Claim {
+	claim := wire.Claim{Candidate: t.self, Place: max(t.place, 0)}
+	switch {
+	case !t.dispatching:
+		claim.Standing = wire.Watching
+	case !t.means.Readouts:
+		claim.Standing = wire.Stranded
+	case !t.means.Builders:
+		claim.Standing = wire.Unstaffed
+	case t.lag.behind(now):
+		claim.Standing = wire.Behind
+	default:
+		claim.Standing = wire.Sound
+	}
+	return claim
+}
+
+// Step must be called when it is due, with the time until the next call. If the process was held up for long enough to
+// make the other nodes seem silent, Step returns for how long. Otherwise it returns 0.
+func (t *Turn) Step(now time.Time, next time.Duration) (heldUp time.Duration) {
+	if lost := t.lag.step(now, next); lost > t.calls.Silence-t.calls.Every {
+		t.satisfiedAt = t.satisfiedAt.Add(min(lost, now.Sub(t.satisfiedAt)))
+		heldUp = lost
+	}
+	t.decide(now)
+	return heldUp
+}
+
+// Queued records how long a builder's message waited in this process before it was handled.
+func (t *Turn) Queued(waited time.Duration) {
+	t.lag.backlogged = t.lag.backlogged || waited > stepSlack
+}
+
+// SetMeans records what the node has to work with while it dispatches.
+func (t *Turn) SetMeans(means Means) { t.means = means }
+
+// Hear records a readout's answer to a call, and how long the answer took.
+func (t *Turn) Hear(now time.Time, readout int, status *wire.Status, took time.Duration) {
+	t.lag.hear(readout, took)
+	switch claim := status.Following; {
+	case claim.Standing == wire.Watching:
+	case claim.Candidate == t.self:
+		t.followed = t.followed || !status.Left
+	default:
+		t.hearOf(now, claim, now.Add(-status.Quiet), status.Left)
+	}
+	t.decide(now)
+}
+
+// hearOf records a readout's report of another dispatcher, which last called that readout at calledAt.
+func (t *Turn) hearOf(now time.Time, claim wire.Claim, calledAt time.Time, left bool) {
+	same := t.rival.Standing != wire.Watching && claim.Candidate == t.rival.Candidate
+	switch {
+	case left:
+		// A dispatcher whose process has died hangs up on all readouts at once, so there is no need to wait for its silence.
+		// It also hangs up on a readout that was away, which is why the readout's last call must be as recent as any.
+		if gone := now.Add(-t.calls.Silence); same && t.Watches() && t.rivalLives(now) && t.rivalAt.Sub(calledAt) <= t.calls.Every {
+			t.rivalAt, t.satisfiedAt = gone, gone
+		}
+		return
+	case now.Sub(calledAt) >= t.calls.Silence, same && calledAt.Before(t.rivalAt), !same && t.rivalLives(now) && !claim.Outranks(t.rival):
+		return
+	}
+	t.rival, t.rivalAt = claim, calledAt
+	// A dispatcher that is new and earlier in line gets one more wait in which to find its builders.
+	if (t.satisfied(now) || !same && claim.Place < t.place) && calledAt.After(t.satisfiedAt) {
+		t.satisfiedAt = calledAt
+	}
+}
+
+func (t *Turn) rivalLives(now time.Time) bool {
+	return t.rival.Standing != wire.Watching && now.Sub(t.rivalAt) < t.calls.Silence
+}
+
+// rivalWorks reports whether the readouts follow another dispatcher that has builders.
+func (t *Turn) rivalWorks(now time.Time) bool {
+	return t.rivalLives(now) && t.rival.Standing >= wire.Behind
+}
+
+func (t *Turn) outranked(now time.Time) bool {
+	return t.rivalLives(now) && t.rival.Outranks(t.Claim(now))
+}
+
+// satisfied reports whether the rival is one that this node should leave alone.
+func (t *Turn) satisfied(now time.Time) bool {
+	if t.rival.Standing < wire.Behind {
+		return !t.Watches() && t.rival.Place < t.place
+	}
+	replaceable := t.rival.Standing == wire.Behind || t.self.Farm && !t.rival.Farm
+	return !replaceable || !t.Watches() || !t.lag.ample(now) || now.Sub(t.challengedAt) < t.rest
+}
+
+// patience returns how long the node waits for a satisfactory dispatcher before it takes over. Each node ahead of it in
+// line adds to the wait, except the dispatcher that is to be replaced.
+func (t *Turn) patience(now time.Time) time.Duration {
+	ahead := t.place
+	if t.rival.Standing != wire.Watching && t.rival.Place < t.place {
+		ahead--
+	}
+	if t.rivalLives(now) { // the watchers learn at different times that it has become unfit, up to a call's period apart
+		return t.calls.Silence + time.Duration(ahead)*(t.calls.Stagger+t.calls.Every)
+	}
+	return t.calls.Silence + time.Duration(ahead)*t.calls.Stagger
+}
+
+func (t *Turn) onTrial(now time.Time) bool { return now.Sub(t.challengedAt) < trial }
+
+// decide begins or ends dispatching.
+func (t *Turn) decide(now time.Time) {
+	switch {
+	case t.place < 0:
+		t.dispatching = false
+	case t.dispatching:
+		if t.outranked(now) && (t.rivalWorks(now) || !t.Watches()) && !t.onTrial(now) {
+			t.dispatching, t.satisfiedAt = false, t.rivalAt
+		}
+	case now.Sub(t.satisfiedAt) < t.patience(now):
+	case !t.rivalWorks(now):
+		t.begin()
+	case !t.satisfied(now):
+		if now.Sub(t.challengedAt) > 2*longestRest {
+			t.rest = 0
+		}
+		t.challengedAt, t.rest = now, min(max(2*t.rest, firstRest), longestRest)
+		t.begin()
+	}
+}
+
+func (t *Turn) begin() {
+	t.dispatching, t.followed, t.means, t.summonedAt = true, false, Means{}, time.Time{}
+}
+
+// SummonsDue reports whether the farm nodes must now be told to bring their builders here. It returns true once for
+// each summons. Without a summons, builders would stay with a hung dispatcher until they timed out, and with a slow one
+// for ever.
+func (t *Turn) SummonsDue(now time.Time) bool {
+	due := t.dispatching && t.means.Readouts && (!t.rivalWorks(now) || t.onTrial(now)) &&
+		(t.summonedAt.IsZero() || !t.means.Builders && now.Sub(t.summonedAt) >= summonAgainAfter)
+	if due || t.means.Builders && !t.summonedAt.IsZero() { // builders that leave have most likely gone to a successor
+		t.summonedAt = now
+	}
+	return due
+}

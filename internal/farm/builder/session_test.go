@@ -1,0 +1,27 @@
+package builder
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func TestAttemptsShareTheBuildersBusyTime(t *testing.T) {
+	var busy time.Duration
+	s := NewSession(0, timing.For(8, 2*time.Second), Link{
+		Last: new(LastSlice),
+		Able: func() bool { return true }, BufferFill: func() float64 { return 0 }, Send: func(r wire.Report) { busy += r.Busy },
+	})
+	first, second := &Attempt{}, &Attempt{}
+	s.Open(100*ms, first)
+	s.Open(110*ms, second)
+	s.Enter(130*ms, first, wire.Writing)
+	s.Enter(135*ms, second, wire.Writing)
+	s.Enter(200*ms, first, Ended)
+	s.Enter(300*ms, second, Ended)
+	if first.Result.Busy != 20*ms || second.Result.Busy != 15*ms || busy != 35*ms {
+		t.Errorf("they were busy for %v and %v of %v; want 20ms and 15ms of 35ms", first.Result.Busy, second.Result.Busy, busy)
+	}
+}

@@ -1,0 +1,75 @@
+package builder
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
+)
+
+// summons is a connection that a new dispatcher has opened to this node.
+type summons struct {
+	from site.Node
+	conn *link.Socket
+	in   *wire.Reader
+	done chan struct{} // closed once the builder has finished with the connection
+}
+
+// ServeSummons has the builder leave its dispatcher for the one that calls.
+func (b *Builder) ServeSummons(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
+	from, err := wire.ReadJSON[site.Node](in, wire.KindSummons)
+	if err != nil {
+		return err
+	}
+	s := &summons{from: from, conn: conn, in: in, done: make(chan struct{})}
+	select {
+	case b.summonses <- s:
+		<-s.done
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// findWork serves one dispatcher after another until ctx ends. It asks the readouts who dispatches, unless a summons comes first.
+func (b *Builder) findWork(ctx context.Context, attempts *sync.WaitGroup) {
+	next := b.readouts[b.Node.Index%len(b.readouts)]
+	for summoned := (*summons)(nil); summoned != nil || ctx.Err() == nil; {
+		serving, stop := context.WithCancel(ctx)
+		interrupted := make(chan *summons, 1)
+		go func() {
+			defer stop()
+			select {
+			case s := <-b.summonses:
+				interrupted <- s
+			case <-serving.Done():
+				interrupted <- nil
+			}
+		}()
+		if summoned == nil {
+			next = b.workFor(serving, next, attempts)
+		} else {
+			next = b.answer(serving, summoned, attempts)
+			close(summoned.done)
+		}
+		stop()
+		if summoned = <-interrupted; summoned == nil {
+			select {
+			case summoned = <-b.summonses:
+			case <-time.After(b.limits.Timing.Gather):
+			}
+		}
+	}
+}
+
+// answer works for the dispatcher that has sent a summons, and returns the node to try next.
+func (b *Builder) answer(ctx context.Context, s *summons, attempts *sync.WaitGroup) site.Node {
+	hello := b.hello()
+	hello.Version, hello.From = wire.Version, b.Node.Name()
+	if wire.Send(s.conn, wire.JSON(wire.KindHello, hello), leaveAfter) != nil {
+		return s.from
+	}
+	return b.serve(ctx, s.from, s.conn, s.in, attempts)
+}

@@ -1,0 +1,47 @@
+package fetch
+
+import "time"
+
+// waits records, for each readout, how long a job's grants waited for their answers.
+type waits []struct {
+	sum    time.Duration
+	pieces int32
+}
+
+func (w waits) add(readout int, waited time.Duration) {
+	w[readout].sum += waited
+	w[readout].pieces++
+}
+
+// Slowest returns the readout that the job has waited for most, and how much longer its pieces took than
+// the others' did on average. A queue at this node's own port delays all pieces alike, so it does not count.
+// Call it only between steps.
+func (j *Job) Slowest() (readout int, waited time.Duration) {
+	var (
+		sum    time.Duration
+		pieces int32
+	)
+	for _, w := range j.waits {
+		sum, pieces = sum+w.sum, pieces+w.pieces
+	}
+	for i, w := range j.waits {
+		others := (sum - w.sum) / time.Duration(max(pieces-w.pieces, 1))
+		if excess := w.sum - time.Duration(w.pieces)*others; excess > waited {
+			readout, waited = i, excess
+		}
+	}
+	return readout, waited
+}
+
+// chargeUnanswered adds the grants that were still waiting when a job was cut short. The readout
+// that holds jobs up until they are given up would otherwise be the one for which no wait is seen.
+func (f *Fetcher) chargeUnanswered(j *Job) {
+	now := time.Since(f.start)
+	for _, s := range f.sources {
+		for i := range s.granted {
+			if r := &s.granted[i]; r.job == j {
+				j.waits.add(s.Index, now-r.at)
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package parcel
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// Digest is what a reader keeps of one share of a block: its sums, and the few verdicts that the reader chose.
+// Its size follows the chosen verdicts, and not the block's IDs.
+type Digest struct {
+	Sheet  Sheet   // with the chosen verdicts alone
+	Counts Counts  // of all the share's verdicts
+	IDs    ids.Set // of all of them
+}
+
+// Digests gathers the shares of a block, as Stretches decodes them.
+type Digests []Digest
+
+// Add takes one share of the next stretch, and copies its verdicts on the chosen IDs.
+func (all *Digests) Add(share *Sheet, chosen ids.Set) {
+	d := all.Of(share.Setting)
+	if d == nil {
+		*all = append(*all, Digest{Sheet: share.Restrict(nil)})
+		d = &(*all)[len(*all)-1]
+	}
+	d.Sheet.Provisional = d.Sheet.Provisional || share.Provisional
+	for _, program := range share.Programs {
+		d.Sheet.JudgedBy(program)
+	}
+	for _, v := range share.Restrict(chosen).Verdicts {
+		d.Sheet.Add(v)
+	}
+	d.Counts.Add(share.Counts())
+	d.IDs.AddSet(share.IDs())
+}
+
+// Of is the digest of the share that has a setting, or nil.
+func (all Digests) Of(setting Setting) *Digest {
+	if at := slices.IndexFunc(all, func(d Digest) bool { return d.Sheet.Setting == setting }); at >= 0 {
+		return &all[at]
+	}
+	return nil
+}
+
+// Sort puts the digests in the order that Shares gives the shares of a whole block.
+func (all Digests) Sort() {
+	slices.SortFunc(all, func(a, b Digest) int { return CompareShares(a.Counts, b.Counts, a.IDs[0].First, b.IDs[0].First) })
+}
+
+// EachShare calls each with every share of every stretch of one segment's sheets, whose cursors
+// were made for the IDs in all. The share is valid only during the call.
+func EachShare(cursors []Cursor, all ids.Range, each func(share *Sheet) error) error {
+	return Stretches([][]Cursor{cursors}, all, StretchIDs, func(_ ids.Range, sheets [][]Sheet) error {
+		shares, err := Shares(sheets[0])
+		for i := 0; i < len(shares) && err == nil; i++ {
+			err = each(&shares[i])
+		}
+		return err
+	})
+}

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// This file checks that a command never acts in the past, never flips back, is recorded as it happened, and holds back no stop.
+
+const (
+	// mostSkew is more than the machines' clocks differ by.
+	mostSkew = 100 * time.Millisecond
+	// stopWithin allows for a new leader's wait for silent stores, for stalled mirrors, the notice of a stop, and the rest of a block.
+	stopWithin = ledger.SilentAfter + 7*time.Second
+)
+
+// move says that some of a run's backlog may be decided under a menu.
+type move struct {
+	run uint32
+	to  string
+}
+
+// stamp is the part of a setting that commands choose.
+type stamp struct {
+	menu   string
+	masked parcel.Set
+}
+
+func (s stamp) String() string { return fmt.Sprint(s.menu, s.masked) }
+
+type sessionEvent struct {
+	session uint64
+	api.EventRef
+}
+
+func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
+	if early := epoch.Add(given).Sub(begins); early > mostSkew {
+		c.w.failf("in the past: %s begins %v before its command", what, early)
+	}
+}
+
+// menuOrdered records control's orders just after a change of menu.
+func (c *checker) menuOrdered(orders *api.Orders) {
+	for _, fill := range orders.Open {
+		change := fill.Menus[len(fill.Menus)-1]
+		c.notPast("menu "+change.Menu, fill.Start.Add(time.Duration(change.FromBlock)*fill.Block), c.w.now)
+		c.changes[fill.Number]++
+	}
+}
+
+// maskOrdered records control's orders just after a change of mask.
+func (c *checker) maskOrdered(orders *api.Orders) {
+	for _, fill := range orders.Open {
+		if from := fill.Masks[len(fill.Masks)-1].FromID; !fill.Stop && !c.w.isDark(fill.Number) { // or the IDs may have ended
+			c.notPast("a mask", fill.Start.Add(time.Duration(c.schedule.TimeOf(from+1))), c.w.now)
+		}
+		c.changes[fill.Number]++
+	}
+}
+
+// stamped checks that one dispatcher gives an event one mask, however often it gives it out.
+func (c *checker) stamped(s *parcel.Sheet, session uint64) {
+	if !slices.Contains(c.sessions[s.Run], session) {
+		c.sessions[s.Run] = append(c.sessions[s.Run], session)
+	}
+	c.eachEvent(s, func(id uint64, _ parcel.Verdict, _ *history) {
+		at := sessionEvent{session, api.EventRef{Run: s.Run, ID: id}}
+		if before, known := c.masksGiven[at]; s.Covered {
+			return
+		} else if known && before != s.Masked {
+			c.w.failf("flips back: one dispatcher gave event %d of run %d the masks %v and %v", id, s.Run, before, s.Masked)
+		}
+		c.masksGiven[at] = s.Masked
+	})
+}
+
+// followed checks a drained fill's decisions against its commands. Its setting changes no more often than was ordered, and its masks
+// are the recorded ones. A successor knows only a bound on where a mask that came late began, so drawn schedules ask that only of a lone dispatcher.
+// Of any other they ask that a change holds from its recorded beginning on.
+func (c *checker) followed(fill api.RunInfo) {
+	lone := len(c.sessions[fill.Number]) == 1 || c.w.scripted
+	onRecord := lone && !c.w.quorum.tampered && !slices.ContainsFunc(slices.Concat(c.w.readouts, c.w.farm), func(m *machine) bool { return m.troubledSince(fill.Start) })
+	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m api.MaskChange) bool { return m.BeganID != 0 }) {
+		c.w.failf("late: run %d has the masks %+v", fill.Number, fill.Masks)
+	}
+	var spells []stamp
+	for id := fill.IDs.First; id < fill.IDs.End; id++ {
+		e := c.event(fill.Number, id)
+		if !e.decided || e.lost == allLost || slices.Contains(e.covered, e.setting.Masked) {
+			continue
+		}
+		if now := (stamp{stageOneOf(e.setting.Menu), e.setting.Masked}); len(spells) == 0 || spells[len(spells)-1] != now {
+			spells = append(spells, now)
+		}
+		if recorded := maskAt(fill.Masks, id); (onRecord || c.w.punctual) && recorded != e.setting.Masked {
+			c.w.failf("not as recorded: event %d of run %d has the mask %v, and the record says %v: %+v", id, fill.Number, e.setting.Masked, recorded, fill.Masks)
+		}
+		if !c.w.quorum.tampered && maskBehindRecord(fill.Masks, id, e.setting.Masked) {
+			c.w.failf("not as recorded: event %d of run %d still has the mask %v, and the record says %+v", id, fill.Number, e.setting.Masked, fill.Masks)
+		}
+		c.moveOrdered(fill.Number, id, e.setting.Menu)
+	}
+	if changes := c.changes[fill.Number]; len(spells) > changes+1 && lone && !c.w.quorum.tampered { // an old ledger's stop comes with its old schedule
+		c.w.failf("flips back: run %d had %d changes of menu or mask, and its events have in turn %v", fill.Number, changes, spells)
+	} else if len(spells) > changes+1 {
+		c.w.seen["late order and a second dispatcher"]++
+	}
+}
+
+// maskBehindRecord reports whether an event has a mask that the record has ended by then, and that does not come again.
+func maskBehindRecord(changes []api.MaskChange, id uint64, masked parcel.Set) bool {
+	return masked != maskAt(changes, id) && !slices.ContainsFunc(changes, func(c api.MaskChange) bool {
+		return c.Begins() > id && masked.Minus(c.Boards).Empty()
+	})
+}
+
+func maskAt(changes []api.MaskChange, id uint64) (masked parcel.Set) {
+	for _, change := range changes {
+		if change.Begins() <= id {
+			masked = change.Boards
+		}
+	}
+	return masked
+}
+
+// moveOrdered checks that an event has moved to another menu only if its own run's backlog was to.
+func (c *checker) moveOrdered(fill uint32, id uint64, menu string) {
+	if menu == stageOneOf(menu) {
+		return
+	}
+	c.w.seen["moved event"]++
+	if !slices.ContainsFunc(c.told, func(r api.RunInfo) bool { return r.Fill == fill && r.IDs.Has(id) && c.moves[move{r.Number, menu}] }) {
+		c.w.failf("wrong move: event %d of fill %d is decided under %s, and the moves were %v", id, fill, menu, c.moves)
+	}
+}
+
+// expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
+// commands, the stop must soon reach the boards, unless control or a node on its way has a fault.
+func (c *checker) expectStop(fill uint32) {
+	w, asked, leader := c.w, epoch.Add(c.w.now), c.w.quorum.leader
+	if len(c.sessions[fill]) == 0 { // the readouts may not have heard of the fill either
+		return
+	}
+	w.after(stopWithin, func() {
+		troubled := func(m *machine) bool { return m.troubledSince(asked) || epoch.Add(m.slowDiskUntil).After(asked) }
+		if _, ended := c.firstStops[fill]; !ended && w.quorum.leader == leader && !w.quorum.tampered && !w.isDark(fill) &&
+			!slices.ContainsFunc(slices.Concat(w.controls, w.readouts, w.farm), troubled) {
+			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, stopWithin)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
+)
+
+// OfferMenu puts the scenario's menu in force on a site that has none. Control does so only if that is still true when
+// the request arrives. A site with its own boards gets no such menu, unless its file asks for the toy by giving a scenario.
+func OfferMenu(ctx context.Context, control *api.Client, s *sitefile.File) error {
+	if !s.Synthetic() && !s.GivesScenario {
+		return nil
+	}
+	if _, err := control.Menu(ctx, ""); !errors.Is(err, api.ErrNotFound) {
+		return err
+	}
+	stored, err := control.PutMenu(ctx, "the scenario's menu", MenuText(s.Scenario, 0))
+	if err == nil {
+		err = control.OfferMenu(ctx, stored.Version)
+	}
+	return err
+}
+
+// MenuText is a variant of the scenario's menu. Variant 0 starts a run.
+func MenuText(sc scenario.Scenario, variant int) []byte {
+	switch {
+	case !sc.Menu.None:
+		return reco.ReferenceMenu(variant, sc.Bad.Traps())
+	case variant == 0:
+		return menu.None
+	}
+	return fmt.Appendf(nil, "name: none-%d\n", variant)
+}

@@ -1,0 +1,28 @@
+package launch
+
+import (
+	"errors"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+func TestUpWaitsForReadinessOnlyOfNodesThatArePresent(t *testing.T) {
+	node := site.Node{Role: site.Readout}
+	for _, c := range []struct {
+		status api.NodeStatus
+		want   error
+	}{
+		{api.NodeStatus{Standing: api.Present, Alive: true, Ready: true}, nil},
+		{api.NodeStatus{Standing: api.Present, Alive: true}, api.ErrNotReady},
+		{api.NodeStatus{Standing: api.Absent, Alive: true}, nil},
+		{api.NodeStatus{Standing: api.Retired, Alive: true}, nil},
+		{api.NodeStatus{Standing: api.Absent}, api.ErrNotReady},
+	} {
+		c.status.Name = node.Name()
+		if err := checkNodesUp([]site.Node{node}, api.Status{Nodes: []api.NodeStatus{c.status}}); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c.status, err)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package monitor
+
+import (
+	"fmt"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// unmarkedAfterS is how long a readout may have no mark.
+const unmarkedAfterS = 2
+
+// feederAlarms names the readouts that are up, but whose boards have stopped feeding them.
+func feederAlarms(o *observation) {
+	var names []string
+	var boards, rate float64
+	for n, p := range o.live(site.Readout) {
+		rate = max(rate, p.gauge("beam_rate"))
+		if unfed := p.gauge("unfed_boards"); n.Standing == api.Present && (unfed > 0 || p.gauge("unmarked_s") >= unmarkedAfterS) {
+			names, boards = append(names, n.Name), boards+unfed
+		}
+	}
+	if len(names) == 0 || !o.running() {
+		return
+	}
+	message := "No marks come from the feeder of " + someOf(names)
+	if boards > 0 {
+		message = fmt.Sprintf("%.0f boards are not fed to %s", boards, someOf(names))
+	}
+	o.raise(api.Alarm{
+		Name: "feeder_stalled", Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyFeeder, names...),
+		Message: fmt.Sprintf("%s, which holds up or spoils %.0f events a second", message, max(rate, o.Rates.Built)),
+		Action: "Restart the feeder or driver; it is taken back by itself. The readout's log, and boards.log in its folder, say why it was refused or ended. " +
+			"To save events without its boards, use `kestrel board mask`.",
+	})
+}
+
+// feedingAlarms names the readouts whose boards cannot take a run, or send what cannot be taken.
+func feedingAlarms(o *observation) {
+	var refusing, oversize, mistaken []string
+	var cause string
+	for n, p := range o.live(site.Readout) {
+		if n.Obstacle != nil && n.Obstacle.Lasting && n.Standing == api.Present {
+			refusing, cause = append(refusing, n.Name), n.Obstacle.Cause
+		}
+		if p.rate("oversize_events") > 0 {
+			oversize = append(oversize, n.Name)
+		}
+		if p.rate("feeder_mistakes") > 0 {
+			mistaken = append(mistaken, n.Name)
+		}
+	}
+	if len(oversize) > 0 || o.sum(site.Farm, "oversize_events") > 0 {
+		o.raise(api.Alarm{
+			Name: "event_too_large", Severity: api.Warning, Losing: true, Parties: api.Parties(api.PartyFeeder, oversize...),
+			Message: fmt.Sprintf("Events are dead time for their size: the limit is %d MiB, or half of buffer_bytes if that is less", event.MaxEventBytes>>20),
+			Action:  "Look for a noisy board. The logs of the readouts and the farm name the events.",
+		})
+	}
+	raise := func(name string, readouts []string, format, action string, more ...any) {
+		if len(readouts) > 0 {
+			message := fmt.Sprintf(format, append([]any{someOf(readouts)}, more...)...)
+			o.raise(api.Alarm{Name: name, Severity: api.Warning, Parties: api.Parties(api.PartyFeeder, readouts...), Message: message, Action: action})
+		}
+	}
+	raise("board_program", refusing, "%s cannot take a run: %s", "Correct the board program or the site file. The program's output is in boards.log, in the readout's folder.", cause)
+	raise("feeder_mistakes", mistaken, "Bad packets or marks come to %s, and are passed over", "Check the feeder or driver. The readout's log says what was wrong.")
+}

@@ -1,0 +1,39 @@
+package monitor
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+func TestAStalledFeederIsNamedByItsReadout(t *testing.T) {
+	o := &observation{Status: &api.Status{Run: &api.RunInfo{}}}
+	for i, gauges := range []map[string]float64{{"unmarked_s": 0.4, "beam_rate": 700}, {"unmarked_s": 2.5}, {"unfed_boards": 12}} {
+		o.Nodes = append(o.Nodes, api.NodeStatus{Name: site.Node{Role: site.Readout, Index: i}.Name(), Role: site.Readout, Alive: true, Standing: api.Present})
+		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &api.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
+	}
+	feederAlarms(o)
+	if len(o.raised) != 1 || !reflect.DeepEqual(o.raised[0].Parties, api.Parties(api.PartyFeeder, "readout-1", "readout-2")) ||
+		!strings.Contains(o.raised[0].Message, "700 events a second") {
+		t.Errorf("%+v", o.raised)
+	}
+}
+
+func TestWhatIsWrongWithAFeederIsNamed(t *testing.T) {
+	now := time.Now()
+	counted := telemetry.Snapshot{Counters: map[string]int64{"oversize_events": 1, "feeder_mistakes": 1}}
+	o := &observation{Status: &api.Status{}}
+	o.Nodes = []api.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: api.Present, Obstacle: &api.Obstacle{Cause: "no card", Lasting: true}}}
+	o.pulses = []pulse{{measured: true, base: heard{Heartbeat: &api.Heartbeat{}, at: now}, last: heard{Heartbeat: &api.Heartbeat{Metrics: counted}, at: now.Add(time.Second)}}}
+	feedingAlarms(o)
+	for i, want := range []string{"8 MiB", "readout-0 cannot take a run: no card", "come to readout-0"} {
+		if len(o.raised) != 3 || !strings.Contains(o.raised[i].Message, want) {
+			t.Fatalf("%+v lacks %q", o.raised, want)
+		}
+	}
+}

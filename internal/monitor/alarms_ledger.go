@@ -1,0 +1,56 @@
+package monitor
+
+import (
+	"fmt"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func staleLedger(o *observation) {
+	if o.ledger.Stale == "" {
+		return
+	}
+	o.raise(api.Alarm{
+		Name: "ledger_stale", Severity: api.Critical, Parties: api.Parties(api.PartyRole, "control"),
+		Message: "Control's ledger is older than the stores: " + o.ledger.Stale + ". Nothing is deleted, stage two waits, and no run starts",
+		Action:  "Start every store, and run `kestrel recover`.",
+	})
+}
+
+func foreignStores(o *observation) {
+	names := o.ledger.Foreign
+	o.raiseIf(len(names) > 0, api.Critical, "store_foreign",
+		"These stores hold the data of another ledger, which is neither read nor checked: "+someOf(names),
+		"Keep their disks. If they are this site's, stop it, move the folders of control and of the other stores aside, start it, and run `kestrel recover`.",
+		api.Parties(api.PartyNode, names...)...)
+}
+
+// misreadMenuAlarm is raised while the menu in force is one that an earlier release accepted, and that this one would
+// refuse.
+func misreadMenuAlarm(o *observation) {
+	if o.ledger.MenuWarning == "" {
+		return
+	}
+	o.raise(api.Alarm{
+		Name: "menu_misread", Severity: api.Warning, Parties: api.Parties(api.PartyMenu, o.Menu),
+		Message: "The " + o.ledger.MenuWarning,
+		Action:  "Have its author mend a copy from `kestrel menu show`, and switch to that.",
+	})
+}
+
+// lateRunAlarm announces the newest run that control has opened by itself.
+func lateRunAlarm(o *observation) {
+	run := o.ledger.LateRun
+	if run == nil {
+		return
+	}
+	message := fmt.Sprintf("Events from ID %d on turned up after the fill of run %d had finished, and are decided in run %d", run.IDs.First, run.Fill, run.Number)
+	if run.Totals.DeadTime+run.Totals.Incomplete > 0 {
+		message += fmt.Sprintf(": %d are incomplete, and %d dead time", run.Totals.Incomplete, run.Totals.DeadTime)
+	}
+	o.raise(api.Alarm{
+		Name: "late_run", Severity: api.Warning, Parties: api.Parties(api.PartyRole, "readout"),
+		Message: message,
+		Action:  fmt.Sprintf("A readout missed the stop, or returned with an old disk. Read and transfer them with `--run %d`.", run.Number),
+	})
+}

@@ -1,0 +1,116 @@
+package monitor
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// outsideFor is how long a control node may take to join the quorum.
+const outsideFor = 3 * time.Second
+
+// advisedLedgerBytes is the largest database that etcd is designed for. It is not set as a quota, because past a quota
+// no member could become leader, and nothing could even be read.
+const advisedLedgerBytes = 8 << 30
+
+func diskAlarms(o *observation) {
+	const makeRoom = "Free finished runs with `kestrel transfer --free`, or add stores. Never delete segment files by hand."
+	full, _ := o.flagged("disk_full", site.Store)
+	failing, _ := o.flagged("disk_refusing", site.Store)
+	racks := o.racks(func(n api.NodeStatus) bool {
+		return n.Alive && !slices.Contains(full, n.Name) && !slices.Contains(failing, n.Name)
+	})
+	severity, effect := api.Warning, ""
+	if racks < 2 {
+		severity, effect = api.Critical, ", so events cannot be stored on two racks"
+	}
+	losing := racks < 2 && o.Rates.DeadTime > 0
+	o.blame(full, api.Alarm{Name: "store_full", Severity: severity, Losing: losing, Message: "Disk full" + effect, Action: makeRoom})
+	o.blame(failing, api.Alarm{
+		Name: "store_failing", Severity: severity, Losing: losing, Message: "Disk refusing writes" + effect,
+		Action: "The store's log has the error, and it tries again by itself. If that lasts, `kestrel node retire` it and replace the disk.",
+	})
+
+	filling, pulses := o.flagged("disk_filling", site.Store)
+	free, soonest := math.Inf(1), math.Inf(1)
+	for _, p := range pulses {
+		free = min(free, p.gauge("disk_free_bytes"))
+		if in := p.gauge("disk_full_in_s"); in > 0 {
+			soonest = min(soonest, in)
+		}
+	}
+	if len(filling) > 0 {
+		message := fmt.Sprintf("Disk filling, with as little as %s left", humanize.IBytes(uint64(free)))
+		if soonest < 1e6 {
+			message += fmt.Sprintf(", or %v at this pace", time.Duration(math.Ceil(soonest))*time.Second)
+		}
+		o.blame(filling, api.Alarm{Name: "store_filling", Severity: api.Warning, Message: message, Action: makeRoom})
+	}
+
+	denied, _ := o.flagged("disk_denied", site.Store)
+	o.blame(denied, api.Alarm{
+		Name: "store_permissions", Severity: api.Warning, Message: "Not permitted to read its own files",
+		Action: "The disk is sound. Give the store's folder, and all that is in it, to the user that the store runs as.",
+	})
+
+	damaged, _ := o.flagged("disk_damage", site.Store)
+	o.blame(damaged, api.Alarm{
+		Name: "store_damage", Severity: api.Warning, Message: "Damaged or unreadable files found",
+		Action: "They are repaired from the other copy, and the store's log names them. If this recurs, `kestrel node retire` the store and replace its disk.",
+	})
+}
+
+func quorumAlarms(o *observation) {
+	var outside []string
+	var size float64
+	for n, p := range o.live(site.Control) {
+		if p.gauge("outside_quorum_s") > outsideFor.Seconds() && !o.waking {
+			outside = append(outside, n.Name)
+		}
+		size = max(size, p.gauge("ledger_bytes"))
+	}
+	o.blame(outside, api.Alarm{
+		Name: "control_outside_quorum", Severity: api.Warning, Message: "Running, but no part of control's quorum",
+		Action: "Stop no other control node. Its log says what it waits for; check its disk, and its peer port from the other control nodes.",
+	})
+	if size > advisedLedgerBytes/2 {
+		o.raise(api.Alarm{
+			Name: "ledger_large", Severity: api.Warning, Parties: api.Parties(api.PartyRole, site.Control),
+			Message: fmt.Sprintf("Control's database has %s, and etcd is made for %s", humanize.IBytes(uint64(size)), humanize.IBytes(advisedLedgerBytes)),
+			Action:  "Elections and restarts grow slow. Let stage two finish its backlog, use longer blocks, and keep twice that size free on control's disks.",
+		})
+	}
+}
+
+func nameAlarms(o *observation) {
+	names, _ := o.flagged("names_unresolved", site.Roles...)
+	o.blame(names, api.Alarm{
+		Name: "names_unresolved", Severity: api.Warning, Message: "DNS gives no address for some of the site's hosts, as seen from",
+		Action: "Running nodes keep the addresses that they have, but a restarted one needs DNS. Their logs name the hosts.",
+	})
+}
+
+func certificateAlarms(o *observation) {
+	var nodes, due []string
+	for _, role := range site.Roles {
+		for n, p := range o.live(role) {
+			for holder, at := range telemetry.Family(p.last.Metrics.Gauges, "certificate_ends_at") {
+				if at > 0 {
+					nodes, due = append(nodes, n.Name), append(due, holder+" on "+time.Unix(int64(at), 0).UTC().Format(time.DateOnly))
+				}
+			}
+		}
+	}
+	slices.Sort(due)
+	o.blame(slices.Compact(nodes), api.Alarm{
+		Name: "credentials_expiring", Severity: api.Warning, Message: "Certificates end (" + someOf(slices.Compact(due)) + "), as seen from",
+		Action: "Renew a user's with `kestrel site user`, and web.pem with `kestrel site init`. For node.pem, make new credentials between runs.",
+	})
+}

@@ -1,0 +1,99 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	// uncalledAfterS is how long a readout may go without a dispatcher's call.
+	uncalledAfterS = 4
+	// staleAfter is the age at which a heartbeat no longer counts as the dispatcher's, so that its successor's is used.
+	staleAfter = 2500 * time.Millisecond
+)
+
+// heldUpAlarms names the readouts that events wait for, or are built without.
+func heldUpAlarms(o *observation) {
+	if names, rate := o.dispatcherSays("readout_awaited"); len(names) > 0 {
+		rate = min(rate, cmp.Or(o.Rates.Input, rate)) // the dispatcher's estimate jumps when it first notices
+		waiting := fmt.Sprintf("%.0f events a second", rate)
+		if rate < 1 { // the beam has ended
+			waiting = "Events"
+		}
+		o.raise(api.Alarm{
+			Name: "readout_awaited", Severity: api.Critical, Size: rate, Parties: api.Parties(api.PartyNode, names...),
+			Message: fmt.Sprintf("%s are waiting for %s, whose marks do not come", waiting, someOf(names)),
+			Action: "Restart it or its feeder, or start a spare. Events are lost once its ring or the other readouts' spills are full. " +
+				"To go on without its boards, use `kestrel board mask`.",
+		})
+	}
+	names, rate := o.dispatcherSays("readout_skipped")
+	losing, action := len(names) > 0, "Restart it or its feeder, or start a spare; it is taken back by itself."
+	message := fmt.Sprintf("%.0f events a second are incomplete, since they are built without %s", rate, someOf(names))
+	if !losing && !o.running() {
+		for _, n := range o.Nodes {
+			if n.Role == site.Readout && n.Standing != api.Present {
+				names = append(names, n.Name)
+			}
+		}
+		message = "Recorded as absent, so events will be built without it: " + someOf(names)
+	}
+	if slices.ContainsFunc(o.Nodes, func(n api.NodeStatus) bool { return n.Standing != api.Present && slices.Contains(names, n.Name) }) {
+		action = "Once it is repaired, take it back with `kestrel node present`."
+	}
+	if len(names) > 0 {
+		o.raise(api.Alarm{
+			Name: "readout_absent", Severity: api.Critical, Losing: losing, EventsPerS: rate, Parties: api.Parties(api.PartyNode, names...),
+			Message: message, Action: action + " To save events without its boards, use `kestrel board mask`.",
+		})
+	}
+	names, _ = o.dispatcherSays("readout_out_of_step")
+	o.raiseIf(len(names) > 0, api.Critical, "marks_outvoted", "Blocks begin at other IDs than on the other readouts: "+someOf(names),
+		"Its marks do not count. Resynchronise its boards' event counter, and let its feeder connect again; it is then taken back by itself.", api.Parties(api.PartyFeeder, names...)...)
+}
+
+func successionAlarms(o *observation) {
+	raise := func(gauge string, least float64, severity api.Severity, name, message, action string) {
+		var names []string
+		for n, p := range o.live(site.Readout) {
+			if n.Standing == api.Present && p.gauge(gauge) >= least {
+				names = append(names, n.Name)
+			}
+		}
+		o.raiseIf(len(names) > 0, severity, name, message+someOf(names), action, api.Parties(api.PartyNode, names...)...)
+	}
+	if o.running() {
+		raise("uncalled_s", uncalledAfterS, api.Critical, "readout_unreached", "Running, but not reached by a dispatcher: ",
+			"Events may wait for it, or be built without it. Check the network between the readouts.")
+	}
+	raise("state_unsaved", 1, api.Warning, "readout_disk", "Cannot write its state file: ",
+		"Make room on its disk, or replace it. The beam goes on, but a run ends only once some readout can write.")
+	raise("orders_refused", 1, api.Critical, "orders_refused", "Control does not know of a run that these readouts have taken: ",
+		"The ledger is older than the site: run `kestrel recover`. Only if control and the stores were emptied on purpose, empty the readouts' folders too.")
+}
+
+// cablingAlarm is raised when a run cannot be built, because the site file has gained or lost readouts since the run
+// began.
+func cablingAlarm(o *observation) {
+	if !o.running() || len(o.Run.Detector.Cabling) == 0 {
+		return
+	}
+	had, has := len(o.Run.Detector.Cabling), 0
+	for _, n := range o.Nodes {
+		if n.Role == site.Readout {
+			has++
+		}
+	}
+	if had != has {
+		o.raise(api.Alarm{
+			Name: "readouts_changed", Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyOperator, "the site file"),
+			Message: fmt.Sprintf("Nothing is built: run %d has %d readouts, and the site file %d", o.Run.Number, had, has),
+			Action:  "Restart all nodes with the old site file, and change it once the run has ended. Record a readout that is gone with `kestrel node absent`.",
+		})
+	}
+}

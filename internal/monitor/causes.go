@@ -1,0 +1,211 @@
+package monitor
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// This file finds the cause of a symptom. It follows the data's path and
+// stops at the first fault, since everything downstream only shows its effects.
+
+const (
+	// aftermath is how long a backlog is still blamed on a fault that has ended.
+	aftermath = 30 * time.Second
+	// justBefore is how long a fault that has left no backlog is remembered, since its symptoms take that long to show.
+	justBefore = 3 * time.Second
+	// leastLacking is the share of the incomplete events that must lack a board before that board is named. Otherwise
+	// stray bad fragments would name every board in turn.
+	leastLacking = 0.1
+)
+
+// late reports whether a node has missed heartbeats. This is sooner than silent, because symptoms appear before the
+// alarm for a silent node does, and must not be blamed on another party meanwhile.
+func (o *observation) late(n api.NodeStatus) bool { return n.SilentS > o.lateAfter.Seconds() }
+
+func nodeParties(names []string) []api.Party { return api.Parties(api.PartyNode, names...) }
+
+// named returns the parties of a kind in the alarms raised so far.
+func (o *observation) named(kind api.PartyKind) (parties []api.Party) {
+	seen := map[api.Party]bool{}
+	for _, alarm := range o.raised {
+		for _, party := range alarm.Parties {
+			if party.Kind == kind && !seen[party] {
+				parties, seen[party] = append(parties, party), true
+			}
+		}
+	}
+	return parties
+}
+
+// lateReadouts names the readouts that have missed heartbeats and have a board that is not masked.
+func (o *observation) lateReadouts() []string {
+	return o.nodes(site.Readout, func(n api.NodeStatus) bool { return o.late(n) && !o.allMasked(n) })
+}
+
+// faultySources is the readouts and feeders that deliver no data.
+func (o *observation) faultySources() []api.Party {
+	var awaited []api.Party
+	if at := slices.IndexFunc(o.raised, func(a api.Alarm) bool { return a.Name == "readout_awaited" }); at >= 0 {
+		awaited = o.raised[at].Parties
+	}
+	return first(nodeParties(o.lateReadouts()), awaited, o.named(api.PartyFeeder))
+}
+
+// faultyStores names the stores that take no writes, but only if the working stores do not span two racks.
+func (o *observation) faultyStores() []api.Party {
+	works := func(n api.NodeStatus) bool { return !o.late(n) && (n.Ready || !n.Alive) } // a store that a new leader has yet to hear counts as working
+	if o.racks(works) >= 2 {
+		return nil
+	}
+	return nodeParties(o.nodes(site.Store, func(n api.NodeStatus) bool { return !works(n) }))
+}
+
+// faultyFarm is the farm nodes that are down, if they are enough to matter.
+func (o *observation) faultyFarm() []api.Party {
+	late, all := o.nodes(site.Farm, o.late), o.nodes(site.Farm, anyNode)
+	if len(all) == 0 {
+		return api.Parties(api.PartyRole, site.Farm)
+	}
+	if 10*len(late) < len(all) {
+		return nil
+	}
+	return nodeParties(late)
+}
+
+// causes remembers which parties have lately held events up.
+type causes struct {
+	building, stageTwo suspects // for each of the two places where events wait
+	spillFill          peak
+	slow               map[string]stretch // by farm node
+}
+
+// suspects is when each party was last found at fault.
+type suspects map[api.Party]time.Time
+
+// blame records the parties that are at fault now, and returns all that were within the remembered time. A node that
+// limps is found only now and then, so parties of the same kind that were found just before stay on the list.
+func (s *suspects) blame(found []api.Party, now time.Time, remembered time.Duration) []api.Party {
+	if len(found) > 0 {
+		maps.DeleteFunc(*s, func(p api.Party, seen time.Time) bool { return now.Sub(seen) > justBefore || p.Kind != found[0].Kind })
+	}
+	maps.DeleteFunc(*s, func(_ api.Party, seen time.Time) bool { return now.Sub(seen) > remembered })
+	if *s == nil {
+		*s = suspects{}
+	}
+	for _, party := range found {
+		(*s)[party] = now
+	}
+	return slices.SortedFunc(maps.Keys(*s), func(a, b api.Party) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
+}
+
+// find returns the parties that keep events waiting in the readouts, and those that keep them waiting in the buffer.
+func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
+	if o.Run == nil || o.Run.Drained {
+		*c = causes{} // with no events there is no aftermath
+	}
+	var hold, buffer []api.Party
+	if o.Backlog.Held {
+		hold = api.Parties(api.PartyOperator, "the hold on stage two")
+	}
+	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
+	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time, aftermath), api.Parties(api.PartyRole, site.Farm))
+	if o.Buffer.Fill > bufferCritical {
+		buffer = stageTwo
+	}
+	remembered := justBefore
+	if o.buildingLags() {
+		remembered = aftermath
+	}
+	// A cause that has ended is blamed for the backlog that it left.
+	return c.building.blame(first(sources, stores, buffer, farm, o.shortOf()), o.Time, remembered), stageTwo
+}
+
+// buildingLags reports whether events are spilled, shed for the farm's sake or given up.
+func (o *observation) buildingLags() bool {
+	return o.Metrics.Gauges["spill_fill"]+o.causes.spillFill.value+o.Rates.Spilled+o.Rates.DeadTime > 0 || o.EarlyPrescales
+}
+
+// stretch is a period during which a condition held, with only short breaks.
+type stretch struct{ from, to time.Time }
+
+// slowFarm names the farm nodes that the dispatcher has found slow for several seconds. A node that limps is quick now
+// and then, so a short break does not clear it.
+func (c *causes) slowFarm(o *observation) (names []string) {
+	const hiccup, longBreak = 3 * time.Second, 1500 * time.Millisecond
+	maps.DeleteFunc(c.slow, func(_ string, s stretch) bool { return o.Time.Sub(s.to) > longBreak })
+	if c.slow == nil {
+		c.slow = map[string]stretch{}
+	}
+	flagged, _ := o.dispatcherSays("builder_slow")
+	// Builders that wait for a readout or the stores are slow through no fault of their own.
+	if len(o.faultySources())+len(o.faultyStores()) > 0 || 2*len(flagged) > len(o.nodes(site.Farm, anyNode)) {
+		clear(c.slow)
+		return nil
+	}
+	for _, name := range flagged {
+		c.slow[name] = stretch{cmp.Or(c.slow[name].from, o.Time), o.Time}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.slow)) {
+		if s := c.slow[name]; s.to.Sub(s.from) >= hiccup {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func first(lists ...[]api.Party) []api.Party {
+	for _, parties := range lists {
+		if len(parties) > 0 {
+			return parties
+		}
+	}
+	return nil
+}
+
+// blameFeeders blames the feeder in place of a readout that is up but gets no input.
+func (o *observation) blameFeeders() {
+	feeders := o.named(api.PartyFeeder)
+	for n, p := range o.live(site.Readout) {
+		if !o.late(n) && p.gauge("unmarked_s") >= unmarkedAfterS/2 { // the dispatcher may notice before the feeder's own alarm
+			feeders = append(feeders, api.Party{Kind: api.PartyFeeder, Name: n.Name})
+		}
+	}
+	for _, alarm := range o.raised {
+		for i, party := range alarm.Parties {
+			feeder := api.Party{Kind: api.PartyFeeder, Name: party.Name}
+			if (alarm.Name == "readout_awaited" || alarm.Name == "readout_absent") && slices.Contains(feeders, feeder) {
+				alarm.Parties[i] = feeder
+			}
+		}
+	}
+}
+
+// lackingFragments names the boards that incomplete events lack. If those are all the boards of a readout, it names the
+// readout or its feeder instead.
+func (o *observation) lackingFragments() (parties []api.Party) {
+	feeders := o.named(api.PartyFeeder)
+	for _, n := range o.Nodes {
+		var boards []int
+		for board := n.FirstBoard; board < n.FirstBoard+n.Boards; board++ {
+			if perS := o.Rates.Boards[strconv.Itoa(board)]; perS > 0 && perS >= min(max(leastLacking*o.Rates.Incomplete, leastIncompletePerS), o.Rates.Incomplete/2) {
+				boards = append(boards, board)
+			}
+		}
+		switch feeder := (api.Party{Kind: api.PartyFeeder, Name: n.Name}); {
+		case len(boards) == 0:
+		case slices.Contains(feeders, feeder):
+			parties = append(parties, feeder)
+		case o.late(n) || n.Standing != api.Present || len(boards) == n.Boards && n.Boards > 1:
+			parties = append(parties, api.Party{Kind: api.PartyNode, Name: n.Name})
+		default:
+			parties = append(parties, api.Parties(api.PartyBoard, boards...)...)
+		}
+	}
+	return parties
+}

@@ -1,0 +1,219 @@
+// Package linerates follows how often each line of a menu passes events, and says which lines are hot or dead. A line
+// is measured against the events that it really examined. So its state does not depend on its sample, lost reports, the
+// beam's rate or trouble in other lines. The package reads no clock.
+package linerates
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/monitor/gaps"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const (
+	// window is the length of one half of the sliding window over which the present share is taken.
+	window = 4 * time.Second
+	// A line is hot if it passes hotFactor times its usual share of events, or more than hotShare of all events.
+	hotFactor, hotShare = 3, 0.1
+	// A line that has never passed an event counts as dead once an average line would have passed this many.
+	averageOfDead = 1000
+)
+
+// Usual is a line's learnt behaviour. It is kept by the line's name, so it survives a change of menu or of leader.
+type Usual struct {
+	// Stages has the line's passes among the events that it examined, and then its saved events among those passes.
+	Stages [2]gaps.Series `json:"stages"`
+	// DeadAt is the stage, 1 or 2, at which the line has stopped selecting, or else 0.
+	DeadAt int `json:"dead_at,omitempty"`
+	// Meant says that the crew has accepted the line's share, even if that is over hotShare.
+	Meant bool `json:"meant,omitempty"`
+}
+
+// Meter is not safe for concurrent use. The zero value follows no menu.
+type Meter struct {
+	// Usual may be set, from stored records, before the first call of Follow.
+	Usual map[string]*Usual
+
+	version string
+	lines   []line
+
+	began            time.Time // of the newer half of the window
+	judged, saved    counts
+	anyPass, anySave gaps.Series // in the events of stage one, and of stage two
+}
+
+// counts is the older and the newer half of the window.
+type counts [2]float64
+
+func (c counts) sum() float64 { return c[0] + c[1] }
+func (c *counts) turn()       { c[0], c[1] = c[1], 0 }
+
+type line struct {
+	*Usual
+	menu.Line
+	protected bool // early prescales never keep it from an event
+
+	passed, reached, fired counts
+	// unfair is above 0 for a half of the window in which the line missed events or saw incomplete ones. Such a half is
+	// not judged or learnt from.
+	unfair counts
+	hot    bool
+}
+
+// Follow switches to another menu. Reports on other menus are ignored from then on.
+func (m *Meter) Follow(followed *menu.Menu) {
+	before, changed := m.Usual, m.version != ""
+	*m = Meter{version: followed.Version, Usual: map[string]*Usual{}}
+	for _, l := range followed.Lines {
+		usual, protected := before[l.Name], false
+		if usual == nil || changed && usual.Stages[0].Hits == 0 { // a line that has never passed gets a fresh chance
+			usual = &Usual{}
+		}
+		for _, stream := range l.Streams {
+			protected = protected || followed.Streams[stream].Protected
+		}
+		m.Usual[l.Name], m.lines = usual, append(m.lines, line{Usual: usual, Line: l, protected: protected})
+	}
+}
+
+// Version is the version of the menu that is being followed.
+func (m *Meter) Version() string { return m.version }
+
+// Hear adds a farm node's report.
+func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
+	of := func(family string) telemetry.Tally { return tallies[telemetry.Labelled(family, m.version)] }
+	events := map[int]float64{}
+	for index, n := range of(api.TallyEvents).All {
+		events[index] = float64(n)
+	}
+	m.judged[1] += events[api.StageOneJudged]
+	m.saved[1] += events[api.StageTwoSaved]
+	m.anyPass.Add(events[api.StageOneJudged], events[api.StageOnePassed])
+	m.anySave.Add(events[api.StageTwoJudged], events[api.StageTwoSaved])
+	add := func(family string, to func(*line) *counts) {
+		for index, n := range of(family).All {
+			if index >= 0 && index < len(m.lines) {
+				to(&m.lines[index])[1] += float64(n)
+			}
+		}
+	}
+	add(api.TallyPassed, func(l *line) *counts { return &l.passed })
+	add(api.TallyReached, func(l *line) *counts { return &l.reached })
+	add(api.TallyFired, func(l *line) *counts { return &l.fired })
+}
+
+// Conditions is what keeps lines from seeing their events at present.
+type Conditions struct {
+	EarlyPrescales bool // they do not affect the lines of protected streams
+	// Lacking means that many events lack boards that are not masked, so the fault is not the menu's.
+	Lacking bool
+}
+
+// Tick judges each line, and advances the window. The counts that leave the window are added to the line's usual
+// behaviour.
+func (m *Meter) Tick(now time.Time, c Conditions) {
+	if c.Lacking {
+		m.anyPass.Since, m.anySave.Since = 0, 0
+	}
+	turn := now.Sub(m.began) >= window
+	for i := range m.lines {
+		l := &m.lines[i]
+		if l.Off || c.Lacking || c.EarlyPrescales && !l.protected {
+			l.unfair[1]++
+		}
+		risen := m.judge(l)
+		if !turn {
+			continue
+		}
+		if l.unfair.sum() == 0 && !risen {
+			l.Stages[0].Add(l.examined(m.judged[0]), l.passed[0])
+			l.Stages[1].Add(l.reached[0], l.fired[0])
+		}
+		for _, c := range []*counts{&l.passed, &l.reached, &l.fired, &l.unfair} {
+			c.turn()
+		}
+	}
+	if turn {
+		m.began = now
+		m.judged.turn()
+		m.saved.turn()
+	}
+}
+
+func (l *line) examined(judged float64) float64 { return judged / float64(max(l.Sample, 1)) }
+
+// judge finds whether the line is hot or dead, and reports whether it passes far more than it used to.
+func (m *Meter) judge(l *line) (risen bool) {
+	judged, passed := m.judged.sum(), l.passed.sum()
+	if l.DeadAt == 1 && passed > 0 || l.DeadAt == 2 && l.fired.sum() > 0 {
+		l.Stages[l.DeadAt-1].Resume()
+		l.DeadAt, l.unfair = 0, counts{1, 1} // the window still has part of the gap
+	}
+	if l.unfair.sum() > 0 {
+		return l.hot
+	}
+	one, examined := l.Stages[0], l.examined(judged)
+	averagePasses := (one.Since + examined) * m.anyPass.Share() / float64(len(m.lines))
+	switch risen = one.Risen(examined, passed, hotFactor); {
+	case passed == 0 && (one.Overdue(examined) || one.Hits == 0 && averagePasses > averageOfDead):
+		l.DeadAt = 1
+	case !risen && l.DeadAt == 0 && l.fired.sum() == 0 && l.Stages[1].Overdue(l.reached.sum()): // what a hot line adds is mostly noise, which stage two rejects
+		l.DeadAt = 2
+	}
+	l.hot = risen || !l.Blind && !l.Meant && gaps.Exceeds(passed, judged-passed, hotShare)
+	return risen
+}
+
+// Relearn takes the present rates of the hot lines as their usual ones from now on.
+func (m *Meter) Relearn() {
+	for i := range m.lines {
+		if l := &m.lines[i]; l.hot {
+			*l.Usual = Usual{Meant: true}
+		}
+	}
+}
+
+// Forget drops all that has been learnt of the lines.
+func (m *Meter) Forget() {
+	for i := range m.lines {
+		l := &m.lines[i]
+		*l.Usual, l.passed, l.reached, l.fired, l.hot = Usual{}, counts{}, counts{}, counts{}, false
+	}
+	m.judged, m.saved, m.anyPass, m.anySave = counts{}, counts{}, gaps.Series{}, gaps.Series{}
+}
+
+// Rates gives each line's part of the events a second that are judged and saved.
+func (m *Meter) Rates(judgedPerS, savedPerS float64) []api.LineRate {
+	rates := make([]api.LineRate, len(m.lines))
+	for i := range m.lines {
+		l, r := &m.lines[i], &rates[i]
+		*r = api.LineRate{
+			Name: l.Name, Passed: judgedPerS * l.passed.sum() / max(m.judged.sum(), 1),
+			Usual: l.examined(judgedPerS) * l.Stages[0].Share(), Saved: savedPerS * l.fired.sum() / max(m.saved.sum(), 1),
+		}
+		switch {
+		case l.Off:
+			r.State = api.LineOff
+		case l.DeadAt > 0:
+			r.State, r.DeadAt, r.NeverPassed = api.LineDead, l.DeadAt, l.Stages[0].Hits == 0
+		case l.hot:
+			r.State = api.LineHot
+		}
+	}
+	return rates
+}
+
+// Barren returns, for each stage, the number of events in a row of which it has kept none, if that is too many to be
+// chance, or else 0. The minimum counts suit a menu that keeps 1 in 100 at stage one and 1 in 300 at stage two. A
+// tighter menu's rates are learnt as it runs.
+func (m *Meter) Barren() (stageOne, stageTwo int64) {
+	barren := func(s gaps.Series, least float64) int64 {
+		if s.Since >= least && (s.Hits == 0 || s.Overdue(0)) {
+			return int64(s.Since)
+		}
+		return 0
+	}
+	return barren(m.anyPass, gaps.Unlikely*100), barren(m.anySave, gaps.Unlikely*300)
+}

@@ -1,0 +1,150 @@
+package linerates
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const lines, eventsPerS = 4096, 200_000
+
+// farm reports a menu whose lines pass from 1 event in a million to 1 in 10,000.
+type farm struct {
+	Meter
+	menu   menu.Menu
+	shares []float64
+	saves  map[int]float64 // the share of a line's passes that stage two keeps, if it runs
+	random *rand.Rand
+	now    time.Time
+}
+
+func newFarm() *farm {
+	f := &farm{random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1000, 0), saves: map[int]float64{}}
+	f.menu = menu.Menu{Version: "v1", Streams: []menu.Stream{{}, {Protected: true}}}
+	for i := range lines {
+		f.menu.Lines = append(f.menu.Lines, menu.Line{Name: fmt.Sprint("line", i), Sample: 1, Streams: []int{i % 2}})
+		f.shares = append(f.shares, 1e-6*math.Pow(100, float64(i)/lines))
+	}
+	f.Follow(&f.menu)
+	return f
+}
+
+func (f *farm) draw(mean float64) (n int64) {
+	for left := mean - f.random.ExpFloat64(); left > 0; left -= f.random.ExpFloat64() {
+		n++
+	}
+	return n
+}
+
+// run returns the lines that were marked at any time.
+func (f *farm) run(seconds int, c Conditions) map[string]api.LineState {
+	marked := map[string]api.LineState{}
+	for range seconds {
+		var passed, reached, fired telemetry.Tally
+		var all int64
+		for i, share := range f.shares {
+			n := f.draw(share * eventsPerS)
+			passed, all = append(passed, int64(i), n), all+n
+			if saves, runs := f.saves[i]; runs {
+				reached, fired = append(reached, int64(i), n), append(fired, int64(i), f.draw(saves*float64(n)))
+			}
+		}
+		f.Hear(map[string]telemetry.Tally{
+			"line_passed/" + f.version: passed, "menu_events/" + f.version: {api.StageOneJudged, eventsPerS, api.StageOnePassed, all},
+			"line_reached/" + f.version: reached, "line_fired/" + f.version: fired, "line_passed/other": {0, 1e9},
+		})
+		f.now = f.now.Add(time.Second)
+		f.Tick(f.now, c)
+		for _, l := range f.Rates(eventsPerS, 0) {
+			if l.State != "" {
+				marked[l.Name] = l.State
+			}
+		}
+	}
+	return marked
+}
+
+var ordinary Conditions
+
+func TestOnlyLinesThatChangeAreMarked(t *testing.T) {
+	f := newFarm()
+	f.shares[7] = 0
+	if got := f.run(300, ordinary); !reflect.DeepEqual(got, map[string]api.LineState{"line7": api.LineDead}) {
+		t.Fatalf("chance marked %v", got)
+	}
+	if l := f.Rates(eventsPerS, 0)[lines-1]; math.Abs(l.Passed-20) > 6 || math.Abs(l.Usual-20) > 1 {
+		t.Errorf("a line of 20 Hz shows as %+v", l)
+	}
+	f.menu.Version = "v2"
+	f.Follow(&f.menu)
+	f.shares[7], f.shares[3000], f.shares[4000] = 1e-6, 20*f.shares[3000], 0
+	want := map[string]api.LineState{"line3000": api.LineHot, "line4000": api.LineDead}
+	if got := f.run(12, ordinary); !reflect.DeepEqual(got, want) {
+		t.Fatalf("within 12 s of a new menu %v are marked", got)
+	}
+	f.run(600, ordinary)
+	if got := f.run(1, ordinary); got["line3000"] != api.LineHot || got["line4000"] != api.LineDead {
+		t.Fatalf("ten minutes later %v are marked", got)
+	}
+}
+
+func TestALineThatIsKeptFromEventsIsNotDeadAndHidesNoOther(t *testing.T) {
+	f := newFarm()
+	f.menu.Lines[9].Sample, f.shares[9] = 200_000, 0
+	f.Follow(&f.menu)
+	f.run(30, ordinary)
+	f.menu.Lines[4003].Off, f.shares[4003], f.shares[4000], f.shares[4001] = true, 0, 0, 0
+	f.Follow(&f.menu)
+	if got := f.run(30, Conditions{Lacking: true}); len(got) != 1 {
+		t.Fatalf("while events are incomplete, %v are marked", got)
+	}
+	want := map[string]api.LineState{"line4003": api.LineOff, "line4001": api.LineDead} // which is protected, as line4000 is not
+	if got := f.run(300, Conditions{EarlyPrescales: true}); !reflect.DeepEqual(got, want) {
+		t.Fatalf("%v are marked", got)
+	}
+}
+
+func TestALineDiesAtEitherStageAndIsOrdinaryOnceMended(t *testing.T) {
+	f := newFarm()
+	share := f.shares[4000]
+	f.saves[4001] = 0.2
+	f.run(15, ordinary)
+	f.shares[4000], f.saves[4001] = 0, 0
+	f.run(120, ordinary)
+	if rates := f.Rates(eventsPerS, 0); rates[4000].DeadAt != 1 || rates[4001].DeadAt != 2 {
+		t.Fatalf("the lines are %+v", rates[4000:4002])
+	}
+	f.shares[4000], f.saves[4001] = share, 0.2
+	f.run(2, ordinary)
+	if got := f.run(60, ordinary); len(got) > 0 {
+		t.Fatalf("once they are mended, %v are marked", got)
+	}
+}
+
+func TestBarren(t *testing.T) {
+	var m Meter
+	m.Follow(&menu.Menu{Version: "v"})
+	for _, c := range []struct {
+		tally    telemetry.Tally
+		one, two int64
+	}{
+		{telemetry.Tally{api.StageOneJudged, 1000}, 0, 0},
+		{telemetry.Tally{api.StageOneJudged, 1000}, 2000, 0},
+		{telemetry.Tally{api.StageOneJudged, 98_000, api.StageOnePassed, 10}, 0, 0},
+		{telemetry.Tally{api.StageOneJudged, 50_000}, 0, 0}, // five gaps of a tight menu
+		{telemetry.Tally{api.StageOneJudged, 400_000, api.StageTwoJudged, 5000}, 450_000, 5000},
+		{telemetry.Tally{api.StageOnePassed, 1, api.StageTwoSaved, 1}, 0, 0},
+	} {
+		m.Hear(map[string]telemetry.Tally{"menu_events/v": c.tally})
+		if one, two := m.Barren(); one != c.one || two != c.two {
+			t.Errorf("after %v: %d and %d", c.tally, one, two)
+		}
+	}
+}

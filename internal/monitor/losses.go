@@ -1,0 +1,183 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"valmont.example/kestrel/internal/monitor/account"
+	"valmont.example/kestrel/internal/monitor/logbook"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// This file turns the account of losses into the status's totals and the alarms. The banner and the history follow those.
+
+const (
+	// Incomplete events get their own alarm once they are incompleteWarning of all events, and come at
+	// leastIncompletePerS or more. Fewer than that only add to the run's notice of lost events.
+	incompleteWarning, incompleteCritical = 0.001, 0.01
+	leastIncompletePerS                   = 1.5
+	// eventsLost is the name of that notice.
+	eventsLost = "events_lost"
+)
+
+// countLosses updates the account, and puts the newest run's losses and live time in the status. It returns the new
+// losses, by the alarm that they belong to.
+func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs []logbook.Cost) {
+	o.LiveTime = api.LiveTime{Now: 1, Run: 1}
+	if o.Run == nil {
+		return nil
+	}
+	closedUntil := o.Time.Add(-time.Duration(o.Backlog.OldestOpenS*float64(time.Second)) - o.Run.Block)
+	followed := m.account.Followed()
+	changes := m.account.Update(o.Time, closedUntil, o.ledger.Runs, reports)
+	if len(changes) > 0 || !slices.Equal(followed, m.account.Followed()) {
+		m.logbook.Keep(accountRecord, m.account)
+	}
+	for cause, c := range changes {
+		reported := logbook.Cost{Alarm: string(cause), Lost: int64(c.Reported), From: c.From}
+		correction := logbook.Cost{Alarm: string(cause), Lost: c.Events - reported.Lost, Run: o.ledger.Runs[0].Start}
+		for _, cost := range []logbook.Cost{reported, correction} {
+			if cause == account.Unexamined {
+				cost.Alarm, cost.Lost, cost.Unexamined = string(account.Prescaled), 0, cost.Lost
+			}
+			costs = append(costs, cost)
+		}
+	}
+	o.justDropped = changes[account.Prescaled].Reported+changes[account.Unexamined].Reported > 0
+
+	lost := m.account.Runs[len(m.account.Runs)-1].Losses()
+	o.DeadTimeEvents, o.IncompleteEvents, o.PrescaledEvents, o.UnexaminedEvents = lost.DeadTime, lost.Incomplete, lost.Prescaled, lost.Unexamined
+	o.Rates.DeadTime, o.lacked = m.account.DeadPerS(), m.run.Lacked
+	if _, heard := o.dispatcher(); !heard && o.running() { // it may be cut off from control, and then only the readouts tell of what they give up
+		for _, p := range o.live(site.Readout) {
+			o.Rates.DeadTime = max(o.Rates.DeadTime, p.rate("dead_time_events"))
+		}
+	}
+	events := float64(o.Run.IDs.Len())
+	if o.running() { // the ledger knows only the blocks whose beam time is over
+		events += o.Rates.Input * max(o.Time.Sub(o.Run.Start)-time.Duration(o.Run.Blocks)*o.Run.Block, 0).Seconds()
+	}
+	o.LiveTime.Now = (1 - share(o.Rates.DeadTime, o.Rates.Input)) * (1 - o.incompleteShare())
+	if len(o.overflows) > 0 {
+		o.LiveTime.Now = 0
+	}
+	o.LiveTime.Run = 1 - share(float64(lost.DeadTime+lost.Incomplete+o.OverflowEvents), events)
+	return costs
+}
+
+func (o *observation) incompleteShare() float64 { return share(o.Rates.Incomplete, o.Rates.Built) }
+
+// share is part over whole, and at most 1.
+func share(part, whole float64) float64 {
+	if part <= 0 {
+		return 0
+	}
+	return part / max(whole, part)
+}
+
+// lossAlarms raises an alarm for each way in which events are being lost now. If there is none, it raises the notice of
+// earlier losses.
+func lossAlarms(o *observation) {
+	before := len(o.raised)
+	deadTimeAlarm(o)
+	incompleteAlarm(o)
+	prescaledAlarm(o)
+	if !slices.ContainsFunc(o.raised[before:], func(a api.Alarm) bool { return a.Losing }) {
+		lostNotice(o)
+	} else if runs := o.account.Runs; len(runs) > 0 && runs[len(runs)-1].Noted {
+		runs[len(runs)-1].Noted = false
+		o.logbook.Keep(accountRecord, o.account)
+	}
+}
+
+func deadTimeAlarm(o *observation) {
+	if perS := o.Rates.DeadTime; perS > 0 {
+		o.raise(api.Alarm{
+			Name: string(account.DeadTime), Severity: api.Critical, Losing: true, EventsPerS: perS, Parties: o.holdingUpBuilding,
+			Message: fmt.Sprintf("Dead time takes %s of events, at %s", view.Percent(share(perS, o.Rates.Input)), view.Rate(perS)),
+			Action:  relieveBuilding + " `kestrel blocks` shows the damaged blocks.",
+		})
+	}
+}
+
+func incompleteAlarm(o *observation) {
+	part, perS, margin := o.incompleteShare(), o.Rates.Incomplete, 1.0
+	if raised, _ := o.logbook.Raised(string(account.Incomplete)); raised {
+		margin = 4 // so that a share near the limit gives one alarm and not many
+	}
+	if part > 0.5 || part*margin >= incompleteWarning && perS*margin >= leastIncompletePerS {
+		o.raise(api.Alarm{
+			Name: string(account.Incomplete), Severity: criticalIf(part >= incompleteCritical), Losing: true, Size: part, EventsPerS: perS,
+			Parties: o.lackingFragments(),
+			Message: view.Percent(part) + " of events are incomplete",
+			Action:  "Mend the source, or take its boards out with `kestrel board mask`. Events that the menu selects are kept in quarantine.",
+		})
+	}
+}
+
+func prescaledAlarm(o *observation) {
+	// A level may rise and fall between two heartbeats, so the drops alone are enough.
+	early := o.rates(site.Farm, "stream_prescaled_early")
+	perS := view.Total(o.Rates.Prescaled) + view.Total(early)
+	if o.Level == 0 && !o.EarlyPrescales && perS == 0 && !o.justDropped {
+		return
+	}
+	// Once a raised level has dropped events it counts as losing them, even through a second in which it drops none.
+	dropping := o.running() && len(o.PrescaledEvents)+len(o.UnexaminedEvents) > 0
+	alarm := api.Alarm{
+		Name: string(account.Prescaled), Severity: api.Warning, Losing: perS > 0 || o.justDropped || dropping, Parties: o.holdingUpStageTwo,
+		Size: float64(o.Level), EventsPerS: perS,
+		Message: fmt.Sprintf("Prescales are at level %d of %d", o.Level, o.MaxLevel),
+		Action:  "They fall by themselves once the farm and stage two keep up. Every drop is counted in `kestrel blocks`.",
+	}
+	if o.Level == 0 {
+		alarm.Message = "Prescales were raised a moment ago"
+	}
+	if len(o.Rates.Prescaled) > 0 {
+		alarm.Message += "; they drop " + view.ByStream(o.Rates.Prescaled, view.Rate)
+	}
+	if len(early) > 0 {
+		alarm.Message += "; they leave unexamined " + view.ByStream(early, view.Rate)
+	}
+	if o.EarlyPrescales || len(early) > 0 {
+		alarm.Parties = o.holdingUpBuilding
+	}
+	o.raise(alarm)
+}
+
+// lostNotice is raised for the rest of a run that has lost events, and after the run until someone acknowledges it.
+func lostNotice(o *observation) {
+	var runs []string
+	for i, r := range slices.Backward(o.account.Runs) {
+		lost, newest := r.Losses(), i == len(o.account.Runs)-1
+		if !lost.Any() || r.Noted && !newest {
+			continue
+		}
+		text := fmt.Sprintf("Run %d has lost events: %s", r.Number, view.Losses(lost))
+		if board := mostLacked(o.lacked); newest && board != "" && lost.Incomplete > 0 {
+			text += ". Most of the incomplete ones lack board " + board
+		}
+		runs = append(runs, text)
+	}
+	o.raiseIf(len(runs) > 0, api.Warning, eventsLost, strings.Join(runs[:min(len(runs), 4)], ". "),
+		"`kestrel history` has the alarms of the time, and `kestrel blocks` the blocks. Acknowledge this once it is noted.")
+}
+
+// mostLacked is the board that accounts for over half of the missing fragments, if one does.
+func mostLacked(lacked map[string]int64) string {
+	var all int64
+	for _, events := range lacked {
+		all += events
+	}
+	boards := slices.SortedFunc(maps.Keys(lacked), func(a, b string) int { return cmp.Compare(lacked[b], lacked[a]) })
+	if len(boards) == 0 || 2*lacked[boards[0]] <= all {
+		return ""
+	}
+	return boards[0]
+}

@@ -1,0 +1,257 @@
+// Package monitor tells the shift crew what the site is doing. From the nodes' heartbeats
+// and snapshots of control's ledger it makes the status, raises the alarms and keeps the logbook.
+//
+// Its invariant is that monitoring cannot hold up the data. It never sees the ledger itself or holds its lock, and
+// neither a heartbeat nor a commit waits for the alarm rules. One pass over a snapshot is called a *look*.
+package monitor
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/monitor/account"
+	"valmont.example/kestrel/internal/monitor/costs"
+	"valmont.example/kestrel/internal/monitor/linerates"
+	"valmont.example/kestrel/internal/monitor/logbook"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
+)
+
+// unmaskLag is how long it takes for unmasked boards to show in the lines' rates.
+const unmaskLag = 5 * time.Second
+
+// Config is what a monitor needs.
+type Config struct {
+	Site   *site.Site
+	Leader string // the control node that hosts it
+	Log    *slog.Logger
+}
+
+// Monitor watches the site for one term of control's leader. It is safe for concurrent use.
+type Monitor struct {
+	config Config
+
+	// looking is held for a whole look, so that looks are in order of time. It is taken before mu.
+	looking sync.Mutex
+	last    api.Status
+	rates   []api.LineRate
+	roster  *roster
+	logbook *logbook.Logbook
+	memory
+	waking    time.Time // until then, control is catching up after a time away
+	unmasked  time.Time // when boards were last put back
+	loads     recentLoads
+	buffer    slope
+	stageTwo  progress
+	judging   costs.Meter
+	causes    causes
+	overflows overflows
+
+	mu      sync.Mutex
+	inbox   []heard // since the last look
+	unsaved map[string][]byte
+}
+
+// Open resumes from the records that earlier leaders committed. get returns nil for a key with no record. If the
+// records are unreadable the monitor starts afresh, since losing trends is better than having no leader.
+func Open(c Config, get func(key string) ([]byte, error), now time.Time) (_ *Monitor, err error) {
+	m := &Monitor{config: c, roster: newRoster(len(c.Site.Nodes), now), unsaved: map[string][]byte{}}
+	if m.logbook, err = logbook.Open(get, now); err == nil {
+		err = m.recall(get)
+	}
+	if errors.Is(err, logbook.ErrUnreadable) {
+		c.Log.Warn("trends and past alarms start afresh", "error", err)
+		m.logbook, m.memory, err = logbook.New(now), memory{}, nil
+	}
+	return m, err
+}
+
+// Hear takes a node's heartbeat, which the caller must not change afterwards.
+func (m *Monitor) Hear(beat api.Heartbeat, now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inbox = append(m.inbox, heard{&beat, now})
+}
+
+// Look makes a status from a new snapshot, and records it in the logbook. The snapshot must include the runs that it is
+// asked for. Look must be called at least once a second. All callers that arrive during one look share the next.
+func (m *Monitor) Look(snapshot func(runs []uint32) Snapshot) api.Status {
+	asked := time.Now()
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	if !m.last.Time.After(asked) {
+		m.look(snapshot(m.account.Followed()))
+	}
+	return m.last
+}
+
+func (m *Monitor) look(s Snapshot) {
+	status := s.Status
+	m.noticeAbsence(status.Time)
+	m.followMenu(s.InForce)
+	m.followRun(status.Run)
+	reports := m.readInbox()
+
+	o := &observation{Status: &status, ledger: s, pulses: m.roster.pulses(s.Members, status.Time), waking: status.Time.Before(m.waking)}
+	o.causes, o.logbook, o.account = &m.causes, m.logbook, &m.account
+	m.describe(o)
+	o.overflows = m.overflows.follow(o, m.config.Site)
+	lost := m.countLosses(o, reports)
+	m.buffer.forecast(o)
+	o.stageTwoIdle = m.stageTwo.idle(o)
+	if !m.last.Masked.Minus(o.Masked).Empty() {
+		m.unmasked = o.Time
+	}
+	lacking := o.incompleteShare() >= incompleteCritical || o.Time.Sub(m.unmasked) < unmaskLag
+	m.lines.Tick(o.Time, linerates.Conditions{EarlyPrescales: o.EarlyPrescales, Lacking: lacking})
+	m.rates = m.lines.Rates(o.Rates.Built, o.Rates.Saved)
+	o.lines, o.stuckBoards = m.rates, m.contents.stuck(o.Masked)
+	o.Costs = m.judging.Look(o.Time)
+	o.barrenOne, o.barrenTwo = m.lines.Barren()
+
+	o.Alarms = alarms(o)
+	m.logbook.Alarms(o.Alarms, o.Time, lost...)
+	m.logbook.Sample(view.Trends(status), o.Time)
+	m.keep(o)
+	m.save()
+	m.last = status
+}
+
+// readInbox enters the heartbeats that have come since the last look, and returns the losses that they report.
+func (m *Monitor) readInbox() (reports []account.Report) {
+	m.mu.Lock()
+	inbox := m.inbox
+	m.inbox = nil
+	m.mu.Unlock()
+	for _, h := range inbox {
+		before, fresh := m.roster.hear(*h.Heartbeat, h.at)
+		if !fresh {
+			continue
+		}
+		if len(h.Loads) > 0 {
+			m.loads = append(m.loads, h)
+		}
+		m.run.hear(before, h.Metrics)
+		m.lines.Hear(h.Metrics.Tallies)
+		m.judging.Hear(h.Metrics.Tallies)
+		m.contents.hear(h.Metrics.Tallies, m.config.Site.Boards())
+		for fill, loss := range h.Losses {
+			reports = append(reports, account.Report{Fill: fill, BlockLoss: loss})
+		}
+	}
+	return reports
+}
+
+// noticeAbsence records a period in which no control node was watching, because all were down, paused or without a
+// quorum. Nodes are not blamed for their silence in that period.
+func (m *Monitor) noticeAbsence(now time.Time) {
+	if away := now.Sub(m.looked); !m.looked.IsZero() && away >= aliveFor {
+		m.logbook.Resume(api.AlarmRecord{Ended: now.UTC(), Alarm: api.Alarm{
+			Name: "control_away", Severity: api.Warning, Since: m.looked, Parties: api.Parties(api.PartyRole, site.Control),
+			Message: "The control nodes were away for " + view.Span(away.Round(time.Second).Seconds()) + ", so stage two waited and no alarm was raised",
+		}})
+		m.roster.began, m.waking, m.stageTwo = now, now.Add(2*m.roster.lateAfter), progress{}
+	}
+}
+
+func (m *Monitor) followMenu(inForce api.Menu) {
+	if inForce.Version == "" || m.lines.Version() == inForce.Version {
+		return
+	}
+	outline, err := menu.Outline(inForce.Version, inForce.Text)
+	if err != nil {
+		outline = &menu.Menu{Version: inForce.Version} // it was checked when put in force
+	}
+	m.lines.Follow(outline)
+}
+
+// followRun resets the figures when a new run begins. If the crew acknowledged hot lines in the last run, their rates
+// become the usual ones. If the beam's source has changed, all usual rates are forgotten.
+func (m *Monitor) followRun(run *api.RunInfo) {
+	if run == nil || run.Number == m.run.Number {
+		return
+	}
+	if m.run.HotAcknowledged {
+		m.lines.Relearn()
+	}
+	source := crc32.ChecksumIEEE(fmt.Append(nil, run.External, run.Scenario))
+	if source != m.run.Source {
+		m.lines.Forget()
+		m.contents = nil
+	}
+	m.run = runFigures{Number: run.Number, Source: source}
+}
+
+// save hands the logbook's changes on to Changes.
+func (m *Monitor) save() {
+	changes := m.logbook.Changes()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.Copy(m.unsaved, changes)
+}
+
+// Changed reports whether Changes has anything to return.
+func (m *Monitor) Changed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.unsaved) > 0
+}
+
+// Changes returns the records that the leader is to commit, all or none.
+func (m *Monitor) Changes() (puts map[string][]byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	puts, m.unsaved = m.unsaved, map[string][]byte{}
+	return puts
+}
+
+// Past returns the trends and alarms of the last span.
+func (m *Monitor) Past(span time.Duration, now time.Time) api.Past {
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	past := api.Past{Time: now, Span: span, Alarms: m.logbook.AlarmsSince(now.Add(-span))}
+	past.Points, past.Step = m.logbook.Trends(span, now)
+	past.Losses = map[uint32]api.Losses{}
+	for _, r := range m.account.Runs {
+		past.Losses[r.Number] = r.Losses()
+	}
+	return past
+}
+
+// Alarms returns all the alarms that the logbook has kept.
+func (m *Monitor) Alarms() []api.AlarmRecord {
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	return m.logbook.AlarmsSince(time.Time{})
+}
+
+// Lines returns the rate of each line of the menu in force, as of the last look.
+func (m *Monitor) Lines() []api.LineRate {
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	return m.rates
+}
+
+// Acknowledge records that someone has seen an alarm, or reports that none of that name is raised.
+func (m *Monitor) Acknowledge(name, who string, now time.Time) bool {
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	if !m.logbook.Acknowledge(name, who, now) {
+		return false
+	}
+	if name == eventsLost {
+		for _, r := range m.account.Runs {
+			r.Noted = r.Losses().Any()
+		}
+		m.logbook.Keep(accountRecord, m.account)
+	}
+	m.save()
+	return true
+}

@@ -1,0 +1,111 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const (
+	// aliveFor is how long a node counts as alive after a heartbeat.
+	aliveFor = api.SilentAfter
+	// rateWindow is roughly the time over which rates are taken.
+	rateWindow = 2 * time.Second
+)
+
+// roster is the last heartbeats of each node. It lives only in the leader's memory.
+type roster struct {
+	// began is the start of control's present unbroken listening. A node's silence is never counted from earlier than
+	// this.
+	began time.Time
+	// lateAfter is how long a node may go unheard before its rates are no longer current.
+	lateAfter time.Duration
+	nodes     map[string]pulse
+}
+
+// pulse is a node's last heartbeat, and earlier ones to take rates from.
+type pulse struct {
+	last, recent, base heard // base is between one and two windows old
+	// first means that last is the first heartbeat after a gap. It may have been made long before and retried through
+	// an election, so no rate is taken from it.
+	first bool
+	// measured means that the node's rates are current.
+	measured bool
+	restarts []time.Time // the recent ones
+	skew     skew
+}
+
+type heard struct {
+	*api.Heartbeat
+	at time.Time
+}
+
+// LateAfter is how long a node of a site of this size may go unheard before it has missed heartbeats.
+func LateAfter(nodes int) time.Duration { return time.Second + node.HeartbeatPeriod(nodes) }
+
+func newRoster(nodes int, now time.Time) *roster {
+	return &roster{began: now, lateAfter: LateAfter(nodes), nodes: map[string]pulse{}}
+}
+
+// hear records a heartbeat. It returns what the node's process had counted before, and whether the heartbeat is fresh.
+// A heartbeat that is repeated, or was made for an earlier leader, is not fresh, because it may have been counted
+// already.
+func (r *roster) hear(beat api.Heartbeat, now time.Time) (before telemetry.Snapshot, fresh bool) {
+	name, news := beat.Node.Name(), heard{&beat, now}
+	p, known := r.nodes[name]
+	restarted := known && p.last.Boot != beat.Boot
+	switch {
+	case !known:
+		before, fresh = beat.Metrics, beat.ClockNs == 0 || beat.ClockNs >= r.began.UnixNano()
+	case restarted:
+		p.restarts, fresh = append(slices.Clip(p.restarts[max(len(p.restarts)-mostRestarts, 0):]), now), true
+	default:
+		before, fresh = p.last.Metrics, beat.ClockNs == 0 || beat.ClockNs != p.last.ClockNs
+	}
+	switch {
+	case !known || restarted || now.Sub(p.last.at) >= aliveFor:
+		p.recent, p.base, p.first = news, news, true
+	case p.first:
+		p.recent, p.base, p.first = news, news, false
+	case now.Sub(p.recent.at) >= rateWindow:
+		p.base, p.recent = p.recent, news
+	}
+	p.last = news
+	p.skew.hear(beat, now)
+	r.nodes[name] = p
+	return before, fresh
+}
+
+func (p pulse) alive(now time.Time) bool {
+	return p.last.Heartbeat != nil && now.Sub(p.last.at) < aliveFor
+}
+
+// rate is how fast a counter is rising, or 0 if that is not known.
+func (p pulse) rate(counter string) float64 {
+	if !p.measured {
+		return 0
+	}
+	return p.lastRate(counter)
+}
+
+// lastRate is how fast a counter was rising when the node was last heard.
+func (p pulse) lastRate(counter string) float64 {
+	if !p.last.at.After(p.base.at) {
+		return 0
+	}
+	return float64(max(p.last.Metrics.Counters[counter]-p.base.Metrics.Counters[counter], 0)) / p.last.at.Sub(p.base.at).Seconds()
+}
+
+// pulses returns the members' pulses, which are zero for those never heard.
+func (r *roster) pulses(members []Member, now time.Time) []pulse {
+	list := make([]pulse, len(members))
+	for i, m := range members {
+		p := r.nodes[m.Node.Name()]
+		p.measured = p.last.at.After(p.base.at) && now.Sub(p.last.at) < r.lateAfter
+		list[i] = p
+	}
+	return list
+}

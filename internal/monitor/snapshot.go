@@ -1,0 +1,51 @@
+package monitor
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/monitor/failures"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Snapshot is a copy of what control knows at one moment. It shares nothing that control will change.
+type Snapshot struct {
+	Status  api.Status // only the parts that come from the ledger
+	Members []Member
+	// Runs has the runs that the monitor asked for, and the newest run, oldest first.
+	Runs    []api.RunInfo
+	InForce api.Menu // zero if no menu is in force
+	// MenuWarning says where the menu in force may not mean what its author wrote, if anywhere.
+	MenuWarning string
+	Failing     []Failing
+	Trouble     Trouble
+	// LateRun is a run that control has lately opened for IDs past the end of a fill, or nil.
+	LateRun *api.RunInfo
+	// Stale says how the ledger is known to be older than the stores, if it is.
+	Stale string
+	// Foreign names the stores that hold another ledger's data.
+	Foreign []string
+	// Unchecked says why control cannot yet tell whether its ledger is current, and UncheckedAction what to do about that.
+	Unchecked, UncheckedAction string
+}
+
+// Member is a node that the ledger knows.
+type Member struct {
+	Node     site.Node
+	Standing api.Standing
+	Segments int // how many it holds, if it is a store
+}
+
+// Trouble is the last stage-two task that kept failing.
+type Trouble struct {
+	Time   time.Time
+	Node   string
+	Reason string
+}
+
+// Failing is an algorithm that keeps crashing or hanging, with the lines that it costs.
+type Failing struct {
+	failures.Failing
+	Lines   []string
+	InForce bool // whether its menu is the one in force
+}

@@ -1,0 +1,119 @@
+package monitor
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/profile"
+)
+
+const (
+	bufferHigh, bufferCritical = 0.6, 0.85
+	spillCritical              = 0.5
+	// The debug stream floods at this share of events, if that is floodPerS or more.
+	floodShare, floodPerS = 0.001, 5
+	stageTwoPatience      = 6 * time.Second
+	// stalledAfterS is how long a block may stay open with no work waiting for it.
+	stalledAfterS = 30
+	// beamPatience is how long the first collisions of a run take to show in the rates.
+	beamPatience = 3 * time.Second
+
+	relieveBuilding = "Bring back the nodes that are down, add to those that are too slow, or lower the rate."
+)
+
+// symptoms raises the alarms that many different faults can cause. It runs after the rules, and uses their alarms to
+// name the party at fault.
+func symptoms(o *observation) {
+	o.blameFeeders()
+	o.holdingUpBuilding, o.holdingUpStageTwo = o.causes.find(o)
+	lossAlarms(o)
+	readoutBufferAlarms(o)
+	backlogAlarms(o)
+	headroomAlarms(o)
+	debugAlarm(o)
+	lineAlarms(o)
+	o.blame(o.causes.slowFarm(o), api.Alarm{
+		Name: "farm_slow", Severity: api.Warning, Message: "Four times slower than the rest of the farm",
+		Action: "It gets little work, and is tried again by itself. Look at that machine's load and its network.",
+	})
+}
+
+// peak is the highest recent value of a gauge.
+type peak struct {
+	value float64
+	at    time.Time
+}
+
+// hold returns the recent peak, which it keeps for long enough that the crew can read it. A small spill can fill and
+// empty within a second.
+func (p *peak) hold(value float64, now time.Time) float64 {
+	const legible = 4 * time.Second
+	if value >= p.value || now.Sub(p.at) > legible {
+		p.value, p.at = value, now
+	}
+	return p.value
+}
+
+func readoutBufferAlarms(o *observation) {
+	if spill := o.causes.spillFill.hold(o.Metrics.Gauges["spill_fill"], o.Time); spill > spillCritical {
+		o.raise(api.Alarm{
+			Name: "spill_full", Severity: api.Critical, Size: spill, Parties: o.holdingUpBuilding, Action: relieveBuilding,
+			Message: fmt.Sprintf("A readout's spill has reached %s of its room; beyond it is dead time", view.Percent(spill)),
+		})
+	}
+	if perS := o.Rates.Spilled; perS > 0 {
+		o.raise(api.Alarm{
+			Name: "spilling", Severity: api.Warning, Size: perS, Parties: o.holdingUpBuilding, Action: relieveBuilding,
+			Message: "Events wait too long, and the readouts spill them to disk at " + view.Rate(perS),
+		})
+	}
+	o.raiseIf(o.beamDue() && o.Rates.Known && o.Rates.Input+o.Rates.DeadTime == 0 && len(o.faultySources()) == 0,
+		api.Warning, "no_collisions", "The readouts answer, and see no collisions", "If there should be beam, look at the boards and their feeders.")
+}
+
+// beamDue reports whether collisions should be arriving. A run of set length stays open after its beam, until its spills are built.
+func (o *observation) beamDue() bool {
+	if !o.running() || o.Run.Stop {
+		return false
+	}
+	elapsed := o.Time.Sub(o.Run.Start)
+	return elapsed > beamPatience && (len(o.Run.Beam) == 0 || elapsed+time.Duration(o.Run.OffsetNs) < profile.Length(o.Run.Beam))
+}
+
+func backlogAlarms(o *observation) {
+	const relief = "Resume stage two if it is held, add farm nodes or stores, or switch to a tighter menu."
+	cause := o.holdingUpStageTwo
+	fill := "The buffer is " + view.Percent(o.Buffer.Fill) + " full"
+	if o.Buffer.FullInS > 0 {
+		fill += ", and at this pace parking stops in " + view.Span(o.Buffer.FullInS)
+	}
+	if o.Buffer.Fill > bufferCritical {
+		o.raise(api.Alarm{Name: "buffer_full", Severity: api.Critical, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
+	} else if o.Buffer.Fill > bufferHigh {
+		o.raise(api.Alarm{Name: "buffer_high", Severity: api.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
+	}
+	o.raiseIf(o.Backlog.Held, api.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
+	o.raiseIf(o.stageTwoIdle > stageTwoPatience, api.Warning, "stage2_stalled",
+		fmt.Sprintf("Stage two has judged nothing for %s, with %s segments waiting", view.Span(o.stageTwoIdle.Seconds()), view.Count(o.Backlog.Segments)),
+		"Bring back the nodes that are down. If none is, read a farm node's log.", cause...)
+	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, api.Warning, "block_stalled",
+		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
+		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)
+}
+
+func debugAlarm(o *observation) {
+	if part := share(o.Rates.Debug, o.Rates.Built); part > floodShare && o.Rates.Debug >= floodPerS {
+		lines := api.Parties(api.PartyLine, slices.Sorted(maps.Keys(o.rates(site.Farm, "line_failed")))...)
+		parties := first(lines, o.named(api.PartyAlgorithm), api.Parties(api.PartyMenu, o.Menu))
+		o.raise(api.Alarm{
+			Name: "debug_flood", Severity: api.Warning, Losing: true, EventsPerS: o.Rates.Debug, Parties: parties,
+			Message: fmt.Sprintf("Algorithms fail on %s of events, which go to the debug stream at %s", view.Percent(part), view.Rate(o.Rates.Debug)),
+			Action:  "Switch to a menu without those lines, and give their authors `kestrel export --stream debug --format raw`.",
+		})
+	}
+}

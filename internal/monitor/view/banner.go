@@ -1,0 +1,143 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Banner answers the shifter's first questions: is data being lost, how much, and where?
+type Banner struct {
+	Headline string `json:"headline"`
+	Detail   string `json:"detail,omitempty"`
+	Tone     Tone   `json:"tone"`
+}
+
+// BannerOf chooses the headline: a loss comes first, then a danger, and otherwise the run's state. An acknowledged
+// warning no longer colours the banner, but a loss or a critical alarm always does. Earlier losses are appended to the
+// headline.
+func BannerOf(s api.Status) Banner {
+	alarms := func(want func(api.Alarm) bool) []api.Alarm {
+		return slices.DeleteFunc(slices.Clone(s.Alarms), func(a api.Alarm) bool { return !want(a) })
+	}
+	const destroyed = "data_destroyed" // that loss is in the past, and must not hide a present danger
+	if losing := alarms(func(a api.Alarm) bool { return a.Losing }); len(losing) > 0 {
+		// An alarm that has a total says more than the alarm of its cause.
+		sized := losing[max(slices.IndexFunc(losing, func(a api.Alarm) bool { return a.Severity == losing[0].Severity && a.Lost > 0 }), 0)]
+		b := Banner{"Data is being lost" + at(losing), Message(sized), Tone(s.Alarms[0].Severity)}
+		if s.LiveTime.Now < 1 && s.Run != nil {
+			b.Headline += ": live time " + Percent(s.LiveTime.Now)
+		}
+		return b
+	}
+	b, unseen := calm(s), alarms(func(a api.Alarm) bool { return a.AcknowledgedBy == "" })
+	switch critical := alarms(func(a api.Alarm) bool { return a.Severity == api.Critical && a.Name != destroyed }); {
+	case len(critical) > 0:
+		if b.Detail, b.Tone = Message(critical[0]), Critical; len(s.WaitsFor) == 0 {
+			b.Headline = "Data is at risk" + at(critical)
+		}
+	case s.Storage.Gone > 0 && !slices.ContainsFunc(s.Alarms, func(a api.Alarm) bool { return a.Name == destroyed && a.AcknowledgedBy != "" }):
+		return Banner{"Data has been lost", s.Storage.Loss(), Critical}
+	case len(unseen) > 0:
+		b.Detail, b.Tone = Message(unseen[0]), Warning
+	}
+	b.Headline += lasting(s)
+	return b
+}
+
+// lasting is what stays in the headline after its alarm has been acknowledged.
+func lasting(s api.Status) (text string) {
+	if lost := s.DeadTimeEvents + s.IncompleteEvents; lost > 0 {
+		text += fmt.Sprintf("; run %d has lost %s events", s.Run.Number, Count(lost))
+	}
+	if dropped := Total(s.PrescaledEvents); dropped > 0 {
+		text += fmt.Sprintf("; prescales have dropped %s events", Count(dropped))
+	} else if len(s.UnexaminedEvents) > 0 {
+		text += "; prescales have left events unexamined"
+	}
+	if !s.Masked.Empty() {
+		text += "; " + Boards(slices.Collect(s.Masked.All())) + " masked"
+	}
+	if s.Storage.Gone > 0 {
+		text += fmt.Sprintf("; %s segments were destroyed", Count(s.Storage.Gone))
+	}
+	return text
+}
+
+func stopping(s api.Status) bool { return s.Run != nil && s.Run.Stop && !s.Run.Ended }
+
+func calm(s api.Status) Banner {
+	switch {
+	case s.Run == nil || s.Run.Drained:
+		return Banner{Headline: "No run in progress", Tone: Idle}
+	case len(s.WaitsFor) > 0:
+		return Banner{Headline: "Stopping, waits for " + SomeOf(s.WaitsFor), Tone: Warning}
+	case stopping(s):
+		return Banner{Headline: "Stopping", Tone: Good}
+	case s.Run.Ended:
+		return Banner{Headline: "Draining", Tone: Good}
+	case !s.Rates.Known:
+		return Banner{Headline: "Run in progress, rates not known yet", Tone: Idle}
+	case slices.ContainsFunc(s.Alarms, func(a api.Alarm) bool { return a.Name == "no_collisions" }):
+		return Banner{Headline: "Run in progress, no collisions arriving", Tone: Warning}
+	case s.Rates.Input == 0:
+		return Banner{Headline: "Run in progress", Tone: Idle}
+	}
+	return Banner{Headline: "Taking data, live time " + Percent(s.LiveTime.Now), Tone: Good}
+}
+
+// at names the parties to the most severe of the alarms.
+func at(alarms []api.Alarm) string {
+	var parties []api.Party
+	for _, a := range alarms {
+		if a.Severity == alarms[0].Severity {
+			parties = append(parties, a.Parties...)
+		}
+	}
+	if len(parties) == 0 {
+		return ""
+	}
+	return " at " + partyList(parties)
+}
+
+// partyList names each party once, and the boards first, as ranges.
+func partyList(parties []api.Party) string {
+	var names []string
+	var boards []int
+	seen := map[api.Party]bool{}
+	for _, p := range parties {
+		if board, err := strconv.Atoi(p.Name); p.Kind == api.PartyBoard && err == nil {
+			boards = append(boards, board)
+		} else if !seen[p] {
+			names, seen[p] = append(names, p.String()), true
+		}
+	}
+	if slices.Sort(boards); len(boards) > 0 {
+		names = slices.Insert(names, 0, Boards(slices.Compact(boards)))
+	}
+	return firstOf(names, 3)
+}
+
+// Message returns an alarm's message, with its totals, and with its parties if the message does not name them already.
+func Message(a api.Alarm) string {
+	text := a.Message
+	if len(a.Parties) > 0 {
+		name := a.Parties[0].Name
+		if a.Parties[0].Kind == api.PartyBoard {
+			name = partyList(a.Parties)
+		}
+		if !strings.Contains(text, name) {
+			text += " (at fault: " + partyList(a.Parties) + ")"
+		}
+	}
+	if a.Lost > 0 {
+		text += ". In all " + Count(a.Lost) + " events are lost"
+	}
+	if a.Unexamined > 0 {
+		text += ". In all " + Count(a.Unexamined) + " are unexamined"
+	}
+	return text
+}

@@ -1,0 +1,50 @@
+package view
+
+import (
+	"cmp"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Load is one resource's bar.
+type Load struct {
+	Label string  `json:"label"`
+	Text  string  `json:"text"`
+	Nodes string  `json:"nodes"`
+	Share float64 `json:"share"`
+	Tone  Tone    `json:"tone"`
+}
+
+var resourceWords = map[api.Resource]string{
+	api.FarmResource: "the farm's time", api.ReadoutResource: "a readout machine's speed", api.StoresResource: "the stores' speed",
+	api.BufferResource: "the buffer's room", api.SpillResource: "a spill's room",
+}
+
+// Resource names what a load is of, with its machines.
+func Resource(l api.Load) string {
+	words := cmp.Or(resourceWords[l.Resource], string(l.Resource))
+	if len(l.Nodes) > 0 {
+		words += " (" + SomeOf(l.Nodes) + ")"
+	}
+	return words
+}
+
+// loads returns a bar for each resource, with the scarcest first.
+func loads(s api.Status) (rows []Load) {
+	for i, l := range s.Loads {
+		row := Load{Label: string(l.Resource), Text: wholePercent(l.Load), Nodes: SomeOf(l.Nodes), Share: l.Load, Tone: Good}
+		if i == 0 {
+			row.Tone = toneOf(s, "headroom_low")
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func headroom(s api.Status) Figure {
+	f, left := Figure{Key: "headroom", Label: "Headroom", Limit: 1, Tone: toneOf(s, "headroom_low", "parking_unjudged")}, 0.0
+	if b := s.Bottleneck; b != nil {
+		f.Detail, left = "of "+Resource(*b), max(1-b.Load, 0)
+	}
+	return f.showing(left, wholePercent, s.Bottleneck != nil)
+}

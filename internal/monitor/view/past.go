@@ -1,0 +1,117 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Past is the trends and the log of a span. Its times are in Unix seconds, by the leader's clock.
+type Past struct {
+	From   float64          `json:"from"` // later than was asked for, if nothing is older
+	To     float64          `json:"to"`
+	Step   float64          `json:"step"`
+	Trends map[string]Trend `json:"trends"` // by Figure.Key
+	Log    []Entry          `json:"log"`    // newest first
+}
+
+// Trend is one figure's course.
+type Trend struct {
+	Points [][3]float64 `json:"points"` // time, lowest, highest
+	Range  string       `json:"range"`
+}
+
+// Entry is an alarm, a run or a change.
+type Entry struct {
+	Kind  string  `json:"kind"` // alarm, run or change
+	From  float64 `json:"from"`
+	To    float64 `json:"to"`
+	Title string  `json:"title"`
+	Text  string  `json:"text"`
+	Tone  Tone    `json:"tone"`
+}
+
+func unix(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
+
+// PastOf describes the past.
+func PastOf(p api.Past) Past {
+	const shortest = time.Minute
+	past := Past{To: unix(p.Time), Step: p.Step.Seconds(), Trends: trendsOf(p.Points), Log: logOf(p)}
+	past.From = past.To - shortest.Seconds()
+	if len(p.Points) > 0 {
+		past.From = min(past.From, unix(p.Points[0].Time))
+	}
+	if len(past.Log) > 0 {
+		past.From = min(past.From, past.Log[len(past.Log)-1].From)
+	}
+	past.From = max(past.From, past.To-p.Span.Seconds())
+	return past
+}
+
+func trendsOf(points []api.TrendPoint) map[string]Trend {
+	trends := map[string]Trend{}
+	for _, f := range slices.Concat(health(api.Status{}), flow(api.Status{})) {
+		var trend Trend
+		var all []float64
+		for _, p := range points {
+			if extent, ok := p.Figures[f.Key]; ok {
+				trend.Points = append(trend.Points, [3]float64{unix(p.Time), float64(extent[0]), float64(extent[1])})
+				all = append(all, float64(extent[0]), float64(extent[1]))
+			}
+		}
+		if len(all) > 0 {
+			trend.Range = f.write(slices.Min(all)) + " to " + f.write(slices.Max(all))
+			trends[f.Key] = trend
+		}
+	}
+	return trends
+}
+
+func logOf(p api.Past) []Entry {
+	log := []Entry{}
+	for _, a := range p.Alarms {
+		e := Entry{Kind: "alarm", From: unix(a.Since), To: unix(cmp.Or(a.Ended, p.Time)), Title: a.Name, Text: AtItsWorst(a), Tone: Tone(a.Severity)}
+		if a.Ended.IsZero() {
+			e.Text += ". Still raised"
+		} else {
+			e.Text += ". Lasted " + Span(max(a.Ended.Sub(a.Since), time.Second).Round(time.Second).Seconds())
+		}
+		if a.AcknowledgedBy != "" && len(a.Acknowledgements) == 0 { // an earlier release did not record when
+			e.Text += ", acknowledged by " + a.AcknowledgedBy
+		}
+		for _, seen := range a.Acknowledgements {
+			log = append(log, Entry{Kind: "change", From: unix(seen.Time), To: unix(seen.Time), Title: "acknowledged", Text: a.Name + " by " + seen.Who, Tone: Idle})
+		}
+		log = append(log, e)
+	}
+	for _, r := range p.Runs {
+		e := Entry{Kind: "run", From: unix(r.Start), To: max(unix(p.Time), unix(r.Start)), Title: fmt.Sprintf("Run %d", r.Number), Tone: Good}
+		if r.Ended {
+			e.To = unix(r.Start.Add(time.Duration(r.Blocks) * r.Block))
+		}
+		lost, followed := p.Losses[r.Number]
+		if !followed {
+			lost = api.Losses{DeadTime: r.Totals.DeadTime, Incomplete: r.Totals.Incomplete, Prescaled: r.Totals.Prescaled}
+		}
+		e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost))
+		log = append(log, e)
+	}
+	for _, c := range p.Changes {
+		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: strings.TrimSpace(c.Detail + " by " + c.Who), Tone: Idle})
+	}
+	slices.SortStableFunc(log, func(a, b Entry) int { return cmp.Compare(a.From, b.From) })
+	slices.Reverse(log)
+	return log
+}
+
+// AtItsWorst describes a past or standing alarm as it was at its worst.
+func AtItsWorst(r api.AlarmRecord) string {
+	if r.Size+r.EventsPerS > 0 {
+		return "At its worst: " + Message(r.Alarm)
+	}
+	return Message(r.Alarm)
+}

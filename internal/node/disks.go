@@ -1,0 +1,190 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/durable"
+)
+
+// A node is known by its disk. The site file numbers nodes by their places in it, and those shift when an
+// entry is taken out. So beside the nodes' folders, a machine records which node last ran at each of its
+// addresses, and a node that starts at an address takes up that folder and its number again.
+
+// addressFolder has a file for each address, named ROLE@HOST:PORT, whose text is the node's number.
+const addressFolder = "addresses-v1"
+
+// disks is what a machine's folder says about the nodes of one role.
+type disks struct {
+	*site.Site
+	role    site.Role
+	indexAt map[string]int // by address
+}
+
+func readDisks(s *site.Site, role site.Role) disks {
+	d := disks{s, role, map[string]int{}}
+	entries, _ := os.ReadDir(filepath.Join(s.Dir, addressFolder)) // without them, the folders' names decide
+	for _, entry := range entries {
+		if address, ok := strings.CutPrefix(entry.Name(), string(role)+"@"); ok {
+			text, _ := os.ReadFile(filepath.Join(s.Dir, addressFolder, entry.Name()))
+			if index, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
+				d.indexAt[address] = index
+			}
+		}
+	}
+	return d
+}
+
+func (d disks) folder(index int) string { return d.NodeDir(site.Node{Role: d.role, Index: index}) }
+
+func (d disks) has(index int, pattern string) bool {
+	found, _ := fs.Glob(os.DirFS(d.folder(index)), pattern)
+	return len(found) > 0
+}
+
+// takenFrom reports whether the folder with this number belongs to a listed node at another address than n's.
+func (d disks) takenFrom(n site.Node, index int) bool {
+	return slices.ContainsFunc(d.Of(d.role), func(other site.Node) bool {
+		known, ran := d.indexAt[other.DataAddr()]
+		return ran && known == index && other.DataAddr() != n.DataAddr()
+	})
+}
+
+// storeData matches the file by which a store's disk belongs to a ledger.
+const storeData = "ledger-*"
+
+// strays lists the stores' folders that hold data and have run at no address here.
+// They were carried from another machine, or an earlier release wrote them.
+func (d disks) strays() (indexes []int) {
+	entries, _ := os.ReadDir(d.Dir)
+	known := slices.Collect(maps.Values(d.indexAt))
+	for _, entry := range entries {
+		number, isStore := strings.CutPrefix(entry.Name(), string(site.Store)+"-")
+		if index, err := strconv.Atoi(number); isStore && err == nil && !slices.Contains(known, index) && d.has(index, storeData) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// storeIndex chooses the folder of the store at n's address. A folder with data decides. For an empty
+// one the number is only a guess, which control corrects.
+func (d disks) storeIndex(n site.Node) int {
+	last, ran := d.indexAt[n.DataAddr()]
+	ran = ran && !d.takenFrom(n, last)
+	placeIsFree, strays := !d.takenFrom(n, n.Index), d.strays()
+	switch {
+	case ran && d.has(last, storeData):
+		return last
+	case placeIsFree && d.has(n.Index, storeData):
+		return n.Index
+	case len(strays) == 1 && d.aloneHere(n):
+		return strays[0]
+	case ran:
+		return last
+	case placeIsFree:
+		return n.Index
+	}
+	return slices.Max(slices.AppendSeq(strays, maps.Values(d.indexAt))) + len(d.Of(d.role))
+}
+
+// aloneHere reports whether no other node of the role has run in this folder.
+func (d disks) aloneHere(n site.Node) bool {
+	_, ran := d.indexAt[n.DataAddr()]
+	return len(d.indexAt) == 0 || len(d.indexAt) == 1 && ran
+}
+
+// placeMatters has the roles whose number is fixed by their place in the site file. Each pattern matches the files that
+// would be stranded if the node ran under another number.
+var placeMatters = map[site.Role]string{site.Readout: "*/*/*.spill", site.Control: "etcd"}
+
+// Recognize returns a node of the site file under the number that its disk has. It changes nothing.
+// A readout's number says which boards it serves, and a control node's is part of the quorum, so
+// for these it refuses a file that disagrees with a disk that holds data. A farm node has no data.
+func Recognize(s *site.Site, n site.Node) (site.Node, error) {
+	if _, listed := s.At(n); !listed || n.Role == site.Farm {
+		return n, nil
+	}
+	d := readDisks(s, n.Role)
+	if n.Role == site.Store {
+		n.Index = d.storeIndex(n)
+	} else if last, ran := d.indexAt[n.DataAddr()]; ran && last != n.Index && d.has(last, placeMatters[n.Role]) {
+		return n, fmt.Errorf("the site file makes %s %s, but that address ran %s-%d, whose data is in %s: put the entry back in its place, or move the folder to the machine that has that place now",
+			n.DataAddr(), n.Name(), n.Role, last, d.folder(last))
+	}
+	return n, nil
+}
+
+// StoreThatRan returns the listed store at whose address this machine has run the store with that number.
+func StoreThatRan(s *site.Site, index int) (site.Node, bool) {
+	d := readDisks(s, site.Store)
+	for _, n := range s.Of(site.Store) {
+		if known, ran := d.indexAt[n.DataAddr()]; ran && known == index {
+			n.Index = index
+			return n, true
+		}
+	}
+	return site.Node{}, false
+}
+
+// lockDisks keeps nodes that start together in one folder from choosing the same disk, until it is closed.
+func lockDisks(s *site.Site) (*os.File, error) {
+	if err := durable.MakeDir(s.Dir, 0o750); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(s.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(os.NewSyscallError("flock", err), folder.Close())
+	}
+	return folder, nil
+}
+
+// recordAddress notes that n runs at its address.
+func recordAddress(s *site.Site, n site.Node) error {
+	folder, text := filepath.Join(s.Dir, addressFolder), fmt.Sprintln(n.Index)
+	path := filepath.Join(folder, string(n.Role)+"@"+n.DataAddr())
+	if old, _ := os.ReadFile(path); n.Role == site.Farm || string(old) == text {
+		return nil
+	}
+	return errors.Join(durable.MakeDir(folder, 0o750), durable.WriteFile(path, []byte(text), 0o640))
+}
+
+// RenumberedError stops a store that started on an empty disk, at an address that control knows under another number.
+type RenumberedError struct{ Index int }
+
+func (e RenumberedError) Error() string {
+	return fmt.Sprintf("control knows this address as store-%d", e.Index)
+}
+
+// Renumber gives a stopped store's folder the number that control knows it by, with any parcels that it has taken.
+func Renumber(s *site.Site, n site.Node, index int) (site.Node, error) {
+	lock, err := lockDisks(s)
+	if err != nil {
+		return n, err
+	}
+	defer func() { _ = lock.Close() }() // only locked
+	d, from := readDisks(s, n.Role), s.NodeDir(n)
+	if n.Index = index; d.takenFrom(n, index) {
+		return n, fmt.Errorf("%w, but %s belongs to another address", RenumberedError{index}, d.folder(index))
+	}
+	// A folder of that name is this address's own disk, such as a mount point, and is used as it is.
+	if _, err := os.Stat(d.folder(index)); errors.Is(err, fs.ErrNotExist) {
+		if err := os.Rename(from, d.folder(index)); err != nil {
+			return n, fmt.Errorf("%w, so its disk must be at %s: %w", RenumberedError{index}, d.folder(index), err)
+		}
+	}
+	return n, errors.Join(durable.SyncDir(s.Dir), recordAddress(s, n))
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/site"
+)
+
+// listing is a site whose nodes of one role share a folder, and are on hosts with these names.
+func listing(dir string, role site.Role, hosts string) *site.Site {
+	s := &site.Site{Dir: dir}
+	for i, host := range strings.Fields(hosts) {
+		s.Nodes = append(s.Nodes, site.Node{Role: role, Index: i, Host: host, Port: 1})
+	}
+	return s
+}
+
+func fillDisk(t *testing.T, s *site.Site, n site.Node, file string) {
+	t.Helper()
+	if err := os.MkdirAll(filepath.Join(s.NodeDir(n), file), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := recordAddress(s, n); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestStoresInOneFolderFindTheirOwnDisks(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "a b c d")
+	for _, n := range was.Nodes {
+		fillDisk(t, was, n, "ledger-1")
+	}
+	for hosts, want := range map[string][]int{
+		"a b c d": {0, 1, 2, 3}, "b c d": {1, 2, 3}, "d c b a": {3, 2, 1, 0},
+		"a moved c d": {0, 1, 2, 3}, "b c d new": {1, 2, 3, 7},
+	} {
+		s := listing(was.Dir, site.Store, hosts)
+		for i, n := range s.Nodes {
+			if got, err := Recognize(s, n); err != nil || got.Index != want[i] {
+				t.Errorf("in %q, %s is %s, %v", hosts, n.Host, got.Name(), err)
+			}
+		}
+	}
+	if n, ran := StoreThatRan(listing(was.Dir, site.Store, "b c d"), 3); !ran || n.Host != "d" {
+		t.Errorf("--index 3 starts %+v", n)
+	}
+}
+
+func TestADiskFromAnEarlierReleaseKeepsItsNumber(t *testing.T) {
+	s := listing(t.TempDir(), site.Store, "b c d")
+	if err := os.MkdirAll(filepath.Join(s.Dir, "store-1", "ledger-1"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
+		t.Errorf("it is %s, %v", got.Name(), err)
+	}
+}
+
+func TestAReadoutOrControlNodeWithDataKeepsItsPlace(t *testing.T) {
+	for role, data := range map[site.Role]string{site.Readout: "run-1/run-1-5/1.spill", site.Control: "etcd"} {
+		was := listing(t.TempDir(), role, "a b c")
+		fillDisk(t, was, was.Nodes[0], data)
+		fillDisk(t, was, was.Nodes[1], "")
+		s := listing(was.Dir, role, "b a c")
+		if _, err := Recognize(s, s.Nodes[1]); err == nil || !strings.Contains(err.Error(), was.NodeDir(was.Nodes[0])) {
+			t.Errorf("a %s with data was renumbered: %v", role, err)
+		}
+		if _, err := Recognize(s, s.Nodes[0]); err != nil {
+			t.Errorf("a %s with no data: %v", role, err)
+		}
+	}
+}

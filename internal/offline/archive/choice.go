@@ -1,0 +1,56 @@
+package archive
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// Choice says which of a block's verdicts a reader keeps. The zero value keeps none.
+type Choice struct {
+	wants func(*menu.Menu, *parcel.Verdict) bool
+	// most limits the events that are kept of each share. 0 means no limit.
+	most uint64
+}
+
+// Stream chooses the events whose bytes a stream keeps. The empty name stands for every saved event.
+func Stream(name string) Choice {
+	switch name {
+	case "":
+		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason.Decision() == parcel.DecisionSaved }}
+	case ParkedSample:
+		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason == parcel.Parked && len(v.Boards) == 0 }}
+	case QuarantineStream:
+		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason == parcel.Incomplete && v.Held }}
+	}
+	return Choice{wants: func(m *menu.Menu, v *parcel.Verdict) bool {
+		return v.Reason.Decision() == parcel.DecisionSaved && slices.Contains(Streams(m, v.Outcome), name)
+	}}
+}
+
+// First narrows a choice to the first events of each share. A production block that is still open has a million parked.
+func (c Choice) First(events uint64) Choice { return Choice{c.wants, events} }
+
+// among returns the IDs that the choice keeps in one stretch of a share. earlier holds what was kept of the previous
+// stretches, and may be nil.
+func (c Choice) among(share *Share, earlier *parcel.Digest) (chosen ids.Set) {
+	if c.wants == nil {
+		return nil
+	}
+	wanted := share.Sheet.Select(func(v *parcel.Verdict) bool { return c.wants(share.Menu, v) })
+	if c.most == 0 {
+		return wanted
+	}
+	left := c.most
+	if earlier != nil {
+		left -= earlier.Sheet.IDs().Len()
+	}
+	for _, r := range wanted {
+		r.End = r.First + min(r.Len(), left)
+		chosen.Add(r)
+		left -= r.Len()
+	}
+	return chosen
+}

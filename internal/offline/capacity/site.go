@@ -1,0 +1,113 @@
+package capacity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/trial"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
+)
+
+// ForSite takes the rate, the boards, the nodes and their room from a site file.
+func (n *Needs) ForSite(s *sitefile.File) {
+	racks := map[int]bool{}
+	for _, store := range s.Of(site.Store) {
+		racks[store.Rack] = true
+	}
+	n.Scenario, n.Cabling = s.Scenario, api.DetectorOf(s.Site).Cabling
+	n.Scenario.Rate, n.Scenario.Beam = s.PeakRate, scenario.Default().Beam
+	n.Scenario.Cluster = scenario.Cluster{
+		Readout: len(s.Of(site.Readout)), Farm: len(s.Of(site.Farm)), Store: len(s.Of(site.Store)), Control: len(s.Of(site.Control)), Racks: len(racks),
+	}
+	n.setBoards(s.FragmentBytes)
+	if !s.Synthetic() { // nothing is known of another detector's payloads
+		n.PackingSaves = 0
+	}
+}
+
+func (n *Needs) setBoards(bytes []float64) {
+	n.BoardBytes, n.Scenario.Detector.EventBytes = bytes, int(math.Round(sum(bytes)))
+}
+
+const (
+	// measuredEvents is the most that Measure judges, and fewestUnbiased the fewest that it prefers to all saved events.
+	measuredEvents, fewestUnbiased = 5000, 100
+)
+
+// Measure takes the rate and the share that passes stage one from a finished run of the site. It takes
+// sizes and times from the run's saved events, which it judges again under the run's first menu.
+func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number uint32) error {
+	run, err := reader.Run(ctx, number)
+	if err != nil {
+		return err
+	}
+	decided := run.Totals.Rejected + run.Totals.Saved
+	if !run.Drained || decided == 0 {
+		return fmt.Errorf("run %d is not finished, or has no events", run.Number)
+	}
+	var mostInBlock uint64
+	err = reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: archive.AllBlocks}, func(b api.Block) error {
+		mostInBlock = max(mostInBlock, b.Range().Len())
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	typical, saved, err := tryRun(ctx, reader, run)
+	if err != nil {
+		return err
+	}
+	if len(typical.BoardBytes) != len(n.BoardBytes) {
+		return fmt.Errorf("run %d has %d boards, and the site now has %d", run.Number, len(typical.BoardBytes), len(n.BoardBytes))
+	}
+	n.setBoards(typical.BoardBytes)
+	sc := &n.Scenario
+	sc.Rate, sc.Menu.None, sc.Menu.Stage1Pass = float64(mostInBlock)/run.Block.Seconds(), false, float64(run.Totals.Stage1Passed)/float64(decided)
+	sc.Busy.Fraction, sc.Cost = 0, scenario.Cost{} // the times below are means
+	micros := func(us float64) time.Duration { return time.Duration(us * float64(time.Microsecond)) }
+	n.Stage1, n.Stage2 = micros(typical.Total.Stage1Micros), micros(saved.Total.Stage1Micros+saved.Total.Stage2Micros)
+	kind := "unbiased"
+	if !typical.Unbiased {
+		kind = "saved (so perhaps larger and slower than most)"
+	}
+	n.Basis = append(n.Basis,
+		fmt.Sprintf("run %d reached %s events/s, and %.3g%% passed stage one", run.Number, count(sc.Rate), 100*sc.Menu.Stage1Pass),
+		fmt.Sprintf("%d %s events have %s each; on this machine stage one takes %v, and stage two %v",
+			typical.Events, kind, size(float64(sc.Detector.EventBytes)), n.Stage1.Round(100*time.Nanosecond), n.Stage2.Round(time.Microsecond)))
+	return nil
+}
+
+// tryRun judges all of the run's saved events. It also judges, as typical events, those of a stream that only blind
+// lines feed, if such a stream has enough of them.
+func tryRun(ctx context.Context, reader *archive.Reader, run api.RunInfo) (typical, saved trial.Report, err error) {
+	m, err := reader.Menu(ctx, run.Menu)
+	if err == nil {
+		m, err = menu.ParseStored(m.Version, m.Text)
+	}
+	if err == nil {
+		saved, err = trial.Run(ctx, m, reader, run.Number, "", measuredEvents)
+	}
+	if errors.Is(err, trial.ErrEmpty) {
+		err = fmt.Errorf("run %d saved no event to measure; take one under a menu with a line that has only a `sample`", run.Number)
+	}
+	if err != nil {
+		return typical, saved, err
+	}
+	for i, stream := range m.Streams {
+		selects := func(l menu.Line) bool { return !l.Blind && slices.Contains(l.Streams, i) }
+		if run.Totals.Streams[stream.Name] >= fewestUnbiased && !slices.ContainsFunc(m.Lines, selects) {
+			typical, err = trial.Run(ctx, m, reader, run.Number, stream.Name, measuredEvents)
+			return typical, saved, err
+		}
+	}
+	return saved, saved, nil
+}

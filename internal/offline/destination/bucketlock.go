@@ -1,0 +1,163 @@
+package destination
+
+// S3 has no locks, so a bucket's is a lease in a file. Every write of that file is conditional on the
+// version that the writer last read, and so of two writers that race, one is refused. The holder changes
+// the file every few seconds. Another writer takes over once it has watched the file stay the same for a
+// whole lease, which needs no agreement between clocks. The holder reads the file before each of its
+// writes, and so stops if it was cut off or suspended for long enough to be replaced.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// leasePeriod is how long a holder may be silent. It renews the lease beatsInLease times as often.
+const leasePeriod, beatsInLease = 30 * time.Second, 6
+
+type bucketWriter struct {
+	*bucket
+	self     holder
+	stop     context.CancelFunc
+	renewing sync.WaitGroup
+}
+
+func (b *bucket) Lock(ctx context.Context) (Writer, error) {
+	exists, err := b.client.BucketExists(ctx, b.name)
+	if err == nil && !exists {
+		err = errors.New("there is no such bucket; create it first")
+	}
+	if err != nil {
+		return nil, b.explain("", err)
+	}
+	w := &bucketWriter{bucket: b, self: thisProcess()}
+	etag, err := w.awaitVacancy(ctx)
+	if err == nil {
+		err = b.writeLock(ctx, w.self, etag)
+	}
+	if err != nil {
+		return nil, err
+	}
+	renewals, stop := context.WithCancel(context.WithoutCancel(ctx))
+	w.stop = stop
+	w.renewing.Go(func() {
+		for renewed := w.self; pace.Sleep(renewals, b.lease/beatsInLease); {
+			renewed.Beat++
+			_ = w.replaceLock(renewals, renewed) // if the lease is lost, the next write says so
+		}
+	})
+	return w, nil
+}
+
+// awaitVacancy returns the version of a lock that nobody holds.
+func (w *bucketWriter) awaitVacancy(ctx context.Context) (etag string, err error) {
+	first, etag, err := w.readLock(ctx)
+	if err != nil || first.Token == "" {
+		return etag, err
+	}
+	if first.Machine != "" && first.Machine == w.self.Machine {
+		if first.exists() {
+			return "", first.busy(w.place())
+		}
+		return etag, nil
+	}
+	const looks = 4 * beatsInLease
+	for range looks {
+		if !pace.Sleep(ctx, w.lease/looks) {
+			return "", ctx.Err()
+		}
+		now, etag, err := w.readLock(ctx)
+		if err != nil || now.Token == "" {
+			return etag, err
+		}
+		if now != first {
+			return "", now.busy(w.place())
+		}
+	}
+	return etag, nil
+}
+
+func (b *bucket) place() string { return "s3://" + b.name + b.prefix }
+
+// readLock returns the lock's holder and version. Both are empty if there is no lock.
+func (b *bucket) readLock(ctx context.Context) (h holder, etag string, err error) {
+	etag, err = b.get(ctx, lockName, uncached(), func(body io.Reader) error {
+		text, err := io.ReadAll(io.LimitReader(body, ioBytes))
+		if json.Unmarshal(text, &h) != nil { // no holder wrote this
+			h = holder{}
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return holder{}, "", nil
+	}
+	return h, etag, err
+}
+
+// writeLock writes the lock unless it has changed from the given version.
+func (b *bucket) writeLock(ctx context.Context, h holder, etag string) error {
+	var options minio.PutObjectOptions
+	if etag == "" {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(etag)
+	}
+	text, err := json.Marshal(h)
+	if err == nil {
+		err = b.put(ctx, lockName, Bytes(text), options)
+	}
+	if answer, ok := errors.AsType[minio.ErrorResponse](err); ok && slices.Contains([]int{http.StatusPreconditionFailed, http.StatusConflict}, answer.StatusCode) {
+		return holder{}.busy(b.place())
+	} else if ok && answer.StatusCode == http.StatusNotImplemented {
+		return fmt.Errorf("the server must take conditional writes, which keep a second writer out: %w", err)
+	}
+	return err
+}
+
+// ownLock returns the version of the lock, if this writer still holds it.
+func (w *bucketWriter) ownLock(ctx context.Context) (etag string, err error) {
+	h, etag, err := w.readLock(ctx)
+	if err == nil && h.Token != w.self.Token {
+		err = lockLost(w.place())
+	}
+	return etag, err
+}
+
+func (w *bucketWriter) replaceLock(ctx context.Context, with holder) error {
+	etag, err := w.ownLock(ctx)
+	if err != nil {
+		return err
+	}
+	return w.writeLock(ctx, with, etag)
+}
+
+func (w *bucketWriter) Held(ctx context.Context) error {
+	_, err := w.ownLock(ctx)
+	return err
+}
+
+func (w *bucketWriter) Unlock() {
+	w.stop()
+	w.renewing.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), w.lease/beatsInLease)
+	defer cancel()
+	_ = w.replaceLock(ctx, holder{}) // otherwise the lease runs out
+}
+
+func (w *bucketWriter) Put(ctx context.Context, name string, content func(io.Writer) error) error {
+	if err := w.Held(ctx); err != nil {
+		return err
+	}
+	return w.put(ctx, name, content, minio.PutObjectOptions{})
+}

@@ -1,0 +1,66 @@
+package destination
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+// lockName is the file that says who is writing.
+const lockName = ".lock"
+
+// holder is the content of a lock. A bucket's lock is released by writing one with no Token, since a bucket may forbid deleting.
+type holder struct {
+	Token string `json:"token,omitempty"` // drawn for each time that the lock is taken
+	Beat  uint64 `json:"beat"`            // rises while the holder lives
+	Host  string `json:"host,omitempty"`
+	// Machine, Process and Started let a writer on the same machine see at once whether the holder still exists.
+	Machine string `json:"machine,omitempty"` // the boot, and the namespace of process IDs
+	Process int    `json:"process,omitempty"`
+	Started uint64 `json:"started,omitempty"` // in clock ticks since the boot
+}
+
+// thisProcess describes this process as a lock's holder. It leaves out whatever it cannot learn, which only makes a
+// successor wait longer.
+func thisProcess() holder {
+	h := holder{Token: rand.Text(), Process: os.Getpid()}
+	h.Host, _ = os.Hostname()
+	boot, noBoot := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, noNamespace := os.Readlink("/proc/self/ns/pid")
+	if stat, err := processStat(h.Process); errors.Join(err, noBoot, noNamespace) == nil {
+		h.Machine, h.Started = strings.TrimSpace(string(boot))+" "+namespace, stat.Starttime
+	}
+	return h
+}
+
+func processStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// exists reports whether the process that holds a lock on this machine has yet to end.
+func (h holder) exists() bool {
+	stat, err := processStat(h.Process)
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || stat.Starttime == h.Started && stat.State != "Z")
+}
+
+// busy is the refusal that a second writer gets.
+func (h holder) busy(place string) error {
+	who := "another command"
+	if h.Token != "" {
+		who = fmt.Sprintf("process %d on %s", h.Process, h.Host)
+	}
+	return fmt.Errorf("%s is being written by %s, and %w; wait for that to end, or choose another folder", place, who, ErrBusy)
+}
+
+func lockLost(place string) error {
+	return fmt.Errorf("the lock of %s has vanished or was taken over, and %w; run the command again to check what is there", place, ErrBusy)
+}

@@ -1,0 +1,290 @@
+package export
+
+// A closed block can change: a store that was written off returns with its results, or a whole result beats a provisional one.
+// Every such change shows in the block's counts, which its file records. So a file is current exactly if it is intact, has all
+// the columns, and has the ledger's counts. Any other is moved aside before its blocks are written again, so that no event
+// is ever in the folder twice. It is deleted only once they have been, since it may be the last copy of some events.
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/durable"
+)
+
+// holdings describes the files that the folder has of the run. The sets and keys are block numbers.
+type holdings struct {
+	files     map[uint64]*exported
+	there     ids.Set           // the blocks of those files
+	revisions map[uint64]string // of the blocks as they were exported
+	unsettled ids.Set           // exported blocks of which the ledger may have another revision
+	lacking   ids.Set           // blocks of which the stores have lost some results
+	aside     []*exported
+	strangers bool // the files may be another cluster's
+}
+
+// revision identifies the results of a closed block, given as the counts of each of its settings.
+func revision(state api.BlockState, shares []api.Share) string {
+	var parts []string
+	for _, s := range shares {
+		parts = append(parts, fmt.Sprintf("%#v %d %d %d %d", s.Setting, s.Counts.Rejected, s.Counts.Saved, s.Counts.Incomplete, s.Counts.Debug))
+	}
+	slices.Sort(parts)
+	return fmt.Sprint(state, parts)
+}
+
+// recordedRevision is the revision of a block that a file describes with a summary of each setting.
+func recordedRevision(summaries ...archive.Summary) string {
+	var shares []api.Share
+	for _, s := range summaries {
+		if len(s.Shares) > 0 {
+			return recordedRevision(s.Shares...)
+		}
+		shares = append(shares, api.Share{
+			Setting: parcel.Setting{Menu: s.Menu, Level: s.Level, Early: s.Early, Masked: s.Masked},
+			Counts:  parcel.Counts{Rejected: s.Rejected, Saved: s.Saved, Incomplete: s.Incomplete, Debug: s.Debug},
+		})
+	}
+	return revision(summaries[0].State, shares)
+}
+
+// noteRevision records the state in which a block is being exported.
+func (h *holdings) noteRevision(b api.Block) {
+	h.revisions[b.Block] = revision(b.State, b.EveryShare())
+	h.noteState(b)
+}
+
+func (h *holdings) noteState(b api.Block) {
+	block := ids.One(b.Block)
+	h.unsettled.Remove(block)
+	h.lacking.Remove(block)
+	if !b.Final() && !b.Range().Empty() {
+		h.unsettled.Add(block)
+	}
+	if len(b.Gone) > 0 {
+		h.lacking.Add(block)
+	}
+}
+
+func (h *holdings) hold(f *exported) {
+	h.there.Add(f.blocks)
+	for block := f.blocks.First; block < f.blocks.End; block++ {
+		h.files[block] = f
+	}
+}
+
+// resume takes up the files that earlier exports left of the chosen blocks.
+func (e *exporter) resume(ctx context.Context, run api.RunInfo) error {
+	claims := e.claims(run.Run)
+	unclaimed, err := e.checkClaims(claims)
+	if err != nil {
+		return err
+	}
+	files, err := e.findFiles(ctx, run)
+	if err != nil {
+		return err
+	}
+	files = e.concerning(files, run.Blocks)
+	recorded, err := e.readRevisions(ctx, files)
+	if err != nil {
+		return err
+	}
+	// With no claim, nothing says that a file which differs from the ledger is this cluster's to replace.
+	e.strangers = slices.Contains(unclaimed, claims[0])
+	var outdated []*exported
+	for i, f := range files {
+		if f.aside || uint64(len(recorded[i])) != f.blocks.Len() || f.blocks.End > run.Blocks || e.there.Overlaps(f.blocks) {
+			outdated = append(outdated, f)
+			continue
+		}
+		e.hold(f)
+		e.unsettled.Add(f.blocks)
+		for n, revision := range recorded[i] {
+			e.revisions[f.blocks.First+uint64(n)] = revision
+		}
+	}
+	for _, f := range outdated {
+		if err := e.setAside(f); err != nil {
+			return err
+		}
+	}
+	if _, err := e.review(ctx); err != nil {
+		return err
+	}
+	e.strangers = false
+	return e.writeClaims(ctx, unclaimed)
+}
+
+// concerning keeps the files with a chosen block, and those that share a block with such a file.
+func (e *exporter) concerning(files []*exported, blocks uint64) []*exported {
+	reach := e.wanted.Within(ids.Range{End: blocks})
+	for before := uint64(0); reach.Len() > before; {
+		before = reach.Len()
+		for _, f := range files {
+			if reach.Overlaps(f.blocks) {
+				reach.Add(f.blocks.Clip(ids.Range{End: blocks}))
+			}
+		}
+	}
+	return slices.DeleteFunc(files, func(f *exported) bool { return !reach.Overlaps(f.blocks) })
+}
+
+// readRevisions returns the revisions of each file's blocks. It returns none for a file that is damaged or lacks
+// columns.
+func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]string, error) {
+	sums, err := readChecksums(e.Dir)
+	if err != nil {
+		return nil, err
+	}
+	all := make([][]string, len(files))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(e.Workers, 1))
+	for i, f := range files {
+		group.Go(func() error {
+			var summaries []archive.Summary
+			for _, path := range f.paths {
+				if f.aside || ctx.Err() != nil {
+					return ctx.Err()
+				}
+				file, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				var some []archive.Summary
+				if sums.admit(file) {
+					some = e.readSummaries(file, f.joined)
+				}
+				if summaries = append(summaries, some...); file.Close() != nil || len(some) == 0 {
+					return nil
+				}
+			}
+			if !f.joined {
+				all[i] = []string{recordedRevision(summaries...)}
+				return nil
+			}
+			for _, s := range summaries {
+				all[i] = append(all[i], recordedRevision(s))
+			}
+			return nil
+		})
+	}
+	return all, group.Wait()
+}
+
+// readSummaries returns what a file says of its blocks, or nothing if it is damaged or lacks columns.
+// It checks all of a raw file, and of a table the parts that are written last.
+func (e *exporter) readSummaries(file *os.File, joined bool) (summaries []archive.Summary) {
+	defer func() {
+		if recover() != nil { // groot panics on some damaged files
+			summaries = nil
+		}
+	}()
+	if e.Format == Raw {
+		r, err := raw.NewReader(bufio.NewReaderSize(file, 1<<20))
+		if err != nil || r.Events(func(parcel.Stored) error { return nil }) != nil {
+			return nil
+		}
+		return []archive.Summary{r.Header.Summary}
+	}
+	read, note := readParquetFile, blockNote
+	if e.Format == ROOT {
+		read = readROOTFile
+	}
+	if joined {
+		note = blocksNote
+	}
+	names, text, err := read(file, note)
+	if !joined {
+		text = "[" + text + "]"
+	}
+	slices.Sort(names)
+	lacks := func(c column) bool {
+		_, found := slices.BinarySearch(names, c.name)
+		return !found
+	}
+	if err != nil || json.Unmarshal([]byte(text), &summaries) != nil || slices.ContainsFunc(e.columns, lacks) {
+		return nil
+	}
+	return summaries
+}
+
+// review sets aside the files that the ledger has outdated, and reports whether any block must be exported again.
+func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
+	for _, blocks := range e.unsettled.Clone() {
+		err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: blocks}, func(b api.Block) error {
+			f := e.files[b.Block]
+			switch {
+			case destroyed(b) || revision(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
+				e.noteState(b)
+			case f != nil:
+				outdated = true
+				e.there.Remove(f.blocks)
+				e.done.Remove(f.blocks)
+				maps.DeleteFunc(e.files, func(_ uint64, of *exported) bool { return of == f })
+				return e.setAside(f)
+			case e.result.Destroyed.Has(b.Block): // it has returned
+				outdated = true
+				e.result.Destroyed.Remove(ids.One(b.Block))
+				e.done.Remove(ids.One(b.Block))
+			}
+			return nil
+		})
+		if err != nil {
+			return outdated, err
+		}
+	}
+	return outdated, nil
+}
+
+// setAside renames a file so that readers no longer find it, and marks all its blocks for export.
+func (e *exporter) setAside(f *exported) error {
+	if e.strangers && !f.aside {
+		return fmt.Errorf("%s is not what this cluster has of run %d, and nothing shows that it was exported from here: remove it, or choose another folder", f.paths[0], e.Run)
+	}
+	e.aside = append(e.aside, f)
+	if e.wanted.Add(f.blocks); f.aside {
+		return nil
+	}
+	f.aside = true
+	e.result.Outdated.Add(f.blocks)
+	for i, path := range f.paths {
+		if err := os.Rename(path, path+asideSuffix); err != nil {
+			return err
+		}
+		f.paths[i] += asideSuffix
+	}
+	return nil
+}
+
+// removeReplaced deletes the outdated files whose blocks all have whole new ones, and lists the others in the result.
+func (e *exporter) removeReplaced() error {
+	for _, f := range e.aside {
+		if !e.there.Covers(f.blocks) || e.lacking.Overlaps(f.blocks) {
+			e.result.SetAside = append(e.result.SetAside, f.paths...)
+			continue
+		}
+		// The new files' names must be durable before the old ones go.
+		if err := durable.SyncDir(e.Dir); err != nil {
+			return err
+		}
+		for _, path := range f.paths {
+			if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) { // a file can be outdated twice under one name
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// freePatience is how long the stores may go without freeing one more block.
+const freePatience = 2 * time.Minute
+
+// freeListed takes blocks that the manifest now lists, and frees those of them that are to be freed.
+func (t *transfer) freeListed(ctx context.Context, listed []outcome) error {
+	for batch := range slices.Chunk(slices.DeleteFunc(listed, func(o outcome) bool { return o.free == nil }), api.MaxFreeBlocks) {
+		var names []string
+		for _, o := range batch {
+			names = append(names, o.File)
+		}
+		if err := t.checkFit(ctx, names...); err != nil {
+			return err
+		}
+		if err := t.free(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFit fails unless the destination has lost no file, will not expire the named files, and has no other writer.
+func (t *transfer) checkFit(ctx context.Context, names ...string) error {
+	if err := t.lossError(); err != nil {
+		return err
+	}
+	if err := retry(ctx, func() error { return errors.Join(t.to.CheckKeeps(ctx, names...), t.writer.Held(ctx)) }); err != nil {
+		return fmt.Errorf("not freeing: %w", err)
+	}
+	return nil
+}
+
+// free returns once the stores have given up the events of some blocks.
+func (t *transfer) free(ctx context.Context, batch []outcome) error {
+	request := api.Free{Run: t.result.Run, Blocks: map[uint64]api.Freed{}}
+	for _, o := range batch {
+		request.Blocks[o.Block] = *o.free
+	}
+	for least, moved := len(batch), time.Now(); ; {
+		waiting, err := t.Control.Free(ctx, request)
+		switch {
+		case err == nil && waiting == 0:
+			t.tell(func() { t.result.Freed += len(batch) })
+			return nil
+		case err != nil && !controlIsAway(err):
+			return err
+		case err == nil && waiting < least:
+			least, moved = waiting, time.Now()
+		case pace.SuspendedSince(moved):
+			moved = time.Now()
+		case time.Since(moved) > freePatience:
+			return cmp.Or(err, fmt.Errorf("%d blocks are copied but not freed, since their decisions must first be rewritten on stores in two racks; "+
+				"see `kestrel status`, and run this again", waiting))
+		}
+		if !pace.Sleep(ctx, pollPeriod) {
+			return ctx.Err()
+		}
+	}
+}

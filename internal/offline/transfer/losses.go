@@ -1,0 +1,119 @@
+package transfer
+
+// A destination that has lost one verified file may lose the next, so nothing more is freed into it. Losses are looked
+// for in three ways. A transfer that resumes reads back all its run's files. A transfer under way keeps checking that
+// its files exist. And before a transfer frees anything, it checks some files of every other run that was freed to the
+// same place.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+const (
+	// filesWatched is how many files each checkpoint checks, in rotation. A fill has 40,000, and each check costs a
+	// request.
+	filesWatched = 1024
+	everyFile    = math.MaxInt
+	// blocksSampled is how many of another run's first blocks are looked for.
+	blocksSampled = 64
+)
+
+// noteLoss records that a block's file has gone or changed since it was verified.
+func (t *transfer) noteLoss(block uint64) {
+	t.unlist(block)
+	t.tell(func() { t.lost.Add(ids.One(block)) })
+}
+
+// lossError is nil if the destination has lost none of the run's files.
+func (t *transfer) lossError() (err error) {
+	t.tell(func() {
+		if len(t.lost) > 0 {
+			err = fmt.Errorf("%s has lost or altered the files of blocks %s, which had been verified there, so nothing more was freed. "+
+				"Put back any that were freed, and run this again once the storage is sound; or choose another destination", t.to.URL(), archive.RangesText(t.lost))
+		}
+	})
+	return err
+}
+
+// watch checks that up to the given number of listed files still exist, continuing from where it last stopped. It
+// returns the blocks whose files have gone.
+func (t *transfer) watch(ctx context.Context, files int) (gone ids.Set, err error) {
+	var entries []Entry
+	t.tell(func() {
+		blocks := slices.Sorted(maps.Keys(t.entries))
+		next, _ := slices.BinarySearch(blocks, t.watched)
+		for _, block := range slices.Concat(blocks[next:], blocks[:next]) {
+			if e := t.entries[block]; e.File != "" && len(entries) < files {
+				entries, t.watched = append(entries, e), block+1
+			}
+		}
+	})
+	gone, err = t.missing(ctx, t.to, entries)
+	for _, e := range entries {
+		if gone.Has(e.Block) {
+			t.noteLoss(e.Block)
+		}
+	}
+	return gone, err
+}
+
+// missing returns the blocks whose files are not in a folder at their full size.
+func (t *transfer) missing(ctx context.Context, in destination.Destination, entries []Entry) (gone ids.Set, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(t.Workers)
+	for _, e := range entries {
+		group.Go(func() error {
+			return retry(ctx, func() error {
+				if err := checkSize(ctx, in, e.File, e.Bytes); !spoiled(err) {
+					return err
+				}
+				t.tell(func() { gone.Add(ids.One(e.Block)) })
+				return nil
+			})
+		})
+	}
+	err = group.Wait()
+	return gone, err
+}
+
+// checkOtherRuns fails if the destination lacks files that another run was freed into.
+func (t *transfer) checkOtherRuns(ctx context.Context) error {
+	runs, err := t.Reader.Ledger.Runs(ctx)
+	if err != nil {
+		return err
+	}
+	for _, run := range slices.DeleteFunc(runs, func(run api.RunInfo) bool { return run.Number == t.run.Number }) {
+		folder, err := openRun(t.To, run.Number)
+		if err != nil {
+			return err
+		}
+		var freed []Entry
+		err = t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: ids.Range{End: min(run.Blocks, blocksSampled)}}, func(b api.Block) error {
+			if b.Freed != nil && b.Freed.URL == folder.URL() {
+				freed = append(freed, Entry{Block: b.Block, File: destination.FileName(b.Freed.Segment), Bytes: b.Freed.Segment.Bytes})
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if gone, err := t.missing(ctx, folder, freed); err != nil {
+			return err
+		} else if len(gone) > 0 {
+			return fmt.Errorf("%s has lost the only copy of blocks %s of run %d, so nothing is freed beside it. "+
+				"Put the files back, or transfer that run to where they are now; or choose another destination", folder.URL(), archive.RangesText(gone), run.Number)
+		}
+	}
+	return nil
+}

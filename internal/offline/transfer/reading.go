@@ -1,0 +1,220 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/storeclient"
+)
+
+// Copy is a transferred run. Its manifest stands in for the ledger and its folder for the stores,
+// so the same code reads it as reads a site. The blocks that it lacks appear as open.
+type Copy struct {
+	*archive.Reader
+	Number   uint32
+	URL      string // of the run's folder
+	Complete bool
+	Lacking  ids.Set // block numbers
+}
+
+// Open reads the manifest of a run at a destination. The URL may also be that of the run's own folder, and the run may then be 0.
+func Open(ctx context.Context, url string, run uint32) (*Copy, error) {
+	folder, m, err := findRun(ctx, url, run)
+	if err != nil {
+		return nil, err
+	}
+	l, err := newManifestLedger(folder, m)
+	if err != nil {
+		return nil, fmt.Errorf("%s in %s %w: %w", destination.ManifestName, folder.URL(), errGarbled, err)
+	}
+	c := &Copy{Number: m.Run.Number, URL: folder.URL(), Complete: m.Complete}
+	for _, b := range l.blocks {
+		if b.State == api.Open {
+			c.Lacking.Add(ids.One(b.Block.Block))
+		}
+	}
+	c.Reader, err = archive.NewReader(ctx, &site.Site{}, l, storeclient.New(storeclient.Config{}))
+	return c, err
+}
+
+func findRun(ctx context.Context, url string, run uint32) (folder destination.Destination, m Manifest, err error) {
+	if folder, err = openRun(url, run); err != nil {
+		return nil, m, err
+	}
+	if run != 0 {
+		m, err = readManifest(ctx, folder)
+	}
+	if run == 0 || errors.Is(err, fs.ErrNotExist) {
+		if folder, err = destination.Open(url); err == nil {
+			m, err = readManifest(ctx, folder)
+		}
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && run == 0:
+		err = fmt.Errorf("%s is not the folder of one run, so say which to read with --run", folder.URL())
+	case errors.Is(err, fs.ErrNotExist):
+		err = fmt.Errorf("%s has no run-%d/%s, which `kestrel transfer` writes", folder.URL(), run, destination.ManifestName)
+	case err == nil && run != 0 && m.Run.Number != run:
+		err = fmt.Errorf("%s holds run %d, not run %d", folder.URL(), m.Run.Number, run)
+	}
+	return folder, m, err
+}
+
+// manifestLedger is an archive.Ledger of one transferred run.
+type manifestLedger struct {
+	folder destination.Destination
+	run    api.RunInfo
+	menus  map[string]string
+	blocks []*listedBlock
+}
+
+// listedBlock is a block's record. If the manifest has only the block's entry, the counts are taken from its file when
+// they are first needed.
+type listedBlock struct {
+	sync.Mutex
+	api.Block
+	uncounted bool
+}
+
+func newManifestLedger(folder destination.Destination, m Manifest) (*manifestLedger, error) {
+	l := &manifestLedger{folder: folder, run: m.Run, menus: m.Menus}
+	l.run.Fill = cmp.Or(l.run.Fill, l.run.Number) // the third release knew no fills
+	if _, kept := m.Menus[l.run.Menu]; !kept && len(m.Menus) > 0 {
+		l.run.Menu = slices.Min(slices.Collect(maps.Keys(m.Menus))) // the third release kept only the menus that had judged events
+	}
+	entries, cuts := map[uint64]Entry{}, map[uint64]api.BlockCut{}
+	for _, e := range m.Blocks {
+		entries[e.Block] = e
+	}
+	for _, cut := range m.Pending {
+		cuts[cut.Block] = cut
+	}
+	if listed := uint64(len(entries)); m.Complete && listed < l.run.Blocks || l.run.Blocks > maxBlocks || l.run.Block <= 0 {
+		return nil, fmt.Errorf("it lists %d blocks of %d, each %v long", listed, l.run.Blocks, l.run.Block)
+	}
+	for number, next := uint64(0), l.run.IDs.First; number < l.run.Blocks; number++ {
+		b := &listedBlock{Block: api.Block{
+			BlockCut: cmp.Or(cuts[number], api.BlockCut{Block: number, First: next, End: next}), State: api.Open,
+			Run: l.run.Number, Fill: l.run.Fill, FillBlock: uint64(l.run.OffsetNs/int64(l.run.Block)) + number,
+		}}
+		if e, listed := entries[number]; listed {
+			if err := l.close(b, e); err != nil {
+				return nil, fmt.Errorf("block %d: %w", number, err)
+			}
+		}
+		b.Menu = cmp.Or(b.Menu, l.run.Menu)
+		l.blocks, next = append(l.blocks, b), b.End
+	}
+	return l, nil
+}
+
+// maxBlocks is far more than any run has. It keeps a damaged manifest from taking all memory.
+const maxBlocks = 1 << 23
+
+// close fills in a block's record from its entry.
+func (l *manifestLedger) close(b *listedBlock, e Entry) error {
+	if e.Record != nil {
+		b.Block = *e.Record
+	}
+	if b.Block.Block, b.First, b.End, b.State = e.Block, e.First, e.End, e.State; e.End < e.First || e.State != api.Complete && e.State != api.Damaged {
+		return fmt.Errorf("it is %q, with the IDs from %d up to %d", e.State, e.First, e.End)
+	}
+	switch {
+	case e.File != "":
+		id, err := segment.ParseID(strings.TrimSuffix(e.File, ".seg"))
+		b.Archive, b.uncounted = &api.Source{Segment: id, Stores: []string{l.folder.URL()}}, e.Record == nil
+		return err
+	case !b.Range().Empty(): // it was destroyed before it could be copied
+		b.Archive, b.Gone = &api.Source{}, ids.Of(b.Range())
+	}
+	return nil
+}
+
+// record returns a block's whole record.
+func (l *manifestLedger) record(ctx context.Context, b *listedBlock) (api.Block, error) {
+	b.Lock()
+	defer b.Unlock()
+	if !b.uncounted {
+		return b.Block, nil
+	}
+	var shares parcel.Digests
+	cursors, err := destination.Segment(ctx, l.folder, b.Archive.Segment).Cursors(b.Range())
+	if err == nil {
+		err = parcel.EachShare(cursors, b.Range(), func(share *parcel.Sheet) error {
+			shares.Add(share, nil)
+			return nil
+		})
+	}
+	if err != nil || len(shares) == 0 {
+		return api.Block{}, fmt.Errorf("run %d, block %d in %s: %w", b.Run, b.Block.Block, l.folder.URL(), cmp.Or(err, errors.New("its file has no verdicts")))
+	}
+	shares.Sort()
+	for _, share := range shares {
+		b.Shares = append(b.Shares, api.Share{Setting: share.Sheet.Setting, Counts: share.Counts})
+	}
+	first := &shares[0].Sheet
+	b.Menu, b.Level, b.FillBlock, b.Counts, b.uncounted = first.Menu, first.Level, first.Block, api.SumOf(b.Shares), false
+	return b.Block, nil
+}
+
+func (l *manifestLedger) Runs(context.Context) ([]api.RunInfo, error) {
+	return []api.RunInfo{l.run}, nil
+}
+
+func (l *manifestLedger) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+	chosen := l.blocks[min(q.From, l.run.Blocks):]
+	chosen = chosen[:min(len(chosen), cmp.Or(q.Limit, api.MaxBlockPage))]
+	if q.ID != nil {
+		chosen = l.blocks[sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].End > *q.ID }):]
+		if chosen = chosen[:min(len(chosen), 1)]; len(chosen) == 0 || chosen[0].First > *q.ID {
+			if l.run.IDs.Has(*q.ID) {
+				return api.BlockPage{}, api.ErrNotFound.With("%s lacks the block with event %d", l.folder.URL(), *q.ID)
+			}
+			chosen = nil
+		}
+	}
+	page := api.BlockPage{Blocks: make([]api.Block, len(chosen)), Total: l.run.Blocks}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(archive.BlocksAtOnce())
+	for i, b := range chosen {
+		group.Go(func() (err error) {
+			page.Blocks[i], err = l.record(ctx, b)
+			return err
+		})
+	}
+	return page, group.Wait()
+}
+
+func (l *manifestLedger) Menu(_ context.Context, version string) (api.Menu, error) {
+	text, kept := l.menus[version]
+	if !kept {
+		return api.Menu{}, api.ErrNotFound.With("the manifest in %s has no menu %s", l.folder.URL(), version)
+	}
+	m, err := menu.Outline(version, []byte(text))
+	if err != nil {
+		return api.Menu{}, err
+	}
+	return api.Menu{Version: version, Text: []byte(text), Streams: m.StreamNames(m.AllStreams())}, nil
+}
+
+func (l *manifestLedger) Stores(context.Context) ([]site.Node, error) { return nil, nil }
+
+func (l *manifestLedger) Close() {}

@@ -1,0 +1,154 @@
+package trial
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+const (
+	// moveEvents gives 30 saved events under the reference menu, whose stage two keeps 1 in 333.
+	moveEvents = 10_000
+	// If fewer than fewParked events are parked, saved events are tried too. They can show a fall in yield, but not a
+	// rise.
+	fewParked = 1000
+	// A change is gross if the yield changes by grossFactor or more, and by more than grossSigmas standard deviations
+	// of the sample's noise.
+	grossFactor, grossSigmas = 2, 3
+)
+
+// Yield counts a sample's events that are selected only before a move of the backlog, only after it, and both times.
+type Yield struct {
+	Of                 string
+	Lost, Gained, Kept int
+}
+
+func (y *Yield) add(before, after bool) {
+	switch {
+	case before && after:
+		y.Kept++
+	case before:
+		y.Lost++
+	case after:
+		y.Gained++
+	}
+}
+
+func (y Yield) change() int { return max(y.Lost-y.Gained, y.Gained-y.Lost) }
+
+func (y Yield) gross() bool {
+	return y.Kept+max(y.Lost, y.Gained) >= grossFactor*(y.Kept+min(y.Lost, y.Gained)) &&
+		float64(y.change()) > grossSigmas*math.Sqrt(float64(y.Lost+y.Gained))
+}
+
+// Shift is what a move of the backlog does to a sample.
+type Shift struct {
+	Events       int
+	Saved, Debug Yield
+	Lines        []Yield
+}
+
+// Gross describes the yields that the move changes grossly, most changed first. It is empty if there are none.
+func (s Shift) Gross() string {
+	const most = 6
+	gross := slices.DeleteFunc(append([]Yield{s.Saved, s.Debug}, s.Lines...), func(y Yield) bool { return !y.gross() })
+	slices.SortStableFunc(gross, func(a, b Yield) int { return cmp.Compare(b.change(), a.change()) })
+	var parts []string
+	for _, y := range gross[:min(len(gross), most)] {
+		parts = append(parts, fmt.Sprintf("%s from %d to %d", y.Of, y.Kept+y.Lost, y.Kept+y.Gained))
+	}
+	if len(gross) > most {
+		parts = append(parts, fmt.Sprintf("and %d more", len(gross)-most))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Move judges a sample of a run's backlog under the menus that it was parked with, and under
+// another. Like a move, it leaves out events whose stage one differs from that menu's.
+func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32) (_ Shift, err error) {
+	m := &move{to: to, alike: map[string]bool{}, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
+	for _, l := range to.Lines {
+		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
+	}
+	if m.replayer, err = judge.NewReplayer(runtime.GOMAXPROCS(0)); err != nil {
+		return Shift{}, err
+	}
+	judging, ctx := errgroup.WithContext(ctx)
+	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
+	s := &sample{left: moveEvents, suits: m.suits, take: func(c judge.Case, _ parcel.Verdict) error {
+		c.Data = slices.Clone(c.Data)
+		judging.Go(func() error { return m.judge(ctx, c) })
+		return nil
+	}}
+	if err = s.readRun(ctx, reader, run, archive.ParkedSample); err == nil && moveEvents-s.left < fewParked {
+		s.left = fewParked
+		err = s.readRun(ctx, reader, run, "")
+	}
+	if err = cmp.Or(judging.Wait(), err); errors.Is(err, errFailing) {
+		err = nil
+	}
+	return m.shift, errors.Join(err, m.replayer.Close())
+}
+
+// errFailing ends a move's trial early, since each event that hangs a process costs seconds.
+var errFailing = errors.New("the new menu's algorithms keep failing")
+
+// move is a Shift while it is being measured.
+type move struct {
+	to       *menu.Menu
+	replayer *judge.Replayer
+	menus    menu.Cache
+	alike    map[string]bool // by version: whether its stage one is that of to
+
+	mu    sync.Mutex
+	shift Shift
+}
+
+func (m *move) suits(was *menu.Menu) bool {
+	alike, known := m.alike[was.Version]
+	if !known {
+		// If this program cannot run the menu, judge says so.
+		from, err := m.menus.ParseStored(was.Version, was.Text)
+		alike = err != nil || len(menu.DiffStageOne(from, m.to)) == 0
+		m.alike[was.Version] = alike
+	}
+	return alike
+}
+
+func (m *move) judge(ctx context.Context, before judge.Case) (err error) {
+	after := before
+	after.Menu = m.to
+	if before.Menu, err = m.menus.ParseStored(before.Menu.Version, before.Menu.Text); err != nil {
+		return err
+	}
+	verdicts, err := m.replayer.Replay(ctx, []judge.Case{before, after})
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shift.Events++
+	was, is := verdicts[0], verdicts[1]
+	m.shift.Saved.add(!was.Fired.Empty(), !is.Fired.Empty())
+	m.shift.Debug.add(was.Reason == parcel.Debug, is.Reason == parcel.Debug)
+	for line := range was.Fired.Union(is.Fired).All() {
+		m.shift.Lines[line].add(was.Fired.Has(line), is.Fired.Has(line))
+	}
+	if debug := m.shift.Debug; debug.gross() && debug.Gained > debug.Lost {
+		return errFailing
+	}
+	return nil
+}

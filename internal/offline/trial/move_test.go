@@ -1,0 +1,39 @@
+package trial
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/selection/reco"
+)
+
+func TestOnlyALargeChangeThatIsNoChanceIsGross(t *testing.T) {
+	for y, want := range map[Yield]bool{
+		{Lost: 10}: true, {Lost: 9}: false, {Gained: 10}: true, {Lost: 15, Kept: 15}: true, {Lost: 8, Gained: 3}: false,
+		{Lost: 3000, Kept: 3000}: true, {Lost: 2999, Kept: 3001}: false, {}: false,
+	} {
+		if y.gross() != want {
+			t.Errorf("%+v is gross: %v", y, !want)
+		}
+	}
+}
+
+func TestAMoveIsTriedOnTheEventsThatItWouldReach(t *testing.T) {
+	run := archivetest.Example(t)
+	var saved int
+	for _, b := range run.Blocks[:2] { // the others have another stage one
+		counts := b.Sheet.Counts()
+		saved += int(counts.Saved - counts.Debug)
+	}
+	reader := run.Serve(t).Reader
+	for field, gross := range map[float64]bool{2.001: false, 0.2: true} {
+		to := menutest.Parse(t, fmt.Sprintf("%sstage2_calibration: {field_tesla: %v}", reco.ReferenceMenu(0, true), field))
+		shift, err := Move(t.Context(), to, reader, archivetest.Number)
+		if err != nil || shift.Events != saved || shift.Saved.Kept+shift.Saved.Lost != saved || strings.Contains(shift.Gross(), "all streams from") != gross {
+			t.Errorf("a field of %v gives %+v (%s) and %v, on %d saved events", field, shift, shift.Gross(), err, saved)
+		}
+	}
+}

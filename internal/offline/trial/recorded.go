@@ -1,0 +1,147 @@
+package trial
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/export/raw"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// errEnough ends the reading of a sample.
+var errEnough = errors.New("the sample is large enough")
+
+// sample reads the first saved or parked events of a run or of raw files.
+type sample struct {
+	left uint64 // events that it may yet take
+	// take is called with each event and its verdict, from several goroutines. The case's Menu is the outline of the
+	// recorded menu, and its Data is valid only during the call.
+	take func(judge.Case, parcel.Verdict) error
+	// suits, unless nil, says whether events that were recorded under a menu may be taken.
+	suits  func(was *menu.Menu) bool
+	biased bool // some event was not saved by a blind line
+}
+
+// choose picks the first saved or parked events among those offered, up to the limit. It leaves out events in debug,
+// since not all of their lines judged them.
+func (s *sample) choose(was *menu.Menu, sheet *parcel.Sheet, offered ids.Set) (chosen ids.Set) {
+	if len(offered) == 0 || s.suits != nil && !s.suits(was) {
+		return nil
+	}
+	var blind parcel.Set
+	for i, l := range was.Lines {
+		if l.Blind {
+			blind = blind.Union(parcel.SetOf(i))
+		}
+	}
+	for _, v := range sheet.Verdicts {
+		if v.Reason != parcel.Saved && v.Reason != parcel.Parked {
+			continue
+		}
+		for _, part := range offered.Within(v.Range) {
+			if part.End = part.First + min(part.Len(), s.left); !part.Empty() {
+				chosen.Add(part)
+				s.left, s.biased = s.left-part.Len(), s.biased || v.Fired.Intersect(blind).Empty()
+			}
+		}
+	}
+	return chosen
+}
+
+// read takes the chosen events of one sheet.
+func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
+	return events(func(stored parcel.Stored) error {
+		if !chosen.Has(stored.ID) {
+			return ctx.Err()
+		}
+		e, _ := event.Parse(stored.Data, sheet.Run, stored.ID, boards)
+		if missing := sheet.Mask(e.Offsets); len(missing) > 0 {
+			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
+		}
+		v, _ := sheet.Find(stored.ID)
+		return cmp.Or(s.take(judge.Case{Stored: stored, Run: sheet.Run, Menu: was, Setting: sheet.Setting, Boards: boards}, v), ctx.Err())
+	})
+}
+
+func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run uint32, stream string) error {
+	detector, err := reader.Detector(ctx, run)
+	if err != nil {
+		return err
+	}
+	choice := archive.Stream(stream)
+	if stream == archive.ParkedSample { // the others have events in debug, which do not count toward the limit
+		choice = choice.First(s.left)
+	}
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(archive.BlocksAtOnce())
+	err = archive.Map(ctx, reader, archive.Query{Run: run, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce(),
+		func(ctx context.Context, b api.Block) (*archive.Contents, error) {
+			return reader.Read(ctx, b, choice)
+		},
+		func(c *archive.Contents) error {
+			for _, share := range c.Shares {
+				chosen := s.choose(share.Menu, &share.Sheet, share.Sheet.IDs())
+				reading.Go(func() error {
+					return s.read(ctx, share.Menu, &share.Sheet, detector.Boards, chosen, reader.Scan(ctx, c, chosen))
+				})
+			}
+			if s.left == 0 {
+				return errEnough
+			}
+			return nil
+		})
+	if errors.Is(err, errEnough) {
+		err = nil
+	}
+	return cmp.Or(reading.Wait(), err)
+}
+
+func (s *sample) readFiles(ctx context.Context, paths []string) error {
+	var menus menu.Cache
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(archive.BlocksAtOnce())
+	for _, path := range paths {
+		if s.left == 0 {
+			break
+		}
+		if err := cmp.Or(ctx.Err(), s.readFile(ctx, reading, &menus, path)); err != nil {
+			return cmp.Or(reading.Wait(), fmt.Errorf("%s: %w", path, err))
+		}
+	}
+	return reading.Wait()
+}
+
+func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *menu.Cache, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	var was *menu.Menu
+	reader, err := raw.NewReader(bufio.NewReader(file))
+	if err == nil {
+		was, err = menus.Outline(reader.Sheet.Menu, reader.Menu)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	chosen := s.choose(was, &reader.Sheet, reader.Sheet.Held())
+	reading.Go(func() error {
+		if err := errors.Join(s.read(ctx, was, &reader.Sheet, reader.Header.Boards, chosen, reader.Events), file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+	return nil
+}

@@ -1,0 +1,29 @@
+package api
+
+import "context"
+
+// MaxNoteBytes bounds one note.
+const MaxNoteBytes = 1 << 20
+
+// Note is a message between the machines of one fill. Notes live in the leader's
+// memory alone, so a sender repeats its note until it is no longer needed.
+type Note struct {
+	Topic string `json:"topic"`
+	Host  string `json:"host"`
+	Data  []byte `json:"data"`
+}
+
+// NoteQuery names a topic.
+type NoteQuery struct {
+	Topic string `json:"topic"`
+}
+
+// PutNote replaces the host's note on a topic.
+func (c *Client) PutNote(ctx context.Context, note Note) error {
+	return tell(ctx, c, CallPutNote, note)
+}
+
+// Notes returns the notes on a topic, in order of host.
+func (c *Client) Notes(ctx context.Context, topic string) ([]Note, error) {
+	return call(ctx, c, CallNotes, NoteQuery{topic}, 0)
+}

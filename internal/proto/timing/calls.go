@@ -1,0 +1,27 @@
+package timing
+
+import "time"
+
+// Calls is the timing of the dispatcher's calls to the readouts. Takeovers depend on it.
+type Calls struct {
+	// Every is the time between two calls to a readout. Each answer brings the readout's load.
+	Every time.Duration
+	// FullEvery is the time between the calls that also carry all that is released, in both directions.
+	FullEvery time.Duration
+	// Silence is how long a dispatcher may leave the readouts uncalled before it is replaced.
+	Silence time.Duration
+	// Stagger is how much longer each further node in the order of succession waits, so that one takes over and the
+	// rest hear of it in time.
+	Stagger time.Duration
+}
+
+// CallsFor gives the timing for a number of readouts whose memory lasts for buffer. Each of the first eight nodes in
+// the order of succession takes over within half of that time, provided that buffer is a second or more.
+func CallsFor(readouts int, buffer time.Duration) Calls {
+	n := time.Duration(readouts)
+	every := min(max(100*time.Millisecond, n*time.Second/2400), 200*time.Millisecond, buffer/10)
+	return Calls{
+		Every: every, FullEvery: max(every, n*time.Millisecond),
+		Silence: max(min(250*time.Millisecond, buffer/4), every*3/2), Stagger: min(60*time.Millisecond, buffer/32),
+	}
+}

@@ -1,0 +1,276 @@
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Standing says how well a node can dispatch. Higher is better.
+type Standing uint8
+
+// The standings, from the lowest.
+const (
+	// Watching means that the node does not dispatch. It only asks who does, and for the orders.
+	Watching Standing = iota
+	// Stranded means that it hears fewer than half of the readouts.
+	Stranded
+	// Unstaffed means that it hears most readouts, and has no builders.
+	Unstaffed
+	// Behind means that it has readouts and builders, but its process or its link is slow.
+	Behind
+	// Sound means that it has readouts and builders, and keeps up.
+	Sound
+)
+
+// Candidate names a node that can dispatch: a farm node or a readout.
+type Candidate struct {
+	Farm  bool
+	Index int
+}
+
+// CandidateOf names a node.
+func CandidateOf(n site.Node) Candidate { return Candidate{n.Role == site.Farm, n.Index} }
+
+// Claim is what a node that calls the readouts says of itself. The zero value is no claim.
+type Claim struct {
+	Candidate
+	// Place is its place in the order of succession, from 0.
+	Place    int
+	Standing Standing
+}
+
+// Outranks reports whether a readout that hears both claims follows c: the better standing wins, and then the earlier place.
+func (c Claim) Outranks(other Claim) bool {
+	return c.Standing > other.Standing || c.Standing == other.Standing && c.Place < other.Place
+}
+
+// FillID tells a fill from one that got its number from another ledger.
+type FillID struct {
+	Number  uint32
+	StartNs int64
+}
+
+// FillIDOf names a fill.
+func FillIDOf(fill *api.Run) FillID { return FillID{fill.Number, fill.Start.UnixNano()} }
+
+// Regard tells a readout how the dispatcher sees its part in the fill.
+type Regard struct {
+	// Hurried means that the readout is skipped, or soon will be. It must not wait for some of its own feeders at the cost of the others.
+	Hurried bool
+	// Outvoted means that its IDs are of other collisions, so that it has no say in dead time.
+	Outvoted bool
+}
+
+// Call is a dispatcher's message to a readout, sent on a timer and on any news. The readout answers with a Status.
+type Call struct {
+	Claim
+	Epoch api.Epoch
+	// Orders is attached if the readout is known to have older ones.
+	Orders *api.Orders
+	Fills  []FillCall
+	// Brief means that only marks and load are wanted: neither side sends what is released.
+	Brief bool
+	// Informed means that the dispatcher has heard from the readouts since it began or was paused, and so knows of any stop.
+	Informed bool
+	Regard
+}
+
+// FillCall is the part of a Call that is about one fill.
+type FillCall struct {
+	FillID
+	StopBlock         uint64
+	Released, GivenUp ids.Set
+	// WrongHead, unless 0, is the ID at which the readout's marks have stopped after running ahead.
+	WrongHead uint64
+	// The answer is to have at most Count boundaries, from that of FromBlock.
+	FromBlock uint64
+	Count     int
+	// HoldBlock, unless 0, announces a stop. The readout picks a boundary from this block's on, and takes no mark past it until StopBlock is set.
+	HoldBlock uint64
+	// Tenure differs each time that a node begins to dispatch, and the counts are of the changes that its orders have.
+	Tenure                 uint64
+	KnownMasks, KnownMenus int
+}
+
+// Status answers a Call.
+type Status struct {
+	Epoch api.Epoch
+	// Orders is attached if the caller has older ones.
+	Orders *api.Orders
+	// Following is the dispatcher that the readout follows, which last called it Quiet ago.
+	// Left means that this dispatcher has since hung up or stood down.
+	Following Claim
+	Quiet     time.Duration
+	Left      bool
+	Fills     []FillStatus
+}
+
+// FillStatus is the part of a Status that is about one fill.
+type FillStatus struct {
+	FillID
+	FillProgress
+	// StopBlock and HoldBlock are where the readout is to end the fill, and where it waits to be told so. Each is 0 until it is set.
+	StopBlock, HoldBlock uint64
+	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
+	Synced, Unsaved bool
+	// Missed lists the changes that another dispatcher may have begun later than the orders say.
+	Missed []Missed
+}
+
+// Missed says how far a dispatcher was told of a fill while it lacked a change of mask or menu.
+type Missed struct {
+	Menu bool
+	// Change is the change's number among those of its kind, from 1.
+	Change int
+	// Until is an ID for a mask, and a block for a menu.
+	Until uint64
+}
+
+// FillProgress is how far one readout has got in a fill.
+type FillProgress struct {
+	// The events before BeamNs are those below NextID. Those from Filled on have no fragment here.
+	NextID uint64
+	BeamNs int64
+	Filled uint64
+	Ended  bool
+	// Boundaries is the first IDs of some blocks, from FromBlock on.
+	FromBlock  uint64
+	Boundaries []uint64
+	Released   ids.Set
+	Load       Load
+}
+
+// Boundary is the first ID of a block, if Boundaries has it.
+func (p *FillProgress) Boundary(block uint64) (first uint64, known bool) {
+	if block < p.FromBlock || block-p.FromBlock >= uint64(len(p.Boundaries)) {
+		return 0, false
+	}
+	return p.Boundaries[block-p.FromBlock], true
+}
+
+// Load is a readout's report on its buffer. Every field has a fixed size, since encoding/binary encodes the whole
+// struct.
+type Load struct {
+	// Oldest is the lowest ID in memory that is not released, and Age is its age: 0 if there is none.
+	Oldest uint64
+	Age    time.Duration
+	// MemoryFill and SpillFill are from 0 to 1. The spill's is 1 while it takes nothing.
+	MemoryFill, SpillFill float64
+	// Processor is the share of their time in which the readout's processors have lately been busy.
+	Processor float64
+	// HeldUp means that the readout has lately been kept from running when it was due to.
+	HeldUp bool
+}
+
+// Append appends the call as a frame.
+func (c *Call) Append(dst []byte) []byte {
+	return appendFrame(dst, KindCall, func(b []byte) []byte {
+		b = appendOrders(appendClaim(b, c.Claim), c.Epoch, c.Orders)
+		b = appendNumbers(b, bit(c.Brief), bit(c.Informed), bit(c.Hurried), bit(c.Outvoted), uint64(len(c.Fills)))
+		for i := range c.Fills {
+			f := &c.Fills[i]
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus))
+			b = f.GivenUp.Append(f.Released.Append(b))
+		}
+		return b
+	})
+}
+
+// DecodeCall reads the body of a call.
+func DecodeCall(body []byte) (c Call, err error) {
+	f := fieldsOf(body)
+	c.Claim = f.claim()
+	c.Epoch, c.Orders, err = f.orders()
+	c.Brief, c.Informed, c.Hurried, c.Outvoted = f.flag(), f.flag(), f.flag(), f.flag()
+	for n := f.Length(); n > 0 && !f.Bad; n-- {
+		c.Fills = append(c.Fills, FillCall{
+			FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), WrongHead: f.Number(),
+			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Released: f.set(), GivenUp: f.set(),
+		})
+	}
+	return c, errors.Join(f.err(), err)
+}
+
+// Append appends the status as a frame.
+func (s *Status) Append(dst []byte) []byte {
+	return appendFrame(dst, KindStatus, func(b []byte) []byte {
+		b = appendOrders(appendClaim(b, s.Following), s.Epoch, s.Orders)
+		b = appendNumbers(b, uint64(max(s.Quiet, 0)), bit(s.Left), uint64(len(s.Fills)))
+		for i := range s.Fills {
+			f := &s.Fills[i]
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(len(f.Missed)))
+			for _, missed := range f.Missed {
+				b = appendNumbers(b, bit(missed.Menu), uint64(missed.Change), missed.Until)
+			}
+			b = appendNumbers(b, f.NextID, uint64(f.BeamNs), f.Filled, bit(f.Ended), f.FromBlock, uint64(len(f.Boundaries)))
+			b = f.Released.Append(appendNumbers(b, f.Boundaries...))
+			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
+		}
+		return b
+	})
+}
+
+// DecodeStatus reads the body of a status.
+func DecodeStatus(body []byte) (s Status, err error) {
+	f := fieldsOf(body)
+	s.Following = f.claim()
+	s.Epoch, s.Orders, err = f.orders()
+	s.Quiet, s.Left = f.duration(), f.flag()
+	for n := f.Length(); n > 0 && !f.Bad; n-- {
+		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag()})
+		fill := &s.Fills[len(s.Fills)-1]
+		for n := f.Length(); n > 0 && !f.Bad; n-- {
+			fill.Missed = append(fill.Missed, Missed{f.flag(), f.count(), f.Number()})
+		}
+		f.progress(&fill.FillProgress)
+	}
+	return s, errors.Join(f.err(), err)
+}
+
+func (f *fields) progress(p *FillProgress) {
+	p.NextID, p.BeamNs, p.Filled, p.Ended, p.FromBlock = f.Number(), int64(f.duration()), f.Number(), f.flag(), f.Number()
+	for n := f.Length(); n > 0 && !f.Bad; n-- {
+		p.Boundaries = append(p.Boundaries, f.Number())
+	}
+	p.Released = f.set()
+	taken, err := binary.Decode(f.Rest, binary.LittleEndian, &p.Load)
+	f.Rest, f.Bad = f.Rest[taken:], f.Bad || err != nil
+}
+
+func appendClaim(dst []byte, c Claim) []byte {
+	return appendNumbers(dst, bit(c.Farm), uint64(c.Index), uint64(c.Place), uint64(c.Standing))
+}
+
+func (f *fields) claim() Claim {
+	return Claim{Candidate{f.flag(), f.count()}, f.count(), Standing(f.UpTo(uint64(Sound)))}
+}
+
+func (f *fields) fillNumber() uint32 { return uint32(f.UpTo(1<<32 - 1)) }
+
+func (f *fields) fillID() FillID { return FillID{f.fillNumber(), int64(f.Number())} }
+
+// appendOrders appends an epoch and, as JSON, the orders that rarely go with it.
+func appendOrders(dst []byte, e api.Epoch, orders *api.Orders) []byte {
+	var text []byte
+	if orders != nil {
+		text, _ = json.Marshal(orders) // they came as JSON
+	}
+	return appendText(appendNumbers(dst, uint64(e.Run), uint64(e.StartNs), uint64(e.Ended), e.Version), string(text))
+}
+
+func (f *fields) orders() (e api.Epoch, orders *api.Orders, err error) {
+	e = api.Epoch{Run: f.fillNumber(), StartNs: int64(f.Number()), Ended: f.fillNumber(), Version: f.Number()}
+	if text := f.text(); text != "" {
+		orders = new(api.Orders)
+		if err := json.Unmarshal([]byte(text), orders); err != nil {
+			return e, nil, errors.Join(ErrMalformed, err)
+		}
+	}
+	return e, orders, nil
+}

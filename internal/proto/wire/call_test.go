@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+var (
+	claim   = Claim{Candidate{Farm: true, Index: 1999}, 1, Behind}
+	epoch   = api.Epoch{Run: 4, StartNs: 1 << 60, Ended: 3, Version: 1 << 50}
+	fillID  = FillID{Number: 4, StartNs: 1 << 60}
+	aCall   = Call{claim, epoch, &api.Orders{Version: 5, Menu: "a"}, []FillCall{{fillID, 9, ids.Of(slice), ids.Of(ids.One(3)), 77, 2, 8, 6, 1 << 63, 3, 4}}, true, true, Regard{Hurried: true}}
+	aStatus = Status{epoch, nil, claim, time.Second, true, []FillStatus{{
+		FillID: fillID, StopBlock: 9, HoldBlock: 8, Synced: true, Missed: []Missed{{true, 2, 1 << 60}},
+		FillProgress: FillProgress{7, 6, 5, true, 2, []uint64{3, 1 << 62}, ids.Of(slice), Load{Oldest: 4, Age: 3, MemoryFill: 0.5, SpillFill: 1}},
+	}}}
+)
+
+func TestCallsArriveIntactOrNotAtAll(t *testing.T) {
+	roundTrip(t, aCall, aCall.Append(nil), KindCall, DecodeCall)
+	roundTrip(t, aStatus, aStatus.Append(nil), KindStatus, DecodeStatus)
+	if binary.Size(Load{}) < 0 {
+		t.Error("Load has a field without a fixed size")
+	}
+}
+
+func FuzzCalls(f *testing.F) {
+	for _, frame := range [][]byte{aCall.Append(nil), aStatus.Append(nil)} {
+		for end := headBytes; end <= len(frame)-sumBytes; end++ {
+			f.Add(frame[headBytes:end])
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if c, err := DecodeCall(data); err == nil && (c.Standing > Sound || c.Index < 0 || len(c.Fills) > len(data)) {
+			t.Errorf("a call passes its limits: %+v", c)
+		}
+		if s, err := DecodeStatus(data); err == nil && (s.Following.Index < 0 || s.Quiet < 0 || len(s.Fills) > len(data)) {
+			t.Errorf("a status passes its limits: %+v", s)
+		}
+	})
+}

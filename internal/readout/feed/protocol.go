@@ -1,0 +1,110 @@
+package feed
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+)
+
+// helloBytes is all of a hello of version 1, and the start of any other.
+const helloBytes = board.HeaderBytes + 8
+
+// protocol is everything that depends on the protocol version that a feeder speaks. The rest of the package sees only
+// packets and marks.
+type protocol interface {
+	// attend runs in its own goroutine for as long as the connection lasts.
+	attend()
+	// begins reports whether a message's header, and the bytes that can be peeked at after it, look right.
+	begins(kind uint32, bodyBytes int) (bool, error)
+	// take reads the message that has this header, and acts on it.
+	take(kind uint32, bodyBytes int) error
+	// cover is called with each mark just before the run takes it.
+	cover(st *stream, from eventindex.Head, m mark) error
+	// offer chooses the runs that the feeder is to feed, or refuses the feeder.
+	offer(runs []*run) ([]*run, error)
+	welcome(st *stream) []byte
+	// status is the message, if any, that brings the feeder up to date.
+	status(st *stream, now board.Status) []byte
+}
+
+// readHello reads a hello, given its first helloBytes, and chooses the session's protocol.
+func (f *session) readHello(start []byte, r io.Reader, withRing bool) error {
+	kind, size := board.Header(start)
+	version := le.Uint32(start[12:])
+	switch {
+	case kind != board.KindHello || string(start[8:12]) != board.Magic:
+		return board.Refuse(board.CodeMalformed, "the first message must be a hello, but the bytes were %x", start)
+	case version == 0 || version > board.Version:
+		return board.Refuse(board.CodeVersion, "board protocol version %d: this readout speaks 1 to %d", version, board.Version)
+	case size != 8+binary.Size(f.hello)*int(version-1):
+		return board.Refuse(board.CodeMalformed, "a hello of version %d cannot have a body of %d bytes", version, size)
+	case version == 1:
+		return f.speakVersion1(r, withRing)
+	}
+	const bufferBytes = 4 << 10 // small, since packets are read past it, straight into the inbox
+	f.protocol, f.in = version2{f}, &decoder{in: bufio.NewReaderSize(r, bufferBytes)}
+	return binary.Read(r, le, &f.hello)
+}
+
+func (f *session) welcomeOf(st *stream, version uint32, settings []byte) []byte {
+	return board.Encode(board.KindWelcome, board.Welcome{
+		Magic: [4]byte([]byte(board.Magic)), Version: version, Run: st.run.Number,
+		FirstBoard: f.hello.FirstBoard, Boards: f.hello.Boards,
+		StartUnixNs: st.run.Start.UnixNano(), BlockNs: int64(st.run.Block),
+	}, st.told, settings)
+}
+
+// version2 is today's protocol.
+type version2 struct{ *session }
+
+const markBytes = 24
+
+func (v version2) attend() { v.countAttached() }
+
+func (v version2) begins(kind uint32, bodyBytes int) (bool, error) {
+	if kind != board.KindPacket {
+		return isMark(kind) && bodyBytes == markBytes, nil
+	}
+	head, err := v.in.in.Peek(board.PacketHeadBytes)
+	if err != nil {
+		return false, err
+	}
+	_, wrong := board.ParsePacketHead(head, board.HeaderBytes+bodyBytes)
+	return wrong == nil, nil
+}
+
+func (v version2) take(kind uint32, bodyBytes int) error {
+	if kind == board.KindPacket {
+		p, err := v.in.readPacket(board.HeaderBytes + bodyBytes)
+		if err != nil {
+			return err
+		}
+		return v.readPacket(p)
+	}
+	m, rest, err := v.in.readMark(kind, bodyBytes, markBytes)
+	if err != nil {
+		return err
+	}
+	return v.takeMark(le.Uint64(rest), m)
+}
+
+func (version2) cover(*stream, eventindex.Head, mark) error { return nil }
+
+func (version2) offer(runs []*run) ([]*run, error) { return runs, nil }
+
+func (v version2) welcome(st *stream) []byte {
+	settings, _ := json.Marshal(st.run.Run) // it came as JSON
+	return v.welcomeOf(st, board.Version, settings)
+}
+
+func (version2) status(st *stream, now board.Status) []byte {
+	if now == st.told {
+		return nil
+	}
+	st.told = now
+	return board.Encode(board.KindStatus, now, uint64(st.run.Number))
+}

@@ -1,0 +1,125 @@
+package feed
+
+import (
+	"bufio"
+	"io"
+	"slices"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+)
+
+// version1 adapts the first protocol. There one connection serves all of a readout's boards
+// for one run, names no run in its messages, and sends single events in any order.
+type version1 struct {
+	*session
+	// These are guarded by the session's lock.
+	run      *run // nil until the welcome
+	finished bool // the readout has done with the run
+	sorter   sorter
+}
+
+const version1MarkBytes, version1IDBytes = 16, 8
+
+func (f *session) speakVersion1(r io.Reader, withRing bool) error {
+	if withRing {
+		return board.Refuse(board.CodeVersion, "a ring needs version 2 of the board protocol")
+	}
+	f.hello.Lanes, f.protocol, f.in = 1, &version1{session: f}, &decoder{in: bufio.NewReaderSize(r, 256<<10)}
+	return nil
+}
+
+// attend has nothing to do, since a feeder of version 1 connects only during a run.
+func (*version1) attend() {}
+
+func checkFragmentBytes(bodyBytes int) error {
+	switch {
+	case bodyBytes < version1IDBytes+8 || bodyBytes%8 != 0:
+		return board.Refuse(board.CodeMalformed, "a fragment message's body has %d bytes: it must be a multiple of 8, and at least 16", bodyBytes)
+	case bodyBytes > maxPendingBytes:
+		return board.Refuse(board.CodeLimit, "a fragment message has %d bytes of fragments: an event may have %d", bodyBytes-version1IDBytes, event.MaxEventBytes)
+	}
+	return nil
+}
+
+func (v *version1) begins(kind uint32, bodyBytes int) (bool, error) {
+	if kind != board.KindFragment || checkFragmentBytes(bodyBytes) != nil {
+		return isMark(kind) && bodyBytes == version1MarkBytes, nil
+	}
+	start, err := v.in.in.Peek(board.HeaderBytes + version1IDBytes + 2)
+	return err == nil && start[len(start)-2] == event.Magic && start[len(start)-1] == event.Version, err
+}
+
+func (v *version1) take(kind uint32, bodyBytes int) error {
+	if kind != board.KindFragment {
+		m, _, err := v.in.readMark(kind, bodyBytes, version1MarkBytes)
+		if err != nil {
+			return err
+		}
+		return v.takeMark(uint64(v.run.Number), m)
+	}
+	if err := checkFragmentBytes(bodyBytes); err != nil {
+		return err
+	}
+	bytes, kept := bodyBytes-version1IDBytes, bodyBytes
+	if bytes > event.MaxEventBytes {
+		kept = version1IDBytes
+	}
+	body, err := v.in.readBody(kept, bodyBytes)
+	if err != nil {
+		return err
+	}
+	id := le.Uint64(body)
+	if err := checkRange(id, 0); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	st := v.streamOf(uint64(v.run.Number))
+	if st == nil {
+		return nil
+	}
+	if fresh, err := st.checker.events(id, id+1); !fresh {
+		return err
+	}
+	return v.sorter.fragment(id, body[version1IDBytes:], bytes)
+}
+
+func (v *version1) cover(st *stream, from eventindex.Head, m mark) error {
+	if !from.Started {
+		return nil
+	}
+	return v.sorter.cover(from, m, st)
+}
+
+// offer gives the connection the oldest run that has not ended, or else the newest, and then no other.
+func (v *version1) offer(runs []*run) ([]*run, error) {
+	switch {
+	case v.finished:
+		return nil, board.Refuse(board.CodeNoRun, "this readout has finished with the run")
+	case v.run != nil:
+		return nil, nil
+	case len(runs) == 0 || v.ctx.Err() != nil:
+		return nil, board.Refuse(board.CodeNoRun, "no run is taking fragments from outside")
+	}
+	v.run = runs[len(runs)-1]
+	if at := slices.IndexFunc(runs, func(r *run) bool { return !r.isClosed() }); at >= 0 {
+		v.run = runs[at]
+	}
+	return []*run{v.run}, nil
+}
+
+func (v *version1) welcome(st *stream) []byte {
+	v.sorter.gap = st.afterGap
+	return v.welcomeOf(st, 1, nil)
+}
+
+func (v *version1) status(st *stream, now board.Status) []byte {
+	v.finished = now.Ended == board.Over
+	if now.Ended = min(now.Ended, board.Ended); now == st.told {
+		return nil
+	}
+	st.told = now
+	return board.Encode(board.KindStatus, now)
+}

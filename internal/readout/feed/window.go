@@ -1,0 +1,170 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ring"
+)
+
+// windowPackets is how many packets are read ahead of the marks.
+const windowPackets = 64
+
+// window is the packets that have been read from a ring, and wait for the marks that cover them.
+//
+// Nothing in a ring may hold up a mark. A packet with a damaged head may claim a run or IDs that no mark will cover, so
+// each mark picks its packets from the window in any order. A packet that stays behind is a stray. It is freed once
+// more packets have overtaken it than are waiting with it, or once the marks have found no packet for a long time.
+type window struct {
+	*ring.Reader
+
+	mu      sync.Mutex
+	waiting []ringPacket // in the ring's order
+	readTo  uint64       // the ID after the packet that was read last
+	// The marks have found no packet since starvedAt, when the ring's head was at starvedHead.
+	starvedAt   time.Time
+	starvedHead uint64
+	// condemned means that the packets before starvedHead are strays, unless the next mark covers them.
+	condemned bool
+}
+
+type ringPacket struct {
+	board.Packet
+	lease     *ring.Lease
+	overtaken int
+}
+
+// next takes out the earliest packet that a mark covers. Its lease is nil if there is none.
+func (w *window) next(covered func(*board.PacketHead) bool, passOver func(error)) (earliest ringPacket) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for {
+		w.fill(passOver)
+		at := -1
+		for i := range w.waiting {
+			if p := &w.waiting[i]; (at < 0 || inRunOrder(p, &w.waiting[at]) < 0) && covered(&p.PacketHead) {
+				at = i
+			}
+		}
+		if at >= 0 {
+			earliest = w.waiting[at]
+			w.waiting = slices.Delete(w.waiting, at, at+1)
+			return earliest
+		}
+		if !w.condemned || !w.freeStrays(func(p ringPacket) bool { return p.lease.Before(w.starvedHead) }, passOver) {
+			w.condemned = false
+			return earliest
+		}
+	}
+}
+
+func inRunOrder(a, b *ringPacket) int {
+	return cmp.Or(cmp.Compare(a.StartUnixNs, b.StartUnixNs), cmp.Compare(a.First, b.First))
+}
+
+func (w *window) fill(passOver func(error)) {
+	for len(w.waiting) < windowPackets {
+		p, lease, damage := w.Next()
+		if passOver(damage); lease == nil {
+			return
+		}
+		jumps := p.First != w.readTo
+		if w.readTo = p.End; jumps {
+			if err := checkLabel(&p); err != nil {
+				passOver(err)
+				lease.Unpin()
+				continue
+			}
+		}
+		w.waiting = append(w.waiting, ringPacket{Packet: p, lease: lease})
+	}
+}
+
+// checkLabel refuses a packet whose first and last fragments are both intact but carry other IDs than the packet
+// claims. Such a packet would displace the true packet with those IDs.
+func checkLabel(p *board.Packet) error {
+	length := func(at int) int { return int(le.Uint32(p.Data[at+4:])) }
+	misfiled := func(from, to int) bool {
+		if to-from < event.MinFragmentBytes || to > len(p.Data) {
+			return false
+		}
+		after, _ := slices.BinarySearch(p.Offsets, uint32(from)+1)
+		id, of := le.Uint64(p.Data[to-event.TailBytes:]), int(le.Uint16(p.Data[from+2:]))
+		return id != p.First+uint64(after-1) && event.Index(p.Data, from, to, p.Run, id, of, make([]uint32, 1))
+	}
+	var wrong bool
+	err := ring.Guard(func() {
+		if len(p.Data) == 0 || !misfiled(0, length(0)) {
+			return
+		}
+		last := 0
+		for n := length(0); n >= event.MinFragmentBytes && last+n+event.MinFragmentBytes <= len(p.Data); n = length(last) {
+			last += n
+		}
+		wrong = misfiled(last, len(p.Data))
+	})
+	if wrong {
+		return board.Refuse(board.CodeOrder, "a packet of the events %v has the fragments of other events", p.Range)
+	}
+	return err
+}
+
+// taken notes that the packet with this lease had new events.
+func (w *window) taken(lease *ring.Lease, passOver func(error)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.starvedAt = time.Time{}
+	behind := 0
+	for ; behind < len(w.waiting) && w.waiting[behind].lease.Before(lease.At()); behind++ {
+		w.waiting[behind].overtaken++
+	}
+	if behind > 0 {
+		w.freeStrays(func(p ringPacket) bool { return p.overtaken > behind }, passOver)
+	}
+}
+
+// starve records a mark whose packets are missing. marked is the wall-clock time that the mark stands for. Packets that
+// were already in the ring patience before that time cannot belong to later events.
+func (w *window) starve(marked time.Time, patience time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch now := time.Now(); {
+	case len(w.waiting) == 0:
+		w.starvedAt = time.Time{}
+	case w.starvedAt.IsZero():
+		w.starvedAt, w.starvedHead = now, w.Head()
+	case min(now.Sub(w.starvedAt), marked.Sub(w.starvedAt)) >= patience:
+		w.starvedAt, w.condemned = time.Time{}, true
+	}
+}
+
+func (w *window) freeStrays(stray func(ringPacket) bool, passOver func(error)) (found bool) {
+	w.waiting = slices.DeleteFunc(w.waiting, func(p ringPacket) bool {
+		if !stray(p) {
+			return false
+		}
+		passOver(board.Refuse(board.CodeOrder, "no mark covers the packet of the events %v of run %d, with the start %d", p.Range, p.Run, p.StartUnixNs))
+		p.lease.Unpin()
+		found = true
+		return true
+	})
+	return found
+}
+
+// crowded reports whether events that the site has yet to take have nearly filled the ring.
+func (w *window) crowded() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Fill() > crowdedAbove && (len(w.waiting) == 0 || w.waiting[0].lease.At() != w.Tail())
+}
+
+// closeIfIdle unmaps the ring, unless a buffer has events in it. The waiting packets stay in it for its next reader.
+func (w *window) closeIfIdle() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.CloseIfIdle(len(w.waiting))
+}

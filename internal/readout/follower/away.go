@@ -1,0 +1,45 @@
+package follower
+
+import "time"
+
+// awayAfter is the gap between steps which shows that the process was paused. It is shorter than the notice with which
+// a stop is announced.
+const awayAfter = 250 * time.Millisecond
+
+// absence makes a readout that was paused or restarted wait for the dispatcher's calls before it takes marks. Its
+// boards have gone on writing meanwhile, perhaps far past a stop. If it took their marks first, the fill would grow by
+// blocks that no other readout has, and all their events would be incomplete or dead time.
+type absence struct {
+	awake time.Time // the last sign that the process runs
+	// The readout waits for this many more calls from an informed dispatcher, but not past the time in until.
+	calls int
+	until time.Time
+}
+
+// absenceAtStart is that of a new process. One that holds no fill may have replaced a machine that vanished, and is called
+// only after the dispatcher's call to that machine has timed out. Its ring is as new as it is, so it can afford to wait longer.
+func absenceAtStart(now time.Time, buffer time.Duration, empty bool) absence {
+	patience := patienceAfter(0, buffer)
+	if empty {
+		patience = buffer / 2
+	}
+	return absence{awake: now, calls: 1, until: now.Add(patience)}
+}
+
+// wake records that the process is running. After a pause, the first call may have been waiting in the socket all
+// along, so it takes two calls to get fresh news.
+func (f *Follower) wake(now time.Time) {
+	if now.Sub(f.absence.awake) > awayAfter {
+		f.absence.calls, f.absence.until = 2, now.Add(patienceAfter(now.Sub(f.absence.awake), f.Buffer))
+	}
+	f.absence.awake = now
+}
+
+// patienceAfter is how long a readout waits for those calls. After a short absence its ring must not overflow meanwhile.
+// After a long one the ring has overflowed already, and far more blocks may lie past a stop.
+func patienceAfter(away, buffer time.Duration) time.Duration {
+	return min(max(away/2, buffer/4), buffer)
+}
+
+// over reports whether the readout has heard enough, or has waited long enough.
+func (a *absence) over(now time.Time) bool { return a.calls == 0 || !now.Before(a.until) }

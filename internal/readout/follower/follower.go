@@ -1,0 +1,202 @@
+// Package follower is a readout's part in running the beam: it keeps control's orders, follows one
+// dispatcher, and tells that dispatcher how far its boards have got.
+//
+// Invariant: a readout lets go of an ID that its boards have marked only when the ID has a result on two
+// stores, or is named as dead time. So a fill never goes back to a stop that the readout heard of late,
+// and a fill that has ended without this readout is held until what lies past its end has been built.
+//
+// The package has no I/O and no clock.
+package follower
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// StepEvery is how often Step must be called.
+const StepEvery = 50 * time.Millisecond
+
+// Buffers is a readout's own fragments, by fill.
+type Buffers interface {
+	// Progress reports how far the fill has got on this readout, and whether its buffer is open. It lists at most count
+	// block boundaries, starting at fromBlock. With a count of 0 it gives only the newest mark.
+	Progress(fill uint32, fromBlock uint64, count int) (p wire.FillProgress, open bool)
+	// Free takes the IDs that are released, and those that are given up as dead time.
+	Free(fill uint32, released, givenUp ids.Set)
+}
+
+// Config describes a readout and its site.
+type Config struct {
+	Calls timing.Calls
+	// Buffer is how long the readout's memory lasts.
+	Buffer  time.Duration
+	Buffers Buffers
+}
+
+// Follower is one readout's state. It is not safe for concurrent use.
+type Follower struct {
+	Config
+	state   State
+	edits   uint64 // of state
+	synced  State  // as last written
+	unsaved bool   // the last write failed
+	refused bool   // control's last orders were for an older fill
+
+	// following is the dispatcher that this readout obeys, and calledAt the time of its last call. left means that it
+	// has hung up or stood down since then.
+	following wire.Claim
+	calledAt  time.Time
+	left      bool
+	regard    wire.Regard
+	wrongHead *WrongHead
+	absence   absence
+	hold      hold
+	told      map[wire.FillID]*toldOfFill // for each open fill
+}
+
+// WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
+type WrongHead struct {
+	Fill   uint32
+	NextID uint64
+}
+
+// New resumes a readout from the state on its disk, which may be old or empty.
+func New(now time.Time, c Config, state State) *Follower {
+	return &Follower{
+		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
+		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0),
+	}
+}
+
+// Obey takes orders from control.
+func (f *Follower) Obey(orders api.Orders) {
+	f.adopt(&orders)
+	f.refused = orders.Epoch().Lacks(f.state.Orders.Epoch())
+}
+
+// Step does all that depends on the readout's own progress.
+func (f *Follower) Step(now time.Time) {
+	f.wake(now)
+	f.noteEnds()
+	f.settleLeftovers()
+}
+
+// Ready reports whether a fill could start: control knows of every fill that this
+// readout does, and there is a dispatcher.
+func (f *Follower) Ready(now time.Time) bool {
+	return f.state.Orders.Version != 0 && !f.refused && f.reached(now)
+}
+
+// reached reports whether a dispatcher has called lately. It stays true during a takeover.
+func (f *Follower) reached(now time.Time) bool {
+	return f.following.Standing != wire.Watching && now.Sub(f.calledAt) < f.Calls.Silence+2*f.Calls.Every
+}
+
+// Regard returns the dispatcher's last view of this readout. recent means that the view is fresh, and comes from a
+// dispatcher that hears most readouts.
+func (f *Follower) Regard(now time.Time) (regard wire.Regard, recent bool) {
+	return f.regard, f.reached(now) && f.following.Standing > wire.Stranded
+}
+
+// Reopen returns a dispatcher's request to take a fill afresh, as a spare would, or nil. Each request is returned once.
+// The caller obeys it only if the buffer's head is still the one named.
+func (f *Follower) Reopen() *WrongHead {
+	wrong := f.wrongHead
+	f.wrongHead = nil
+	return wrong
+}
+
+// HungUp records that a caller's connection has ended.
+func (f *Follower) HungUp(caller wire.Candidate) {
+	f.left = f.left || caller == f.following.Candidate
+}
+
+// follows records a caller's claim, and reports whether this readout now follows that caller.
+func (f *Follower) follows(now time.Time, claim wire.Claim) bool {
+	if claim.Standing == wire.Watching {
+		f.HungUp(claim.Candidate)
+		return false
+	}
+	if claim.Candidate != f.following.Candidate && !f.left && now.Sub(f.calledAt) < f.Calls.Silence && !claim.Outranks(f.following) {
+		return false
+	}
+	f.following, f.calledAt, f.left = claim, now, false
+	return true
+}
+
+// Answer answers a call. Any caller may bring orders, releases and a stop. Only the dispatcher that this readout
+// follows may make it give up events.
+func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
+	f.wake(now)
+	f.adopt(call.Orders)
+	followed := f.follows(now, call.Claim)
+	if followed {
+		f.regard = call.Regard
+	}
+	if followed && call.Informed {
+		f.absence.calls = max(f.absence.calls-1, 0)
+	}
+	status := wire.Status{Epoch: f.state.Orders.Epoch(), Following: f.following, Quiet: now.Sub(f.calledAt), Left: f.left}
+	if status.Epoch.After(call.Epoch) {
+		status.Orders = new(f.state.Orders)
+	}
+	for i := range call.Fills {
+		about := &call.Fills[i]
+		if fill := f.state.fill(about.Number); fill == nil || wire.FillIDOf(&fill.Run) != about.FillID {
+			continue
+		}
+		if followed && about.WrongHead != 0 {
+			f.wrongHead = &WrongHead{Fill: about.Number, NextID: about.WrongHead}
+		}
+		if !call.Brief {
+			var givenUp ids.Set
+			if followed {
+				givenUp = about.GivenUp
+			}
+			f.Buffers.Free(about.Number, about.Released, givenUp)
+		}
+		f.holdAt(about.FillID, about.HoldBlock)
+		f.stopAt(about.Number, about.StopBlock)
+		status.Fills = append(status.Fills, f.statusOf(about, call))
+	}
+	return status
+}
+
+func (f *Follower) statusOf(about *wire.FillCall, call *wire.Call) wire.FillStatus {
+	fill, synced := f.state.fill(about.Number), f.synced.fill(about.Number)
+	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock, HoldBlock: f.hold.of(fill)}
+	if s.FillProgress, _ = f.Buffers.Progress(about.Number, about.FromBlock, about.Count); call.Brief {
+		s.Released = nil
+	}
+	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
+	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
+	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
+	return s
+}
+
+// Health is what a readout has to tell control's alarms.
+type Health struct {
+	// Uncalled is how long no dispatcher has called.
+	Uncalled time.Duration
+	// Unsaved means that the state file cannot be written. OrdersRefused means that control's orders are for an older
+	// fill than the readout knows.
+	Unsaved, OrdersRefused bool
+	// KnowsNoFill means that its orders, if it has any, are from before the site's first fill.
+	KnowsNoFill bool
+}
+
+// Health tells how this readout is doing.
+func (f *Follower) Health(now time.Time) Health {
+	return Health{Uncalled: now.Sub(f.calledAt), Unsaved: f.unsaved, OrdersRefused: f.refused, KnowsNoFill: f.state.Orders.Run == nil}
+}
+
+func (f *Follower) edit(number uint32, change func(*Fill)) {
+	f.state.Fills = slices.Clone(f.state.Fills)
+	change(f.state.fill(number))
+	f.edits++
+}

@@ -1,0 +1,41 @@
+package follower
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// Fence says whether a grant may be answered from the buffer, given whether its events have arrived. Grants past the
+// fill's end are refused, so a dispatcher that missed the stop gets no results there.
+func (s *State) Fence(fill uint32, events ids.Range, arrived bool) wire.Answer {
+	switch open := s.fill(fill); {
+	case s.Orders.Finished(fill):
+		return wire.Deposed
+	case open == nil || !arrived || open.End != nil && events.End > *open.End:
+		return wire.NotYet
+	}
+	return wire.Sent
+}
+
+// Releases takes the releases that ride on grants. It is safe for concurrent use.
+type Releases struct {
+	last atomic.Pointer[wire.ReleaseID]
+}
+
+// Take calls free with a grant's release, unless another grant has brought it or a newer one.
+func (r *Releases) Take(g *wire.Grant, free func(fill uint32, released, givenUp ids.Set)) error {
+	last := r.last.Load()
+	if g.Release.Serial == 0 || last != nil && last.Run == g.Run && last.Term == g.Term && last.Serial >= g.Release.Serial {
+		return nil
+	}
+	r.last.Store(&wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial})
+	released, givenUp, err := g.Release.Decode()
+	if err != nil {
+		return errors.Join(wire.ErrMalformed, err)
+	}
+	free(g.Run, released, givenUp)
+	return nil
+}

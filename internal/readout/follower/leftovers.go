@@ -1,0 +1,74 @@
+package follower
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// Leftovers lists the fills that have ended in the ledger, and that this readout still holds. The readout names them in
+// its heartbeats, and control then lists them in Orders.Late.
+func (s *State) Leftovers() (fills []uint32) {
+	for _, fill := range s.Fills {
+		if s.Orders.Epoch().Over(fill.Number) {
+			fills = append(fills, fill.Number)
+		}
+	}
+	return fills
+}
+
+// settleLeftovers drops each leftover fill whose IDs all have results. For the others, it tells the feeders to stop at
+// the next boundary.
+func (f *Follower) settleLeftovers() {
+	for _, number := range f.state.Leftovers() {
+		if f.owes(f.state.fill(number)) {
+			f.stopAt(number, 1)
+			f.makeRoom(number)
+			continue
+		}
+		f.state.Fills = slices.DeleteFunc(slices.Clone(f.state.Fills), func(fill Fill) bool { return fill.Number == number })
+		f.edits++
+	}
+}
+
+// owes reports whether a leftover fill may have IDs without a result. It frees the IDs that control says have one.
+func (f *Follower) owes(fill *Fill) bool {
+	own, open := f.Buffers.Progress(fill.Number, 0, 1)
+	first, marked := own.Boundary(0)
+	if !open || !marked {
+		return !open
+	}
+	// A last mark that lies beyond every fragment may be wrong, so it is no reason by itself to keep the fill.
+	filled := min(own.Filled, own.NextID)
+	late := f.state.Orders.LateFill(fill.Number)
+	if late == nil {
+		return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: filled})
+	}
+	resending := !own.Ended && fill.End != nil && *fill.End > late.Released && own.NextID <= late.Released // after a restart
+	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || filled <= late.Released) {
+		return false
+	}
+	f.Buffers.Free(fill.Number, ids.Of(ids.Range{First: first, End: late.Released}), nil)
+	return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: own.NextID})
+}
+
+// ranAhead reports whether the readout's event counter was past a fill's end before the fill's last block began. The
+// counter is then wrong, and its IDs belong to no collision.
+func (f *Follower) ranAhead(late *api.LateFill) bool {
+	if late.Blocks == 0 {
+		return false
+	}
+	own, _ := f.Buffers.Progress(late.Number, late.Blocks-1, 1)
+	first, reached := own.Boundary(late.Blocks - 1)
+	return first > late.End || !reached && own.NextID > late.End
+}
+
+// makeRoom gives up the events of a leftover fill that the spill has not taken, once a newer fill is open. The leftover
+// is built only after that newer fill, whose whole events need the memory now. The events given up are recorded as dead
+// time when the leftover is built.
+func (f *Follower) makeRoom(number uint32) {
+	if own, _ := f.Buffers.Progress(number, 0, 1); len(f.state.Orders.Open) > 0 && own.Load.Age > f.Buffer*3/4 {
+		f.Buffers.Free(number, nil, ids.Of(ids.Range{First: own.Load.Oldest, End: own.NextID}))
+	}
+}

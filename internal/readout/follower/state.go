@@ -1,0 +1,83 @@
+package follower
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// State is what a readout keeps on disk, so that it can go on with control down.
+// It is never changed in place.
+type State struct {
+	Orders api.Orders `json:"orders"`
+	// Fills lists the fills that the readout holds, oldest first. Those that have already ended in the ledger come
+	// before those of Orders.Open.
+	Fills []Fill `json:"runs"`
+}
+
+// Fill is a fill that a readout takes.
+type Fill struct {
+	// Run's StopBlock is the block at whose start the fill is to end here, or 0.
+	api.Run
+	// End is set once the fill has ended here. No ID from it on is served.
+	End *uint64 `json:"end,omitempty"`
+}
+
+func (s *State) fill(number uint32) *Fill {
+	if i := slices.IndexFunc(s.Fills, func(f Fill) bool { return f.Number == number }); i >= 0 {
+		return &s.Fills[i]
+	}
+	return nil
+}
+
+// State is what must be written to disk, and a number that rises when it changes.
+func (f *Follower) State() (state State, edit uint64) { return f.state, f.edits }
+
+// Saved is called with the outcome of writing a State. A failed write must be tried again.
+func (f *Follower) Saved(state State, err error) {
+	if f.unsaved = err != nil; err == nil {
+		f.synced = state
+	}
+}
+
+// adopt takes orders, from control or a dispatcher, if they are newer than those known.
+func (f *Follower) adopt(orders *api.Orders) {
+	if orders == nil || !orders.Epoch().After(f.state.Orders.Epoch()) {
+		return
+	}
+	fills := slices.DeleteFunc(slices.Clone(f.state.Fills), func(held Fill) bool { return !orders.Epoch().Over(held.Number) })
+	for _, open := range orders.Open {
+		fill := Fill{Run: open.Run}
+		fill.StopBlock = 0 // an earlier release's control could have put a request there
+		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
+			fill.StopBlock, fill.End = old.StopBlock, old.End
+		}
+		fills = append(fills, fill)
+	}
+	f.state = State{Orders: *orders, Fills: fills}
+	f.edits++
+	f.settleLeftovers()
+}
+
+// stopAt raises the block at whose start a fill is to end. If the marks are already past that block, the fill ends at
+// their next boundary. The dispatcher hears of that, and has the other readouts go on to the same boundary if they
+// still can.
+func (f *Follower) stopAt(number uint32, block uint64) {
+	fill := f.state.fill(number)
+	if block <= fill.StopBlock {
+		return
+	}
+	if own, _ := f.Buffers.Progress(number, 0, 0); !own.Ended {
+		block = max(block, blocksBegun(own.BeamNs, fill.Block))
+	}
+	f.edit(number, func(fill *Fill) { fill.StopBlock = block })
+}
+
+// noteEnds records where fills have ended here.
+func (f *Follower) noteEnds() {
+	for _, fill := range f.state.Fills {
+		if own, _ := f.Buffers.Progress(fill.Number, 0, 0); own.Ended && (fill.End == nil || *fill.End != own.NextID) {
+			f.edit(fill.Number, func(fill *Fill) { fill.End = &own.NextID })
+		}
+	}
+}

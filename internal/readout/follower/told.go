@@ -1,0 +1,84 @@
+package follower
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// told records how far a readout had reported its marks to dispatchers before one change of mask or menu was known.
+//
+// A dispatcher gives out only IDs that it has been told of, and any answer with marks also brings it newer orders. So
+// these are the only IDs that can have been built without the change. The readout remembers them, because that
+// dispatcher may die before it can tell control that the change began late.
+type told struct {
+	tenure uint64 // of the last dispatcher that asked
+	// That dispatcher was told of everything before the position until, and those that asked before it of everything before earlier.
+	until, earlier uint64
+}
+
+// toOthers is the end of what was reported to dispatchers other than the given one. That one knows for itself
+// what it has given out.
+func (t told) toOthers(tenure uint64) uint64 {
+	if tenure == t.tenure {
+		return t.earlier
+	}
+	return t.until
+}
+
+// toldByKnown has an entry for each number of changes that has been known.
+type toldByKnown map[int]told
+
+func (all toldByKnown) note(known int, tenure, until uint64) {
+	all[known] = told{tenure, until, all[known].toOthers(tenure)}
+}
+
+// before is how far other dispatchers were told before a change was known, given its number from 1.
+func (all toldByKnown) before(change int, tenure uint64) uint64 {
+	for known := change - 1; known >= 0; known-- {
+		if t, found := all[known]; found {
+			return t.toOthers(tenure)
+		}
+	}
+	return 0
+}
+
+// toldOfFill gives positions as IDs for the changes of mask, and as blocks for those of menu.
+type toldOfFill struct{ masks, menus toldByKnown }
+
+// noteTold records that a caller is told of a fill's progress, and returns the changes that other dispatchers have missed.
+func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) (missed []wire.Missed) {
+	at := slices.IndexFunc(f.state.Orders.Open, func(o api.OpenRun) bool { return o.Number == about.Number })
+	if at < 0 {
+		return nil
+	}
+	open, all := &f.state.Orders.Open[at], f.told[about.FillID]
+	if all == nil {
+		maps.DeleteFunc(f.told, func(id wire.FillID, _ *toldOfFill) bool { return f.state.fill(id.Number) == nil })
+		all = &toldOfFill{toldByKnown{}, toldByKnown{}}
+		f.told[about.FillID] = all
+	}
+	if standing > wire.Unstaffed { // one without builders gives out nothing, such as that of a readout which is cut off
+		all.masks.note(max(len(open.Masks), about.KnownMasks), about.Tenure, progress.NextID)
+		all.menus.note(max(open.MenuChanges(), about.KnownMenus), about.Tenure, blocksBegun(progress.BeamNs, open.Block))
+	}
+	for i, change := range open.Masks {
+		if id := all.masks.before(i+1, about.Tenure); id > change.Begins() {
+			missed = append(missed, wire.Missed{Change: i + 1, Until: id})
+		}
+	}
+	for _, change := range open.Menus {
+		if block := all.menus.before(change.Number, about.Tenure); block > change.FromBlock {
+			missed = append(missed, wire.Missed{Menu: true, Change: change.Number, Until: block})
+		}
+	}
+	return missed
+}
+
+// blocksBegun is how many blocks have some beam time before a mark.
+func blocksBegun(beamNs int64, block time.Duration) uint64 {
+	return uint64((beamNs + int64(block) - 1) / int64(block))
+}

@@ -1,0 +1,40 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// maxBlamelessTries is how many children may die on one event, outside any algorithm, before judging it fails.
+const maxBlamelessTries = 3
+
+// judgeAlone judges one event in a child that has done nothing else, so that only the event can have caused the child's
+// death. If the child dies, it tries again without the algorithm that the child died in, so that all other lines judge
+// the event as usual.
+func (p *Pool) judgeAlone(ctx context.Context, b Batch) (_ parcel.Outcome, fatal bool, err error) {
+	config := p.config
+	config.Workers = 1
+	alone, err := newPool(config, 0)
+	if err != nil {
+		return parcel.Outcome{}, false, err
+	}
+	defer func() { err = errors.Join(err, alone.Close()) }()
+	var culprit int
+	b.Skip, b.alone, b.onResult = nil, true, func(_ int, r *result) { culprit = int(r.culprit) }
+	for blameless := 0; blameless < maxBlamelessTries; {
+		var out [1]parcel.Outcome
+		_, err := alone.Judge(ctx, b, out[:])
+		switch err = errors.Join(err, ctx.Err()); {
+		case err != nil || out[0].Reason != parcel.Suspect:
+			return out[0], !b.fatal.Empty(), err
+		case culprit == noAlgorithm:
+			blameless++
+		default:
+			b.fatal = b.fatal.Union(parcel.SetOf(culprit))
+		}
+	}
+	return parcel.Outcome{}, false, fmt.Errorf("judging processes keep dying on event %d of run %d, with no algorithm to blame", b.IDs[0], b.Run)
+}

@@ -1,0 +1,64 @@
+package judge
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/trigger"
+)
+
+func init() {
+	examples := func(fault menutest.Fault) func() []event.Event {
+		return func() []event.Event { return []event.Event{*toy{Pt: []float64{3}, Fault: fault}.View(1, 1)} }
+	}
+	for name, fault := range map[string]menutest.Fault{"hangs": menutest.Spin, "panics": menutest.Panic, "works": 0, "exits": 0} {
+		trigger.Register(trigger.Spec{
+			Name: name, Version: 1, Stage: 1, Columns: []string{"n"}, Needs: []string{"toy_particles"}, Examples: examples(fault),
+			New: func(trigger.Setup) trigger.Algorithm {
+				if name == "exits" {
+					os.Exit(3)
+				}
+				return trigger.Func(func(in *trigger.Input, out *trigger.Table) { out.Add(float64(in.Needs[0].Len())) })
+			},
+		})
+	}
+}
+
+func TestFingerprintsSurviveAnyAlgorithm(t *testing.T) {
+	t.Parallel()
+	text := menutest.Text + "  - {name: all, stream: extra, stage1: [{algorithm: hangs}, {algorithm: exits}, {algorithm: panics}, {algorithm: works}]}"
+	got, err := Fingerprints(t.Context(), menutest.Parse(t, text))
+	if err != nil || got["hangs"] != menu.FatalFingerprint || got["exits"] != menu.FatalFingerprint || len(got["panics"]) != 16 || got["works"] == got["panics"] {
+		t.Errorf("got %v: %v", got, err)
+	}
+}
+
+func TestChangedAlgorithmJudgesNothing(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	own, err := Fingerprints(t.Context(), r.menu)
+	// Another gain stands for another program's code.
+	other, otherErr := Fingerprints(t.Context(), menutest.Parse(t, menutest.Text+"calibration: {toy_gain: 1.000001}"))
+	if err = errors.Join(err, otherErr); err != nil || maps.Equal(own, other) {
+		t.Fatalf("got %v and %v: %v", own, other, err)
+	}
+	for want, stored := range map[string]map[string]string{"": own, "toy_particles": other} {
+		b, out := r.load(toy{}), make([]parcel.Outcome, 1)
+		if b.Menu, err = r.menu.WithFingerprints("another program", stored); err != nil || b.Menu.Version != r.menu.Version {
+			t.Fatal(err)
+		}
+		_, err := r.Judge(t.Context(), b, out)
+		if changed, _ := errors.AsType[menu.ChangedError](err); changed.Algorithm != want || out[0].Reason.Final() != (want == "") {
+			t.Errorf("got %v and %v, want a change in %q", out[0].Reason, err, want)
+		}
+		if !strings.Contains(string(b.Menu.Text), stored["toy_sum"]) {
+			t.Errorf("the text to store is\n%s", b.Menu.Text)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package judge
+
+import (
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// measures is what a pool tells control.
+type measures struct {
+	*telemetry.Set
+	stageNs [2]*telemetry.Histogram
+	judged  [2]*telemetry.Counter
+}
+
+func newMeasures(set *telemetry.Set) measures {
+	return measures{
+		set, [2]*telemetry.Histogram{set.Histogram("stage1_ns"), set.Histogram("stage2_ns")},
+		[2]*telemetry.Counter{set.Counter(api.JudgedEvents[0]), set.Counter(api.JudgedEvents[1])},
+	}
+}
+
+// record counts an event's result. When stage two runs stage one again it sees only survivors, so that second run is
+// left out: it would skew the times and count failures twice.
+func (m *measures) record(r *result, b *Batch) {
+	first := 0
+	if b.Full {
+		first = 1
+	}
+	for stage := first; stage < r.stages; stage++ {
+		m.stageNs[stage].Record(int64(r.cpu[stage]), 1)
+		m.judged[stage].Add(1)
+	}
+	for _, f := range r.failures.all() {
+		switch {
+		case int(f.stage) < first && !b.alone:
+		case f.kind == menu.Panicked:
+			m.count(api.AlgorithmPanics[f.stage], b.Menu, int(f.algorithm))
+		case f.kind == menu.Exhausted:
+			m.count(api.AlgorithmExhausted, b.Menu, int(f.algorithm))
+		}
+	}
+	for _, p := range r.points.all() {
+		m.Histogram(b.Menu.Algorithms[p.algorithm].Plot.Name).Record(int64(p.value), 1)
+	}
+}
+
+// recordDeath counts a child's death against the algorithm that it was in.
+func (m *measures) recordDeath(r *result, b *Batch) {
+	if r.culprit == noAlgorithm {
+		return
+	}
+	if !b.alone {
+		m.count(api.AlgorithmStops, b.Menu, int(r.culprit))
+	}
+	if r.death == crashed || r.death == hung {
+		m.count(api.AlgorithmFatal, b.Menu, int(r.culprit))
+	}
+}
+
+func (m *measures) count(family string, of *menu.Menu, algorithm int) {
+	m.Counter(telemetry.Labelled(family, api.AlgorithmLabel(of.Version, of.Algorithms[algorithm].Name))).Add(1)
+}

@@ -1,0 +1,214 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/hugepage"
+)
+
+// A chunk is sent off once it has ChunkEvents events or chunkFill bytes, or its table is full.
+const (
+	ChunkEvents = 32
+	chunkFill   = hugepage.Bytes - 2*tableBytes // so that ordinary events stay on its first page
+	tableBytes  = 4 * (parcel.MaxMember + 1)    // one event of the largest detector
+	chunkBytes  = hugepage.Bytes + event.MaxEventBytes
+)
+
+// Case is a stored event to be judged in full.
+type Case struct {
+	parcel.Stored
+	Run     uint32
+	Menu    *menu.Menu
+	Setting parcel.Setting
+	// Boards is the number in the run's detector.
+	Boards int
+	// Suspect sends the event straight to a child of its own.
+	Suspect bool
+	// Failing holds the algorithms that fail without running, by their indexes in the menu.
+	Failing parcel.Set
+
+	paper int64 // unless 0, the number of a question to answer instead
+}
+
+// Judged is the outcome of a Case. The verdict is the menu's judgement of the boards that are present, and its Boards
+// field lists those that are missing.
+type Judged struct {
+	parcel.Verdict
+	Run   uint32
+	Bytes int // of the event
+	// Fatal means that an algorithm killed or hung a child that had done nothing else.
+	// The verdict is the one that holds if that algorithm is to blame.
+	Fatal bool
+}
+
+// Pipeline judges a stream of stored events in bounded memory. It copies each
+// into a chunk in the arena, and keeps several chunks with the pool at once.
+// One goroutine may use it at a time.
+type Pipeline struct {
+	// Isolate makes the pipeline judge an event again, alone, if it kills or holds up its child. Each chunk does so for
+	// one event at a time. Without Isolate, such an event stays Suspect.
+	Isolate bool
+	// Progress rises while the pipeline's events are being judged.
+	Progress atomic.Uint64
+
+	waiting atomic.Bool
+	pool    *Pool
+	chunks  []chunk // a ring
+	next    int
+}
+
+// chunk is a batch's place in the arena: its table of offsets, then its events.
+type chunk struct {
+	Batch
+	end    int
+	out    []parcel.Outcome
+	judged []Judged
+	done   chan error // nil unless the chunk is with the pool
+}
+
+// Pipelines is a pool with an arena of its own, divided among pipelines.
+type Pipelines struct {
+	All  []*Pipeline
+	pool *Pool
+}
+
+// NewPipelines makes its own arena, and ignores the one in config. Each chunk reserves about 10 MB, of which events of
+// ordinary size touch a fifth.
+func NewPipelines(config PoolConfig, chunksOfEach ...int) (_ *Pipelines, err error) {
+	total := 0
+	for _, chunks := range chunksOfEach {
+		total += chunks
+	}
+	if config.Arena, err = NewArena(total * chunkBytes); err != nil {
+		return nil, err
+	}
+	for i := range total {
+		config.Arena.Populate(i*chunkBytes, hugepage.Bytes)
+	}
+	ps := &Pipelines{}
+	if ps.pool, err = newPool(config, 0); err != nil {
+		return nil, errors.Join(err, config.Arena.Close())
+	}
+	at := 0
+	for _, chunks := range chunksOfEach {
+		p := &Pipeline{pool: ps.pool, chunks: make([]chunk, chunks)}
+		for j := range p.chunks {
+			c := &p.chunks[j]
+			c.OffsetsAt, c.Full, c.Progress, at = at, true, &p.Progress, at+chunkBytes
+			c.empty()
+		}
+		ps.All = append(ps.All, p)
+	}
+	return ps, nil
+}
+
+// Close ends the children. No pipeline may be in use.
+func (ps *Pipelines) Close() error { return errors.Join(ps.pool.Close(), ps.pool.config.Arena.Close()) }
+
+func (c *chunk) empty() {
+	c.IDs, c.Skip, c.out, c.judged = c.IDs[:0], c.Skip[:0], c.out[:0], c.judged[:0]
+	c.papers = c.papers[:0]
+	c.end, c.done = c.OffsetsAt+tableBytes, nil
+}
+
+// Judge calls produce, which adds events, and gives a verdict on each to consume
+// in the same order and goroutine. An event's bytes are free when add returns.
+func (p *Pipeline) Judge(ctx context.Context, produce func(add func(Case) error) error, consume func(Judged)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	advance := func() error {
+		p.send(ctx, &p.chunks[p.next])
+		p.next = (p.next + 1) % len(p.chunks)
+		p.waiting.Store(true)
+		defer p.waiting.Store(false)
+		return p.chunks[p.next].unload(consume)
+	}
+	err := produce(func(next Case) error {
+		if len(next.Data) > event.MaxEventBytes {
+			return fmt.Errorf("event %d of run %d has %d bytes, more than any event may", next.ID, next.Run, len(next.Data))
+		}
+		if next.Boards < 1 || 4*next.Boards > tableBytes {
+			return fmt.Errorf("event %d of run %d is of a detector with %d boards, which none can have", next.ID, next.Run, next.Boards)
+		}
+		if !p.chunks[p.next].takes(&next) {
+			if err := advance(); err != nil {
+				return err
+			}
+		}
+		p.load(&p.chunks[p.next], &next)
+		return nil
+	})
+	for range p.chunks {
+		if err != nil {
+			cancel()
+			_ = advance() // only to get the chunk back
+		} else {
+			err = advance()
+		}
+	}
+	return err
+}
+
+// Waiting reports whether Judge is waiting for the children, and not for events. Any goroutine may call it.
+func (p *Pipeline) Waiting() bool { return p.waiting.Load() }
+
+func (c *chunk) takes(next *Case) bool {
+	n := len(c.IDs)
+	return n == 0 || n < ChunkEvents && 4*c.Boards*(n+1) <= tableBytes && c.end < c.OffsetsAt+tableBytes+chunkFill &&
+		c.Run == next.Run && c.Menu == next.Menu && c.Setting == next.Setting && c.Boards == next.Boards && c.fatal == next.Failing
+}
+
+func (p *Pipeline) load(c *chunk, next *Case) {
+	arena, from := p.pool.config.Arena, c.end
+	to := from + copy(arena.Bytes[from:], next.Data)
+	c.end = (to + 7) &^ 7
+	offsets := arena.Offsets(c.OffsetsAt+4*next.Boards*len(c.IDs), next.Boards)
+	event.Index(arena.Bytes, from, to, next.Run, next.ID, 0, offsets)
+	missing := next.Setting.Mask(offsets)
+	c.Run, c.Menu, c.Setting, c.Boards = next.Run, next.Menu, next.Setting, next.Boards
+	if c.fatal = next.Failing; next.paper != 0 {
+		c.papers = append(c.papers, next.paper)
+	}
+	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
+	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Run: next.Run, Bytes: len(next.Data)})
+}
+
+func (p *Pipeline) send(ctx context.Context, c *chunk) {
+	if len(c.IDs) == 0 {
+		return
+	}
+	c.done = make(chan error, 1)
+	go func() {
+		_, err := p.pool.Judge(ctx, c.Batch, c.out)
+		err = errors.Join(err, ctx.Err())
+		for i := range c.out {
+			j := &c.judged[i]
+			if j.Outcome = c.out[i]; err == nil && j.Reason == parcel.Suspect && p.Isolate {
+				j.Outcome, j.Fatal, err = p.pool.judgeAlone(ctx, c.part(i, i+1))
+			}
+		}
+		c.done <- err
+	}()
+}
+
+// unload waits for the chunk to come back from the pool, and empties it.
+func (c *chunk) unload(consume func(Judged)) error {
+	if c.done == nil {
+		return nil
+	}
+	defer c.empty()
+	if err := <-c.done; err != nil {
+		return err
+	}
+	for _, j := range c.judged {
+		consume(j)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/storewire"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	putAttempts = 6
+	// putPause, and the wait for a store to open a file, grow with each attempt.
+	putPause, putOpenTimeout = 100 * time.Millisecond, 500 * time.Millisecond
+	// putBatchBytes are gathered before they are sent, to save packets.
+	putBatchBytes = 512 << 10
+	// sealTimeout covers the sync of a whole segment.
+	sealTimeout = 10 * time.Second
+)
+
+// Put writes a whole segment, and returns once it is sealed on two stores in different racks. If a store fails, Put
+// calls write again, which must then add the same parcels. add has copied its parcel by the time it returns. An error
+// from write itself is returned at once.
+func (c *Client) Put(ctx context.Context, kind segment.Kind, name uint64, write func(add func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
+	for attempt := 1; ; attempt++ {
+		p := put{client: c, id: segment.ID{Kind: kind, Name: name}}
+		err := p.run(ctx, time.Duration(attempt)*putOpenTimeout, write)
+		switch {
+		case err == nil:
+			return p.id, []string{p.stores[0].store.Name(), p.stores[1].store.Name()}, nil
+		case ctx.Err() != nil:
+			return segment.ID{}, nil, ctx.Err()
+		case p.failure == nil:
+			return segment.ID{}, nil, err
+		case attempt == putAttempts:
+			return segment.ID{}, nil, fmt.Errorf("writing %s segment %x, %d times: %w", kind, name, attempt, p.failure)
+		}
+		c.config.Clock.Wait(ctx, time.Duration(attempt)*putPause, nil)
+	}
+}
+
+// put is one attempt of a Put.
+type put struct {
+	client  *Client
+	id      segment.ID
+	stores  []*conn
+	batch   []byte
+	failure error // of the stores, as opposed to the caller's
+}
+
+func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add func(*parcel.Parcel) error) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // closes the connections
+	if p.failure = p.open(ctx, openTimeout); p.failure != nil {
+		return p.failure
+	}
+	err := write(func(next *parcel.Parcel) error {
+		if p.batch = segment.AppendParcel(p.batch, next); len(p.batch) >= putBatchBytes {
+			p.flush()
+		}
+		return p.failure
+	})
+	if err != nil {
+		return err
+	}
+	p.batch = segment.AppendEnd(p.batch)
+	p.flush()
+	p.each(func(store *conn) error {
+		store.allow(sealTimeout)
+		reply, err := store.Reply()
+		if err == nil && p.id.Bytes != 0 && p.id.Bytes != reply.Bytes {
+			err = fmt.Errorf("sealed %d bytes, and the other store %d", reply.Bytes, p.id.Bytes)
+		}
+		p.id.Bytes = reply.Bytes
+		return err
+	})
+	return p.failure
+}
+
+// open asks stores in random order until two in different racks have made a file.
+func (p *put) open(ctx context.Context, timeout time.Duration) error {
+	writable, _ := p.client.stores()
+	byName := make(map[string]site.Node, len(writable))
+	names := make([]string, 0, len(writable))
+	for _, i := range rand.New(p.client.config.Clock).Perm(len(writable)) {
+		byName[writable[i].Name()], names = writable[i], append(names, writable[i].Name())
+	}
+	failures := []error{errors.New("no two stores in different racks take writes")}
+	for _, name := range p.client.doubtedLast(names) {
+		if slices.ContainsFunc(p.stores, func(c *conn) bool { return c.store.Rack == byName[name].Rack }) {
+			continue
+		}
+		if err := p.openOne(ctx, byName[name], timeout); err != nil {
+			p.client.doubt(name)
+			failures = append(failures, fmt.Errorf("%s: %w", name, err))
+		}
+		if len(p.stores) == 2 {
+			return nil
+		}
+	}
+	return errors.Join(failures[:min(len(failures), 4)]...)
+}
+
+func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration) error {
+	dialing, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	store, err := p.client.dial(dialing, node)
+	if err != nil {
+		return err
+	}
+	store.clock.AfterFunc(ctx, store.close)
+	store.allow(timeout)
+	if err = store.SendRequest(storewire.Request{Op: storewire.Put, Segment: p.id}); err == nil {
+		_, err = store.Reply()
+	}
+	if err != nil {
+		store.close()
+		return err
+	}
+	p.stores = append(p.stores, store)
+	return nil
+}
+
+// flush sends the batch to the two stores in alternating pieces, so that both work at once.
+func (p *put) flush() {
+	for piece := range slices.Chunk(p.batch, 2*putBatchBytes) {
+		p.each(func(store *conn) error {
+			store.allow(answerTimeout)
+			_, err := store.socket.Write(piece)
+			return err
+		})
+	}
+	p.batch = p.batch[:0]
+}
+
+// each does a step on both stores, unless one has failed.
+func (p *put) each(step func(*conn) error) {
+	for _, store := range p.stores {
+		if p.failure != nil {
+			return
+		}
+		if err := step(store); err != nil {
+			p.client.doubt(store.store.Name())
+			p.failure = fmt.Errorf("%s: %w", store.store.Name(), err)
+		}
+	}
+}
