@@ -110,7 +110,7 @@ func (m *Monitor) look(s Snapshot) {
 		m.unmasked = o.Time
 	}
 	lacking := o.incompleteShare() >= incompleteCritical || o.Time.Sub(m.unmasked) < unmaskLag
-	m.lines.Tick(o.Time, linerates.Conditions{EarlyPrescales: o.EarlyPrescales, Lacking: lacking})
+	m.lines.Tick(o.Time, linerates.Conditions{Lacking: lacking})
 	m.rates = m.lines.Rates(o.Rates.Built, o.Rates.Saved)
 	o.lines, o.stuckBoards = m.rates, m.contents.stuck(o.Masked)
 	o.Costs = m.judging.Look(o.Time)

@@ -28,8 +28,12 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 		if !v.Failed.Empty() { // a suspect event may only be slow, so it counts if stage two sends it to debug
 			failed += v.Len()
 		}
-		if v.Reason != parcel.Unjudged && v.Reason != parcel.Suspect && v.Reason != parcel.DeadTime {
-			t.stageOne(v)
+		switch v.Reason {
+		case parcel.DeadTime:
+		case parcel.Unjudged, parcel.Suspect:
+			t.events[api.StageOneDeferred] += int64(v.Len())
+		default:
+			t.stageOne(v, sheet.Early)
 		}
 	}
 	for board, n := range boards {
@@ -46,18 +50,15 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 	t.finish(sheet, counts)
 }
 
-// StageTwo counts what stage two has decided: the verdicts in after that were not final in before.
+// StageTwo counts what stage two has decided: the verdicts in after that were not final in before. A late stage one
+// does not count towards the lines' rates, since it is of another time and of the events that were hardest to judge.
 func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet) {
 	t := newTally(metrics, m)
 	decided := after.Restrict(before.Select(func(v *parcel.Verdict) bool { return !v.Reason.Final() }))
 	for i := range decided.Verdicts {
 		v := &decided.Verdicts[i]
-		if v.Late {
-			t.stageOne(v)
-		} else {
-			parked, _ := before.Find(v.First)
-			addAll(t.failed, v.Failed.Minus(parked.Failed), v.Len())
-		}
+		parked, _ := before.Find(v.First)
+		addAll(t.failed, v.Failed.Minus(parked.Failed), v.Len())
 		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
 			t.events[api.StageTwoJudged] += int64(v.Len())
 			addAll(t.reached, v.Passed, v.Len())
@@ -85,8 +86,11 @@ func newTally(metrics *telemetry.Set, m *menu.Menu) *tally {
 	return &tally{metrics, m, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, nil}
 }
 
-func (t *tally) stageOne(v *parcel.Verdict) {
+func (t *tally) stageOne(v *parcel.Verdict, early bool) {
 	t.events[api.StageOneJudged] += int64(v.Len())
+	if early {
+		t.events[api.StageOneEarly] += int64(v.Len())
+	}
 	if !v.Passed.Empty() {
 		t.events[api.StageOnePassed] += int64(v.Len())
 	}

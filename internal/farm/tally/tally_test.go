@@ -47,12 +47,24 @@ func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 		t.Errorf("the counters are\n%v, want\n%v", report.Counters, want)
 	}
 	if want := map[string]telemetry.Tally{
-		"line_passed/v": {0, 7, 1, 23}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
-		"menu_events/v": {api.StageOneJudged, 131, api.StageOnePassed, 30, api.StageTwoJudged, 8, api.StageTwoSaved, 5},
+		"line_passed/v": {0, 7, 1, 20}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
+		"menu_events/v": {api.StageOneJudged, 128, api.StageOnePassed, 27, api.StageTwoJudged, 8, api.StageTwoSaved, 5, api.StageOneDeferred, 9},
 	}; !reflect.DeepEqual(report.Tallies, want) {
 		t.Errorf("the tallies are\n%v, want\n%v", report.Tallies, want)
 	}
 	if again := metrics.Report().Tallies; len(again) > 0 {
 		t.Errorf("%v are reported twice", again)
+	}
+}
+
+func TestASliceInTwoStepsSaysSoAndWhatItPutOff(t *testing.T) {
+	sheet := parcel.Sheet{Setting: parcel.Setting{Menu: "v", Early: true}}
+	sheet.Add(parcel.Verdict{Range: ids.Range{End: 90}, Outcome: parcel.Outcome{Reason: parcel.Stage1, Partly: true}})
+	sheet.Add(parcel.Verdict{Range: ids.Range{First: 90, End: 100}, Outcome: parcel.Outcome{Reason: parcel.Unjudged}})
+	metrics := telemetry.NewSet()
+	StageOne(metrics, &menu.Menu{}, &sheet)
+	want := telemetry.Tally{api.StageOneJudged, 90, api.StageOneEarly, 90, api.StageOneDeferred, 10}
+	if got := metrics.Report().Tallies["menu_events/v"]; !reflect.DeepEqual(got, want) {
+		t.Errorf("the tally is %v, want %v", got, want)
 	}
 }

@@ -19,6 +19,10 @@ const (
 	hotFactor, hotShare = 3, 0.1
 	// A line that has never passed an event counts as dead once an average line would have passed this many.
 	averageOfDead = 1000
+	// usualPass is the share of events that stage one is taken to pass at least, when its own passes say less.
+	usualPass = 0.01
+	// mostDeferred is the number of events put off, for each pass, up to which the judged ones still stand for the beam.
+	mostDeferred = 0.25
 )
 
 // Usual is a line's learnt behaviour. It is kept by the line's name, so it survives a change of menu or of leader.
@@ -41,6 +45,8 @@ type Meter struct {
 
 	began            time.Time // of the newer half of the window
 	judged, saved    counts
+	passed, deferred counts      // by stage one
+	early            counts      // those of judged on which the prescales acted before their lines
 	anyPass, anySave gaps.Series // in the events of stage one, and of stage two
 }
 
@@ -89,6 +95,9 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 		events[index] = float64(n)
 	}
 	m.judged[1] += events[api.StageOneJudged]
+	m.passed[1] += events[api.StageOnePassed]
+	m.deferred[1] += events[api.StageOneDeferred]
+	m.early[1] += events[api.StageOneEarly]
 	m.saved[1] += events[api.StageTwoSaved]
 	m.anyPass.Add(events[api.StageOneJudged], events[api.StageOnePassed])
 	m.anySave.Add(events[api.StageTwoJudged], events[api.StageTwoSaved])
@@ -106,7 +115,6 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 
 // Conditions is what keeps lines from seeing their events at present.
 type Conditions struct {
-	EarlyPrescales bool // they do not affect the lines of protected streams
 	// Lacking means that many events lack boards that are not masked, so the fault is not the menu's.
 	Lacking bool
 }
@@ -117,18 +125,26 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 	if c.Lacking {
 		m.anyPass.Since, m.anySave.Since = 0, 0
 	}
+	skewed := m.skewed()
+	if skewed {
+		m.anyPass.Since = 0
+	}
 	turn := now.Sub(m.began) >= window
 	for i := range m.lines {
 		l := &m.lines[i]
-		if l.Off || c.Lacking || c.EarlyPrescales && !l.protected {
+		if l.Off || c.Lacking || m.early[1] > 0 && !l.protected {
 			l.unfair[1]++
 		}
-		risen := m.judge(l)
+		risen := m.judge(l, skewed)
 		if !turn {
 			continue
 		}
 		if l.unfair.sum() == 0 && !risen {
-			l.Stages[0].Add(l.examined(m.judged[0]), l.passed[0])
+			if !skewed {
+				l.Stages[0].Add(l.examined(m.judged[0]), l.passed[0])
+			} else if l.passed[0] > 0 {
+				l.Stages[0].Since = 0
+			}
 			l.Stages[1].Add(l.reached[0], l.fired[0])
 		}
 		for _, c := range []*counts{&l.passed, &l.reached, &l.fired, &l.unfair} {
@@ -137,15 +153,22 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 	}
 	if turn {
 		m.began = now
-		m.judged.turn()
-		m.saved.turn()
+		for _, c := range []*counts{&m.judged, &m.saved, &m.passed, &m.deferred, &m.early} {
+			c.turn()
+		}
 	}
+}
+
+// skewed reports whether the window's judged events may lack many of the beam's passes. A farm that is short of time
+// rejects the plain events at once, and parks unjudged just those that a line might pass.
+func (m *Meter) skewed() bool {
+	return m.deferred.sum() > mostDeferred*max(m.passed.sum(), usualPass*m.judged.sum())
 }
 
 func (l *line) examined(judged float64) float64 { return judged / float64(max(l.Sample, 1)) }
 
 // judge finds whether the line is hot or dead, and reports whether it passes far more than it used to.
-func (m *Meter) judge(l *line) (risen bool) {
+func (m *Meter) judge(l *line, skewed bool) (risen bool) {
 	judged, passed := m.judged.sum(), l.passed.sum()
 	if l.DeadAt == 1 && passed > 0 || l.DeadAt == 2 && l.fired.sum() > 0 {
 		l.Stages[l.DeadAt-1].Resume()
@@ -157,7 +180,7 @@ func (m *Meter) judge(l *line) (risen bool) {
 	one, examined := l.Stages[0], l.examined(judged)
 	averagePasses := (one.Since + examined) * m.anyPass.Share() / float64(len(m.lines))
 	switch risen = one.Risen(examined, passed, hotFactor); {
-	case passed == 0 && (one.Overdue(examined) || one.Hits == 0 && averagePasses > averageOfDead):
+	case passed == 0 && !skewed && (one.Overdue(examined) || one.Hits == 0 && averagePasses > averageOfDead):
 		l.DeadAt = 1
 	case !risen && l.DeadAt == 0 && l.fired.sum() == 0 && l.Stages[1].Overdue(l.reached.sum()): // what a hot line adds is mostly noise, which stage two rejects
 		l.DeadAt = 2
@@ -181,7 +204,7 @@ func (m *Meter) Forget() {
 		l := &m.lines[i]
 		*l.Usual, l.passed, l.reached, l.fired, l.hot = Usual{}, counts{}, counts{}, counts{}, false
 	}
-	m.judged, m.saved, m.anyPass, m.anySave = counts{}, counts{}, gaps.Series{}, gaps.Series{}
+	*m = Meter{Usual: m.Usual, version: m.version, lines: m.lines, began: m.began}
 }
 
 // Rates gives each line's part of the events a second that are judged and saved.
@@ -215,5 +238,5 @@ func (m *Meter) Barren() (stageOne, stageTwo int64) {
 		}
 		return 0
 	}
-	return barren(m.anyPass, gaps.Unlikely*100), barren(m.anySave, gaps.Unlikely*300)
+	return barren(m.anyPass, gaps.Unlikely/usualPass), barren(m.anySave, gaps.Unlikely*300)
 }

@@ -21,6 +21,8 @@ type farm struct {
 	menu   menu.Menu
 	shares []float64
 	saves  map[int]float64 // the share of a line's passes that stage two keeps, if it runs
+	early  bool            // prescales act before their lines
+	putOff bool            // the events that would pass are parked unjudged
 	random *rand.Rand
 	now    time.Time
 }
@@ -56,8 +58,15 @@ func (f *farm) run(seconds int, c Conditions) map[string]api.LineState {
 				reached, fired = append(reached, int64(i), n), append(fired, int64(i), f.draw(saves*float64(n)))
 			}
 		}
+		events := telemetry.Tally{api.StageOneJudged, eventsPerS, api.StageOnePassed, all}
+		if f.putOff {
+			passed, events = nil, telemetry.Tally{api.StageOneJudged, eventsPerS - all, api.StageOneDeferred, all}
+		}
+		if f.early {
+			events = append(events, api.StageOneEarly, events[1])
+		}
 		f.Hear(map[string]telemetry.Tally{
-			"line_passed/" + f.version: passed, "menu_events/" + f.version: {api.StageOneJudged, eventsPerS, api.StageOnePassed, all},
+			"line_passed/" + f.version: passed, "menu_events/" + f.version: events,
 			"line_reached/" + f.version: reached, "line_fired/" + f.version: fired, "line_passed/other": {0, 1e9},
 		})
 		f.now = f.now.Add(time.Second)
@@ -106,8 +115,25 @@ func TestALineThatIsKeptFromEventsIsNotDeadAndHidesNoOther(t *testing.T) {
 		t.Fatalf("while events are incomplete, %v are marked", got)
 	}
 	want := map[string]api.LineState{"line4003": api.LineOff, "line4001": api.LineDead} // which is protected, as line4000 is not
-	if got := f.run(300, Conditions{EarlyPrescales: true}); !reflect.DeepEqual(got, want) {
+	f.early = true
+	if got := f.run(300, ordinary); !reflect.DeepEqual(got, want) {
 		t.Fatalf("%v are marked", got)
+	}
+}
+
+func TestALineWhosePassesAreParkedUnjudgedIsNotDead(t *testing.T) {
+	f := newFarm()
+	f.run(30, ordinary)
+	f.early, f.putOff = true, true
+	if got := f.run(60, ordinary); len(got) > 0 {
+		t.Fatalf("while the farm is short, %d lines are marked", len(got))
+	}
+	if one, _ := f.Barren(); one > 0 {
+		t.Errorf("stage one is said to have passed none of %d events", one)
+	}
+	f.early, f.putOff, f.shares[4001] = false, false, 0
+	if got := f.run(30, ordinary); !reflect.DeepEqual(got, map[string]api.LineState{"line4001": api.LineDead}) {
+		t.Fatalf("once the farm is whole, %v are marked", got)
 	}
 }
 

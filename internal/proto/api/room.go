@@ -118,6 +118,8 @@ const (
 	StageOnePassed
 	StageTwoJudged
 	StageTwoSaved
+	StageOneEarly    // those of StageOneJudged on which the prescales acted before their lines
+	StageOneDeferred // events that were parked unjudged, and so are not in StageOneJudged
 )
 
 // Farm nodes compare a sample of events with the sample before, to find boards whose data has died.

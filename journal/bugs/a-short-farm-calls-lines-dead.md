@@ -1,0 +1,23 @@
+# A short farm calls healthy lines dead
+
+With the farm short, `line_dead` named the healthy line `photon`, because the events that it would pass were parked unjudged.
+
+**Found by** CI, in the case `short_farm` of `TestTheCrewSeesEachFault` (H1). It showed once, and was not made to show again on real
+processes, so the cause comes from that run's alarms and from the code.
+
+**Cause.** A line's passes were set against all events that stage one had judged. In two steps, the first step rejects the plain events
+and leaves those that a line might pass. If time then runs out, just those are parked unjudged. So the judged events were many and held no passes.
+The same counts feed `menu_saves_nothing`. Two relatives had the same mistake of counting what a line had not fairly examined:
+
+- Stage two added its late stage one to the present window, where those deferred passes could make a line seem hot.
+- Whether prescales had acted early came from the dispatcher's gauge, and not from the reports that were being counted.
+
+**Fix.** Each report says how many events it put off, and on how many the prescales acted early. While more than one event is put off for
+each four passes, no line is called dead at stage one and nothing is learnt. A late stage one no longer counts towards rates.
+`board_stuck` counts only payloads that it compared, and the other alarms from rates are shares of events that did fail, so they needed no change.
+
+**Tests.** `TestALineWhosePassesAreParkedUnjudgedIsNotDead` marks 1,686 of 4,096 lines without the fix. `TestASliceInTwoStepsSaysSoAndWhatItPutOff` checks the report.
+
+**Cost.** A line that dies while the farm parks heavily is named only afterwards.
+
+**A wrong guess.** Leaving out every slice that has an unjudged event keeps the bias: with small slices, those that remain are the ones without a pass.
