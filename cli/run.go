@@ -39,11 +39,15 @@ func newRunStartCommand(o *options) *cobra.Command {
 				if err = o.chooseMenu(cmd.Context(), c, menuName, &request); err == nil { // storing it needs the stores too
 					run, err = c.Control.StartRun(cmd.Context(), request)
 				}
-				if errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp) {
-					if newSite {
-						_, err := c.Control.Recover(cmd.Context(), api.Recover{NewSite: true})
-						return false, err
+				if !time.Now().Before(giveUp) {
+					return true, err
+				}
+				if newSite && errors.Is(err, api.ErrNotReady) {
+					if _, err = c.Control.Recover(cmd.Context(), api.Recover{NewSite: true}); err == nil {
+						return false, nil
 					}
+				}
+				if errors.Is(err, api.ErrNotReady) || errors.Is(err, api.ErrUnavailable) { // the token makes a repeat harmless
 					return false, nil
 				}
 				return true, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/node"
@@ -21,7 +22,9 @@ import (
 
 // startControlAlone runs a real control node, among nodes that only report to it.
 // Their readout ends a run as soon as it is asked to.
-func startControlAlone(t *testing.T) (dir string) {
+func startControlAlone(t *testing.T) (dir string) { return startControlAfter(t, 0) }
+
+func startControlAfter(t *testing.T, delay time.Duration) (dir string) {
 	sc := scenario.Default()
 	sc.Cluster = scenario.Cluster{Readout: 1, Farm: 1, Store: 2, Control: 1, Racks: 2}
 	dir = t.TempDir()
@@ -44,6 +47,9 @@ func startControlAlone(t *testing.T) (dir string) {
 		}
 		running.Go(func() {
 			defer func() { _ = env.Close() }()
+			if n.Role == site.Control {
+				time.Sleep(delay)
+			}
 			if err := actAs(t.Context(), env); err != nil && t.Context().Err() == nil {
 				t.Error(err)
 			}
@@ -97,5 +103,16 @@ func TestRunControlCommands(t *testing.T) {
 		if (err != nil) != step.fails || !strings.Contains(out.String(), step.says) {
 			t.Fatalf("%s: error %v, output %q; want %q", step.command, err, out.String(), step.says)
 		}
+	}
+}
+
+func TestRunStartWaitsForControlAsLongAsItSays(t *testing.T) {
+	dir := startControlAfter(t, 17*time.Second) // longer than one call keeps trying
+	var out bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&out)
+	root.SetArgs([]string{"run", "start", "--wait", "5m", "--dir", dir})
+	if err := root.ExecuteContext(t.Context()); err != nil || !strings.Contains(out.String(), "run 1 starts") {
+		t.Errorf("it says %q, and ends with %v", &out, err)
 	}
 }
