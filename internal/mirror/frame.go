@@ -23,8 +23,6 @@ const (
 	version   = 1
 	headBytes = 36
 	pageBytes = 4096
-	// maxFrameBytes bounds a frame. It is far above frameBytes plus the largest commit.
-	maxFrameBytes = 128 << 20
 )
 
 var (
@@ -55,7 +53,8 @@ func positionOf(frame []byte) mirrorwire.Position {
 	return mirrorwire.Position{Era: int64(le.Uint64(frame[8:])), Seq: le.Uint64(frame[16:]), Term: le.Uint64(frame[24:]), Run: le.Uint32(frame[32:])}
 }
 
-// Reader replays a mirror up to its end, or its first torn or damaged frame.
+// Reader replays a mirror up to its end, or its first torn or damaged frame. It takes frames of any size, since earlier
+// releases cut snapshots by their number of records.
 type Reader struct {
 	Records map[string][]byte   // nil to find only the position
 	At      mirrorwire.Position // zero while the records are not whole
@@ -74,7 +73,7 @@ func (r *Reader) Take(piece []byte) {
 	for r.Err == nil && len(r.rest) >= headBytes {
 		end := headBytes + int(le.Uint32(r.rest[4:]))
 		switch {
-		case string(r.rest[:len(magic)]) != magic || end > maxFrameBytes:
+		case string(r.rest[:len(magic)]) != magic:
 			r.Err = fmt.Errorf("no frame follows commit %d", r.At.Seq)
 		case len(r.rest) < padded(end+crc32.Size):
 			return

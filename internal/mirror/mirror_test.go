@@ -213,3 +213,29 @@ func TestTheGoldenMirrorIsReadUpToAnyDamage(t *testing.T) {
 		}
 	}
 }
+
+// Earlier releases put 4,096 records in a frame, however large they were.
+func TestAFrameOfAnySizeIsRead(t *testing.T) {
+	s, menus := newSite(1), make([]byte, 129<<20)
+	s.history[0]["menus"] = menus
+	for range 3 {
+		if err := s.replicas[0].Apply(s.call(0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if found := s.disks[0].Open().Report().Copy; found != s.at {
+		t.Errorf("after a restart the mirror reaches %+v, want %+v", found, s.at)
+	}
+}
+
+func TestAFrameThatCannotBeReadBackIsNotAcknowledged(t *testing.T) {
+	for _, at := range []int{0, 6, 20} {
+		s := newSite(1)
+		orders := s.call(0)
+		orders.Frame = slices.Clone(orders.Frame)
+		orders.Frame[at]++
+		if err := s.replicas[0].Apply(orders); err == nil || s.replicas[0].Report().Frames != 0 {
+			t.Errorf("with byte %d changed the store reports %+v, %v", at, s.replicas[0].Report(), err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"valmont.example/kestrel/internal/proto/mirrorwire"
@@ -79,7 +80,12 @@ func (r *Replica) write(o mirrorwire.Orders) error {
 	if o.Feed != r.report.Feed || o.Index != r.report.Frames {
 		return nil
 	}
-	if err := r.files.Append(slices.Concat(o.Frame, make([]byte, padded(len(o.Frame))-len(o.Frame)))); err != nil {
+	pages := slices.Concat(o.Frame, make([]byte, padded(len(o.Frame))-len(o.Frame)))
+	var back Reader // only what can be read back may count as mirrored
+	if back.Take(pages); back.Err != nil || len(back.rest) > 0 {
+		return fmt.Errorf("frame %d of the ledger's mirror arrived damaged", o.Index)
+	}
+	if err := r.files.Append(pages); err != nil {
 		return err
 	}
 	if at := positionOf(o.Frame); at.Era != 0 {

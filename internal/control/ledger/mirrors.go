@@ -10,8 +10,8 @@ import (
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
-// snapshotRecords is the number of segments' records in one frame of a snapshot, which makes about 4 MB.
-const snapshotRecords = 32_768
+// snapshotBytes is the size at which a frame of a snapshot takes no further record.
+const snapshotBytes = 4 << 20
 
 // mirrors sends the commits to the stores, once their reports show that the ledger is current.
 type mirrors struct {
@@ -83,13 +83,12 @@ func (mr *mirrors) snapshot() mirror.Snapshot {
 	records, segments := reflect.ValueOf(mr.commits.records).MapRange(), reflect.ValueOf(mr.segments.byID).MapRange()
 	var record []byte
 	return func(put func(string, []byte)) bool {
-		const segmentBytes = 128 // about the size of a segment's record
-		for left := snapshotRecords; left > 0; left-- {
+		for left := snapshotBytes; left > 0; {
 			switch {
 			case records != nil && records.Next():
-				value := records.Value().Bytes()
-				put(records.Key().String(), value)
-				left -= len(value) / segmentBytes // a menu's record can be thousands of times larger
+				key, value := records.Key().String(), records.Value().Bytes()
+				put(key, value)
+				left -= len(key) + len(value)
 			case records != nil:
 				records = nil
 			case !segments.Next():
@@ -99,6 +98,7 @@ func (mr *mirrors) snapshot() mirror.Snapshot {
 					key := segmentKey(s.id)
 					record = s.appendRecord(record[:0])
 					put(key, seal(key, record))
+					left -= len(key) + len(record)
 				}
 			}
 		}
