@@ -24,7 +24,7 @@ type state string
 const (
 	silent     state = ""           // it did not answer
 	waiting    state = "waiting"    // it has started and takes no part yet
-	damaged    state = "damaged"    // waiting, with a log that cannot be read
+	damaged    state = "damaged"    // waiting, with a log or a database that is not sound
 	leaderless state = "leaderless" // it votes, and knows of no leader
 	led        state = "led"        // it leads or follows
 )
@@ -33,6 +33,8 @@ const (
 type report struct {
 	State state    `json:"state"`
 	Log   position `json:"log"` // when waiting or leaderless
+	// Term is the latest in which the member has voted or stood for election, unless it is led.
+	Term uint64 `json:"term,omitempty"`
 	// Identity is nil if the member has no log, and has not yet joined a cluster.
 	Identity *identity `json:"identity,omitempty"`
 	// Shrinking means that the member is defragmenting its database, or is about to.
@@ -41,10 +43,14 @@ type report struct {
 
 // String is for logs.
 func (r report) String() string {
+	text := cmp.Or(string(r.State), "silent")
 	if r.State == waiting || r.State == leaderless {
-		return fmt.Sprintf("%s@%d/%d", r.State, r.Log.Term, r.Log.Index)
+		text = fmt.Sprintf("%s@%d/%d", r.State, r.Log.Term, r.Log.Index)
 	}
-	return cmp.Or(string(r.State), "silent")
+	if r.Identity != nil {
+		text += fmt.Sprintf("#%016x", r.Identity.Cluster)
+	}
+	return text
 }
 
 // action is what a starting member does next.
@@ -55,7 +61,29 @@ const (
 	useOwnDisk  action = "starting from its own disk"
 	awaitAll    action = "waiting for a live quorum, or for all members to compare logs"
 	awaitLeader action = "waiting for the members with newer logs to elect a leader"
+	keepDisk    action = "keeping its disk, which is from another founding of control than the others have, until the stores " +
+		"confirm their ledger; if this disk is the right one, put back the other members' too, and otherwise run `kestrel recover`"
 )
+
+// founding is the identity under which most members have a log. With no log anywhere it is any member's, or nil.
+func founding(reports []report) (best *identity) {
+	most := -1
+	for _, r := range reports {
+		if r.Identity == nil || r.State == damaged {
+			continue
+		}
+		logs := 0
+		for _, o := range reports {
+			if o.Log != (position{}) && !r.Identity.differs(o.Identity) {
+				logs++
+			}
+		}
+		if logs > most {
+			best, most = r.Identity, logs
+		}
+	}
+	return best
+}
 
 // decide is the rejoin rule, for the member whose own report is reports[self].
 //
@@ -67,13 +95,24 @@ const (
 // Members that have the newest log may then vote. Those behind it are let in only
 // as far as a majority needs them, so that they can never be a majority by
 // themselves, and every election needs the vote of a member with the newest log.
-// The rest wait for that leader, and copy.
+// The rest wait for that leader, and copy. Logs of different foundings cannot be
+// compared, so only those of one take part.
 func decide(self int, reports []report) action {
 	some := func(s state) bool {
 		return slices.ContainsFunc(reports, func(r report) bool { return r.State == s })
 	}
 	if some(led) {
 		return copyState
+	}
+	id := founding(reports)
+	if id.differs(reports[self].Identity) {
+		return keepDisk
+	}
+	reports = slices.Clone(reports)
+	for i, r := range reports {
+		if id.differs(r.Identity) {
+			reports[i] = report{State: damaged}
+		}
 	}
 	newest := slices.MaxFunc(reports, func(a, b report) int { return a.Log.compare(b.Log) }).Log
 	// An unreadable log may be the only trace of a cluster: never found a new one over it.

@@ -7,20 +7,23 @@ import (
 
 func TestDecide(t *testing.T) {
 	old, recent := position{2, 90}, position{3, 40}
+	first, second := &identity{Cluster: 1}, &identity{Cluster: 2}
 	for name, c := range map[string]struct {
 		reports []report
 		want    action
 	}{
-		"alone":                  {[]report{{State: waiting, Log: old}}, useOwnDisk},
-		"first start":            {[]report{{State: waiting}, {State: waiting}, {State: leaderless}}, useOwnDisk},
-		"empty, one unheard":     {[]report{{State: waiting}, {State: waiting}, {}}, awaitAll},
-		"empty beside damage":    {[]report{{State: waiting}, {State: waiting}, {State: damaged}}, awaitAll},
-		"empty beside two logs":  {[]report{{State: waiting}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
-		"live quorum":            {[]report{{State: waiting, Log: recent}, {}, {State: led}}, copyState},
-		"newest, one unheard":    {[]report{{State: waiting, Log: recent}, {State: leaderless, Log: old}, {}}, awaitAll},
-		"behind, and needed":     {[]report{{State: waiting, Log: old}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, useOwnDisk},
-		"behind, and not needed": {[]report{{State: waiting, Log: old}, {State: leaderless, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
-		"damaged":                {[]report{{State: damaged}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
+		"alone":                        {[]report{{State: waiting, Log: old}}, useOwnDisk},
+		"first start":                  {[]report{{State: waiting}, {State: waiting}, {State: leaderless}}, useOwnDisk},
+		"empty, one unheard":           {[]report{{State: waiting}, {State: waiting}, {}}, awaitAll},
+		"empty beside damage":          {[]report{{State: waiting}, {State: waiting}, {State: damaged}}, awaitAll},
+		"empty beside two logs":        {[]report{{State: waiting}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
+		"live quorum":                  {[]report{{State: waiting, Log: recent}, {}, {State: led}}, copyState},
+		"newest, one unheard":          {[]report{{State: waiting, Log: recent}, {State: leaderless, Log: old}, {}}, awaitAll},
+		"behind, and needed":           {[]report{{State: waiting, Log: old}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, useOwnDisk},
+		"behind, and not needed":       {[]report{{State: waiting, Log: old}, {State: leaderless, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
+		"earlier founding, longer log": {[]report{{State: waiting, Log: recent, Identity: first}, {State: waiting, Log: old, Identity: second}, {State: waiting, Log: old, Identity: second}}, keepDisk},
+		"beside another founding":      {[]report{{State: waiting, Log: old, Identity: second}, {State: waiting, Log: old, Identity: second}, {State: leaderless, Log: recent, Identity: first}}, useOwnDisk},
+		"damaged":                      {[]report{{State: damaged}, {State: waiting, Log: old}, {State: waiting, Log: recent}}, awaitLeader},
 	} {
 		if got := decide(0, c.reports); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)

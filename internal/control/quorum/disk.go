@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/config"
@@ -23,13 +25,20 @@ import (
 )
 
 // disk is a member's etcd folder.
-type disk struct{ config config.ServerConfig }
+type disk struct {
+	config config.ServerConfig
+	check  func(key string, value []byte) error // see Config.Check
+	log    *slog.Logger
+}
 
 // logInfo is what a write-ahead log says about its member.
 type logInfo struct {
-	end     position
-	term    uint64 // the latest term in which the member may have voted
-	cluster uint64
+	end       position
+	term      uint64 // the latest term in which the member may have voted
+	vote      uint64 // in that term
+	committed uint64
+	cluster   uint64
+	start     *walpb.Snapshot
 }
 
 // openDisk inspects the member's folder, and sets what peers are told about it.
@@ -38,31 +47,39 @@ func (m *Member) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	d := disk{config: c}
+	d := disk{config: c, check: m.config.Check, log: m.config.Log}
 	if _, err := os.Stat(c.DataDir); errors.Is(err, fs.ErrNotExist) {
 		// Undo a replacement that was cut short, if there was one.
 		if err := os.Rename(d.previous(), c.DataDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return d, err
 		}
 	}
+	if err := os.RemoveAll(d.scratch()); err != nil {
+		return d, err
+	}
+	own, err := m.inspect(d)
+	m.tell(own)
+	return d, err
+}
+
+// inspect verifies the folder of a stopped member, and returns the report with which it starts.
+func (m *Member) inspect(d disk) (report, error) {
 	log, err := d.read()
-	id := identity{Cluster: log.cluster}
+	own := report{State: waiting, Log: log.end, Term: log.term}
 	if err == nil && log.end != (position{}) {
-		id.Members, err = readMembers(c.BackendPath())
+		own.Identity = &identity{Cluster: log.cluster}
+		if own.Identity.Members, err = d.verify(d.config.BackendPath()); err == nil {
+			return own, own.Identity.fits(m.members)
+		}
 	}
-	switch {
-	case err != nil && len(m.members) == 1:
-		return d, fmt.Errorf("%s is damaged, and there is no other member to copy: %w", c.DataDir, err)
-	case err != nil:
-		m.config.Log.Error("the log is damaged; it will be replaced by the others' state", "err", err)
-		m.tell(report{State: damaged})
-	case log.end == position{}:
-		m.tell(report{State: waiting})
-	default:
-		m.tell(report{State: waiting, Log: log.end, Identity: &id})
-		return d, id.fits(m.members)
+	const wayOn = "move the folder away, start the node, and run `kestrel recover`"
+	if err != nil && len(m.members) == 1 {
+		return own, fmt.Errorf("%s is damaged, and there is no other member to copy; %s: %w", d.config.DataDir, wayOn, err)
+	} else if err != nil {
+		m.config.Log.Error("this member's folder is damaged, and will be replaced by the others' state; if most members say so, "+wayOn, "dir", d.config.DataDir, "err", err)
+		own.State, own.Log = damaged, position{}
 	}
-	return d, nil
+	return own, nil
 }
 
 func (d disk) previous() string { return d.config.DataDir + ".previous" }
@@ -96,7 +113,7 @@ func (d disk) read() (info logInfo, err error) {
 	if err := errors.Join(err, proto.Unmarshal(header, &owner)); err != nil {
 		return info, err
 	}
-	info = logInfo{end: position{start.GetTerm(), start.GetIndex()}, term: hard.GetTerm(), cluster: owner.GetClusterID()}
+	info = logInfo{end: position{start.GetTerm(), start.GetIndex()}, term: hard.GetTerm(), vote: hard.GetVote(), committed: hard.GetCommit(), cluster: owner.GetClusterID(), start: start}
 	if n := len(entries); n > 0 {
 		info.end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
 	}
@@ -106,9 +123,28 @@ func (d disk) read() (info logInfo, err error) {
 	return info, nil
 }
 
+// spendVote records that the member has voted in term, unless its log has a vote in that one or a later.
+func (d disk) spendVote(self, term uint64) error {
+	log, err := d.read()
+	if err != nil || log.term >= term && log.vote != 0 {
+		return err
+	}
+	if !wal.Repair(d.config.Logger, d.config.WALDir()) { // of a torn last write, as etcd's start would
+		return fmt.Errorf("cannot repair the log in %s", d.config.WALDir())
+	}
+	w, err := wal.Open(d.config.Logger, d.config.WALDir(), log.start)
+	if err != nil {
+		return err
+	}
+	if _, _, _, err = w.ReadAll(); err == nil {
+		err = w.Save(&raftpb.HardState{Term: new(max(term, log.term)), Vote: &self, Commit: &log.committed}, nil)
+	}
+	return errors.Join(err, w.Close())
+}
+
 // found gives a member with no log the state in which every member of a new cluster begins: one applied entry of term 1
-// for each member.
-func (d disk) found(id identity) error {
+// for each member. Its vote is spent up to term.
+func (d disk) found(id identity, term uint64) error {
 	return d.replace(func(draft config.ServerConfig) error {
 		if err := os.MkdirAll(draft.SnapDir(), 0o700); err != nil {
 			return err
@@ -120,16 +156,24 @@ func (d disk) found(id identity) error {
 		schema.UnsafeCreateMetaBucket(tx)
 		schema.UnsafeUpdateConsistentIndexForce(tx, at.Index, at.Term)
 		tx.Unlock()
-		return errors.Join(db.Close(), durable.SyncDir(draft.SnapDir()), writeLog(draft, id, at, at.Term))
+		return errors.Join(db.Close(), durable.SyncDir(draft.SnapDir()), writeLog(draft, id, at, max(at.Term, term)))
 	})
 }
 
 // install makes a database from another member this member's whole state, as raft
 // itself would with a leader's snapshot. It returns the position of that state.
+// The old state is set aside, unless the new one is known to follow from it.
 func (d disk) install(id identity, database io.Reader) (at position, err error) {
-	old, _ := d.read()
+	old, unread := d.read()
+	foreign := old.end != (position{}) && old.cluster != id.Cluster
+	if foreign {
+		old.term = 0
+	}
 	err = d.replace(func(draft config.ServerConfig) error {
 		if err := saveDatabase(draft.BackendPath(), database); err != nil {
+			return err
+		}
+		if _, err := d.verify(draft.BackendPath()); err != nil {
 			return err
 		}
 		db := backend.NewDefaultBackend(draft.Logger, draft.BackendPath())
@@ -137,12 +181,22 @@ func (d disk) install(id identity, database io.Reader) (at position, err error) 
 		if err := db.Close(); err != nil {
 			return err
 		}
-		return writeLog(draft, id, at, max(at.Term, old.term))
+		if err := writeLog(draft, id, at, max(at.Term, old.term)); err != nil || unread == nil && !foreign && old.committed <= at.Index {
+			return err
+		}
+		return d.setAside()
 	})
 	if err == nil {
 		_ = os.RemoveAll(d.previous()) // the next replacement tries again
 	}
 	return at, err
+}
+
+// setAside moves the member's folder to where nothing replaces it.
+func (d disk) setAside() error {
+	aside := d.config.DataDir + time.Now().UTC().Format(".aside-20060102-150405.000")
+	d.log.Warn("keeping this member's earlier folder, which the quorum's state does not follow from; remove it once the runs are all listed", "dir", aside)
+	return errors.Join(os.RemoveAll(d.previous()), os.Rename(d.config.DataDir, aside))
 }
 
 func saveDatabase(path string, from io.Reader) error {

@@ -2,22 +2,17 @@ package quorum
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
+	"math/rand/v2"
 	"net"
 	"net/url"
-	"runtime/debug"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.uber.org/zap"
 
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
@@ -31,55 +26,26 @@ type identity struct {
 	Members map[string]uint64 `json:"members"` // by name
 }
 
-// newIdentity is the same on all the members that found a cluster together.
-func newIdentity(members []site.Node) (identity, error) {
-	peers := types.URLsMap{}
-	for _, n := range members {
-		peers[n.Name()] = types.URLs{url.URL{Scheme: "https", Host: n.ExtraAddr()}}
+// newIdentity is drawn at random, so that a disk from one founding is never taken for that of another.
+func newIdentity(members []site.Node) *identity {
+	id := &identity{Cluster: rand.Uint64() | 1, Members: map[string]uint64{}}
+	for i, n := range members {
+		id.Members[n.Name()] = id.Cluster>>16<<8 + uint64(i) + 1
 	}
-	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), "kestrel", peers)
-	if err != nil {
-		return identity{}, err
-	}
-	id := identity{Cluster: uint64(cluster.ID()), Members: map[string]uint64{}}
-	for _, member := range cluster.Members() {
-		id.Members[member.Name] = uint64(member.ID)
-	}
-	return id, nil
+	return id
+}
+
+// differs reports whether two identities are known to come from different foundings.
+func (id *identity) differs(other *identity) bool {
+	return id != nil && other != nil && id.Cluster != other.Cluster
 }
 
 // fits refuses a site file that adds or drops members, which would change what a majority is.
-func (id identity) fits(members []site.Node) error {
+func (id *identity) fits(members []site.Node) error {
 	if len(id.Members) != len(members) {
 		return fmt.Errorf("the ledger has %d control nodes and the site file %d: they can move, but their number is fixed", len(id.Members), len(members))
 	}
 	return nil
-}
-
-// readMembers reads the members' IDs from a database, without changing it.
-func readMembers(path string) (ids map[string]uint64, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if p := recover(); p != nil { // bolt panics on damaged pages
-			err = fmt.Errorf("%s: %v", path, p)
-		}
-	}()
-	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Minute})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("the database is missing: %w", err)
-	} else if err != nil {
-		return nil, err
-	}
-	defer func() { _ = db.Close() }() // only read
-	ids = map[string]uint64{}
-	return ids, db.View(func(tx *bolt.Tx) error {
-		return tx.Bucket(schema.Members.Name()).ForEach(func(_, record []byte) error {
-			var member membership.Member
-			err := json.Unmarshal(record, &member)
-			ids[member.Name] = uint64(member.ID)
-			return err
-		})
-	})
 }
 
 // resolveTimeout is how long a start waits for the members' addresses.

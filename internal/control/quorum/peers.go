@@ -11,14 +11,17 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"valmont.example/kestrel/internal/transport/credentials"
 )
 
-// The peer port carries etcd's own traffic and these two calls.
+// The peer port carries etcd's own traffic and these calls.
 const (
-	reportPath = "/kestrel/v1/report"
-	copyPath   = "/kestrel/v1/copy"
+	reportPath    = "/kestrel/v1/report"
+	copyPath      = "/kestrel/v1/copy"
+	doubtPath     = "/kestrel/v1/doubt"
+	confirmedPath = "/kestrel/v1/confirmed"
 
 	// barrierTimeout is short, because a donor whose leader has just died would
 	// otherwise keep the caller waiting for a proposal that was lost.
@@ -34,6 +37,13 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.report(d)) })
 	mux.HandleFunc("POST "+copyPath, m.serveCopy)
+	mux.HandleFunc("POST "+doubtPath, func(http.ResponseWriter, *http.Request) { m.doubted.Ask() })
+	mux.HandleFunc("GET "+confirmedPath, func(w http.ResponseWriter, _ *http.Request) {
+		if m.config.Confirmed == nil || !m.config.Confirmed() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	mux.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, func(w http.ResponseWriter, r *http.Request) { m.serveSnapshot(d, w, r) })
 	mux.HandleFunc("/", m.serveRaft)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -53,10 +63,11 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 	}, nil
 }
 
+// tell sets what peers are told until the server next starts.
 func (m *Member) tell(r report) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.before = r
+	m.before, m.server = r, nil
 }
 
 // report says what this member is doing. Without a leader its log does not grow, so the log's end can be read from the
@@ -75,7 +86,7 @@ func (m *Member) report(d disk) report {
 	if err != nil {
 		return report{State: silent}
 	}
-	return report{State: leaderless, Log: log.end, Identity: before.Identity}
+	return report{State: leaderless, Log: log.end, Term: log.term, Identity: before.Identity}
 }
 
 func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {

@@ -41,8 +41,15 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	n, _ := s.Find(os.Args[1])
-	panic(New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds}).Run(context.Background(), count))
+	confirmed := func() bool {
+		_, err := os.Stat(filepath.Join(s.Dir, confirmedFile))
+		return err == nil
+	}
+	panic(New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds, Confirmed: confirmed}).Run(context.Background(), count))
 }
+
+// confirmedFile stands in for the stores' word that the ledger is current.
+const confirmedFile = "confirmed"
 
 func count(ctx context.Context, store Store) error {
 	state, err := store.Load(ctx, pastAllKeys)
@@ -233,13 +240,17 @@ func (c *cluster) needs(member int) {
 // awaitVoting waits until every running member knows the leader.
 func (c *cluster) awaitVoting() {
 	c.t.Helper()
-	creds, err := credentials.Load(c.site.Credentials, credentials.Node)
-	must(c.t, err)
-	observer := New(Config{Site: c.site.Site, Credentials: creds})
+	observer := New(Config{Site: c.site.Site, Credentials: c.credentials()})
 	defer observer.client.CloseIdleConnections()
 	for i, p := range c.procs {
 		c.await("a member to follow", func() bool { return p == nil || observer.ask(c.t.Context(), c.members[i]).State == led })
 	}
+}
+
+func (c *cluster) credentials() *credentials.Set {
+	creds, err := credentials.Load(c.site.Credentials, credentials.Node)
+	must(c.t, err)
+	return creds
 }
 
 func (c *cluster) dir(member int) string { return c.site.NodeDir(c.members[member]) }

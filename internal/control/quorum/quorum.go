@@ -37,6 +37,11 @@ type Config struct {
 	Dir         string // the node's folder; the member keeps its state in Dir/etcd
 	Credentials *credentials.Set
 	Log         *slog.Logger
+	// Check, if set, finds damage in one record. Databases that earlier releases wrote have no other check.
+	Check func(key string, value []byte) error
+	// Confirmed, if set, reports whether this member leads with a state that is known to be the site's. Only such a
+	// state takes the place of a disk from another founding.
+	Confirmed func() bool
 }
 
 // Member is one control node's part in the quorum.
@@ -53,6 +58,7 @@ type Member struct {
 	databaseBytes atomic.Int64
 	shrinking     atomic.Bool  // it is defragmenting, or asking whether it may
 	donating      sync.RWMutex // keeps the database open while a copy is begun
+	doubted       pace.WakeUp  // another member has found a copy of this one's database damaged
 
 	mu       sync.Mutex
 	before   report // what peers are told until the server runs
@@ -69,6 +75,7 @@ func New(c Config) *Member {
 	return &Member{
 		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
 		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, keepRevisions: keepRevisions, patience: firstPatience,
+		doubted: pace.NewWakeUp(),
 	}
 }
 
@@ -89,15 +96,31 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 		return err
 	}
 	defer stopServing()
-	if err := m.rejoin(ctx, d); err != nil || ctx.Err() != nil {
-		return err
-	}
 	for {
-		// This process wrote the disk itself a moment ago, so a restart of the server needs no rejoining.
-		if err := m.runServer(ctx, d, lead); !errors.Is(err, errRedial) {
+		if err := m.rejoin(ctx, d); err != nil || ctx.Err() != nil {
 			return err
 		}
-		m.config.Log.Warn("connecting to the other members afresh", "why", errRedial)
+		if err := m.runWhileFit(ctx, d, lead); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// runWhileFit runs the server until ctx ends, or the disk turns out to be damaged or of another founding than the
+// quorum's. This process wrote the disk itself a moment ago, so any other restart of the server needs no rejoining.
+func (m *Member) runWhileFit(ctx context.Context, d disk, lead func(context.Context, Store) error) error {
+	for {
+		why := m.runServer(ctx, d, lead)
+		if !errors.Is(why, errRedial) && !errors.Is(why, errDamaged) {
+			return why
+		}
+		m.config.Log.Warn("connecting to the other members afresh", "why", why)
+		if outvoted := m.outvoted(ctx); outvoted || errors.Is(why, errDamaged) {
+			if own, err := m.inspect(d); err != nil || outvoted || own.State == damaged {
+				m.tell(own)
+				return err
+			}
+		}
 	}
 }
 
@@ -115,6 +138,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
+	group.Go(func() error { return m.awaitDamage(ctx, d, server) })
 	group.Go(func() error { return m.serve(ctx, server, lead) })
 	return group.Wait()
 }
@@ -209,5 +233,8 @@ func (m *Member) leadOnce(parent context.Context, server *etcdserver.EtcdServer,
 		return err
 	}
 	m.config.Log.Info("no longer leading", "why", context.Cause(ctx))
+	if errors.Is(context.Cause(ctx), errDamaged) {
+		return context.Cause(ctx)
+	}
 	return nil
 }

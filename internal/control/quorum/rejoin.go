@@ -1,8 +1,10 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -36,69 +38,90 @@ func newPeerClient(c Config) *http.Client {
 func (m *Member) rejoin(ctx context.Context, d disk) error {
 	defer m.client.CloseIdleConnections()
 	var last action
-	for ctx.Err() == nil {
-		reports := m.survey(ctx)
-		next := decide(m.config.Node.Index, reports)
+	var spoiled []site.Node // they are told last, since the quorum may need them until this member is back
+	defer func() { m.doubt(ctx, spoiled...) }()
+	for ; ctx.Err() == nil; pace.Sleep(ctx, surveyPause) {
+		reports := m.survey(ctx, spoiled...)
+		own, next := reports[m.config.Node.Index], decide(m.config.Node.Index, reports)
+		at := slices.IndexFunc(m.members, func(n site.Node) bool { return reports[n.Index].State == led && !slices.Contains(spoiled, n) })
+		if at >= 0 && own.Identity.differs(reports[at].Identity) && !m.quorumConfirmed(ctx) {
+			next = keepDisk
+		}
 		if next != last {
 			m.config.Log.Info(string(next), "members", fmt.Sprint(reports))
 			last = next
 		}
-		switch next {
-		case useOwnDisk:
+		switch {
+		case next == useOwnDisk && (founding(reports) != nil || m.config.Node.Index == 0): // the first member founds a cluster
 			return m.useOwnDisk(d, reports)
-		case copyState:
-			i := slices.IndexFunc(reports, func(r report) bool { return r.State == led })
-			donor, id := m.members[i], reports[i].Identity
+		case next != copyState:
+		case at < 0:
+			m.doubt(ctx, spoiled...)
+			spoiled = nil
+			pace.Sleep(ctx, copyPause)
+		default:
+			donor, id := m.members[at], reports[at].Identity
 			if err := id.fits(m.members); err != nil {
 				return err
 			}
 			copied, err := m.copyFrom(ctx, donor, *id, d)
 			if err == nil {
-				m.tell(report{State: leaderless, Log: copied, Identity: id})
+				m.tell(report{State: leaderless, Log: copied, Term: copied.Term, Identity: id})
 				return nil
 			}
-			m.config.Log.Warn("could not copy the quorum's state", "from", donor.Name(), "err", err)
-			pace.Sleep(ctx, copyPause)
+			if m.config.Log.Warn("could not copy the quorum's state", "from", donor.Name(), "err", err); errors.Is(err, errDamaged) {
+				spoiled = append(spoiled, donor)
+			} else {
+				pace.Sleep(ctx, copyPause)
+			}
 		}
-		pace.Sleep(ctx, surveyPause)
 	}
 	return nil
 }
 
-// useOwnDisk joins the cluster of the newest log, or founds one if there is none.
+// useOwnDisk joins the cluster that most members have a log of, or founds one if there is none.
+//
+// An old or empty disk has forgotten votes, which a candidate may still hold. Every candidate has stored its term, and
+// has just reported it. So this member casts no vote up to the latest of those terms, and never two in one.
 func (m *Member) useOwnDisk(d disk, reports []report) error {
-	own := reports[m.config.Node.Index]
-	id := slices.MaxFunc(reports, func(a, b report) int { return a.Log.compare(b.Log) }).Identity
+	own, id := reports[m.config.Node.Index], founding(reports)
 	if id == nil {
-		founded, err := newIdentity(m.members)
-		if err != nil {
-			return err
-		}
-		id = &founded
-	}
-	if own.Identity != nil && own.Identity.Cluster != id.Cluster {
-		return fmt.Errorf("%s is from another ledger than the other members have: move it away", d.config.DataDir)
+		id = newIdentity(m.members)
 	}
 	if err := id.fits(m.members); err != nil {
 		return err
 	}
-	m.tell(report{State: leaderless, Log: own.Log, Identity: id})
+	term := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Term, b.Term) }).Term
+	m.tell(report{State: leaderless, Log: own.Log, Term: term, Identity: id})
 	if own.Log == (position{}) {
-		return d.found(*id)
+		return d.found(*id, term)
 	}
-	return nil
+	return d.spendVote(id.Members[m.config.Node.Name()], term)
+}
+
+// quorumConfirmed reports whether some member leads with a state that is known to be the site's.
+func (m *Member) quorumConfirmed(ctx context.Context) bool {
+	return slices.ContainsFunc(m.members, func(n site.Node) bool { return m.agrees(ctx, http.MethodGet, n, confirmedPath) })
+}
+
+// agrees makes a call that has no reply, and reports whether it succeeded.
+func (m *Member) agrees(ctx context.Context, method string, to site.Node, path string) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	body, err := m.request(ctx, method, to, path)
+	return err == nil && body.Close() == nil
 }
 
 // survey asks all members for their reports at once. It stops early on hearing of
-// a leader, so that a hung member does not delay a copy.
-func (m *Member) survey(ctx context.Context) []report {
+// a leader from any but the spoiled ones, so that a hung member does not delay a copy.
+func (m *Member) survey(ctx context.Context, spoiled ...site.Node) []report {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	reports := make([]report, len(m.members))
 	var all sync.WaitGroup
 	for i, member := range m.members {
 		all.Go(func() {
-			if reports[i] = m.ask(ctx, member); reports[i].State == led {
+			if reports[i] = m.ask(ctx, member); reports[i].State == led && !slices.Contains(spoiled, member) {
 				cancel()
 			}
 		})

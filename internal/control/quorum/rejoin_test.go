@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -136,4 +137,79 @@ func TestPausedLeaderIsFencedOff(t *testing.T) {
 	c.signal(old, syscall.SIGCONT)
 	c.awaitAction(old, "no longer leading")
 	c.needs(old)
+}
+
+// refound has the members found a new cluster on empty disks, and returns the functions that put the old disks back.
+func (c *cluster) refound() (putBack []func()) {
+	for i := range c.members {
+		putBack = append(putBack, c.backUp(i))
+	}
+	c.kill(c.all()...)
+	for i := range c.members {
+		must(c.t, os.RemoveAll(c.dir(i)))
+	}
+	clear(c.confirmed)
+	c.start(c.all()...)
+	c.progress()
+	return putBack
+}
+
+func (c *cluster) founding(member int) uint64 {
+	config, err := New(Config{Site: c.site.Site, Node: c.members[member], Dir: c.dir(member), Credentials: c.credentials()}).serverConfig()
+	must(c.t, err)
+	log, err := disk{config: config}.read()
+	must(c.t, err)
+	return log.cluster
+}
+
+func TestDisksOfAnEarlierFoundingCanBePutBackOneAtATime(t *testing.T) {
+	c := startCluster(t, 3)
+	c.awaitVoting()
+	first := c.founding(0)
+	putBack := c.refound()
+	c.awaitVoting()
+	c.kill(0)
+	putBack[0]()
+	c.start(0)
+	c.awaitAction(0, keepDisk)
+	c.kill(1, 2)
+	putBack[1]()
+	clear(c.confirmed)
+	c.start(1, 2)
+	c.awaitAction(2, keepDisk)
+	c.progress()
+	if c.kill(c.all()...); c.founding(0) != first || c.founding(2) == first {
+		t.Errorf("the disks are of foundings %x and %x, and the first was %x", c.founding(0), c.founding(2), first)
+	}
+}
+
+func TestADiskOfAnEarlierFoundingIsSetAsideForAConfirmedLedger(t *testing.T) {
+	c := startCluster(t, 3)
+	putBack := c.refound()
+	c.kill(c.all()...)
+	putBack[0]()
+	must(t, os.WriteFile(filepath.Join(c.site.Dir, confirmedFile), nil, 0o600))
+	c.start(c.all()...)
+	c.needs(0)
+	if aside, _ := filepath.Glob(filepath.Join(c.dir(0), "etcd.aside-*/member/snap/db")); len(aside) != 1 {
+		t.Errorf("the earlier disk is in %v", aside)
+	}
+}
+
+// A candidate holds a vote that this member's disk has forgotten. A second vote in that term could make two leaders.
+func TestAMemberCastsNoVoteInATermThatACandidateHasReached(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	for _, disk := range []string{"empty", "old"} {
+		m := newLoneMember(t, s.Site)
+		d, err := m.openDisk()
+		must(t, err)
+		own := m.ask(t.Context(), m.config.Node)
+		candidate := report{State: leaderless, Log: own.Log, Term: own.Term + 7, Identity: own.Identity}
+		must(t, m.useOwnDisk(d, []report{own, candidate}))
+		if log, err := d.read(); err != nil || log.term != candidate.Term || log.vote == 0 {
+			t.Errorf("with an %s disk it starts in term %d with vote %d (%v), and a candidate is in term %d", disk, log.term, log.vote, err, candidate.Term)
+		}
+		terms(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) { must(t, store.Commit(ctx, precious, nil)) })
+	}
 }

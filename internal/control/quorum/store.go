@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -32,6 +33,7 @@ var ErrDeposed = errors.New("this member no longer leads")
 
 const (
 	dataPrefix = "d/"
+	dataEnd    = "d0" // the first key after all with dataPrefix
 	fenceKey   = "fence"
 	barrierKey = "barrier"
 )
@@ -44,6 +46,9 @@ type fencedStore struct {
 	fence  int64 // the revision that wrote the fence
 	term   context.Context
 	end    context.CancelCauseFunc
+
+	mu      sync.Mutex // makes commits follow each other, as their sums do
+	records *tally     // nil until the first Load
 }
 
 func raiseFence(term context.Context, end context.CancelCauseFunc, server *etcdserver.EtcdServer) (*fencedStore, error) {
@@ -70,48 +75,85 @@ func clearQuotaAlarms(ctx context.Context, server *etcdserver.EtcdServer) (err e
 // Load reads all at once. For each page etcd would count all the keys that remain,
 // which takes minutes when there are millions.
 func (s *fencedStore) Load(ctx context.Context, end string) (map[string][]byte, error) {
-	request := &pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataPrefix + end)}
-	reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.load(ctx, end)
+}
+
+// load ends the term if the records are not those that were committed.
+func (s *fencedStore) load(ctx context.Context, end string) (map[string][]byte, error) {
+	reply, err := s.fenced(ctx, []*pb.RequestOp{
+		rangeOp(&pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataEnd)}), rangeOp(&pb.RangeRequest{Key: []byte(sumKey)}),
+	})
 	if err != nil {
 		return nil, fmt.Errorf("load control's state: %w", err)
 	}
 	records := reply.Responses[0].GetResponseRange().Kvs
 	all := make(map[string][]byte, len(records))
+	s.records = newTally(len(records))
 	for _, kv := range records {
-		all[strings.TrimPrefix(string(kv.Key), dataPrefix)] = kv.Value
+		key := strings.TrimPrefix(string(kv.Key), dataPrefix)
+		if s.records.put(key, kv.Value); key < end {
+			all[key] = kv.Value
+		}
+	}
+	if err := s.records.matches(valueOf(reply.Responses[1])); err != nil {
+		s.end(err)
+		return nil, err
 	}
 	return all, nil
 }
 
+func rangeOp(request *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+func putOp(key string, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+// valueOf is the value that a read of one key found, or nil.
+func valueOf(response *pb.ResponseOp) []byte {
+	if records := response.GetResponseRange().Kvs; len(records) > 0 {
+		return records[0].Value
+	}
+	return nil
+}
+
 func (s *fencedStore) Get(ctx context.Context, key string) ([]byte, error) {
-	request := &pb.RangeRequest{Key: []byte(dataPrefix + key), Serializable: true}
-	reply, err := s.fenced(ctx, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}})
+	reply, err := s.fenced(ctx, []*pb.RequestOp{rangeOp(&pb.RangeRequest{Key: []byte(dataPrefix + key), Serializable: true})})
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", key, err)
 	}
-	if records := reply.Responses[0].GetResponseRange().Kvs; len(records) > 0 {
-		return records[0].Value, nil
-	}
-	return nil, nil
+	return valueOf(reply.Responses[0]), nil
 }
 
 func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, deletes []string) error {
-	ops := make([]*pb.RequestOp, 0, len(puts)+len(deletes))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.records == nil {
+		if _, err := s.load(ctx, ""); err != nil {
+			return err
+		}
+	}
+	ops := make([]*pb.RequestOp, 0, len(puts)+len(deletes)+1)
 	for _, key := range deletes {
 		if _, put := puts[key]; !put {
 			request := &pb.DeleteRangeRequest{Key: []byte(dataPrefix + key)}
 			ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
+			s.records.remove(key)
 		}
 	}
 	for key, value := range puts {
-		request := &pb.PutRequest{Key: []byte(dataPrefix + key), Value: value}
-		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+		ops = append(ops, putOp(dataPrefix+key, value))
+		s.records.put(key, value)
 	}
-	if len(ops) == 0 {
+	if len(ops) > 0 {
+		ops = append(ops, putOp(sumKey, s.records.encode()))
+	} else {
 		// etcd takes a transaction with no operations for a serializable read, which
 		// asks no other member. An ordinary read makes it confirm the quorum first.
-		request := &pb.RangeRequest{Key: []byte(fenceKey)}
-		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}})
+		ops = append(ops, rangeOp(&pb.RangeRequest{Key: []byte(fenceKey)}))
 	}
 	if _, err := s.fenced(ctx, ops); err != nil {
 		return fmt.Errorf("commit: %w", err)

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -64,6 +65,14 @@ func (m *Member) awaitStale(ctx context.Context, server *etcdserver.EtcdServer) 
 		}
 	}
 	return nil
+}
+
+// outvoted reports whether the others have a leader under another founding than this member's.
+func (m *Member) outvoted(ctx context.Context) bool {
+	reports := m.survey(ctx)
+	return slices.ContainsFunc(reports, func(r report) bool {
+		return r.State == led && r.Identity.differs(reports[m.config.Node.Index].Identity)
+	})
 }
 
 func (m *Member) majorityVotes(ctx context.Context) bool {
