@@ -42,9 +42,10 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		Use:   "move MENU",
 		Short: "Decide a run's backlog under a menu whose stage one is identical",
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
-			"Its stage one must be identical. Decisions already made keep their version, and the menu in force stays as it is.\n\n" +
+			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
+			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
 			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events. " +
-			"It is refused if it would halve or double what a line saves." + menuArgumentHelp,
+			"It is refused if it would halve what a line saves of the parked events. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd.Context(), c, args[0])
@@ -60,6 +61,9 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			}
 			for version, why := range moved.Left {
 				notice(cmd, "Events parked under %s do NOT move to %s: %s", version, moved.To, why)
+			}
+			for _, v := range moved.Variants {
+				notice(cmd, "Events parked under %s move to %s, which is %s with the same lines off.", v.From, v.To, moved.To)
 			}
 			done := fmt.Sprintf("the backlog of run %d under %s is decided under %s", moved.Run, strings.Join(moved.From, ", "), moved.To)
 			return o.sayDone(cmd, moved, done, "%s", done)
@@ -96,9 +100,11 @@ func (o *options) tryMove(cmd *cobra.Command, number uint32, version string) err
 		return err
 	case err != nil:
 		return fmt.Errorf("nothing was moved, since the menu could not be tried on a sample (--force moves without that): %w", err)
-	case gross != "":
+	case shift.Discards:
 		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
 			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force if this is meant", shift.Events, version, gross)
+	case gross != "":
+		notice(cmd, "Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back.", shift.Events, version, gross)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ Two cases were easy to miss: a suspect waits under the menu that it was last mov
 
 **Problem.** A field of 0 T passed `menu check`, and a move to it discarded a backlog of 6,000 Z with no alarm. Ranges for constants stop that value, but not 0.2 T for 2 T, which in a test lost all 10 J/ψ and all 5 Z of a sample.
 
-**Choice.** The command judges up to 10,000 parked events under both menus, in judging children on the operator's machine, and refuses a change by a factor of two in any line, in the total or in `debug`. The reference menu saves 30 of so many. If under 1,000 are parked it adds saved events, which can show a fall but no rise.
+**Choice.** The command judges up to 10,000 parked events under both menus, in judging children on the operator's machine, and refuses a fall by a factor of two in any line or in the total, or such a rise in `debug`. The reference menu saves 30 of so many. If under 1,000 are parked it adds saved events, which can show a fall but no rise. A fall among those, and any rise, gets only a warning: no backlog is at stake, and refusing them stopped the very calibration that the move is for.
 
 The first test of chance compared the two counts as if they were independent, and let 27 saved events fall to 9. The same events are judged twice, so only those that change sides matter: the rule is now |lost − gained| > 3 √(lost + gained). It notices ten events that all vanish, and 30 that become 15.
 

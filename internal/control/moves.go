@@ -1,13 +1,14 @@
 package control
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -21,6 +22,8 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 	if err != nil {
 		return api.Moved{}, err
 	}
+	l.algorithms.moving.Lock()
+	defer l.algorithms.moving.Unlock()
 	moved := api.Moved{To: to.Version, Left: map[string]string{}}
 	versions, err := durably(l, c, func(lg *ledger.Ledger, _ time.Time) (versions []string, err error) {
 		moved.Run, versions, err = lg.BacklogMenus(request.Run)
@@ -29,34 +32,63 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 	if err != nil {
 		return api.Moved{}, err
 	}
+	var deciding []api.Menu // for each of moved.From
+	neverOff := to.OffLines()
 	for _, version := range versions {
-		if err := l.checkStageOne(version, to); err != nil {
+		if m, err := l.deciding(version, to); err != nil {
 			moved.Left[version] = err.Error()
 		} else {
-			moved.From = append(moved.From, version)
+			moved.From, deciding, neverOff = append(moved.From, version), append(deciding, toStore(m)), neverOff.Minus(m.OffLines())
 		}
 	}
+	refused := api.ErrConflict.With("the backlog of run %d cannot move to menu %s", moved.Run, to.Version)
 	if len(moved.From) == 0 {
-		return api.Moved{}, api.ErrConflict.With("the backlog of run %d cannot move to menu %s: %s",
-			moved.Run, to.Version, strings.Join(slices.Sorted(maps.Values(moved.Left)), "; "))
+		return api.Moved{}, refused.With("%v: %s", refused, strings.Join(slices.Sorted(maps.Values(moved.Left)), "; "))
+	} else if !neverOff.Empty() {
+		return api.Moved{}, refused.With("%v: its stage one has `enabled: false` for %s, and a move switches no line off; use `kestrel menu off`",
+			refused, view.SomeOf(to.LineNames(neverOff)))
+	}
+	for i, m := range deciding {
+		if m.Version != to.Version {
+			moved.Variants = append(moved.Variants, api.Variant{From: moved.From[i], To: m.Version})
+		}
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Moved, error) {
-		lg.MoveBacklog(c.who, moved.Run, moved.From, moved.To, now)
+		from := map[string][]string{}
+		for i, m := range deciding {
+			lg.PutMenu(c.who, m, now)
+			from[m.Version] = append(from[m.Version], moved.From[i])
+		}
+		for _, version := range slices.Sorted(maps.Keys(from)) {
+			lg.MoveBacklog(c.who, moved.Run, from[version], version, now)
+		}
 		return moved, nil
 	})
 }
 
-func (l *leader) checkStageOne(version string, to *menu.Menu) error {
-	from, err := l.parseStored(version)
+// deciding is [menu.Menu.Deciding] for the events that a stored menu has parked.
+func (l *leader) deciding(parked string, to *menu.Menu) (*menu.Menu, error) {
+	from, err := l.parseStored(parked)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	switch changes := menu.DiffStageOne(from, to); len(changes) {
-	case 0:
-		return nil
-	case 1:
-		return fmt.Errorf("its stage one is not that of %s: %.500s", version, changes[0])
-	default:
-		return fmt.Errorf("its stage one is not that of %s: %.500s, and `menu diff` shows %d more", version, changes[0], len(changes)-1)
+	return to.Deciding(from)
+}
+
+// successors gives, for each menu to which the one in force is moved, its version with just these lines off.
+func (l *leader) successors(off parcel.Set) (map[string]api.Menu, error) {
+	var versions []string
+	l.apply(func(lg *ledger.Ledger, now time.Time) { versions = lg.MovedTo(now) })
+	successors := map[string]api.Menu{}
+	for _, version := range versions {
+		m, err := l.parseStored(version)
+		if err == nil {
+			m, err = m.WithOff(off)
+		}
+		if err != nil {
+			return nil, err
+		}
+		successors[version] = toStore(m)
 	}
+	return successors, nil
 }

@@ -27,6 +27,9 @@ type algorithms struct {
 	farm    farmMenus
 	failing atomic.Pointer[[]monitor.Failing]
 
+	// moving is held by a move and by a switch of lines, since each is worked out from what the other has done.
+	moving sync.Mutex
+
 	warning atomic.Value // the Warning of the menu in force
 
 	uploaded, fingerprinted lastMenu
@@ -57,7 +60,12 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 			meter.Hear(beat.Node.Name(), beat.Boot, beat.Metrics.Counters)
 		}
 		var inForce api.Menu
-		if l.apply(func(lg *ledger.Ledger, _ time.Time) { inForce, _ = lg.Menu("") }); inForce.Version != "" {
+		var movedTo []string
+		l.apply(func(lg *ledger.Ledger, now time.Time) {
+			inForce, _ = lg.Menu("")
+			movedTo = lg.MovedTo(now)
+		})
+		if inForce.Version != "" {
 			l.algorithms.farm.ask(inForce.Version) // so that a node which joins with another program is named
 		}
 		if inForce.Version != warnedOf {
@@ -66,7 +74,7 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 		}
 		var list []monitor.Failing
 		for _, f := range meter.Failing(len(farm)) {
-			list = append(list, l.respondTo(ctx, f, f.Menu == inForce.Version))
+			list = append(list, l.respondTo(ctx, f, inForce.Version, f.Menu == inForce.Version || slices.Contains(movedTo, f.Menu)))
 		}
 		l.algorithms.failing.Store(&list)
 	}
@@ -82,7 +90,9 @@ func (l *leader) warningOf(version string) string {
 	return m.Warning()
 }
 
-func (l *leader) respondTo(ctx context.Context, f failures.Failing, inForce bool) monitor.Failing {
+// respondTo switches off a failing algorithm's lines in the menu current. inForce says that it fails under that menu,
+// or under one that decides that menu's events and so has the same lines.
+func (l *leader) respondTo(ctx context.Context, f failures.Failing, current string, inForce bool) monitor.Failing {
 	m, err := l.parseStored(f.Menu)
 	if err != nil {
 		return monitor.Failing{Failing: f, InForce: inForce}
@@ -91,7 +101,11 @@ func (l *leader) respondTo(ctx context.Context, f failures.Failing, inForce bool
 	if off := lines.Intersect(m.SwitchableLines()); inForce && !f.Unconfirmed && !off.Empty() {
 		ctx, cancel := context.WithTimeout(ctx, api.MenuWait) // the next tick tries again
 		defer cancel()
-		if _, err := l.switchOff(caller{ctx: ctx, who: "control"}, m, m.OffLines().Union(off), f.Algorithm); err != nil {
+		from, err := l.parseStored(current)
+		if err == nil {
+			_, err = l.switchOff(caller{ctx: ctx, who: "control"}, from, from.OffLines().Union(off), f.Algorithm)
+		}
+		if err != nil {
 			l.log.Warn("cannot switch off a failing algorithm's lines", "algorithm", f.Algorithm, "error", err)
 		}
 	}
@@ -117,13 +131,19 @@ func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error
 	return l.switchOff(c, m, m.OffLines().Union(lines), "")
 }
 
-// switchOff replaces the menu in force with a version that has exactly the given lines off. The new version needs no
-// further algorithms, so the farm is not asked to try it.
+// switchOff replaces the menu in force with a version that has exactly the given lines off, and does the same for any
+// menu to which it is moved. The new versions need no further algorithms, so the farm is not asked to try them.
 func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing string) (api.Menu, error) {
 	to, err := from.WithOff(off)
 	if err == nil && len(to.Fingerprints) == 0 {
 		to, err = l.withFingerprints(c.ctx, to)
 	}
+	if err != nil {
+		return api.Menu{}, refusal(c.ctx, err)
+	}
+	l.algorithms.moving.Lock()
+	defer l.algorithms.moving.Unlock()
+	successors, err := l.successors(off)
 	if err != nil {
 		return api.Menu{}, refusal(c.ctx, err)
 	}
@@ -138,6 +158,6 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 		changes = append(changes, "algorithm "+failing+" keeps failing")
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
-		return lg.SwitchLines(c.who, from.Version, toStore(to), failing, strings.Join(changes, "; "), now)
+		return lg.SwitchLines(c.who, from.Version, toStore(to), successors, failing, strings.Join(changes, "; "), now)
 	})
 }

@@ -90,8 +90,7 @@ type fillRecord struct {
 	Schedule api.Schedule `json:"schedule,omitzero"`
 	// BlocksAtStop is as in [api.OpenRun].
 	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
-	// Moves maps the menu under which events were parked to the menu that now decides them.
-	Moves map[string]string `json:"moves,omitempty"`
+	moveRecord          // of its first run
 	ending
 	unconfirmed
 }

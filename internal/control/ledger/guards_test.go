@@ -298,7 +298,7 @@ func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingR
 	}{
 		"menu put":    {give: func(r *rig) { r.PutMenu("op", api.Menu{Version: "v3"}, r.clock) }},
 		"menu switch": {give: func(r *rig) { _, _ = r.SwitchMenu("op", "v2", r.clock) }},
-		"lines off":   {give: func(r *rig) { _, _ = r.SwitchLines("op", "v1", api.Menu{Version: "v2"}, "", "", r.clock) }},
+		"lines off":   {give: func(r *rig) { _, _ = r.SwitchLines("op", "v1", api.Menu{Version: "v2"}, nil, "", "", r.clock) }},
 		"move":        {give: func(r *rig) { r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock) }},
 		"mask":        {give: func(r *rig) { _, _ = r.MaskBoards("op", api.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock) }},
 		"hold":        {give: func(r *rig) { r.HoldStageTwo("op", true, r.clock) }},

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,15 @@ import (
 
 	"valmont.example/kestrel/internal/proto/api"
 )
+
+// moveRecord says which menus decide a run's parked events. Its invariant is that the later command holds: a move covers
+// all of the run's blocks, and a switch to a menu ends any move away from that menu at the block where it begins.
+type moveRecord struct {
+	// Moves maps the menu under which events were parked to the menu that now decides them.
+	Moves map[string]string `json:"moves,omitempty"`
+	// MoveEnds has, for each of those moves that has been ended, the first block that it does not cover.
+	MoveEnds map[string]uint64 `json:"move_ends,omitempty"`
+}
 
 // BacklogMenus lists the menus under which a run's undecided events may have been parked. Number 0 means the current
 // run.
@@ -42,9 +52,9 @@ func (ls *leases) BacklogMenus(number uint32) (run uint32, versions []string, er
 func (ls *leases) MoveBacklog(who string, number uint32, from []string, to string, now time.Time) {
 	ls.now = now
 	defer ls.answers.awaitAnnouncements(true)
-	r, moves := ls.fills.run(number), map[string]string{}
-	f := r.fill
-	maps.Copy(moves, r.moves())
+	r := ls.fills.run(number)
+	f, changed := r.fill, r.ownMoves().clone()
+	moves := changed.Moves
 	for _, version := range from {
 		moves[version] = to
 		if earlier := r.moves()[version]; earlier != "" {
@@ -56,16 +66,12 @@ func (ls *leases) MoveBacklog(who string, number uint32, from []string, to strin
 			moves[version] = to
 		}
 	}
-	if delete(moves, to); maps.Equal(moves, r.moves()) || ls.answers.announce(noRun) != nil {
+	delete(moves, to)
+	maps.DeleteFunc(changed.MoveEnds, func(version string, _ uint64) bool { return version == to || moves[version] == to })
+	if changed.equal(r.ownMoves()) || ls.answers.announce(noRun) != nil {
 		return
 	}
-	if r.Number == f.Number {
-		f.Moves = moves
-		ls.fills.save(f)
-	} else {
-		r.Moves = moves
-		ls.fills.saveRun(r)
-	}
+	ls.fills.saveMoves(r, changed)
 	ls.history.record(who, "stage2 move", fmt.Sprintf("run %d from %s to %s", number, strings.Join(from, ", "), to))
 	for id, held := range ls.byNumber {
 		if held.seg != nil && slices.ContainsFunc(held.seg.Blocks, func(k blockKey) bool { return k.fill() == f.Number }) {
@@ -75,12 +81,96 @@ func (ls *leases) MoveBacklog(who string, number uint32, from []string, to strin
 	}
 }
 
-// moves maps each menu under which the run's events were parked to the menu that now decides them.
-func (r *run) moves() map[string]string {
+func (r *run) ownMoves() *moveRecord {
 	if r.Number == r.Fill {
-		return r.fill.Moves
+		return &r.fill.moveRecord
 	}
-	return r.Moves
+	return &r.moveRecord
+}
+
+// moves maps each menu under which the run's events were parked to the menu that now decides them.
+func (r *run) moves() map[string]string { return r.ownMoves().Moves }
+
+func (m *moveRecord) clone() moveRecord {
+	c := moveRecord{map[string]string{}, map[string]uint64{}}
+	maps.Copy(c.Moves, m.Moves)
+	maps.Copy(c.MoveEnds, m.MoveEnds)
+	return c
+}
+
+func (m *moveRecord) equal(other *moveRecord) bool {
+	return maps.Equal(m.Moves, other.Moves) && maps.Equal(m.MoveEnds, other.MoveEnds)
+}
+
+// lasting is the menu to which another is moved for the rest of the run, or "".
+func (m *moveRecord) lasting(version string) string {
+	if _, ended := m.MoveEnds[version]; ended {
+		return ""
+	}
+	return m.Moves[version]
+}
+
+// end has a menu decide its own events from a block on.
+func (m *moveRecord) end(version string, block uint64) {
+	switch {
+	case m.lasting(version) == "":
+	case block == 0:
+		delete(m.Moves, version)
+	default:
+		m.MoveEnds[version] = block
+	}
+}
+
+func (fs *fills) saveMoves(r *run, m moveRecord) {
+	if *r.ownMoves() = m; r.Number == r.Fill {
+		fs.save(r.fill)
+	} else {
+		fs.saveRun(r)
+	}
+}
+
+// runsAhead lists the runs that a change of menu given now would reach.
+func (sd *schedules) runsAhead() (runs []*run) {
+	for _, f := range sd.fills.open() {
+		for _, r := range f.runs {
+			if r.next == nil || r.next.Marked > sd.dueBlock(f) {
+				runs = append(runs, r)
+			}
+		}
+	}
+	return runs
+}
+
+// MovedTo lists the menus that are to decide, in stage two, what the menu in force has yet to park.
+func (sd *schedules) MovedTo(now time.Time) (versions []string) {
+	sd.now = now
+	for _, r := range sd.runsAhead() {
+		if to := r.ownMoves().lasting(sd.head.Menu); to != "" {
+			versions = append(versions, to)
+		}
+	}
+	return versions
+}
+
+// followMoves says what decides the events of a menu that is about to be put in force. If the menu that it replaces is
+// moved to one of the keys of successors, that is the key's value. Otherwise it is the menu itself.
+func (sd *schedules) followMoves(who, version string, successors map[string]api.Menu) {
+	for _, r := range sd.runsAhead() {
+		changed, block := r.ownMoves().clone(), sd.dueBlock(r.fill)
+		detail := fmt.Sprintf("run %d: ends for the coming blocks of %s", r.Number, version)
+		if to, follows := successors[changed.lasting(sd.head.Menu)]; follows {
+			sd.menus.PutMenu(who, to, sd.now)
+			changed.Moves[version], detail = to.Version, fmt.Sprintf("run %d from %s to %s", r.Number, version, to.Version)
+			delete(changed.MoveEnds, version)
+			changed.end(to.Version, block) // its suspects
+		} else {
+			changed.end(version, block)
+		}
+		if !changed.equal(r.ownMoves()) {
+			sd.fills.saveMoves(r, changed)
+			sd.history.record(who, "stage2 move", detail)
+		}
+	}
 }
 
 // movesFor lists the moves of the runs that a segment has events of. Each move is limited to its run: by block numbers,
@@ -105,8 +195,12 @@ func (fs *fills) movesFor(s *seg) (moves []api.Move) {
 			move.Blocks.End = r.next.Marked
 		}
 		for _, from := range slices.Sorted(maps.Keys(r.moves())) {
-			move.From, move.To = from, r.moves()[from]
-			moves = append(moves, move)
+			one := move
+			one.From, one.To = from, r.moves()[from]
+			if end, ended := r.ownMoves().MoveEnds[from]; ended {
+				one.Blocks.End = min(end, cmp.Or(move.Blocks.End, end))
+			}
+			moves = append(moves, one)
 		}
 	}
 	return moves

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,67 @@ func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 		covering := slices.DeleteFunc(slices.Clone(moves), func(m api.Move) bool { return len(m.Covers(&sheet)) == 0 })
 		if len(covering) != 1 || covering[0].To != want {
 			t.Errorf("block %d has the moves %+v; want one, to %s", block, covering, want)
+		}
+	}
+}
+
+// decidedUnder is the menu that stage two is told to use for a block that was parked under version.
+func (r *rig) decidedUnder(version string, block uint64) string {
+	sheet := parcel.Sheet{Run: 1, Block: block, Setting: parcel.Setting{Menu: version}, Verdicts: []parcel.Verdict{{Range: ids.One(0)}}}
+	for _, m := range r.fills.movesFor(&seg{segRecord: segRecord{Blocks: []blockKey{keyOf(1, block)}}}) {
+		if len(m.Covers(&sheet)) > 0 {
+			return m.To
+		}
+	}
+	return version
+}
+
+func TestMovesSwitchesAndLinesCombineInAnyOrder(t *testing.T) {
+	// The menu "-b" is "b" with a line off, and "a" is the rig's first. After the commands, want gives the menu that
+	// decides the events of the menu in force, and then the one for the first block.
+	for commands, want := range map[string]string{
+		"move b, move a, switch b":                  "b a",
+		"move b, move c, switch b":                  "b c",
+		"move b, switch c, switch a":                "a b",
+		"move b, switch a":                          "a b",
+		"move b, switch a, move b":                  "b b",
+		"move b, off":                               "-b b",
+		"move b, off, on":                           "b b",
+		"move b, off, switch a, off":                "-a b",
+		"move b, switch -a, on":                     "a b",
+		"move b, move c, switch b, move a, off, on": "a a",
+	} {
+		r := newRig(t, 1)
+		names := strings.NewReplacer("a", r.head.Menu)
+		for _, name := range []string{"-a", "b", "c"} {
+			r.PutMenu("op", api.Menu{Version: names.Replace(name)}, r.clock)
+		}
+		for command := range strings.SplitSeq(commands, ", ") {
+			r.pass(3 * time.Second)
+			switch verb, name, _ := strings.Cut(command, " "); verb {
+			case "move":
+				_, from, err := r.BacklogMenus(1)
+				r.must(err)
+				r.MoveBacklog("op", 1, from, names.Replace(name), r.clock)
+			case "switch":
+				_, err := r.SwitchMenu("op", names.Replace(name), r.clock)
+				r.must(err)
+			default:
+				switched := func(version string) api.Menu {
+					return api.Menu{Version: map[string]string{"off": "-"}[verb] + strings.TrimPrefix(version, "-")}
+				}
+				successors := map[string]api.Menu{}
+				for _, to := range r.MovedTo(r.clock) {
+					successors[to] = switched(to)
+				}
+				_, err := r.SwitchLines("op", r.head.Menu, switched(r.head.Menu), successors, "", "", r.clock)
+				r.must(err)
+			}
+		}
+		coming := r.schedules.dueBlock(r.fills.get(1))
+		r.elect()
+		if got := r.decidedUnder(r.head.Menu, coming) + " " + r.decidedUnder(names.Replace("a"), 0); got != names.Replace(want) {
+			t.Errorf("after %s, the coming and the first block are decided under %s; want %s", commands, got, names.Replace(want))
 		}
 	}
 }

@@ -35,8 +35,7 @@ type runRecord struct {
 	Menu   string `json:"menu"` // of its first block
 	Late   bool   `json:"late,omitempty"`
 	origin
-	// Moves is as in the fill's record, which has those of the fill's first run.
-	Moves map[string]string `json:"moves,omitempty"`
+	moveRecord // unless it is its fill's first run
 }
 
 type run struct {

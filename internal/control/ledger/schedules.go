@@ -20,17 +20,22 @@ type schedules struct {
 	frontAwaited time.Time // when AwaitFront last began to wait
 }
 
-// SwitchMenu puts a stored menu in force.
+// SwitchMenu puts a stored menu in force, for both stages.
 func (sd *schedules) SwitchMenu(who, version string, now time.Time) (api.Menu, error) {
 	sd.now = now
+	return sd.switchMenu(who, version, nil)
+}
+
+func (sd *schedules) switchMenu(who, version string, successors map[string]api.Menu) (api.Menu, error) {
 	menu, err := sd.menus.Menu(version)
 	if err != nil {
 		return menu, err
-	} else if menu.InForce && (version == "" || !sd.head.MenuOffered) {
+	} else if menu.InForce && (version == "" || !sd.head.MenuOffered && len(sd.MovedTo(sd.now)) == 0) {
 		return menu, sd.answers.beginChange()
 	} else if err := sd.answers.announce(noRun); err != nil {
 		return api.Menu{}, err
 	}
+	sd.followMoves(who, menu.Version, successors)
 	sd.head.Menu, sd.head.MenuOffered = menu.Version, false
 	sd.saveHead()
 	if !menu.InForce {
@@ -56,8 +61,9 @@ func (sd *schedules) OfferMenu(who, version string, now time.Time) (api.Menu, er
 func (sd *schedules) MenuChosen() bool { return sd.head.Menu != "" && !sd.head.MenuOffered }
 
 // SwitchLines replaces the menu from with the menu to, which differs only in the lines that are off. It fails if from
-// is no longer in force. failing names the algorithm whose failures caused the switch, if any.
-func (sd *schedules) SwitchLines(who, from string, to api.Menu, failing, detail string, now time.Time) (api.Menu, error) {
+// is no longer in force. successors has, for each menu of MovedTo, its version with the same lines off. failing names
+// the algorithm whose failures caused the switch, if any.
+func (sd *schedules) SwitchLines(who, from string, to api.Menu, successors map[string]api.Menu, failing, detail string, now time.Time) (api.Menu, error) {
 	sd.now = now
 	switch sd.head.Menu {
 	case to.Version:
@@ -76,19 +82,24 @@ func (sd *schedules) SwitchLines(who, from string, to api.Menu, failing, detail 
 		to.Failing = append(slices.Clip(to.Failing), failing)
 	}
 	sd.history.record(who, "lines switch", detail)
-	return sd.SwitchMenu(who, sd.menus.PutMenu(who, to, now).Version, now)
+	return sd.switchMenu(who, sd.menus.PutMenu(who, to, now).Version, successors)
 }
 
-// scheduleMenu makes the open fill change to the menu in force, at the first block boundary that the order can reach
-// the dispatcher before.
+// dueBlock is the first block boundary that an order given now can reach the dispatcher before.
+func (sd *schedules) dueBlock(f *fill) uint64 {
+	beamTime, menus := sd.dueTime(f), f.schedule().Menus
+	if beamTime <= 0 {
+		return 0
+	}
+	return max(uint64(beamTime/f.Block)+1, menus[len(menus)-1].FromBlock)
+}
+
+// scheduleMenu makes the open fill change to the menu in force.
 func (sd *schedules) scheduleMenu() {
 	for _, f := range sd.fills.open() {
 		s := f.schedule()
-		change := api.MenuChange{Menu: sd.head.Menu, Number: s.MenuChanges() + 1}
+		change := api.MenuChange{FromBlock: sd.dueBlock(f), Menu: sd.head.Menu, Number: s.MenuChanges() + 1}
 		sd.beginScheduling(f)
-		if beamTime := sd.dueTime(f); beamTime > 0 {
-			change.FromBlock = max(uint64(beamTime/f.Block)+1, s.Menus[len(s.Menus)-1].FromBlock)
-		}
 		kept := slices.Clone(s.Menus[s.MenuAt(f.firstOpen):])
 		kept = slices.DeleteFunc(kept, func(c api.MenuChange) bool { return c.FromBlock == change.FromBlock })
 		f.Schedule.Menus = append(kept, change)

@@ -59,7 +59,15 @@ type Shift struct {
 	Events       int
 	Saved, Debug Yield
 	Lines        []Yield
+	// Discards means that a yield falls grossly among the parked events, or that they go to debug instead.
+	Discards bool
 }
+
+func (s Shift) discards() bool {
+	return s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
+}
+
+func (s Shift) failing() bool { return s.Debug.gross() && s.Debug.Gained > s.Debug.Lost }
 
 // Gross describes the yields that the move changes grossly, most changed first. It is empty if there are none.
 func (s Shift) Gross() string {
@@ -79,28 +87,34 @@ func (s Shift) Gross() string {
 // Move judges a sample of a run's backlog under the menus that it was parked with, and under
 // another. Like a move, it leaves out events whose stage one differs from that menu's.
 func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32) (_ Shift, err error) {
-	m := &move{to: to, alike: map[string]bool{}, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
+	m := &move{to: to, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
 	for _, l := range to.Lines {
 		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
 	}
 	if m.replayer, err = judge.NewReplayer(runtime.GOMAXPROCS(0)); err != nil {
 		return Shift{}, err
 	}
+	err = m.try(ctx, reader, run, archive.ParkedSample, moveEvents)
+	if m.shift.Discards = m.shift.discards(); err == nil && m.shift.Events < fewParked {
+		err = m.try(ctx, reader, run, "", fewParked)
+	}
+	if errors.Is(err, errFailing) {
+		err = nil
+	}
+	return m.shift, errors.Join(err, m.replayer.Close())
+}
+
+// try adds up to so many events of a stream to the shift.
+func (m *move) try(ctx context.Context, reader *archive.Reader, run uint32, stream string, events uint64) error {
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
-	s := &sample{left: moveEvents, suits: m.suits, take: func(c judge.Case, _ parcel.Verdict) error {
+	s := &sample{left: events, suits: m.suits, take: func(c judge.Case, _ parcel.Verdict) error {
 		c.Data = slices.Clone(c.Data)
 		judging.Go(func() error { return m.judge(ctx, c) })
 		return nil
 	}}
-	if err = s.readRun(ctx, reader, run, archive.ParkedSample); err == nil && moveEvents-s.left < fewParked {
-		s.left = fewParked
-		err = s.readRun(ctx, reader, run, "")
-	}
-	if err = cmp.Or(judging.Wait(), err); errors.Is(err, errFailing) {
-		err = nil
-	}
-	return m.shift, errors.Join(err, m.replayer.Close())
+	err := s.readRun(ctx, reader, run, stream)
+	return cmp.Or(judging.Wait(), err)
 }
 
 // errFailing ends a move's trial early, since each event that hangs a process costs seconds.
@@ -111,26 +125,28 @@ type move struct {
 	to       *menu.Menu
 	replayer *judge.Replayer
 	menus    menu.Cache
-	alike    map[string]bool // by version: whether its stage one is that of to
+	deciding sync.Map // by version: the *menu.Menu that would decide its events, or a nil one
 
 	mu    sync.Mutex
 	shift Shift
 }
 
 func (m *move) suits(was *menu.Menu) bool {
-	alike, known := m.alike[was.Version]
+	to, known := m.deciding.Load(was.Version)
 	if !known {
-		// If this program cannot run the menu, judge says so.
-		from, err := m.menus.ParseStored(was.Version, was.Text)
-		alike = err != nil || len(menu.DiffStageOne(from, m.to)) == 0
-		m.alike[was.Version] = alike
+		to = m.to // if this program cannot run the menu, judge says so
+		if from, err := m.menus.ParseStored(was.Version, was.Text); err == nil {
+			to, _ = m.to.Deciding(from)
+		}
+		m.deciding.Store(was.Version, to)
 	}
-	return alike
+	return to.(*menu.Menu) != nil
 }
 
 func (m *move) judge(ctx context.Context, before judge.Case) (err error) {
 	after := before
-	after.Menu = m.to
+	to, _ := m.deciding.Load(before.Menu.Version)
+	after.Menu = to.(*menu.Menu)
 	if before.Menu, err = m.menus.ParseStored(before.Menu.Version, before.Menu.Text); err != nil {
 		return err
 	}
@@ -147,7 +163,7 @@ func (m *move) judge(ctx context.Context, before judge.Case) (err error) {
 	for line := range was.Fired.Union(is.Fired).All() {
 		m.shift.Lines[line].add(was.Fired.Has(line), is.Fired.Has(line))
 	}
-	if debug := m.shift.Debug; debug.gross() && debug.Gained > debug.Lost {
+	if m.shift.failing() {
 		return errFailing
 	}
 	return nil

@@ -37,3 +37,19 @@ func TestAMoveIsTriedOnTheEventsThatItWouldReach(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFallOrAFailureDiscardsEvents(t *testing.T) {
+	for name, c := range map[string]struct {
+		shift Shift
+		want  bool
+	}{
+		"a fall":    {Shift{Lines: []Yield{{Lost: 50}}}, true},
+		"a rise":    {Shift{Saved: Yield{Gained: 50}, Lines: []Yield{{Gained: 50}}}, false},
+		"a failure": {Shift{Debug: Yield{Gained: 50}}, true},
+		"a mending": {Shift{Debug: Yield{Lost: 50}}, false},
+	} {
+		if c.shift.discards() != c.want || c.shift.Gross() == "" {
+			t.Errorf("%s: discards is %t, and the change is %q", name, !c.want, c.shift.Gross())
+		}
+	}
+}

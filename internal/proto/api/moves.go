@@ -41,6 +41,14 @@ type Moved struct {
 	From []string `json:"from"`
 	// Left has, for each menu whose backlog does not move, the reason why.
 	Left map[string]string `json:"left,omitempty"`
+	// Variants lists the menus of From that have other lines off than To.
+	Variants []Variant `json:"variants,omitempty"`
+}
+
+// Variant says that one menu's events are decided under a version of the menu asked for, with the same lines off.
+type Variant struct {
+	From string `json:"from"`
+	To   string `json:"to"`
 }
 
 // MoveBacklog fails unless some of the backlog can move.

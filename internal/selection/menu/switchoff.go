@@ -1,7 +1,9 @@
 package menu
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 
@@ -44,4 +46,24 @@ func (m *Menu) WithOff(lines parcel.Set) (*Menu, error) {
 			}
 		}
 	})
+}
+
+// Deciding returns the version of the menu that can decide the events which another has parked: the one with the same
+// lines off. It fails if their stage one differs in anything else.
+func (m *Menu) Deciding(parked *Menu) (*Menu, error) {
+	changes := DiffStageOne(parked, m)
+	if len(changes) > 0 && !slices.ContainsFunc(changes, func(c Change) bool { return !strings.HasSuffix(c.What, enabledFact) }) {
+		var err error
+		if m, err = m.WithOff(parked.OffLines()); err != nil {
+			return nil, err
+		}
+		changes = DiffStageOne(parked, m)
+	}
+	switch len(changes) {
+	case 0:
+		return m, nil
+	case 1:
+		return nil, fmt.Errorf("its stage one is not that of %s: %.500s", parked.Version, changes[0])
+	}
+	return nil, fmt.Errorf("its stage one is not that of %s: %.500s, and `menu diff` shows %d more", parked.Version, changes[0], len(changes)-1)
 }

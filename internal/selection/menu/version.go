@@ -13,6 +13,9 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
+// enabledFact ends the name of the fact that a line is off.
+const enabledFact = " enabled"
+
 // facts is the menu's meaning, free of its layout. Versions are recorded with
 // decisions forever, so the wording here is a stored format and cannot change.
 func (m *Menu) facts() map[string]string {
@@ -59,7 +62,7 @@ func (m *Menu) stageOneFacts() map[string]string {
 			facts["line "+l.Name+" sample"] = fmt.Sprint("1 in ", l.Sample)
 		}
 		if l.Off {
-			facts["line "+l.Name+" enabled"] = "false"
+			facts["line "+l.Name+enabledFact] = "false"
 		}
 		addRequirements(facts, l.Name, 1, l.Stage1)
 		for _, r := range l.Stage1 {
