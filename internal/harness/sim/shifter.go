@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -119,8 +120,9 @@ func (w *world) orderMove(run uint32, from string) {
 func (w *world) menuCommand(who, version string) command {
 	return func(l *ledger.Ledger, now time.Time) error {
 		before := l.HistoryLen()
+		inForce := slices.ContainsFunc(l.Menus(), func(m api.Menu) bool { return m.InForce && m.Version == version })
 		_, err := l.SwitchMenu(who, version, now)
-		if l.HistoryLen() > before {
+		if l.HistoryLen() > before && !inForce { // a switch to the menu in force can only end a move
 			w.checker.menuOrdered(l.Orders())
 		}
 		return err
