@@ -89,13 +89,13 @@ type exported struct {
 // findFiles lists what earlier exports wrote of the run, in this stream and format.
 func (e *exporter) findFiles(ctx context.Context, run api.RunInfo) (files []*exported, _ error) {
 	entries, err := os.ReadDir(e.Dir)
-	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s(\.\d+)?\.%s(%s)?$`,
+	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s([.+]\d+)?\.%s(%s)?$`,
 		e.Run, regexp.QuoteMeta(e.streamSuffix()), e.Format, regexp.QuoteMeta(asideSuffix)))
 	byName := map[[3]string]*exported{}
 	for _, entry := range entries {
 		parts := name.FindStringSubmatch(entry.Name())
-		// A name that ends in "-muons.1" may be that of a stream "muons.1", and not of a second setting.
-		if parts == nil || parts[4] != "" && e.Stream != "" && e.Reader.CheckStream(ctx, run, e.Stream+parts[4]) == nil {
+		// The third release ended a second setting's name in "-muons.1", which may also be that of a stream "muons.1".
+		if parts == nil || strings.HasPrefix(parts[4], ".") && e.Stream != "" && e.Reader.CheckStream(ctx, run, e.Stream+parts[4]) == nil {
 			continue
 		}
 		key := [3]string{parts[1], parts[2] + "-" + parts[3], parts[5]}

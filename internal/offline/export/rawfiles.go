@@ -14,14 +14,14 @@ import (
 )
 
 // writeRaw writes one file for each share. The first share's file is written last, so that whoever waits for it also
-// finds the others.
+// finds the others. Their names end in "+1" and so on, as no stream's name can.
 func (e *exporter) writeRaw(ctx context.Context, b api.Block, f *File) error {
 	c, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
 	if err != nil {
 		return err
 	}
 	for i := 1; i < len(c.Shares); i++ {
-		f.More = append(f.More, fmt.Sprintf("%s.%d.raw", strings.TrimSuffix(f.Path, ".raw"), i))
+		f.More = append(f.More, fmt.Sprintf("%s+%d.raw", strings.TrimSuffix(f.Path, ".raw"), i))
 	}
 	for i, path := range slices.Backward(append([]string{f.Path}, f.More...)) {
 		written, err := e.writeShare(ctx, c, &c.Shares[i], path)

@@ -14,6 +14,9 @@ import (
 // The names of the notes that hold the record of a file's one block, or of its several.
 const blockNote, blocksNote = "kestrel_block", "kestrel_blocks"
 
+// mostNoted is the size of the notes at which a joined file ends, since writers and readers hold them whole in memory.
+const mostNoted = 32 << 20
+
 // note is text that describes a whole file.
 type note struct{ name, text string }
 
@@ -31,7 +34,8 @@ type table struct {
 	menus    []*menu.Menu
 	events   uint64
 	failures Failures
-	bytes    int64 // of the values, before compression
+	bytes    int64 // of the values and the blocks' records, before compression
+	noted    int64 // the bytes of the blocks' records and the menus
 }
 
 func newTable(dir string, format Format, columns []column) (t *table, err error) {
@@ -49,9 +53,11 @@ func newTable(dir string, format Format, columns []column) (t *table, err error)
 
 func (t *table) add(b *blockRows) error {
 	t.blocks, t.events = append(t.blocks, b.Summary), t.events+b.events
+	record := int64(len(jsonNote(blockNote, b.Summary).text))
+	t.bytes, t.noted = t.bytes+record, t.noted+record
 	for _, m := range b.menus {
 		if !slices.Contains(t.menus, m) {
-			t.menus = append(t.menus, m)
+			t.menus, t.noted = append(t.menus, m), t.noted+int64(len(m.Text))
 		}
 	}
 	t.failures.add(b.failures)

@@ -112,7 +112,7 @@ func (e *exporter) join(rows *blockRows) (err error) {
 	if err == nil {
 		err = e.joined.add(rows)
 	}
-	if err == nil && e.joined.bytes >= e.FileBytes {
+	if err == nil && (e.joined.bytes >= e.FileBytes || e.joined.noted >= mostNoted) {
 		return e.finishJoined()
 	}
 	return err
