@@ -58,10 +58,10 @@ checksums and their other copy, and the saved ones are judged again.`,
 				}
 				c.ReadoutLost = c.ReadoutLost || readoutWasLost(c.Scenario, run)
 				result, err := audit.Run(cmd.Context(), c)
-				if err != nil {
+				if err != nil && result.Unread == 0 {
 					return err
 				}
-				return printAudit(cmd, o, result, c.Scenario != nil)
+				return errors.Join(printAudit(cmd, o, result, c.Scenario != nil), err)
 			})
 		},
 	}
@@ -140,7 +140,9 @@ func auditText(r audit.Result, fromSeed bool) string {
 	if unlisted := r.Found - uint64(len(r.Violations)); unlisted > 0 {
 		lines = append(lines, fmt.Sprintf("... and %d more.", unlisted))
 	}
-	if r.Found == 0 {
+	if r.Unread > 0 {
+		lines = append(lines, fmt.Sprintf("UNFINISHED: %d copies were not read, since their stores did not answer.", r.Unread))
+	} else if r.Found == 0 {
 		lines = append(lines, "No violations.")
 	}
 	return strings.Join(lines, "\n") + "\n"

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -19,7 +21,8 @@ func newEventsCommand(o *options) *cobra.Command {
 		Use:   "events",
 		Short: "Read and list a run's saved events",
 		Long: `Read every copy of each saved event, verify it, and list the event with the stores
-that gave it. A copy that cannot be read is reported on standard error.`,
+that gave it. A copy that cannot be read is reported on standard error. It fails if an
+event has no copy.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if quarantine {
@@ -41,7 +44,9 @@ that gave it. A copy that cannot be read is reported on standard error.`,
 func listEvents(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, stream string) error {
 	list := o.newListing(cmd, "ID\tBLOCK\tSTREAMS\tMENU\tFRAGMENTS\tBYTES\tSHA256\tSTORES")
 	read := func(ctx context.Context, b api.Block) (archive.Listing, error) { return r.Events(ctx, b, stream) }
-	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(block archive.Listing) error {
+	var destroyed ids.Set
+	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(block archive.Listing) error {
+		destroyed.AddSet(block.Destroyed)
 		for _, fault := range block.Faults {
 			notice(cmd, "warning: %v", fault)
 		}
@@ -55,4 +60,5 @@ func listEvents(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Que
 		}
 		return nil
 	}))
+	return errors.Join(err, archive.DestroyedError(destroyed))
 }

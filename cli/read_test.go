@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func capturedCommand(t *testing.T) (cmd *cobra.Command, out, notices *bytes.Buffer) {
@@ -107,5 +110,24 @@ func TestEventsAndBlocksHaveTheDocumentedKeys(t *testing.T) {
 	}
 	if saved == 0 || int(saved) != len(events) {
 		t.Errorf("the blocks count %v saved events, and %d are listed", saved, len(events))
+	}
+}
+
+func TestEventsAndReplayFailAfterABlockThatWasDestroyed(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	gone := c.Block(1)
+	gone.State, gone.Gone, gone.Archive = api.Damaged, ids.Of(gone.Range()), &api.Source{Segment: gone.Archive.Segment}
+	c.Set(gone)
+	cmd, out, _ := capturedCommand(t)
+	err := listEvents(cmd, &options{json: true}, c.Reader, wholeRun, "")
+	if events := jsonLines(t, out, "block"); !errors.Is(err, archive.ErrDestroyed) || events[len(events)-1]["block"] != 2.0 {
+		t.Errorf("events lists up to %v, and ends with %v", events[len(events)-1], err)
+	}
+	tally, err := replay.Cluster(t.Context(), c.Reader, wholeRun.Run, wholeRun.Blocks, "", replay.Options{Workers: 1})
+	if err != nil || tally.Events == 0 {
+		t.Fatal(tally, err)
+	}
+	if err := printReplay(cmd, &options{}, tally); !errors.Is(err, archive.ErrDestroyed) || !strings.Contains(err.Error(), "blocks 1 ") {
+		t.Errorf("replay ends with %v", err)
 	}
 }

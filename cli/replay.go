@@ -103,7 +103,7 @@ func printReplay(cmd *cobra.Command, o *options, t replay.Tally) (err error) {
 		_, err = io.WriteString(cmd.OutOrStdout(), text+fmt.Sprintf("Replayed %d events: %d identical, %d different.\n", t.Events, t.Events-t.Differing, t.Differing))
 	}
 	if err == nil && t.Differing > 0 {
-		return fmt.Errorf("%d decisions differ on replay", t.Differing)
+		err = fmt.Errorf("%d decisions differ on replay", t.Differing)
 	}
-	return err
+	return errors.Join(err, archive.DestroyedError(t.Destroyed))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 
 // minPieceBytes keeps a tiny window from turning a read into thousands of exchanges.
 const minPieceBytes = 4 << 10
+
+// ErrUnanswered marks a failure to ask a store or to hear it out, which says nothing of what the store holds.
+var ErrUnanswered = errors.New("the store did not answer")
 
 // Sheets returns all the sheets of a segment, in the order written. Like every read, it asks only the named stores,
 // verifies what they send, and takes each record from whichever has it intact. The error wraps segment.ErrDamaged only
@@ -124,8 +128,13 @@ func (r remoteCopy) piece(p []byte, offset int64) error {
 		if reply.Bytes != int64(len(p)) {
 			return fmt.Errorf("%w: %d bytes for a read of %d", storewire.ErrMalformed, reply.Bytes, len(p))
 		}
-		_, err = io.ReadFull(store.socket, p)
-		return err
+		for step := range slices.Chunk(p, storewire.StepBytes) { // a slow link is not a silent store
+			store.allow(answerTimeout)
+			if _, err := io.ReadFull(store.socket, step); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -149,8 +158,10 @@ func (c *Client) exchange(ctx context.Context, name string, talk func(*conn) err
 			}
 		}
 		if ctx.Err() == nil && !pace.SuspendedSince(began) {
-			c.doubt(name)
-			return err
+			if c.doubt(name); errors.As(err, new(storewire.Status)) {
+				return err
+			}
+			return fmt.Errorf("%w: %w", ErrUnanswered, err)
 		}
 	}
 	return ctx.Err()

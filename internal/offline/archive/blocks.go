@@ -141,7 +141,7 @@ func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(c
 		if err == nil {
 			return value, nil
 		}
-		now, moved := r.moved(ctx, b)
+		now, moved := r.Moved(ctx, b)
 		if !moved {
 			return value, fmt.Errorf("run %d, block %d: %w", b.Run, b.Block, err)
 		}
@@ -149,8 +149,9 @@ func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(c
 	}
 }
 
-// moved reports whether the ledger now names other segments or stores for the block.
-func (r *Reader) moved(ctx context.Context, b api.Block) (api.Block, bool) {
+// Moved reports whether the ledger now names other segments, stores or another destination for the block, and returns
+// its present record.
+func (r *Reader) Moved(ctx context.Context, b api.Block) (api.Block, bool) {
 	page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: b.Run, From: b.Block, Limit: 1, Sources: true})
 	if err != nil || len(page.Blocks) == 0 || reflect.DeepEqual(places(page.Blocks[0]), places(b)) {
 		return b, false
@@ -169,6 +170,9 @@ func sources(b api.Block) []api.Source {
 // places is the set of copies that the ledger knows of.
 func places(b api.Block) map[string]bool {
 	set := make(map[string]bool)
+	if b.Freed != nil {
+		set[b.Freed.URL] = true
+	}
 	for _, source := range sources(b) {
 		for _, store := range source.Stores {
 			set[source.Segment.String()+" on "+store] = true

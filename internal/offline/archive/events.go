@@ -79,6 +79,24 @@ type Listing struct {
 	Events []Event // in ID order
 	// Faults are the copies that could not be read. Their stores are left out of Events.
 	Faults []error
+	// Destroyed has the block's number if it has lost records, so that Events may lack some that were saved.
+	Destroyed ids.Set
+}
+
+// Destroyed returns the set of just the block's number if results of it have no copy left, and else an empty set.
+func Destroyed(b api.Block) ids.Set {
+	if len(b.Gone) == 0 || b.Freed != nil {
+		return nil
+	}
+	return ids.Of(ids.One(b.Block))
+}
+
+// DestroyedError is the error of a reader that has gone past these destroyed blocks, or nil if there are none.
+func DestroyedError(blocks ids.Set) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	return fmt.Errorf("results of blocks %s are left out, with any saved events among them: %w", RangesText(blocks), ErrDestroyed)
 }
 
 // Events reads every copy of the events in a stream; see Stream. It fails if
@@ -100,19 +118,16 @@ func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listin
 	for _, p := range c.parts {
 		l.readCopies(ctx, p.Source, p.held.Intersect(want))
 	}
-	if len(b.Gone) > 0 {
-		l.faults = append(l.faults, fmt.Errorf("block %d: the records of %d events were destroyed", b.Block, b.Gone.Len()))
-	}
 	if unread := want.Len() - uint64(len(l.found)); unread > 0 {
 		return Listing{}, errors.Join(append([]error{fmt.Errorf("%d events have no readable copy", unread)}, l.faults...)...)
 	}
 	if len(l.faults) > 0 { // a copy that was deleted or moved meanwhile is no fault
-		if _, moved := r.moved(ctx, b); moved {
+		if _, moved := r.Moved(ctx, b); moved {
 			return Listing{}, errors.Join(l.faults...)
 		}
 	}
 	events := slices.SortedFunc(maps.Values(l.found), func(a, b Event) int { return cmp.Compare(a.ID, b.ID) })
-	return Listing{events, l.faults}, l.conflict
+	return Listing{events, l.faults, Destroyed(b)}, l.conflict
 }
 
 // lister gathers the copies of one block's events.

@@ -4,6 +4,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -61,6 +62,10 @@ type Result struct {
 	Rejudged uint64     `json:"rejudged"`
 	Spoiled  uint64     `json:"spoiled"` // incomplete events that the scenario's `bad` explains
 	Totals   api.Totals `json:"totals"`  // counted from the sheets on the stores
+
+	// Unread counts the copies whose stores did not answer. They are no violation, but the audit is then unfinished.
+	Unread     uint64 `json:"copies_unread,omitempty"`
+	unanswered error  // the first of their errors
 }
 
 // Add joins the result of other blocks to r.
@@ -75,6 +80,8 @@ func (r *Result) Add(o Result) {
 	r.Copies += o.Copies
 	r.Rejudged += o.Rejudged
 	r.Spoiled += o.Spoiled
+	r.Unread += o.Unread
+	r.unanswered = cmp.Or(r.unanswered, o.unanswered)
 	r.Totals.Merge(o.Totals)
 }
 
@@ -92,7 +99,7 @@ type auditor struct {
 	menus    menu.Cache
 }
 
-// Run audits a run. An error means that the audit could not be done; whatever is
+// Run audits a run. An error means that the audit could not be finished; whatever is
 // wrong with the data is in the Result. The program must call judge.ChildMain first.
 func Run(ctx context.Context, c Config) (Result, error) {
 	if c.Shards = max(c.Shards, 1); c.Shard < 0 || c.Shard >= c.Shards {
@@ -151,6 +158,9 @@ func (a *auditor) auditRun(ctx context.Context) (Result, error) {
 		result.Add(of)
 		return nil
 	})
+	if err == nil && result.Unread > 0 {
+		err = fmt.Errorf("the audit is unfinished, since %d copies could not be asked for: %w", result.Unread, result.unanswered)
+	}
 	return result, err
 }
 

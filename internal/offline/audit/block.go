@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/storeclient"
 )
 
 // blockAudit is the audit of one block, or the part of it that one goroutine does.
@@ -42,10 +44,24 @@ func (a *auditor) auditBlock(ctx context.Context, block api.Block) (Result, erro
 		return Result{Open: 1}, nil
 	}
 	b := &blockAudit{auditor: a, block: block}
-	if err := b.check(ctx); err != nil {
+	if err := cmp.Or(b.check(ctx), ctx.Err()); err != nil { // a cancelled read is no violation
 		return Result{}, err
 	}
-	return b.result, ctx.Err() // a cancelled read is no violation
+	if b.result.Found > 0 || b.result.Unread > 0 { // perhaps only in places that the block has left meanwhile
+		if now, moved := a.Reader.Moved(ctx, block); moved {
+			return a.auditBlock(ctx, now)
+		}
+	}
+	return b.result, nil
+}
+
+// cannotRead records a failed read of a copy, which is a violation unless its store did not answer.
+func (b *blockAudit) cannotRead(what, store string, err error) {
+	if errors.Is(err, storeclient.ErrUnanswered) {
+		b.result.Add(Result{Unread: 1, unanswered: fmt.Errorf("block %d: %w", b.block.Block, err)})
+		return
+	}
+	b.violate("the %s on %s: %v", what, store, err)
 }
 
 func (b *blockAudit) violate(format string, args ...any) {
@@ -131,7 +147,7 @@ func (b *blockAudit) readSheets(ctx context.Context) (stores []string) {
 		}
 		switch {
 		case err != nil:
-			b.violate("the sheet on %s: %v", store, err)
+			b.cannotRead("sheet", store, err)
 		case !reflect.DeepEqual(cursors, b.cursors):
 			b.violate("the sheets on %s and %s differ", stores[0], store)
 		default:

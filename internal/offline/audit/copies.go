@@ -30,8 +30,8 @@ func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []
 		stores = []string{b.block.Freed.URL}
 	}
 	for _, store := range stores {
-		before := b.result.Found
-		if b.checkCopy(ctx, store, held, first); b.result.Found == before {
+		before := b.result.Found + b.result.Unread
+		if b.checkCopy(ctx, store, held, first); b.result.Found+b.result.Unread == before {
 			sound = append(sound, store)
 		}
 	}
@@ -64,7 +64,7 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 		return nil
 	})
 	if err != nil {
-		b.violate("the events on %s: %v", store, err)
+		b.cannotRead("events", store, err)
 		return
 	}
 	for _, r := range held.Minus(seen) {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/selection/judge"
@@ -54,12 +55,15 @@ type Tally struct {
 	Differences []Difference `json:"differences,omitempty"` // the first MaxDifferences
 	// Warnings are about menus that replay as they ran, but may not mean what their authors wrote.
 	Warnings []string `json:"warnings,omitempty"`
+	// Destroyed is the blocks whose results, or some of them, have no copy left to replay.
+	Destroyed ids.Set `json:"destroyed_blocks,omitempty"`
 }
 
 // Add adds o to t.
 func (t *Tally) Add(o Tally) {
 	t.Events += o.Events
 	t.Differing += o.Differing
+	t.Destroyed.AddSet(o.Destroyed)
 	if len(o.Warnings) > 0 {
 		t.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Warnings, o.Warnings))))
 	}

@@ -33,7 +33,7 @@ func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Rang
 			if err != nil {
 				return Tally{}, err
 			}
-			var block Tally
+			block := Tally{Destroyed: archive.Destroyed(b)}
 			for _, share := range c.Shares {
 				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.Sheet.IDs()))
 				if block.Add(tally); err != nil {

@@ -1,0 +1,53 @@
+package audit_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/offline/audit"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/storeclient"
+)
+
+// changingLedger calls change just after it has first listed blocks.
+type changingLedger struct {
+	*archivetest.Cluster
+	change func()
+}
+
+func (l changingLedger) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+	defer l.change()
+	return l.Cluster.Blocks(ctx, q)
+}
+
+func TestABlockThatMovesMeanwhileIsAuditedWhereItIsNow(t *testing.T) {
+	run := archivetest.Example(t)
+	c := run.Serve(t)
+	moved := c.Block(1)
+	moved.Archive = new(c.Put(t, segment.Archive, run.Blocks[1].Parcel))
+	c.Reader.Ledger = changingLedger{c, sync.OnceFunc(func() {
+		if err := errors.Join(os.Remove(c.Path(1, 0)), os.Remove(c.Path(1, 1))); err != nil {
+			t.Error(err)
+		}
+		c.Set(moved)
+	})}
+	if r := mustRun(t, config(run, c)); r.Found > 0 || r.Copies != 2*r.Kept {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestAStoreThatDoesNotAnswerLeavesTheAuditUnfinishedAndViolatesNothing(t *testing.T) {
+	run := archivetest.Example(t)
+	c := run.Serve(t)
+	c.Nodes.Stop(0)
+	c.Nodes.Stop(1)
+	r, err := audit.Run(t.Context(), config(run, c))
+	if !errors.Is(err, storeclient.ErrUnanswered) || r.Found > 0 || r.Unread == 0 || r.Blocks != 4 {
+		t.Errorf("%+v, %v", r, err)
+	}
+}
