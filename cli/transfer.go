@@ -33,7 +33,7 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 				return errors.New("runs are numbered from 1")
 			}
 			return o.withReader(cmd, func(r *archive.Reader) error {
-				c.Reader, c.Control = r, conn.Control
+				c.Reader, c.Control, c.NodeDirs = r, conn.Control, []string{r.Site.Dir}
 				return runTransfer(cmd, o, c)
 			})
 		}),

@@ -16,12 +16,12 @@ import (
 
 // checkOutside refuses a destination that is inside a node's folder on this machine, or would be once it is made. It
 // compares the folders themselves and not their names, so links and second mounts cannot hide that.
-func checkOutside(folder string, s *site.Site, joined []site.Node) error {
+func checkOutside(folder string, nodeFolders []string) error {
 	path, err := resolve(folder)
 	if err != nil {
 		return err
 	}
-	for _, owned := range nodeFolders(s, joined) {
+	for _, owned := range nodeFolders {
 		name, err := resolve(owned)
 		if err != nil {
 			continue // this user cannot write there either
@@ -37,7 +37,16 @@ func checkOutside(folder string, s *site.Site, joined []site.Node) error {
 }
 
 // nodeFolders lists the nodes' folders, and those in them, which may be links to other disks.
-func nodeFolders(s *site.Site, joined []site.Node) (folders []string) {
+func nodeFolders(s *site.Site, joined []site.Node, dirs []string) (folders []string) {
+	for _, dir := range append([]string{s.Dir}, dirs...) {
+		there := *s
+		there.Dir = dir
+		folders = append(folders, foldersOf(&there, joined)...)
+	}
+	return folders
+}
+
+func foldersOf(s *site.Site, joined []site.Node) (folders []string) {
 	for _, n := range slices.Concat(s.Nodes, joined) {
 		folders = append(folders, s.NodeDir(n))
 	}
@@ -56,6 +65,14 @@ func nodeFolders(s *site.Site, joined []site.Node) (folders []string) {
 		}
 	}
 	return folders
+}
+
+// allInMemory reports whether there are folders, and all are on this machine and in memory, as a rehearsal's may be.
+func allInMemory(folders []string) bool {
+	return len(folders) > 0 && !slices.ContainsFunc(folders, func(folder string) bool {
+		_, err := os.Stat(folder)
+		return err != nil || !inMemory(folder)
+	})
 }
 
 // inMemory reports whether a folder is on a file system in memory, or would be once it is made.

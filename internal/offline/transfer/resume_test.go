@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -176,4 +177,19 @@ func TestASecondTransferIsRefusedBeforeItWritesOrFrees(t *testing.T) {
 	_ = wait()
 	r.setDrained(true)
 	r.want(true, 0, 3, 3)
+}
+
+func TestNothingOfAnEarlierManifestIsTakenOnTrust(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	good, damaged := r.manifest(), r.manifest()
+	damaged.Menus[damaged.Run.Menu] = "field_tesla: 3"
+	damaged.Blocks = append(damaged.Blocks, transfer.Entry{Block: 67, State: api.Complete})
+	text, err := json.Marshal(damaged)
+	r.must(err)
+	r.must(os.WriteFile(r.path("manifest.json"), text, 0o600))
+	r.want(false, 0, 3, 0)
+	if got := r.manifest(); !maps.Equal(got.Menus, good.Menus) || len(got.Blocks) != len(good.Blocks) {
+		t.Errorf("the manifest has %d blocks, and the menus %.20q", len(got.Blocks), got.Menus)
+	}
 }

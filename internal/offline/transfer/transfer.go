@@ -44,7 +44,9 @@ type Config struct {
 	Follow  bool   // wait for blocks to close, until the run is done
 	Workers int    // blocks at a time
 	Free    bool
-	Control interface { // as an operator; used only to free
+	// NodeDirs is where the nodes say that their machines keep their folders. A user's own site file does not tell.
+	NodeDirs []string
+	Control  interface { // as an operator; used only to free
 		Free(context.Context, api.Free) (int, error)
 	}
 	// Progress is called for each block once it is verified, and Notice with what else
@@ -158,10 +160,10 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 	}
 	if folder, local := t.to.(destination.Folder); local {
 		stores, err := t.Reader.Ledger.Stores(ctx)
-		if err := cmp.Or(err, checkOutside(string(folder), t.Reader.Site, stores)); err != nil {
+		if err := cmp.Or(err, checkOutside(string(folder), nodeFolders(t.Reader.Site, stores, t.NodeDirs))); err != nil {
 			return err
 		}
-		if t.Free && inMemory(string(folder)) && !inMemory(t.Reader.Site.Dir) {
+		if t.Free && inMemory(string(folder)) && !allInMemory(t.NodeDirs) {
 			return fmt.Errorf("%s is in memory, so a restart would lose the events that the stores had freed; choose a folder on a disk", folder)
 		}
 	}
@@ -199,6 +201,9 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.entries[e.Block] = e
 	}
 	_, err = t.pass(ctx, func(b api.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
+	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
+		maps.DeleteFunc(t.entries, func(block uint64, _ Entry) bool { _, exists := t.cuts[block]; return !exists })
+	}
 	t.changed = true
 	news, unwritten := t.list(ctx, everyFile)
 	if err := cmp.Or(err, unwritten); err != nil {

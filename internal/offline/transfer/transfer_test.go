@@ -243,3 +243,21 @@ func TestEventsAreNotFreedIntoMemory(t *testing.T) {
 	}
 	r.want(false, 3, 0, 0)
 }
+
+func TestAUsersOwnFolderDoesNotStandForTheNodes(t *testing.T) {
+	r := newRig(t)
+	memory, err := os.MkdirTemp("/dev/shm", "kestrel-test-")
+	r.must(err)
+	defer func() { r.must(os.RemoveAll(memory)) }()
+	nodes, disk := r.Reader.Site.Dir, t.TempDir()
+	r.must(os.MkdirAll(filepath.Join(nodes, "store-0"), 0o700))
+	r.must(os.Symlink(disk, filepath.Join(nodes, "store-0", "archive")))
+	r.Reader.Site.Dir = memory
+	for to, refusal := range map[string]string{nodes + "/store-0/tape": "belongs to a node", disk + "/tape": "belongs to a node", memory + "/tape": "is in memory"} {
+		c := r.config(true)
+		c.To, c.NodeDirs = "file://"+to, []string{nodes, "."} // the source tree is on a disk
+		if _, err := transfer.Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), refusal) {
+			t.Errorf("freeing to %s gave %v", to, err)
+		}
+	}
+}
