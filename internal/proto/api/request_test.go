@@ -1,0 +1,30 @@
+package api
+
+import "testing"
+
+func TestARequestIsUnderstoodWholeOrRefused(t *testing.T) {
+	for _, c := range []struct {
+		request any
+		body    string
+		ok      bool
+	}{
+		{new(StopRun), ``, true},
+		{new(StopRun), `{"run": 1}`, true},
+		{new(StopRun), `{"run_number": 1}`, false},
+		{new(StopRun), `{} {"run": 1}`, false},
+		{new(StartRun), `{"beam": [{"for_ever": true}]}`, false},
+		{new(None), `{"run": 1}`, false},
+		{new(SwitchLines), `{"lines": ["z"], "on": false}`, true},
+		{new(SwitchLines), `{"lines": ["z"], "enabled": true}`, false},
+		{new(SwitchLines), `{"lines": ["z"]}`, false},
+		{new(MaskBoards), `{"boards": [3], "masked": null}`, false},
+		{new(Revocation), `{"user": "ada"}`, false},
+		{new(Hold), ``, false},
+		{new(CloseBlock), `{"run": 1}`, false},
+		{new(CloseBlock), `{"run": 1, "block": 0}`, true},
+	} {
+		if err := DecodeRequest([]byte(c.body), c.request); (err == nil) != c.ok {
+			t.Errorf("%T %s: %v", c.request, c.body, err)
+		}
+	}
+}
