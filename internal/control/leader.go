@@ -25,6 +25,7 @@ const commitSpacing = 5 * time.Millisecond
 // leader is one term of leadership: the ledger, and the goroutines around it.
 type leader struct {
 	site       *site.Site
+	layout     api.Layout
 	name       string
 	log        *slog.Logger
 	ended      <-chan struct{}
@@ -61,11 +62,13 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leader{
-		site: s.site, name: s.node.Name(), log: s.log, ended: ctx.Done(),
+		site: s.site, layout: api.LayoutOf(s.site), name: s.node.Name(), log: s.log, ended: ctx.Done(),
 		commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp(),
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(),
 	}
 	l.monitor, l.roster = watcher, newRoster(len(s.site.Nodes), time.Now())
+	lg.HearRevocations(s.revoked, time.Now())
+	defer l.apply(func(lg *ledger.Ledger, _ time.Time) { s.revoked, _ = lg.Revocations() })
 	if _, err := l.commitOnce(ctx, store); err != nil {
 		return err
 	}

@@ -8,21 +8,25 @@ import (
 )
 
 func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
+	var v verdict
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
-		if err = l.checkMove(lg, beat.Node, now); err == nil {
-			err = lg.Join(beat.Node, now)
+		if v = l.admit(lg, &beat, now); v.refused {
+			return
 		}
-		if err == nil {
-			lg.Heard(&beat, now)
-		}
-		orders = lg.OrdersFor(beat.Seen)
+		lg.Heard(&beat, now)
+		orders = l.withRevocations(lg, &beat, lg.OrdersFor(beat.Seen), now)
 	})
-	if err != nil {
-		return nil, err
+	if l.roster.noteFit(&beat, v.misfit, time.Now()); v.misfit != nil {
+		beat.Ready, beat.Obstacle = false, &api.Obstacle{Cause: v.misfit.Error(), Lasting: true}
 	}
-	l.roster.hear(beat, time.Now())
-	l.monitor.Hear(beat, time.Now())
-	if orders == nil {
+	if !v.stranger {
+		l.roster.hear(beat, time.Now())
+		l.monitor.Hear(beat, time.Now())
+	}
+	switch {
+	case v.refused:
+		return nil, v.misfit
+	case orders == nil:
 		return nil, nil
 	}
 	return tell(l, c, orders)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +19,8 @@ type roster struct {
 
 	mu    sync.Mutex
 	nodes map[string]pulse
+	// misfits has the nodes that are not what control takes them for, by address.
+	misfits map[string]misfit
 }
 
 // pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
@@ -29,7 +30,7 @@ type pulse struct {
 }
 
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}}
+	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}}
 }
 
 func (r *roster) hear(beat api.Heartbeat, now time.Time) {
@@ -97,18 +98,6 @@ func (r *roster) looksNew(members []ledger.Member, now time.Time) bool {
 	return true
 }
 
-// anyRevokes reports whether some node's last orders list a user as revoked. It stands in for a ledger that is stale.
-func (r *roster) anyRevokes(user string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, p := range r.nodes {
-		if p.Heartbeat != nil && slices.Contains(p.Revoked, user) {
-			return true
-		}
-	}
-	return false
-}
-
 // farmAtWork returns the last heartbeat of each farm node that is present and alive. unheard means that this leader has
 // never heard from some present farm node.
 func (l *leader) farmAtWork() (beats []*api.Heartbeat, unheard bool) {
@@ -124,20 +113,4 @@ func (l *leader) farmAtWork() (beats []*api.Heartbeat, unheard bool) {
 		}
 	}
 	return beats, unheard
-}
-
-// checkMove refuses a readout at a new address while the one at the old address is still heard.
-func (l *leader) checkMove(lg *ledger.Ledger, to site.Node, now time.Time) error {
-	at, isReadout := lg.ReadoutAt(to.Name())
-	if !isReadout || at.DataAddr() == to.DataAddr() {
-		return nil
-	}
-	heard := l.roster.began
-	if p := l.roster.pulses([]ledger.Member{{Node: at}})[0]; p.Heartbeat != nil {
-		heard = p.at
-	}
-	if now.Sub(heard) < l.roster.lateAfter {
-		return api.ErrConflict.With("%s is running at %s; stop it there, and this one takes its place", at.Name(), at.DataAddr())
-	}
-	return nil
 }

@@ -27,6 +27,8 @@ type server struct {
 	log    *slog.Logger
 	hint   func() string          // the member that seems to lead
 	leader atomic.Pointer[leader] // nil unless this member leads
+	// revoked is the list as this member's last term knew it. A ledger that it recovered may lack some of the names.
+	revoked api.Revocations
 }
 
 // caller is who made a request, as the history records it.
@@ -101,8 +103,8 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 		if l == nil {
 			return nil, api.ErrNotLeader
 		}
-		if l.revoked(peer) {
-			return nil, api.ErrForbidden.With("the credentials of %s are revoked", peer.Name)
+		if err := l.checkUser(r.Context(), peer); err != nil {
+			return nil, err
 		}
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil && len(body) > 0 {
@@ -158,14 +160,4 @@ func (s *server) respond(w http.ResponseWriter, reply any, err error) {
 	if err := json.NewEncoder(w).Encode(reply); err != nil {
 		s.log.Debug("reply not sent", "error", err)
 	}
-}
-
-func (l *leader) revoked(peer credentials.Identity) bool {
-	if peer.Role == credentials.Node {
-		return false
-	}
-	l.mu.Lock()
-	revoked, stale := l.term.Ledger.Revoked(peer.Name), l.term.Ledger.Stale() != ""
-	l.mu.Unlock()
-	return revoked || stale && l.roster.anyRevokes(peer.Name)
 }

@@ -80,6 +80,9 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 		}
 		if !request.Next { // `run next` needs no more nodes than the run before it
 			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, lg.Orders().Masked) })
+			if request.External && l.site.ScenarioCabling != nil {
+				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
+			}
 			notReady = cmp.Or(notReady, l.roster.checkReady(needed, request.Partial, now))
 		}
 		return lg.StartRun(c.who, request, notReady, now)

@@ -37,6 +37,7 @@ func (l *leader) snapshot(runs []uint32) (s monitor.Snapshot) {
 	for _, m := range members {
 		s.Members = append(s.Members, monitor.Member{Node: m.Node, Standing: m.Standing, Segments: m.Segments})
 	}
+	s.Misfits = l.roster.recentMisfits(time.Now())
 	s.Failing = l.algorithms.nowFailing()
 	s.MenuWarning, _ = l.algorithms.warning.Load().(string)
 	return s

@@ -52,14 +52,27 @@ func Run(ctx context.Context, env node.Env) error {
 	var meter strain.Meter
 	group.Go(func() error { return meter.Run(ctx) })
 	beamFirst := newPrecedence(b.Late, func() float64 { busy, _ := meter.Read(); return busy }, b.BufferFill)
+	ordered, haveOrders := context.WithCancel(ctx)
+	defer haveOrders()
 	group.Go(func() error {
 		return stagetwo.Run(ctx, stagetwo.Config{
-			Node: env.Node, Control: env.Control, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
+			Node: env.Node, Control: afterOrders{env.Control, ordered.Done()}, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
 		})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, b.Ready, func(orders api.Orders) { b.Obey(orders); dispatcher.Obey(orders) }, dispatcher.Amend)
+		env.Heartbeats(ctx, b.Ready, func(orders api.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend)
 		return nil
 	})
 	return group.Wait()
+}
+
+// afterOrders takes no lease until the node has had orders, since only they say which stores may be written to.
+type afterOrders struct {
+	*api.Client
+	ordered <-chan struct{} // also closed when the node stops
+}
+
+func (a afterOrders) Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, error) {
+	<-a.ordered
+	return a.Client.Lease(ctx, request)
 }

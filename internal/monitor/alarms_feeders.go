@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/api"
@@ -41,7 +42,8 @@ func feedingAlarms(o *observation) {
 	var refusing, oversize, mistaken []string
 	var cause string
 	for n, p := range o.live(site.Readout) {
-		if n.Obstacle != nil && n.Obstacle.Lasting && n.Standing == api.Present {
+		if n.Obstacle != nil && n.Obstacle.Lasting && n.Standing == api.Present &&
+			!slices.Contains(o.ledger.Misfits, Misfit{n.Name, n.Obstacle.Cause}) {
 			refusing, cause = append(refusing, n.Name), n.Obstacle.Cause
 		}
 		if p.rate("oversize_events") > 0 {

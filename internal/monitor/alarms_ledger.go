@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -22,6 +24,20 @@ func foreignStores(o *observation) {
 	o.raiseIf(len(names) > 0, api.Critical, "store_foreign",
 		"These stores hold the data of another ledger, which is neither read nor checked: "+someOf(names),
 		"Keep their disks. If they are this site's, stop it, move the folders of control and of the other stores aside, start it, and run `kestrel recover`.",
+		api.Parties(api.PartyNode, names...)...)
+}
+
+// mismatchAlarm names the nodes whose release, cabling, rack or address is not what control believes.
+func mismatchAlarm(o *observation) {
+	var names []string
+	var cause string
+	for _, m := range o.ledger.Misfits {
+		if !slices.Contains(o.ledger.Foreign, m.Name) {
+			names, cause = append(names, m.Name), cmp.Or(cause, m.Cause)
+		}
+	}
+	o.raiseIf(len(names) > 0, api.Critical, "node_mismatch", "Control and "+someOf(names)+" disagree: "+cause,
+		"Give every node the same program and site file, restart those that had others, and run each node only once.",
 		api.Parties(api.PartyNode, names...)...)
 }
 

@@ -23,7 +23,7 @@ var rules = []func(*observation){
 	stuckBoardAlarm,
 	feederAlarms,
 	feedingAlarms,
-	staleLedger, foreignStores,
+	staleLedger, foreignStores, mismatchAlarm,
 	diskAlarms, quorumAlarms, nameAlarms, certificateAlarms,
 	misreadMenuAlarm,
 	heldUpAlarms, successionAlarms, cablingAlarm,

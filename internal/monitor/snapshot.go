@@ -25,6 +25,7 @@ type Snapshot struct {
 	Stale string
 	// Foreign names the stores that hold another ledger's data.
 	Foreign []string
+	Misfits []Misfit
 	// Unchecked says why control cannot yet tell whether its ledger is current, and UncheckedAction what to do about that.
 	Unchecked, UncheckedAction string
 }
@@ -35,6 +36,9 @@ type Member struct {
 	Standing api.Standing
 	Segments int // how many it holds, if it is a store
 }
+
+// Misfit is a running node that is not what control takes it for.
+type Misfit struct{ Name, Cause string }
 
 // Trouble is the last stage-two task that kept failing.
 type Trouble struct {

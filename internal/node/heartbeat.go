@@ -2,14 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
+
+var errOtherRelease = errors.New("control runs a release that cannot work with this one, so this node follows no orders: run one release on every node")
 
 // HeartbeatPeriod keeps control's load near a thousand heartbeats a second until
 // the period reaches its limit.
@@ -22,37 +24,55 @@ func HeartbeatPeriod(nodes int) time.Duration {
 // down is not an error: the node carries on under its last orders. Each amend adds a role's own news to a heartbeat.
 func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(api.Orders), amend ...func(*api.Heartbeat)) {
 	period := HeartbeatPeriod(len(e.Site.Nodes))
+	layout, revoked := api.LayoutOf(e.Site), e.revoked
+	_, listed := e.Site.At(e.Node)
 	var seen uint64
-	reached := true
+	var failed error
+	var otherRelease, refused bool
 	for {
-		beat := api.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen}
-		beat.ClockNs = time.Now().UnixNano()
-		if e.Node.Role == site.Store {
-			beat.Revoked = e.Credentials.Revoked()
+		beat := api.Heartbeat{
+			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
+			Layout: layout, Revocations: revoked, Refused: refused, Spare: !listed,
 		}
+		beat.ClockNs = time.Now().UnixNano()
 		for _, add := range amend {
 			add(&beat)
 		}
+		beat.Ready = beat.Ready && !otherRelease
 		orders, err := e.Control.Heartbeat(ctx, beat)
-		switch {
-		case ctx.Err() != nil:
+		if ctx.Err() != nil {
 			return
-		case err != nil && reached:
-			e.Log.Warn("control takes no heartbeat; carrying on", "err", err)
-		case err == nil && !reached:
-			e.Log.Info("control is back")
 		}
-		reached = err == nil
+		if err == nil {
+			if otherRelease = orders != nil && orders.Protocol != api.Protocol; otherRelease {
+				err, seen = errOtherRelease, 0
+			}
+		}
+		e.logReply(failed, err)
+		failed, refused = err, errors.Is(err, api.ErrConflict) || refused && err != nil
 		if err == nil && orders != nil {
-			seen = orders.Version
-			e.followRevoked(orders.Revoked)
-			if onOrders != nil {
-				onOrders(*orders)
+			if revoked = e.followRevoked(revoked, orders.Revocations); orders.Version != 0 {
+				if seen = orders.Version; onOrders != nil {
+					onOrders(*orders)
+				}
 			}
 		}
 		// The jitter spreads out nodes that a power cut or an election lined up.
 		if !pace.Sleep(ctx, period*3/4+rand.N(period/4)) {
 			return
 		}
+	}
+}
+
+// logReply logs the outcome of a heartbeat, if it is of another kind than the last.
+func (e Env) logReply(last, err error) {
+	refusal := func(err error) bool { return err != nil && !errors.Is(err, api.ErrUnavailable) }
+	switch {
+	case refusal(err) && !refusal(last):
+		e.Log.Error("control and this node do not fit together", "err", err)
+	case err != nil && last == nil:
+		e.Log.Warn("control takes no heartbeat; carrying on", "err", err)
+	case err == nil && last != nil:
+		e.Log.Info("control is back")
 	}
 }

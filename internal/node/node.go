@@ -30,7 +30,8 @@ type Env struct {
 	// microseconds, which JSON readers can hold exactly.
 	Boot uint64
 
-	close func() error
+	revoked *api.Revocations // as it was on the disk
+	close   func() error
 }
 
 // Start prepares this process to be node n, under the number that its disk has. Until Close it writes the node's
@@ -69,7 +70,7 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 	if err := recordAddress(s, n); err != nil { // a full disk must not keep a store down
 		e.Log.Warn("cannot record which node runs at this address", "error", err)
 	}
-	if err := e.loadRevoked(); err != nil { // a bad sector must not keep a store down
+	if e.revoked, err = e.loadRevoked(); err != nil { // a bad sector must not keep a store down
 		e.Log.Warn("cannot read the list of revoked users; it comes from control", "error", err)
 	}
 	stopProfile, err := e.startProfile(os.Getenv("KESTREL_PROFILE"))

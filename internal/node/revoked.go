@@ -1,39 +1,67 @@
 package node
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
-// revokedFile has a user's name on each line, so that a node which starts while
-// control is down still refuses them.
+// revokedFile has the list of revoked users, so that a node which starts while control is down still refuses them.
+// Version 2 is JSON, and version 1 has a name on each line.
 const revokedFile = "revoked"
 
-func (e Env) loadRevoked() error {
-	text, err := os.ReadFile(filepath.Join(e.Dir, revokedFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	e.Credentials.Revoke(strings.Fields(string(text)))
-	return err
+type revokedRecord struct {
+	Version int `json:"version"`
+	api.Revocations
 }
 
-// followRevoked applies and stores control's list of revoked users, on the roles that serve users.
-func (e Env) followRevoked(users []string) {
-	if e.Node.Role != site.Store && e.Node.Role != site.Control {
-		return
+// loadRevoked applies and returns the stored list. A node that has none serves no user until control has sent one.
+func (e Env) loadRevoked() (*api.Revocations, error) {
+	if !api.ServesUsers(e.Node) {
+		return nil, nil
 	}
-	e.Credentials.Revoke(users)
-	path, text := filepath.Join(e.Dir, revokedFile), strings.Join(users, "\n")
-	if kept, _ := os.ReadFile(path); string(kept) != text {
-		if err := durable.WriteFile(path, []byte(text), 0o640); err != nil {
+	var record revokedRecord
+	text, err := os.ReadFile(filepath.Join(e.Dir, revokedFile))
+	if !bytes.HasPrefix(text, []byte("{")) {
+		record.Revoked = strings.Fields(string(text))
+	} else if err == nil {
+		err = json.Unmarshal(text, &record)
+	}
+	if err != nil {
+		if e.Credentials.AwaitRevoked(); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		return nil, err
+	}
+	e.Credentials.Revoke(record.Revoked)
+	return &record.Revocations, nil
+}
+
+// followRevoked merges control's list into the node's, which may be nil, and returns the result. So a ledger that is
+// old or empty takes no name off it.
+func (e Env) followRevoked(own *api.Revocations, told api.Revocations) *api.Revocations {
+	if !api.KeepsRevocations(e.Node) || own != nil && !own.Behind(told) {
+		return own
+	}
+	if own != nil {
+		told = own.Merge(told)
+	}
+	if api.ServesUsers(e.Node) {
+		e.Credentials.Revoke(told.Revoked)
+		text, err := json.Marshal(revokedRecord{2, told})
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(e.Dir, revokedFile), text, 0o640)
+		}
+		if err != nil {
 			e.Log.Warn("cannot keep the list of revoked users; after a restart it comes from control", "error", err)
 		}
 	}
+	return &told
 }

@@ -80,8 +80,10 @@ func (in *intake) heed(regard wire.Regard, recent bool) {
 	in.boards.Heed(feed.Regard{Hurried: regard.Hurried && recent, Outvoted: regard.Outvoted, Reached: recent})
 }
 
-// amend marks a heartbeat as not ready, with the reason, if the boards could not take a run.
+// amend says in a heartbeat whether there is a feeder, and marks it as not ready, with the reason, if the boards could
+// not take a run.
 func (in *intake) amend(beat *api.Heartbeat) {
+	beat.Fed = in.boards.FedOverTCP()
 	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
 		beat.Ready, beat.Obstacle = false, obstacle
 	}

@@ -17,6 +17,9 @@ type Config struct {
 	// BoardProgram is the command that a readout starts to have its rings written. It is nil for the
 	// synthetic detector, and empty if the boards' drivers or feeders are started by other means.
 	BoardProgram []string
+	// ScenarioCabling is how many boards each readout would have for the scenario's sizes. It is nil if the site file
+	// states the cabling.
+	ScenarioCabling []int
 }
 
 // Boards is the number of boards in the detector.

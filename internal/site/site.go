@@ -43,6 +43,9 @@ type Node struct {
 	Host  string `json:"host"`
 	Port  int    `json:"port"`
 	Rack  int    `json:"rack"`
+	// RackByTurn means that a store's site file states no rack for it. Rack then shifts with its place in the file,
+	// so control's word on it counts.
+	RackByTurn bool `json:"rack_by_turn,omitempty"`
 	// Workers is how many events a farm node judges at once; 0 means its cores.
 	Workers int `json:"workers,omitempty"`
 	// FirstBoard and Boards are the run of boards that a readout serves.

@@ -46,7 +46,7 @@ func (s *Store) reportToLedger(ctx context.Context) {
 // syncOnce makes one call to the ledger, and reports whether the ledger is waiting for the next.
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.syncState.Request()
-	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledgerID, s.files.Room()
+	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
 	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
@@ -63,16 +63,19 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
 }
 
+// ledger is the ID of the ledger that the disk belongs to, if any.
+func (s *Store) ledger() string { return *s.ledgerID.Load() }
+
 // belongTo ties the store to the first ledger that answers, and refuses any other.
 func (s *Store) belongTo(ledger string) error {
-	switch {
-	case ledger == "" || s.ledgerID != "" && ledger != s.ledgerID:
-		return api.ErrConflict.With("ledger %q answered a store of ledger %q", ledger, s.ledgerID)
-	case s.ledgerID == "":
+	switch own := s.ledger(); {
+	case ledger == "" || own != "" && ledger != own:
+		return api.ErrConflict.With("ledger %q answered a store of ledger %q", ledger, own)
+	case own == "":
 		if err := s.files.SetLedger(ledger); err != nil {
 			return fmt.Errorf("recording the ledger's ID: %w", err)
 		}
-		s.ledgerID = ledger
+		s.ledgerID.Store(&ledger)
 	}
 	return nil
 }

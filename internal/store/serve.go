@@ -65,6 +65,8 @@ func (c *session) serve(ctx context.Context) error {
 			c.suspect(request.Segment)
 		case !c.isNode:
 			return c.reply(storewire.Refused, 0)
+		case !request.To.Is(c.Node, c.ledger()):
+			return c.reply(storewire.Misdirected, 0)
 		case request.Op == storewire.Append:
 			return c.append(request)
 		default:

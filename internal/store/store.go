@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -51,7 +52,7 @@ func Run(ctx context.Context, env node.Env) error {
 	}
 	beating := s.Clock.Group()
 	defer beating.Wait()
-	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil) })
+	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil, func(beat *api.Heartbeat) { beat.Ledger = s.ledger() }) })
 	s.Serve(ctx, data, env.Credentials.Admitting(users))
 	if renumbered, ok := errors.AsType[node.RenumberedError](context.Cause(ctx)); ok {
 		return renumbered
@@ -91,8 +92,9 @@ type Store struct {
 	// the disk's queue short for the live writes.
 	diskReads, userReads chan struct{}
 
+	ledgerID atomic.Pointer[string]
+
 	// These are used only by the goroutine that calls the ledger.
-	ledgerID    string // the ID of the ledger that the disk belongs to, if any
 	mirror      *mirror.Replica
 	mirrorFiles *mirrorFiles
 	manifests   []api.Manifest // read for the next call
@@ -113,9 +115,11 @@ func Open(c Config) (*Store, error) {
 	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
-	if s.ledgerID, err = s.files.Ledger(); err != nil {
+	ledger, err := s.files.Ledger()
+	if err != nil {
 		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)
 	}
+	s.ledgerID.Store(&ledger)
 	return s, nil
 }
 

@@ -93,7 +93,10 @@ type Client struct {
 	closed   bool
 	writable []site.Node // replaced, never modified
 	version  int         // of writable
+	ledger   string      // the ID of the ledger whose stores they are, once it is known
 	peers    map[string]*peer
+	lookUp   func(context.Context) error
+	lookedUp time.Time
 }
 
 // peer is any store that the client has been told of. It can be read from even if it takes no writes.
@@ -120,6 +123,27 @@ func (c *Client) SetStores(stores []site.Node) {
 		c.writable = slices.Clone(stores)
 		c.version++
 	}
+}
+
+// SetLedger has writes go only to the stores of this ledger. An empty ID changes nothing.
+func (c *Client) SetLedger(id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ledger = cmp.Or(id, c.ledger)
+}
+
+func (c *Client) addressee(store site.Node) storewire.Addressee {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return storewire.AddresseeOf(store, c.ledger)
+}
+
+// SetLookUp gives the client a way to learn of stores that have joined or moved. It calls lookUp, which is to call Know
+// or SetStores, when a read needs a store that it cannot find.
+func (c *Client) SetLookUp(lookUp func(context.Context) error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookUp = lookUp
 }
 
 // Know adds stores that can be read from, such as those being retired.
@@ -198,8 +222,49 @@ func (c *conn) close() { _ = c.socket.Close() } // no unconfirmed data depends o
 // allow sets a deadline for the next step. An error can be ignored, since the step then fails too.
 func (c *conn) allow(d time.Duration) { _ = c.socket.SetDeadline(c.clock.Now().Add(d)) }
 
-// borrow returns an idle connection to a store, or a new one.
+// borrow returns a connection to a store, which it looks up if need be.
 func (c *Client) borrow(ctx context.Context, name string) (*conn, error) {
+	store, err := c.connect(ctx, name)
+	if err != nil && c.lookAgain(ctx, name) {
+		return c.connect(ctx, name)
+	}
+	return store, err
+}
+
+// lookAgain looks the stores up, and reports whether that gave this one a new address. A known store that fails is
+// usually just down, so it is looked up only now and then.
+func (c *Client) lookAgain(ctx context.Context, name string) bool {
+	c.mu.Lock()
+	lookUp, was := c.lookUp, c.address(name)
+	due := lookUp != nil && (was == site.Node{} || c.config.Clock.Now().Sub(c.lookedUp) > doubtFor)
+	if due {
+		c.lookedUp = c.config.Clock.Now()
+	}
+	c.mu.Unlock()
+	if !due {
+		return false
+	}
+	if (was != site.Node{}) { // another copy may do, so control is not waited for long
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, answerTimeout/3)
+		defer cancel()
+	}
+	err := lookUp(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return err == nil && c.address(name) != was
+}
+
+// address is zero for a store that is not known. The caller holds the lock.
+func (c *Client) address(name string) (store site.Node) {
+	if p := c.peers[name]; p != nil {
+		store = p.node
+	}
+	return store
+}
+
+// connect returns an idle connection to a store, or a new one.
+func (c *Client) connect(ctx context.Context, name string) (*conn, error) {
 	c.mu.Lock()
 	p := c.peers[name]
 	if p == nil {

@@ -30,7 +30,7 @@ func (w *Writer) startLeg(open placement.Action) *leg {
 	l := &leg{id: open.Leg, cancel: cancel, wake: pace.NewWakeUp()}
 	store := w.stores[open.Store]
 	request := storewire.Request{
-		Op: storewire.Append, Segment: segment.ID{Kind: segment.Buffer, Name: open.Name},
+		Op: storewire.Append, To: w.client.addressee(store), Segment: segment.ID{Kind: segment.Buffer, Name: open.Name},
 		Length: int(min(open.Need, math.MaxInt32)), Life: w.machine.Life(),
 	}
 	w.running.Go(func() {

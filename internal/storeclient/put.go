@@ -116,7 +116,7 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	}
 	store.clock.AfterFunc(ctx, store.close)
 	store.allow(timeout)
-	if err = store.SendRequest(storewire.Request{Op: storewire.Put, Segment: p.id}); err == nil {
+	if err = store.SendRequest(storewire.Request{Op: storewire.Put, To: p.client.addressee(node), Segment: p.id}); err == nil {
 		_, err = store.Reply()
 	}
 	if err != nil {

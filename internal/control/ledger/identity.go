@@ -111,7 +111,7 @@ func (mb *membership) followDisk(node site.Node) error {
 	if m != nil && m.Node.SameAddress(node) {
 		return nil
 	}
-	if m != nil && m.listed && m.store.begun && m.store.live {
+	if m != nil && m.store.begun && m.store.live {
 		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), m.Node.DataAddr(), node.DataAddr())
 	}
 	displaced := ms.listedAt(node)
@@ -140,6 +140,10 @@ func (mb *membership) followDisk(node site.Node) error {
 }
 
 func (mb *membership) moveStore(st *store, to site.Node) {
+	if to.Rack != st.Node.Rack { // its mirror and its unclaimed parcels may now share a rack with their other copies
+		mb.commits.dropMirror(st)
+		mb.allClear.noteRisk(st)
+	}
 	to.Index = st.Node.Index
 	st.Node = to
 	mb.members.save(st.member)

@@ -52,6 +52,7 @@ func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
 	r.relist(site.Store, "a b c d e f")
 	for i, d := range r.disks {
 		d.node.Host, d.node.Port, d.next.Boot = string(rune('a'+i)), 1, 7
+		d.node.RackByTurn = true // as in relist
 	}
 	r.pass(time.Second)
 	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock))

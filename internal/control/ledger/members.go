@@ -55,6 +55,8 @@ type members struct {
 	byName map[string]*member
 	stores []*store // by index
 	loaded []memberRecord
+	// strangers has the refusals of stores at addresses where there is no member.
+	strangers map[string]*refusal
 }
 
 func (ms *members) add(record memberRecord) *member {
@@ -125,11 +127,6 @@ func (ms *members) notice() time.Duration {
 // lacksStore reports whether a store that may hold results of the run is written off.
 func (ms *members) lacksStore(run uint32) bool {
 	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= run })
-}
-
-// Foreign names the stores that hold the data of another ledger, and are not written off.
-func (ms *members) Foreign() []string {
-	return namesOf(slices.DeleteFunc(slices.Clone(ms.stores), func(st *store) bool { return !st.foreign || st.Standing == api.Absent }))
 }
 
 // excuseDeparted upgrades a ledger from before there were mirrors. Stores that it had retired or written off never got

@@ -43,6 +43,9 @@ func (mb *membership) Join(node site.Node, now time.Time) error {
 		return api.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
 	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
 		return api.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
+	case m != nil && m.store != nil:
+		mb.moveStore(m.store, node)
+		return nil
 	case m != nil:
 		m.Node = node
 	case len(mb.members.byName) >= maxMembers:
@@ -58,11 +61,20 @@ func (mb *membership) Join(node site.Node, now time.Time) error {
 	return nil
 }
 
+// Replaced reports whether a readout has run at this node's address, and has moved away since.
+func (mb *membership) Replaced(node site.Node) bool {
+	return slices.Contains(mb.head.Replaced, node.DataAddr())
+}
+
 // moveReadout records a readout's address, if it has changed.
 func (mb *membership) moveReadout(m *member, to site.Node) {
-	if at, _ := mb.members.ReadoutAt(to.Name()); at.DataAddr() == to.DataAddr() {
+	at, _ := mb.members.ReadoutAt(to.Name())
+	if at.DataAddr() == to.DataAddr() {
 		return
 	}
+	const mostReplaced = 4096
+	mb.head.Replaced = slices.DeleteFunc(append(slices.Clone(mb.head.Replaced), at.DataAddr()), func(address string) bool { return address == to.DataAddr() })
+	mb.head.Replaced = mb.head.Replaced[max(len(mb.head.Replaced)-mostReplaced, 0):]
 	mb.head.Moved = slices.DeleteFunc(slices.Clone(mb.head.Moved), func(n site.Node) bool { return n.Index == to.Index })
 	if to.DataAddr() != m.Node.DataAddr() {
 		mb.head.Moved = append(mb.head.Moved, to)

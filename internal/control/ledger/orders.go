@@ -18,6 +18,7 @@ type orders struct {
 	menus   *menus
 
 	beats     heartbeats
+	told      api.Revocations // the latest that a node has reported
 	current   *api.Orders
 	changedIn uint64 // the commit in which this leader last changed the orders
 	withheld  uint64 // the value of withholdsFrom when the orders were made
@@ -56,15 +57,19 @@ func (od *orders) reissue() {
 func (od *orders) revise() {
 	od.withheld = od.withholdsFrom()
 	orders := &api.Orders{
-		Menu:       od.head.Menu,
-		Masked:     od.head.Masked,
-		Late:       od.late(),
-		Hosts:      od.hosts(),
-		Succession: od.members.succession(),
-		Moved:      od.head.Moved,
-		Revoked:    od.head.Revoked,
-		Absent:     od.members.indexes(site.Readout, false),
-		Retired:    od.members.indexes(site.Farm, false),
+		Protocol:    api.Protocol,
+		Menu:        od.head.Menu,
+		Masked:      od.head.Masked,
+		Late:        od.late(),
+		Hosts:       od.hosts(),
+		Succession:  od.members.succession(),
+		Moved:       od.head.Moved,
+		Revocations: od.head.Revocations,
+		Absent:      od.members.indexes(site.Readout, false),
+		Retired:     od.members.indexes(site.Farm, false),
+	}
+	if od.commits.current() || !od.commits.New {
+		orders.Ledger = od.head.ID
 	}
 	if f := od.fills.newest(); f != nil {
 		orders.Run = new(f.Run)
@@ -76,7 +81,7 @@ func (od *orders) revise() {
 		if st.Standing != api.Absent {
 			orders.AllStores = append(orders.AllStores, st.Node)
 		}
-		if st.Standing == api.Present && !st.returning() {
+		if st.Standing == api.Present && !st.returning() && st.refusal == nil {
 			orders.Stores = append(orders.Stores, st.Node)
 		}
 	}

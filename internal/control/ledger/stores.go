@@ -25,8 +25,8 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  api.Room
-	// foreign means that its last call was refused, since it holds the data of another ledger.
-	foreign bool
+	// refusal is set if the last call from its address was refused. It then counts as silent, and gets no writes.
+	refusal *refusal
 	// restarted is the serial at which this leader noticed that the store has a new process, or 0.
 	restarted uint64
 	session

@@ -84,7 +84,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 	if number := sy.members.numberForEmpty(sync.Node); sync.Ledger == "" && number != sync.Node.Index {
 		return api.StoreOrders{Held: true, Renumber: &number}, nil
 	}
-	st, err := sy.identify(sync)
+	st, err := sy.membership.identify(sync)
 	if err != nil {
 		return api.StoreOrders{}, err
 	}
@@ -121,26 +121,6 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 	}
 	sy.giveOrders(st, &reply)
 	return reply, nil
-}
-
-// identify returns the store that a report comes from. It refuses a store of another ledger, unless this ledger is new
-// and so may itself be the wrong one.
-func (sy *storeSync) identify(sync api.StoreSync) (*store, error) {
-	name := sync.Node.Name()
-	foreign := sync.Ledger != "" && sync.Ledger != sy.head.ID && !sy.commits.New
-	if m := sy.members.byName[name]; m != nil {
-		m.store.foreign = foreign
-	}
-	if foreign {
-		return nil, api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", name, sync.Ledger, sy.head.ID)
-	}
-	if err := sy.membership.followDisk(sync.Node); err != nil {
-		return nil, err
-	}
-	if err := sy.membership.Join(sync.Node, sy.now); err != nil {
-		return nil, err
-	}
-	return sy.members.byName[name].store, nil
 }
 
 // takeReport applies a store's report, and returns the segments that the store may stop offering.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -22,11 +23,12 @@ type head struct {
 	Held          bool   `json:"held"`                   // tasks: stage two is on hold
 	Scrub         uint64 `json:"scrub"`                  // allClear: the last one asked for
 	risk
-	Masked      parcel.Set          `json:"masked,omitempty"`      // schedules
-	Unconfirmed []unconfirmedChange `json:"unconfirmed,omitempty"` // schedules
-	Moved       []site.Node         `json:"moved,omitempty"`       // membership: readouts on spare machines
-	Hosts       []int               `json:"hosts,omitempty"`       // orders: the farm nodes that host the dispatcher
-	Revoked     []string            `json:"revoked,omitempty"`     // orders: users
+	Masked          parcel.Set          `json:"masked,omitempty"`      // schedules
+	Unconfirmed     []unconfirmedChange `json:"unconfirmed,omitempty"` // schedules
+	Moved           []site.Node         `json:"moved,omitempty"`       // membership: readouts on spare machines
+	Hosts           []int               `json:"hosts,omitempty"`       // orders: the farm nodes that host the dispatcher
+	Replaced        []string            `json:"replaced,omitempty"`    // membership: the addresses that readouts have left
+	api.Revocations                     // orders
 }
 
 // txn gathers the changes for the next commit. Every part of the ledger embeds it, and so shares the time, the serial

@@ -10,8 +10,30 @@ import (
 // mostRevoked bounds the list of revoked users, which goes to every node with each change of orders.
 const mostRevoked = 4096
 
-// Revoked reports whether a user is shut out.
-func (od *orders) Revoked(user string) bool { return slices.Contains(od.head.Revoked, user) }
+// Revocations is the latest list of revoked users that this leader knows of. checked means that the ledger is current,
+// so that no node is likely to have a later one.
+func (od *orders) Revocations() (_ api.Revocations, checked bool) {
+	return od.head.Merge(od.told), od.commits.current()
+}
+
+// HearRevocations takes a node's copy of the list. A current ledger that lacks some of its names has lost them with a
+// recovery, and takes them back. It never lets a user in on a node's word.
+func (od *orders) HearRevocations(list api.Revocations, now time.Time) {
+	if od.now, od.told = now, od.told.Merge(list); !od.commits.current() || !od.head.Behind(od.told) {
+		return
+	}
+	for _, user := range od.head.Lacks(od.told) {
+		od.head.Revoked = append(slices.Clip(od.head.Revoked), user)
+		od.history.record("ledger", "user revoke", user)
+	}
+	od.reviseRevoked()
+}
+
+func (od *orders) reviseRevoked() {
+	od.head.RevokedAt = max(od.head.RevokedAt+1, od.told.RevokedAt+1, od.now.UnixMicro())
+	od.saveHead()
+	od.revise()
+}
 
 // Revoke shuts a user out or lets one back in, and returns all who are shut out.
 func (od *orders) Revoke(who string, request api.Revocation, now time.Time) ([]string, error) {
@@ -19,8 +41,8 @@ func (od *orders) Revoke(who string, request api.Revocation, now time.Time) ([]s
 	if err := od.answers.beginChange(); err != nil {
 		return nil, err
 	}
-	switch {
-	case request.Revoked == od.Revoked(request.User):
+	switch od.HearRevocations(od.told, now); {
+	case request.Revoked == slices.Contains(od.head.Revoked, request.User):
 		return od.head.Revoked, nil
 	case !request.Revoked:
 		od.head.Revoked = slices.DeleteFunc(slices.Clone(od.head.Revoked), func(user string) bool { return user == request.User })
@@ -31,7 +53,6 @@ func (od *orders) Revoke(who string, request api.Revocation, now time.Time) ([]s
 		od.head.Revoked = append(slices.Clip(od.head.Revoked), request.User)
 		od.history.record(who, "user revoke", request.User)
 	}
-	od.saveHead()
-	od.revise()
+	od.reviseRevoked()
 	return od.head.Revoked, nil
 }

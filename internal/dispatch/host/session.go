@@ -141,7 +141,7 @@ func (s *session) tick(now time.Time) {
 // revise sends the builders a new Setup, ahead of any slice that depends on it.
 func (s *session) revise() {
 	orders := &s.lead.node.orders
-	setup := wire.Setup{Session: s.number, Stores: orders.Stores, Moved: orders.Moved}
+	setup := wire.Setup{Session: s.number, Stores: orders.Stores, Ledger: orders.Ledger, Epoch: orders.Epoch(), Moved: orders.Moved}
 	if s.fill != nil {
 		setup.Run, setup.Menus, setup.Cabling = s.fill.id.Number, s.neededMenus(), s.fill.ordered.Detector.Cabling
 	}
@@ -153,7 +153,7 @@ func (s *session) revise() {
 	old := s.setup
 	sameKey := func(_, _ []byte) bool { return true }
 	if setup.Session == old.Session && setup.Run == old.Run && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
-		slices.Equal(setup.Stores, old.Stores) && slices.Equal(setup.Moved, old.Moved) && slices.Equal(setup.Skipped, old.Skipped) {
+		setup.Ledger == old.Ledger && slices.Equal(setup.Stores, old.Stores) && slices.Equal(setup.Moved, old.Moved) && slices.Equal(setup.Skipped, old.Skipped) {
 		return
 	}
 	s.setup = new(setup)

@@ -45,6 +45,9 @@ type Builder struct {
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
 	menus map[string]*menu.Menu
 
+	locating sync.Mutex
+	located  api.Epoch // of the orders that last said where the stores and readouts are
+
 	// current is the connection that is being served, or nil. Earlier ones may still be ending their attempts.
 	current   atomic.Pointer[connection]
 	orders    atomic.Pointer[api.Orders]
@@ -104,8 +107,27 @@ func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
 // BufferFill is that of the fuller of the stores in use, from 0 to 1.
 func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
-// Obey takes control's orders.
-func (b *Builder) Obey(orders api.Orders) { b.orders.Store(&orders) }
+// Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.
+func (b *Builder) Obey(orders api.Orders) {
+	b.orders.Store(&orders)
+	b.locating.Lock()
+	defer b.locating.Unlock()
+	if orders.Epoch().After(b.located) {
+		b.stores.Know(orders.AllStores)
+		b.locate(orders.Epoch(), orders.Ledger, orders.Stores, orders.Moved)
+	}
+}
+
+// locate follows the stores and the readouts. Control and the dispatcher both tell of them, since either may be out of
+// reach. The caller holds locating.
+func (b *Builder) locate(epoch api.Epoch, ledger string, stores, moved []site.Node) {
+	b.located = epoch
+	if len(stores) > 0 {
+		b.stores.SetLedger(ledger)
+		b.stores.SetStores(stores)
+	}
+	b.fetcher.Move(moved)
+}
 
 // MayTake reports whether a farm node's last orders, if it has any, let it take more slices of a run. It takes none
 // once it is retired, and none of a run that has ended: a readout with an old disk would take that up again.

@@ -45,10 +45,9 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 	if s.readouts, err = cabled(c.readouts, s.Cabling); err != nil {
 		return nil, nil, err
 	}
-	if len(s.Stores) > 0 {
-		c.stores.SetStores(s.Stores)
-	}
-	c.fetcher.Move(s.Moved)
+	c.locating.Lock()
+	c.locate(s.Epoch, s.Ledger, s.Stores, s.Moved)
+	c.locating.Unlock()
 	for version, text := range s.Menus {
 		if m := c.menus[version]; m != nil {
 			s.menus[version] = m

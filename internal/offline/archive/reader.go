@@ -61,6 +61,7 @@ func Open(ctx context.Context, s *site.Site) (*Reader, error) {
 // NewReader makes a Reader that owns ledger and stores, and closes them if it fails.
 func NewReader(ctx context.Context, s *site.Site, ledger Ledger, stores *storeclient.Client) (*Reader, error) {
 	r := &Reader{Site: s, Ledger: ledger, Stores: stores, menus: lru.New(keptOutlines)}
+	stores.SetLookUp(r.findStores)
 	if err := r.findStores(ctx); err != nil {
 		r.Close()
 		return nil, err

@@ -54,9 +54,14 @@ func (r Run) StartOn(now time.Time) time.Time { return now.Add(r.Start.Sub(now.R
 
 // Orders is all that a node has to follow. Treat it as read-only.
 type Orders struct {
-	// Version is never 0. It rises when anything below changes, and under each new leader. See also Epoch.
+	// Version rises when anything below changes, and under each new leader. See also Epoch. It is 0 only in a reply
+	// that has no orders, and serves to bring Revocations.
 	Version uint64 `json:"version"`
-	Run     *Run   `json:"run,omitempty"` // the newest
+	// Protocol is that of the control node which gave the orders.
+	Protocol int `json:"protocol,omitempty"`
+	// Ledger is the ledger's ID. It is empty while a new ledger cannot tell whether it stands in for one that is lost.
+	Ledger string `json:"ledger,omitempty"`
+	Run    *Run   `json:"run,omitempty"` // the newest
 	// Open is the fill that has not ended, if there is one. Orders that an earlier release stored can have two, oldest first.
 	Open []OpenRun `json:"open,omitempty"`
 	Menu string    `json:"menu"` // empty until a menu is put in force
@@ -79,7 +84,7 @@ type Orders struct {
 	AllStores []site.Node `json:"all_stores"`
 	Absent    []int       `json:"absent,omitempty"`  // readouts that an operator recorded absent
 	Retired   []int       `json:"retired,omitempty"` // farm nodes that are to be given no work
-	Revoked   []string    `json:"revoked,omitempty"` // users who are to be served no more
+	Revocations
 }
 
 // Heartbeat says that a node is alive. It also makes a farm node that is not in
@@ -97,14 +102,26 @@ type Heartbeat struct {
 	ClockNs int64 `json:"clock_ns,omitempty"`
 	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
 	Leftovers []uint32 `json:"leftovers,omitempty"`
-	// Revoked is a store's copy of Orders.Revoked, for a ledger that has lost it.
-	Revoked []string `json:"revoked,omitempty"`
+	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
+	Revocations *Revocations `json:"revocations,omitempty"`
+	Protocol    int          `json:"protocol,omitempty"`
+	// Layout is the cabling in the node's site file.
+	Layout Layout `json:"layout,omitzero"`
+	// Ledger is the ID of the ledger that a store's disk belongs to, if any.
+	Ledger string `json:"ledger,omitempty"`
+	// Spare means that the node is not at the address that its site file gives it.
+	Spare bool `json:"spare,omitempty"`
+	// Fed means that a feeder is connected to the readout over TCP.
+	Fed bool `json:"fed,omitempty"`
+	// Refused means that control has told this process that another is running in its place.
+	Refused bool `json:"refused,omitempty"`
 	// Loads is the dispatcher's estimate for each resource, the scarcest first. Other nodes leave it empty.
 	Loads []Load `json:"loads,omitempty"`
 }
 
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.
 func (c *Client) Heartbeat(ctx context.Context, beat Heartbeat) (*Orders, error) {
+	beat.Protocol = Protocol
 	return call(ctx, c, CallHeartbeat, beat, 0)
 }
 

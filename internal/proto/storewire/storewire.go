@@ -2,6 +2,7 @@
 // port and the TLS port alike. Both have a fixed size, little endian:
 //
 //	request: "KST" | version u8 | op u8 | kind u8 | 0 u16 | name u64 | bytes u64 | offset u64 | length u32 | life ms u32 | CRC-32C u32
+//	a write: "KST" | version u8 | op u8 | kind u8 | 0 u16 | name u64 | ledger u64 | store u32 | rack u32 | length u32 | life ms u32 | CRC-32C u32
 //	reply:   status u32 | fill f32 | bytes u64 | room u64 | CRC-32C u32
 //
 // Invariant: a store acknowledges only bytes that are synced to its disk. It vouches for nothing that it reads back, so
@@ -17,12 +18,16 @@ import (
 	"math"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/site"
 )
 
 const (
-	magic   = "KST"
-	version = 1
+	magic = "KST"
+	// Writes have a version of their own, so that no store takes one without checking its Addressee.
+	readVersion, writeVersion = 1, 2
 
 	// RequestBytes and ReplyBytes are the sizes on the wire.
 	RequestBytes, ReplyBytes = 44, 28
@@ -51,9 +56,41 @@ const (
 	Check
 )
 
+func (op Op) writes() bool { return op == Append || op == Put }
+
+func (op Op) version() byte {
+	if op.writes() {
+		return writeVersion
+	}
+	return readVersion
+}
+
+// Addressee is the store that a write is meant for. A writer counts copies by store and rack, so any other store that
+// it reaches at that address must refuse.
+type Addressee struct {
+	Store, Rack uint32
+	Ledger      uint64 // a hash of its ID, or 0 if none is known
+}
+
+// AddresseeOf describes a store of a ledger, whose ID may be empty.
+func AddresseeOf(store site.Node, ledger string) Addressee {
+	a := Addressee{Store: uint32(store.Index), Rack: uint32(store.Rack)}
+	if ledger != "" {
+		a.Ledger = xxh3.HashString(ledger) | 1
+	}
+	return a
+}
+
+// Is reports whether this store is the one meant. An empty disk has no ledger yet, and takes writes of any.
+func (a Addressee) Is(store site.Node, ledger string) bool {
+	b := AddresseeOf(store, ledger)
+	return a.Store == b.Store && (a.Rack == b.Rack || store.RackByTurn) && (a.Ledger == b.Ledger || a.Ledger == 0 || b.Ledger == 0)
+}
+
 // Request begins an exchange.
 type Request struct {
 	Op      Op
+	To      Addressee  // only for Append and Put
 	Segment segment.ID // without Bytes for Append and Put
 	Offset  int64
 	Length  int
@@ -72,10 +109,12 @@ const (
 	Refused
 	BadData
 	Ended
+	Misdirected
 )
 
 var statusTexts = []string{"ok", "the store is full", "the store's disk failed", "the store has no such segment",
-	"the store does not allow this request", "the store received damaged records", "the store has sealed the segment"}
+	"the store does not allow this request", "the store received damaged records", "the store has sealed the segment",
+	"the store at this address has another number, rack or ledger"}
 
 func (s Status) Error() string {
 	if int(s) >= len(statusTexts) {
@@ -103,8 +142,12 @@ var (
 // Append encodes the request onto dst.
 func (r Request) Append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), version, byte(r.Op), byte(r.Segment.Kind), 0, 0)
-	dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, r.Segment.Name), uint64(r.Segment.Bytes)), uint64(r.Offset))
+	dst = append(append(dst, magic...), r.Op.version(), byte(r.Op), byte(r.Segment.Kind), 0, 0)
+	if dst = le.AppendUint64(dst, r.Segment.Name); r.Op.writes() {
+		dst = le.AppendUint32(le.AppendUint32(le.AppendUint64(dst, r.To.Ledger), r.To.Store), r.To.Rack)
+	} else {
+		dst = le.AppendUint64(le.AppendUint64(dst, uint64(r.Segment.Bytes)), uint64(r.Offset))
+	}
 	dst = le.AppendUint32(le.AppendUint32(dst, uint32(r.Length)), uint32(r.Life.Milliseconds()))
 	return le.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
@@ -153,7 +196,7 @@ func (c *Conn) Request() (Request, error) {
 	if err != nil {
 		return Request{}, err
 	}
-	if string(b[:len(magic)]) != magic || b[len(magic)] != version {
+	if version := Op(b[4]).version(); string(b[:len(magic)]) != magic || b[len(magic)] != version {
 		return Request{}, fmt.Errorf("%w: it begins %q, and this store speaks %s version %d", ErrMalformed, b[:4], magic, version)
 	}
 	r := Request{
@@ -162,6 +205,9 @@ func (c *Conn) Request() (Request, error) {
 		Offset:  int64(le.Uint64(b[24:])),
 		Length:  int(le.Uint32(b[32:])),
 		Life:    time.Duration(le.Uint32(b[36:])) * time.Millisecond,
+	}
+	if r.Op.writes() {
+		r.To, r.Segment.Bytes, r.Offset = Addressee{le.Uint32(b[24:]), le.Uint32(b[28:]), le.Uint64(b[16:])}, 0, 0
 	}
 	if !r.valid() {
 		return Request{}, fmt.Errorf("%w: %+v is out of bounds", ErrMalformed, r)

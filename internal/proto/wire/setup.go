@@ -1,6 +1,9 @@
 package wire
 
-import "valmont.example/kestrel/internal/site"
+import (
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
 
 // Setup is what a builder needs for the slices that follow it.
 type Setup struct {
@@ -12,6 +15,9 @@ type Setup struct {
 	// Menus has, by version, the texts of those that a slice may yet be stamped with.
 	Menus  map[string][]byte `json:"menus,omitempty"`
 	Stores []site.Node       `json:"stores"`
+	Ledger string            `json:"ledger,omitempty"` // that the stores belong to
+	// Epoch is that of the orders from which the stores and Moved were taken.
+	Epoch api.Epoch `json:"epoch,omitzero"`
 	// Moved lists the readouts that are not at the address that the site file gives.
 	Moved []site.Node `json:"moved,omitempty"`
 	// Skipped is the readouts that a builder need not reach in order to offer credit.

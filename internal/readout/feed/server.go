@@ -47,6 +47,7 @@ type Server struct {
 	// frozen stops the rings from being freed, so that their contents remain for the next process.
 	frozen   atomic.Bool
 	accepted atomic.Uint64
+	remote   atomic.Int64 // the feeders that are connected over TCP
 	refusals refusals
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
@@ -94,6 +95,9 @@ func (s *Server) Fed() (boards ids.Set, refusal error) {
 	}
 	return boards, refusal
 }
+
+// FedOverTCP reports whether a feeder has been pointed at this readout, and is connected.
+func (s *Server) FedOverTCP() bool { return s.remote.Load() > 0 }
 
 // unfit records why a feeder that does not fit this readout was refused.
 func (s *Server) unfit(refusal error) error {

@@ -58,7 +58,10 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 
 	var helpers sync.WaitGroup
 	if err == nil {
-		s.Metrics.Counter("feeder_connections").Add(1)
+		if s.Metrics.Counter("feeder_connections").Add(1); f.ring == nil {
+			s.remote.Add(1)
+			defer s.remote.Add(-1)
+		}
 		// A feeder need not wait for its welcome.
 		var first []byte
 		if first, err = f.news(); err == nil {

@@ -28,6 +28,7 @@ type File struct {
 	GivesScenario bool
 	stated        stated
 	cabling       []cable // by readout; nil if the file states none
+	racks         int     // that stores take in turn, if any do
 }
 
 // document is the YAML form of a site.
@@ -139,7 +140,7 @@ func (s *File) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := document{stated: s.stated, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
+	f := document{stated: s.stated, Racks: s.racks, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
 	if s.Synthetic() {
 		if err := f.Scenario.Encode(s.Scenario); err != nil {
 			return err
@@ -150,6 +151,9 @@ func (s *File) Save(path string) error {
 	groups := f.groups()
 	for _, n := range s.Nodes {
 		g := group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers, Dispatcher: n.Dispatcher}
+		if n.RackByTurn {
+			g.Rack = nil
+		}
 		if n.Role == site.Readout && n.Index < len(s.cabling) {
 			g.Boards, g.FragmentBytes = s.cabling[n.Index].boards, s.cabling[n.Index].fragmentBytes
 		}

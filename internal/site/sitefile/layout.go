@@ -43,7 +43,9 @@ func (s *File) layOut(f *document, lines yamlfile.Lines) error {
 		}
 	}
 	slices.SortStableFunc(l.nodes, func(a, b site.Node) int { return slices.Index(site.Roles, a.Role) - slices.Index(site.Roles, b.Role) })
-	s.Nodes = l.nodes
+	if s.Nodes = l.nodes; slices.ContainsFunc(s.Nodes, func(n site.Node) bool { return n.RackByTurn }) {
+		s.racks = f.Racks
+	}
 	if role, err := s.check(); err != nil {
 		return lines.Errorf(string(role)+"[0]", "%v", err)
 	}
@@ -103,8 +105,9 @@ func (l *layout) place(n site.Node, rack *int) (err error) {
 		n.Rack = *rack
 	case seen:
 		n.Rack = known
+		n.RackByTurn = n.Role == site.Store && slices.ContainsFunc(l.nodes, func(o site.Node) bool { return o.Host == n.Host && o.RackByTurn })
 	default:
-		n.Rack = l.turn[n.Role] % l.racks
+		n.Rack, n.RackByTurn = l.turn[n.Role]%l.racks, n.Role == site.Store
 		l.turn[n.Role]++
 	}
 	if !n.Loopback() { // on loopback each node stands in for a machine

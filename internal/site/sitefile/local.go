@@ -34,6 +34,6 @@ func Local(sc scenario.Scenario, dir string) *File {
 		}
 	}
 	s.Config = ConfigOf(sc)
-	AssignBoards(s.Nodes[:c.Readout], s.FragmentBytes)
+	s.cableByScenario(s.Nodes[:c.Readout])
 	return s
 }

@@ -95,10 +95,13 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	if err := s.checkConfig(lines, sc.Detector, cabled); err != nil {
 		return err
 	}
+	readouts := s.Nodes[:len(s.Of(site.Readout))]
+	if cabled == 0 {
+		s.cableByScenario(readouts)
+	}
 	if !s.Synthetic() {
 		s.FragmentBytes = slices.Repeat([]float64{float64(sc.Detector.EventBytes) / float64(sc.Detector.Boards)}, sc.Detector.Boards)
 	}
-	readouts := s.Nodes[:len(s.Of(site.Readout))]
 	if cabled == 0 {
 		AssignBoards(readouts, s.FragmentBytes)
 		return nil
@@ -112,6 +115,13 @@ func (s *File) configure(lines yamlfile.Lines) error {
 		}
 	}
 	return nil
+}
+
+func (s *File) cableByScenario(readouts []site.Node) {
+	AssignBoards(readouts, s.FragmentBytes)
+	for _, n := range readouts {
+		s.ScenarioCabling = append(s.ScenarioCabling, n.Boards)
+	}
 }
 
 func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int) error {

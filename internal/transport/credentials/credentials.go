@@ -62,11 +62,12 @@ type Set struct {
 	// for operators and readers.
 	DataKey, BoardKey []byte
 
-	dir         string
-	certificate tls.Certificate
-	authority   *x509.CertPool
-	watched     sync.Map // certificates by name
-	revoked     atomic.Pointer[[]string]
+	dir           string
+	certificate   tls.Certificate
+	authority     *x509.CertPool
+	watched       sync.Map // certificates by name
+	revoked       atomic.Pointer[[]string]
+	awaitsRevoked bool
 }
 
 // Load reads the credentials of a role from dir. It refuses secrets that every

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 )
 
 // ErrRevoked is what a revoked user's connection fails with.
@@ -30,10 +31,26 @@ func (s *Set) Revoked() []string {
 	return nil
 }
 
-// Caller is like Peer, but returns the zero Identity for a revoked user.
+// AwaitRevoked has the holder serve no user until Revoke is called. Call it before the Set is shared.
+func (s *Set) AwaitRevoked() { s.awaitsRevoked = true }
+
+// knowsRevoked reports whether the holder has its list. It waits a little, since a node that has just started is
+// about to get one.
+func (s *Set) knowsRevoked() bool {
+	const patience, poll = 2 * time.Second, 20 * time.Millisecond
+	for waited := time.Duration(0); s.awaitsRevoked && s.revoked.Load() == nil; waited += poll {
+		if waited >= patience {
+			return false
+		}
+		time.Sleep(poll)
+	}
+	return true
+}
+
+// Caller is like Peer, but returns the zero Identity for a user who is revoked, or may be.
 func (s *Set) Caller(state *tls.ConnectionState) Identity {
 	peer := Peer(state)
-	if slices.Contains(s.Revoked(), peer.Name) {
+	if peer.Role != Node && !s.knowsRevoked() || slices.Contains(s.Revoked(), peer.Name) {
 		return Identity{}
 	}
 	return peer

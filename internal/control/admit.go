@@ -1,0 +1,144 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/monitor"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// verdict is what the leader makes of the sender of a heartbeat.
+type verdict struct {
+	misfit   error // how it differs from what control believes, if it does; no run then counts on it
+	refused  bool  // it gets no orders
+	stranger bool  // it is not the member of its name, and says nothing of that one's health
+}
+
+// admit checks who has sent a heartbeat, and lets it join or move.
+func (l *leader) admit(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) verdict {
+	node := beat.Node
+	if beat.Protocol != api.Protocol {
+		at, isReadout := lg.ReadoutAt(node.Name())
+		return verdict{refused: true, stranger: isReadout && !at.SameAddress(node), misfit: api.ErrInvalid.With(
+			"%s runs %s, a release that cannot work with control's; run one release on every node", node.Name(), beat.Program)}
+	}
+	if node.Role == site.Store { // which joins and moves by its StoreSync
+		own, err := lg.CheckStore(beat)
+		return verdict{misfit: err, refused: err != nil, stranger: !own}
+	}
+	err := l.checkMove(lg, beat, now)
+	if err == nil {
+		err = lg.Join(node, now)
+	}
+	if err != nil {
+		return verdict{misfit: err, refused: true, stranger: true}
+	}
+	return verdict{misfit: l.checkLayout(beat)} // it still gets orders, since a run that is open has its own cabling
+}
+
+// checkLayout compares a node's site file with the leader's. A farm node takes each run's cabling from the run.
+func (l *leader) checkLayout(beat *api.Heartbeat) error {
+	own, its := l.layout, beat.Layout
+	if its == own || its == (api.Layout{}) || beat.Node.Role == site.Farm && its.Readouts == own.Readouts {
+		return nil
+	}
+	return api.ErrConflict.With("the site file of %s cables its %d boards to %d readouts otherwise than that of %s, with %d and %d; "+
+		"give both the right file, and restart whichever had the wrong one", beat.Node.Name(), its.Boards, its.Readouts, l.name, own.Boards, own.Readouts)
+}
+
+// checkMove decides whether a readout at another address may take the place of the one that control knows.
+//
+// A new spare may, once that one is silent. But a machine that was replaced can boot again at any time, and must not win
+// its place back at a missed heartbeat. So a process that has run beside the readout takes over only when the feeder
+// comes to it, which is an operator's doing.
+func (l *leader) checkMove(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) error {
+	at, isReadout := lg.ReadoutAt(beat.Node.Name())
+	if !isReadout || at.SameAddress(beat.Node) {
+		return nil
+	}
+	holder := l.roster.pulses([]ledger.Member{{Node: at}})[0]
+	silent := now.Sub(cmp.Or(holder.at, l.roster.began)) >= l.roster.lateAfter
+	newSpare := beat.Spare && !lg.Replaced(beat.Node)
+	switch since, waiting := l.roster.misfitSince(beat); {
+	case silent && (newSpare || !beat.Refused), beat.Fed && (silent || holder.Heartbeat != nil && !holder.Fed && !newSpare):
+		return nil
+	case newSpare:
+		return api.ErrConflict.With("%s is running at %s; stop it there, and the one at %s takes its place", at.Name(), at.DataAddr(), beat.Node.DataAddr())
+	case beat.Refused || waiting && holder.at.After(since):
+		return api.ErrConflict.With("%s has its place at %s, and also runs at %s; stop the second. To move it, stop both, and then start the second",
+			at.Name(), at.DataAddr(), beat.Node.DataAddr())
+	}
+	return api.ErrNotReady.With("%s at %s takes the place of the one at %s, unless that is heard again", at.Name(), beat.Node.DataAddr(), at.DataAddr())
+}
+
+// misfit is a node that has lately been found not to be what control believes.
+type misfit struct {
+	monitor.Misfit
+	boot      uint64
+	passing   bool      // it is a readout that is about to move
+	since, at time.Time // when this process was first and last found so
+}
+
+// noteFit records how a node differs from what control believes. cause is nil if it does not.
+func (r *roster) noteFit(beat *api.Heartbeat, cause error, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	address := beat.Node.DataAddr()
+	m, known := r.misfits[address]
+	if cause == nil {
+		delete(r.misfits, address)
+		return
+	} else if !known || m.boot != beat.Boot {
+		m.boot, m.since = beat.Boot, now
+	}
+	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
+	m.passing = errors.Is(cause, api.ErrNotReady)
+	r.misfits[address] = m
+}
+
+// misfitSince says when the process that sent a heartbeat was first found not to fit, if it has been.
+func (r *roster) misfitSince(beat *api.Heartbeat) (_ time.Time, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m, found := r.misfits[beat.Node.DataAddr()]
+	return m.since, found && m.boot == beat.Boot
+}
+
+// recentMisfits lists those that still call.
+func (r *roster) recentMisfits(now time.Time) (list []monitor.Misfit) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.misfits, func(_ string, m misfit) bool { return now.Sub(m.at) > api.SilentAfter })
+	for _, address := range slices.Sorted(maps.Keys(r.misfits)) {
+		if m := r.misfits[address]; !m.passing {
+			list = append(list, m.Misfit)
+		}
+	}
+	return list
+}
+
+// checkCabling refuses a run of real boards if the site file states no cabling, and its default differs from what the
+// last such run had. The default follows other settings, and no cable moves when those change.
+func (l *leader) checkCabling(runs []api.RunInfo, now api.Detector) error {
+	for _, r := range slices.Backward(runs) {
+		if !r.External || r.Late {
+			continue
+		}
+		was := r.Detector
+		if was.Boards == 0 { // the first two releases recorded none, and had only this one
+			was = api.Detector{Boards: now.Boards, Cabling: l.site.ScenarioCabling}
+		}
+		if was.Boards != now.Boards || len(was.Cabling) != len(now.Cabling) || slices.Equal(was.Cabling, now.Cabling) {
+			break
+		}
+		return api.ErrInvalid.With("the readouts had %v boards in run %d, and the site file's default now gives them %v. "+
+			"State the true cabling with `boards` on each readout, and restart the nodes", was.Cabling, r.Number, now.Cabling)
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+func TestNoRunStartsOnAReadoutWithOtherCabling(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	request := api.StartRun{Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
+	for _, role := range site.Roles {
+		c.beat(role, telemetry.Snapshot{})
+	}
+	recabled := api.LayoutOf(c.site)
+	recabled.Cabling++
+	must(c.node.Heartbeat(ctx, api.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: recabled}))
+	if _, err := c.operator.StartRun(ctx, request); !errors.Is(err, api.ErrInvalid) || !strings.Contains(err.Error(), "site file of readout-1") {
+		t.Errorf("the start gives %v", err)
+	}
+	if alarms := must(c.reader.Status(ctx)).Alarms; !slices.ContainsFunc(alarms, func(a api.Alarm) bool { return a.Name == "node_mismatch" }) {
+		t.Errorf("the alarms are %+v", alarms)
+	}
+	must(c.node.Heartbeat(ctx, api.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: api.LayoutOf(c.site)}))
+	must(c.operator.StartRun(ctx, request))
+}
+
+// door is a leader's checks on heartbeats, with a clock of its own.
+type door struct {
+	*leader
+	lg  *ledger.Ledger
+	now time.Time
+}
+
+func newDoor(t *testing.T) *door {
+	s, now := sitefile.Local(scenario.Default(), t.TempDir()).Site, time.Now()
+	return &door{
+		&leader{site: s, layout: api.LayoutOf(s), roster: newRoster(len(s.Nodes), now)},
+		must(ledger.Open(ledger.Config{Nodes: s.Nodes, NewID: "test"}, map[string][]byte{}, now)), now,
+	}
+}
+
+// knock has the processes send heartbeats for a while, and returns the host that then has readout 0's place.
+func (d *door) knock(duration time.Duration, beats ...*api.Heartbeat) string {
+	for end := d.now.Add(duration); d.now.Before(end); {
+		for _, beat := range beats {
+			d.now, beat.Protocol = d.now.Add(100*time.Millisecond), api.Protocol
+			v := d.admit(d.lg, beat, d.now)
+			if d.roster.noteFit(beat, v.misfit, d.now); !v.stranger {
+				d.roster.hear(*beat, d.now)
+			}
+			beat.Refused = errors.Is(v.misfit, api.ErrConflict) || beat.Refused && v.refused
+		}
+	}
+	at, _ := d.lg.ReadoutAt("readout-0")
+	return at.Host
+}
+
+func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
+	d := newDoor(t)
+	old, spare := &api.Heartbeat{Node: d.site.Nodes[0]}, &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	spare.Node.Host = "spare"
+	want := func(when string, holder *api.Heartbeat, beats ...*api.Heartbeat) {
+		t.Helper()
+		if got := d.knock(10*time.Second, beats...); got != holder.Node.Host {
+			t.Fatalf("%s, the readout is at %s", when, got)
+		}
+	}
+	want("beside a new spare", old, old, spare)
+	want("once its machine is dead", spare, spare)
+	old.Boot++
+	want("once that has booted again", spare, old, spare)
+	if named := d.roster.recentMisfits(d.now); len(named) != 1 {
+		t.Errorf("the alarm names %v", named)
+	}
+	want("while the spare is silent", spare, old)
+	old.Boot, old.Refused = old.Boot+1, false
+	want("once both were stopped and the old one started", old, old)
+	want("when the spare returns", old, old, spare)
+	want("while the old one is silent", old, spare)
+	spare.Fed = true
+	want("once the feeder is at the spare", spare, old, spare)
+}
+
+func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {
+	d := newDoor(t)
+	for _, n := range d.site.Nodes {
+		if v := d.admit(d.lg, &api.Heartbeat{Node: n, Ready: true}, d.now); !v.refused || v.misfit == nil {
+			t.Errorf("%s: %+v", n.Name(), v)
+		}
+	}
+}
+
+func TestADefaultNeverRecablesRealBoards(t *testing.T) {
+	load := func(more string) *site.Site {
+		return must(sitefile.Parse("site.yaml", []byte("scenario: {detector: {boards: 48, event_bytes: 12000}}\nfarm: [127.0.0.1]\n"+
+			"control: [127.0.0.1]\nstore: [{hosts: 127.0.0.1, nodes: 3}]\nreadout: [{hosts: 127.0.0.1, nodes: 3}]\n"+more))).Site
+	}
+	before, after := load(""), load("board_program: none")
+	for name, c := range map[string]struct {
+		last    api.Run
+		refused bool
+	}{
+		"of an early release": {api.Run{External: true}, true},
+		"cabled as before":    {api.Run{External: true, Detector: api.DetectorOf(before)}, true},
+		"cabled as now":       {api.Run{External: true, Detector: api.DetectorOf(after)}, false},
+		"generated":           {api.Run{Detector: api.DetectorOf(before)}, false},
+	} {
+		if err := (&leader{site: after}).checkCabling([]api.RunInfo{{Run: c.last}}, api.DetectorOf(after)); (err != nil) != c.refused {
+			t.Errorf("after a run %s: %v", name, err)
+		}
+	}
+}
+
+func TestALedgerThatGivesNoOrdersStillPassesOnWhoIsRevoked(t *testing.T) {
+	d := newDoor(t)
+	store := &api.Heartbeat{Node: d.site.Of(site.Store)[0], Revocations: &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 5}}
+	wiped := &api.Heartbeat{Node: d.site.Of(site.Control)[1]}
+	if reply := d.withRevocations(d.lg, wiped, nil, d.now); reply != nil {
+		t.Errorf("before it has heard any node, an empty ledger vouches for %+v", reply.Revocations)
+	}
+	d.withRevocations(d.lg, store, nil, d.now)
+	if reply := d.withRevocations(d.lg, wiped, nil, d.now.Add(api.SilentAfter)); reply == nil || !slices.Contains(reply.Revoked, "ada") {
+		t.Errorf("a control node with an empty disk is told %+v", reply)
+	}
+}

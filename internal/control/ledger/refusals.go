@@ -1,0 +1,112 @@
+package ledger
+
+// A store says in every call which it is, in which rack, and of which ledger. One that is not what the ledger has at
+// its address counts for no copy and is given no order, so its files stay as they are. They can still be read.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// refusal is why a store's last call was refused.
+type refusal struct {
+	name    string // that it gave
+	cause   error
+	foreign bool // it holds the data of another ledger
+	at      time.Time
+}
+
+// identify returns the store that a report comes from, or refuses it.
+func (mb *membership) identify(sync api.StoreSync) (*store, error) {
+	ms, node := mb.members, sync.Node
+	if err := mb.checkLedger(node, sync.Ledger); err != nil {
+		return nil, mb.refuse(node, err, true)
+	}
+	err := mb.followDisk(node)
+	if err == nil {
+		err = mb.Join(node, mb.now)
+	}
+	if err != nil {
+		return nil, mb.refuse(node, err, false)
+	}
+	st := ms.byName[node.Name()].store
+	if st.Node.Rack != node.Rack && !node.RackByTurn {
+		return nil, mb.refuse(node, api.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
+			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack), false)
+	}
+	if delete(ms.strangers, node.DataAddr()); st.refusal != nil {
+		st.refusal = nil
+		mb.orders.revise()
+	}
+	return st, nil
+}
+
+// checkLedger refuses a store of another ledger, unless this ledger is new and so may itself be the wrong one.
+func (mb *membership) checkLedger(node site.Node, ledger string) error {
+	if ledger == "" || ledger == mb.head.ID || mb.commits.New {
+		return nil
+	}
+	return api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, mb.head.ID)
+}
+
+// refuse records a refusal, and returns its cause. The member at that address is evidently not running.
+func (mb *membership) refuse(node site.Node, cause error, foreign bool) error {
+	ms, r := mb.members, &refusal{node.Name(), cause, foreign, mb.now}
+	st := ms.storeFor(node)
+	if st == nil {
+		maps.DeleteFunc(ms.strangers, func(_ string, old *refusal) bool { return mb.now.Sub(old.at) > SilentAfter })
+		if ms.strangers == nil {
+			ms.strangers = map[string]*refusal{}
+		}
+		ms.strangers[node.DataAddr()] = r
+		return cause
+	}
+	first := st.refusal == nil
+	if st.refusal = r; first {
+		st.heard = time.Time{}
+		mb.noticeSilence()
+		mb.orders.revise()
+	}
+	return cause
+}
+
+// storeFor returns the member that is expected at a store's address, or nil.
+func (ms *members) storeFor(node site.Node) *store {
+	if m := ms.byName[node.Name()]; m != nil && m.Node.SameAddress(node) {
+		return m.store
+	}
+	return ms.listedAt(node)
+}
+
+// CheckStore says why the store that sent a heartbeat is refused, if it is. own means that the heartbeat speaks for
+// the member of its name, and not for another process that uses the name.
+func (mb *membership) CheckStore(beat *api.Heartbeat) (own bool, _ error) {
+	st, r := mb.members.storeFor(beat.Node), mb.members.strangers[beat.Node.DataAddr()]
+	if st != nil {
+		r = st.refusal
+	}
+	err := mb.checkLedger(beat.Node, beat.Ledger)
+	if err == nil && r != nil && !r.foreign {
+		err = r.cause
+	}
+	return st != nil && st.Node.Index == beat.Node.Index, err
+}
+
+// Foreign names the stores that hold the data of another ledger, and are not written off.
+func (ms *members) Foreign() (names []string) {
+	for _, st := range ms.stores {
+		if st.refusal != nil && st.refusal.foreign && st.Standing != api.Absent {
+			names = append(names, st.Node.Name())
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(ms.strangers)) {
+		if r := ms.strangers[address]; r.foreign && ms.now.Sub(r.at) <= SilentAfter {
+			names = append(names, r.name)
+		}
+	}
+	return names
+}

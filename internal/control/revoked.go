@@ -1,0 +1,59 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// revocations is the list of revoked users. Control's disks may be old or empty, so the leader is sure of it only once
+// the ledger is known to be current, or the nodes have had time to report their copies.
+func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ api.Revocations, sure bool) {
+	list, checked := lg.Revocations()
+	return list, checked || now.Sub(l.roster.began) > l.roster.lateAfter
+}
+
+// checkUser refuses a revoked user. It waits until the leader can tell.
+func (l *leader) checkUser(ctx context.Context, peer credentials.Identity) error {
+	const poll = 10 * time.Millisecond
+	for peer.Role != credentials.Node {
+		l.mu.Lock()
+		list, sure := l.revocations(l.term.Ledger, time.Now())
+		l.mu.Unlock()
+		switch {
+		case slices.Contains(list.Revoked, peer.Name):
+			return api.ErrForbidden.With("the credentials of %s are revoked", peer.Name)
+		case sure:
+			return nil
+		case !pace.Sleep(ctx, poll):
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// withRevocations takes a node's copy of the list, and gives the leader's to its orders, which may be nil. A node whose
+// copy is behind gets the list even from a ledger that gives no orders.
+func (l *leader) withRevocations(lg *ledger.Ledger, beat *api.Heartbeat, orders *api.Orders, now time.Time) *api.Orders {
+	if beat.Revocations != nil {
+		lg.HearRevocations(*beat.Revocations, now)
+	}
+	list, sure := l.revocations(lg, now)
+	behind := beat.Seen == 0 && api.KeepsRevocations(beat.Node) // it has had no list at all
+	if beat.Revocations != nil {
+		behind = beat.Revocations.Behind(list)
+	}
+	reply := api.Orders{Protocol: api.Protocol}
+	if orders != nil {
+		reply = *orders
+	} else if !sure || !behind {
+		return nil
+	}
+	reply.Revocations = list
+	return &reply
+}
