@@ -28,9 +28,9 @@ type slice struct {
 // the boards that are masked or out of step, so that no algorithm sees them.
 func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice {
 	s := &slice{Job: job, readouts: readouts, sheet: heading, flaws: map[uint64][]fetch.Flaw{}, missing: map[uint64][]uint16{}, faults: boardFaults{}}
-	// An earlier attempt may have had what a restarted or absent readout now
-	// lacks, and been released. The ledger lets such a sheet win over a provisional one.
-	s.sheet.Provisional = len(job.Absent) > 0
+	// An earlier attempt may have had a board that this one lacks, and been released. A restarted readout cannot tell,
+	// so every such sheet is provisional, and the ledger lets the earlier one win.
+	s.sheet.Provisional = len(job.Absent) > 0 || heading.Covered
 	for _, f := range job.Flaws {
 		s.flaws[f.ID] = append(s.flaws[f.ID], f)
 		s.sheet.Provisional = s.sheet.Provisional || f.Entry == wire.Lost || f.Entry == wire.Overflow
@@ -128,6 +128,7 @@ func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte, samples *sampleBud
 				samples.earn(len(*held) - start)
 			}
 		}
+		p.Sheet.Provisional = p.Sheet.Provisional || len(v.Boards) > 0
 		p.Sheet.Add(v)
 	}
 	return p

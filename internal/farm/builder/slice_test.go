@@ -78,13 +78,13 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 				t.Errorf("%s: the parcel tells of %d boards", name, p.Sheet.Boards(e))
 			}
 		}
-		if v.Reason != c.reason || p.Sheet.Provisional != c.provisional || v.Held != (c.held != nil) || !bytes.Equal(held, c.held) {
+		if v.Reason != c.reason || p.Sheet.Provisional != (c.provisional || c.missing) || v.Held != (c.held != nil) || !bytes.Equal(held, c.held) {
 			t.Errorf("%s: verdict %+v, provisional %v, %d bytes held", name, v, p.Sheet.Provisional, len(held))
 		}
 		if c.missing != slices.Equal(v.Boards, []uint16{2}) || c.missing != (len(v.Boards) > 0) {
 			t.Errorf("%s: names boards %v", name, v.Boards)
 		}
-		if graded := p.Sheet.Graded(parcel.ProvisionalIncomplete).Has(5); graded != (c.provisional && c.missing) {
+		if graded := p.Sheet.Graded(parcel.ProvisionalIncomplete).Has(5); graded != c.missing {
 			t.Errorf("%s: a whole result would beat it: %v", name, graded)
 		}
 		if c.fault == "" && len(s.faults) > 0 || c.fault != "" && !maps.Equal(s.faults, boardFaults{{c.fault, 2}: 1}) {

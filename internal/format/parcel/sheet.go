@@ -24,8 +24,8 @@ type Sheet struct {
 	Run   uint32
 	Block uint64
 	Setting
-	// Provisional marks a sheet that says Incomplete or DeadTime because a readout
-	// restarted or is absent. A real result for those IDs may exist elsewhere.
+	// Provisional marks a sheet on which some event lacks a board, or a readout. A whole result for its ID may exist
+	// elsewhere.
 	Provisional bool
 	// Covered marks a builder's sheet whose mask was extended backwards in time, to cover boards that the readouts
 	// could not supply. It serves only to rank attempts, so Merge drops it.

@@ -9,7 +9,7 @@ type Grade uint8
 
 // The grades. One sheet can have verdicts of several.
 const (
-	Firm                  Grade = iota // it rests on no readout's restart or absence
+	Firm                  Grade = iota // it is whole
 	ProvisionalMasked                  // it is whole only by a mask that reached back, on a provisional sheet
 	ProvisionalIncomplete              // it lacks boards, on a provisional sheet
 	ProvisionalDead                    // DeadTime, on any sheet: an attempt may have done without the readout that had no room
