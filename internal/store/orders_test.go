@@ -293,3 +293,26 @@ func TestAWholeSegmentIsNeverPutOnOneRack(t *testing.T) {
 		t.Errorf("it is on %v", stores)
 	}
 }
+
+func TestASegmentWhoseFilesHaveAllVanishedIsUnmendable(t *testing.T) {
+	c, ledger, id, _ := twoCopies(t, segment.Archive)
+	for i := range 2 {
+		if err := os.Remove(c.Path(i, id)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, from := range [][]site.Node{c.Nodes[1:2], nil} {
+		ledger.order(i, copyOrder(id, from...))
+		if r := ledger.await(t, i, "the copy fails", failure); !r.Failed[0].Unmendable {
+			t.Errorf("store %d reports %+v", i, r.Failed)
+		}
+	}
+}
+
+func TestAStoreStripsAnArchiveThatOnlyOthersHold(t *testing.T) {
+	c, ledger, id, _ := twoCopies(t, segment.Archive)
+	ledger.order(2, api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: c.Nodes[:2], StripAs: 43}}})
+	if made := ledger.await(t, 2, "an offer", offers).Offers[0].Segment; made.Name != 43 || made.Bytes >= id.Bytes {
+		t.Errorf("%v became %v", id, made)
+	}
+}

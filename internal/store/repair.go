@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/util/disk"
 )
@@ -36,7 +38,7 @@ var errUnmendable = errors.New("no intact copy can be put together")
 // obtain makes sure that the store has an intact copy of a segment, which the sync state then offers.
 func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	if order.StripAs != 0 {
-		return s.strip(ctx, order.Segment, order.StripAs)
+		return s.strip(ctx, order)
 	}
 	id, intact := order.Segment, false
 	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
@@ -52,12 +54,17 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 	if err != nil || intact {
 		return err
 	}
+	return s.readPeers(ctx, order, func(r *segment.Reader) error { return s.rebuild(ctx, r, segfiles.CopyPurpose(order, s.files.Has(id))) })
+}
+
+// readPeers calls use with a reader of the copies that an order names.
+func (s *Store) readPeers(ctx context.Context, order api.CopyOrder, use func(*segment.Reader) error) error {
 	s.Peers.Know(order.From)
 	names := make([]string, len(order.From))
 	for i, n := range order.From {
 		names[i] = n.Name()
 	}
-	return s.Peers.Read(ctx, id, names, func(r *segment.Reader) error { return s.rebuild(ctx, r, segfiles.CopyPurpose(order, s.files.Has(id))) })
+	return s.Peers.Read(ctx, order.Segment, names, use)
 }
 
 // rebuild writes the segment afresh, each record from whichever copy has it
@@ -69,6 +76,12 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 		r.Copies = append(r.Copies, paced{ctx, s.throttle, ordered, disk.Unaligned{File: &disk.Rescue{File: own}}})
 	case !errors.Is(err, fs.ErrNotExist) && !disk.Damaged(err):
 		return err
+	}
+	if purpose == segfiles.Replacement {
+		for i, c := range r.Copies {
+			r.Copies[i] = blankIfMissing{c}
+		}
+		r.Copies = append(r.Copies, blankIfMissing{}) // in case this store's own file, and so the last, has vanished
 	}
 	open, err := s.files.Create(r.ID.Kind, r.ID.Name, purpose)
 	if err != nil {
@@ -84,6 +97,19 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	}
 	s.Metrics.Counter("repaired_segments").Add(1)
 	return nil
+}
+
+// blankIfMissing reads a file that its store does not have as zeros, so that it counts as damaged and not as silent.
+type blankIfMissing struct{ file io.ReaderAt }
+
+func (b blankIfMissing) ReadAt(p []byte, offset int64) (int, error) {
+	if b.file != nil {
+		if n, err := b.file.ReadAt(p, offset); !errors.Is(err, storewire.NotHere) {
+			return n, err
+		}
+	}
+	clear(p)
+	return len(p), nil
 }
 
 // copyRecords copies records into the open segment until sealing it would give the same ID as the reader's. The index

@@ -2,26 +2,32 @@ package store
 
 import (
 	"context"
-	"fmt"
+	"errors"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/store/segfiles"
 )
 
-// strip writes a new archive with the verdicts of one that this store holds, and none of its events.
-func (s *Store) strip(ctx context.Context, id segment.ID, name uint64) error {
+// strip writes a new archive with the verdicts of another, and none of its events. It reads the old one from its own
+// disk if it can.
+func (s *Store) strip(ctx context.Context, order api.CopyOrder) error {
 	var stream []byte
-	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) (err error) {
-		stream, err = r.WithoutEvents()
-		return err
-	})
-	if err != nil {
+	read := func(r *segment.Reader) error {
+		whole, err := r.WithoutEvents()
+		if err == nil {
+			stream = whole
+		}
 		return err
 	}
-	if len(stream) == 0 {
-		return fmt.Errorf("%v is damaged or gone", id)
+	err := s.inspect(ctx, order.Segment, ordered, read)
+	if stream == nil {
+		err = errors.Join(err, s.readPeers(ctx, order, read))
 	}
-	return s.writeWhole(segment.Archive, name, stream)
+	if stream == nil {
+		return err
+	}
+	return s.writeWhole(segment.Archive, order.StripAs, stream)
 }
 
 // writeWhole writes and seals a segment whose records are all in memory.

@@ -137,7 +137,7 @@ func (bl *blocks) revive() {
 		}
 		for _, k := range s.Blocks {
 			f := bl.fills.get(k.fill())
-			if b := f.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.Gone.Set) > 0 {
+			if b := f.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.holes()) > 0 {
 				bl.reopen(f, b)
 			}
 			f.recountDue = true

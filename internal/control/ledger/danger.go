@@ -30,18 +30,18 @@ type repairEntry struct {
 // lasting reports whether a copy counts towards the two that must be kept.
 func (c replica) lasting() bool { return c.usable() && c.store.takesWrites() }
 
-// wanted is the number of copies to keep. That is two, except that a manifest keeps one in every rack that has it.
+// wanted is the number of copies to keep. That is two, except that a manifest keeps all that last.
 func (s *seg) wanted() int {
 	if s.id.Kind != segment.Manifest {
 		return 2
 	}
-	racks := map[int]bool{}
+	lasting := 0
 	for _, c := range s.copies {
 		if c.lasting() {
-			racks[c.store.Node.Rack] = true
+			lasting++
 		}
 	}
-	return max(len(racks), 2)
+	return max(lasting, 2)
 }
 
 func (s *seg) assess() danger {

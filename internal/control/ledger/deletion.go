@@ -88,7 +88,7 @@ func (dl *deletions) archived(k blockKey, set ids.Set) proof {
 	}
 	if v := f.volumeOf(k.block()); v != nil {
 		switch {
-		case len(set.Minus(ids.Of(v.IDs).Minus(v.Gone.Set))) > 0 || dl.segments.hasGone(k):
+		case len(set.Minus(ids.Of(v.IDs).Minus(v.Gone.Set))) > 0 || dl.archiveIsGone(k):
 			return wanting
 		case v.isDue || v.Unreachable > 0:
 			return notYet
@@ -106,6 +106,16 @@ func (dl *deletions) archived(k blockKey, set ids.Set) proof {
 		return notYet
 	}
 	return proven
+}
+
+// archiveIsGone reports whether a filed block's archive is destroyed.
+func (dl *deletions) archiveIsGone(k blockKey) bool {
+	for s := range dl.segments.gone {
+		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && s.Blocks[0] == k {
+			return true
+		}
+	}
+	return false
 }
 
 // recordArchived says whether the archives hold all the verdicts of a segment that the ledger has a record of.
@@ -130,12 +140,15 @@ func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
 }
 
 // dropIfSpent deletes a result, or the old archive of a reopened block, once its blocks' archives hold all its
-// verdicts.
+// verdicts. One that was destroyed is forgotten on the same proof, since nothing was lost with it.
 func (dl *deletions) dropIfSpent(s *seg) {
-	if len(s.IDs) == 0 || s.Gone || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return dl.fills.get(k.fill()).takes(k.block()) }) {
+	if len(s.IDs) == 0 || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return dl.fills.get(k.fill()).takes(k.block()) }) {
 		return
 	}
-	if dl.recordArchived(s) == wanting {
+	switch verdict := dl.recordArchived(s); {
+	case s.Gone && verdict != proven:
+		return
+	case verdict == wanting:
 		dl.keep(s.id, func() bool { return dl.recordArchived(s) != proven })
 		return
 	}

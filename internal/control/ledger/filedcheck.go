@@ -83,6 +83,9 @@ func (vs *volumes) countFiled(s *api.Storage) {
 		s.UnderReplicated += v.Unreachable
 	}
 	for _, v := range vs.due {
+		if v.manifest == nil && vs.segments.byID[v.Manifest].Gone { // it counts as destroyed, and no wait would help
+			continue
+		}
 		s.Unchecked += max(v.Archives, 1)
 		for _, st := range vs.members.stores {
 			if own, doubted := v.doubts[st]; doubted || !st.takesWrites() {

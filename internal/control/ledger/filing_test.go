@@ -394,3 +394,40 @@ func TestAnInventoryOutOfOrderIsRefused(t *testing.T) {
 		t.Fatalf("it gave %v", err)
 	}
 }
+
+func TestTheLossOfTwoStoresCostsOnlyTheBlocksThatWereOnBoth(t *testing.T) {
+	for _, lost := range [][]int{{0, 1}, {0, 1, 2}, {3, 4, 5}} {
+		r := oldRun(t)
+		var want []api.BlockState
+		for _, b := range r.blocks(1) {
+			state := api.Damaged
+			if slices.ContainsFunc(r.holders(b.Archive.Segment), func(i int) bool { return !slices.Contains(lost, i) }) {
+				state = api.Complete
+			}
+			want = append(want, state)
+		}
+		r.elect() // so that no manifest is in memory
+		for _, i := range lost {
+			r.disks[i].wipe()
+		}
+		r.pass(time.Minute)
+		r.wantStates(want...)
+		if storage := r.Status(r.clock).Storage; !storage.AllClear(0) {
+			t.Errorf("after the loss of %v, storage is %+v", lost, storage)
+		}
+	}
+}
+
+func TestBlocksWhoseManifestIsDestroyedCountAsDamaged(t *testing.T) {
+	r := oldRun(t)
+	r.elect()
+	for _, d := range r.disks {
+		delete(d.files, r.fills.list[0].volumes[0].Manifest)
+	}
+	r.disks[0].wipe()
+	r.pass(time.Minute)
+	run, storage := r.Runs()[0], r.Status(r.clock).Storage
+	if run.Damaged != volumeBlocks || run.Complete != oldBlocks-volumeBlocks || storage.Gone != 1 || !storage.AllClear(0) {
+		t.Errorf("%d blocks are complete and %d damaged, and storage is %+v", run.Complete, run.Damaged, storage)
+	}
+}

@@ -1,9 +1,10 @@
 package ledger
 
-// A block is freed by replacing its archive with one that has the same verdicts and no events. The stores that hold the
-// old archive write the new one. Once that is on two racks, one commit swaps them and records where the events went.
-// The old archive is deleted when that commit is safe. Repair, filing and recovery therefore need no special case for
-// freeing. Nothing is stored before the swap, so a replacement that comes too late is deleted like any other leftover.
+// A block is freed by replacing its archive with one that has the same verdicts and no events. Two stores with room
+// write the new one. The next request for the block then swaps them, and records where the events went: only the caller
+// can vouch that its copy is still there. The old archive is deleted when that commit is safe.
+// Repair, filing and recovery therefore need no special case for freeing.
+// Nothing is stored before the swap, so a replacement that comes too late is deleted like any other leftover.
 
 import (
 	"cmp"
@@ -20,16 +21,14 @@ import (
 )
 
 const (
-	// freePatience is how long the ledger keeps trying to free a block after the last request to do so.
+	// freePatience is how long the ledger keeps a replacement after the last request for its block.
 	freePatience = 30 * time.Second
 	freeAction   = "transfer free"
 )
 
 // replacement is an archive without events, on its way to two racks.
 type replacement struct {
-	block  blockKey
-	freed  api.Freed
-	who    string
+	old    segment.ID
 	asked  time.Time
 	name   uint64
 	offers map[*store]sighting
@@ -121,21 +120,20 @@ func (fr *freeing) freeBlock(who string, f *fill, b *block, freed api.Freed) boo
 	case b.Freed != nil && *b.Freed == freed:
 		return !slices.ContainsFunc(fr.members.stores, func(st *store) bool { return st.live && (!st.inventoried || st.isToDelete(freed.Segment)) })
 	case !fr.commits.established(): // no name may be given out yet
-	case b.Freed == nil:
-		fr.askReplacement(who, k, freed)
-	case fr.volumes.unfiled(k):
+	case !fr.volumes.unfiled(k):
+	case b.Freed != nil || fr.swapArchive(b, k, fr.askReplacement(freed.Segment)):
 		fr.recordFreed(who, f, b, freed)
 	}
 	return false
 }
 
-func (fr *freeing) askReplacement(who string, k blockKey, freed api.Freed) {
-	at := slices.IndexFunc(fr.replacements, func(p *replacement) bool { return p.freed.Segment == freed.Segment })
+func (fr *freeing) askReplacement(old segment.ID) *replacement {
+	at := slices.IndexFunc(fr.replacements, func(p *replacement) bool { return p.old == old })
 	if at < 0 {
-		at, fr.replacements = len(fr.replacements), append(fr.replacements, &replacement{block: k, name: fr.next(), offers: map[*store]sighting{}})
+		at, fr.replacements = len(fr.replacements), append(fr.replacements, &replacement{old: old, name: fr.next(), offers: map[*store]sighting{}})
 	}
-	p := fr.replacements[at]
-	p.who, p.freed, p.asked = who, freed, fr.now
+	fr.replacements[at].asked = fr.now
+	return fr.replacements[at]
 }
 
 // recordFreed records where a block's events have gone. The history gets one entry for each run, destination and
@@ -149,17 +147,46 @@ func (fr *freeing) recordFreed(who string, f *fill, b *block, freed api.Freed) {
 	}
 }
 
-// orderReplacements tells a store to write the replacements for the archives that it holds.
+// orderReplacements tells a store to write the replacements that fall to it.
 func (fr *freeing) orderReplacements(st *store, reply *api.StoreOrders) {
 	for _, p := range fr.replacements {
-		old := fr.segments.byID[p.freed.Segment]
+		old := fr.segments.byID[p.old]
 		if _, made := p.offeredBy(st); made || old == nil || len(reply.Copy) >= 2*copiesPerStore {
 			continue
 		}
-		if c := old.replicaOn(st); c != nil && c.lasting() {
-			reply.Copy = append(reply.Copy, api.CopyOrder{Segment: old.id, StripAs: p.name})
+		if first := fr.bestWriter(p, old, nil); st == first || first != nil && st == fr.bestWriter(p, old, first) {
+			reply.Copy = append(reply.Copy, api.CopyOrder{Segment: old.id, From: old.otherHolders(st), StripAs: p.name})
 		}
 	}
+}
+
+// bestWriter chooses a store to write a replacement, outside the rack of other if that is not nil. In order of
+// importance, a good one has written it already, has room, and holds the old archive.
+func (fr *freeing) bestWriter(p *replacement, old *seg, other *store) (best *store) {
+	stores, least := fr.members.stores, 0
+	for i := range stores {
+		st := stores[(p.name+uint64(i))%uint64(len(stores))] // so that equal stores share the work
+		if !st.takesWrites() || other != nil && st.Node.Rack == other.Node.Rack {
+			continue
+		}
+		_, made := p.offeredBy(st)
+		rank := 0
+		switch {
+		case made:
+		case st.room.Failing:
+			rank = 4
+		case st.room.DiskFull:
+			rank = 3
+		case old.replicaOn(st) == nil:
+			rank = 2
+		default:
+			rank = 1
+		}
+		if best == nil || rank < least {
+			best, least = st, rank
+		}
+	}
+	return best
 }
 
 // takeReplacement records a store's offer of a replacement archive, and reports whether id is one.
@@ -171,23 +198,14 @@ func (fr *freeing) takeReplacement(st *store, id segment.ID) bool {
 	return at >= 0
 }
 
-// step swaps in the replacements that are on two racks, and forgets those that are not wanted.
+// step forgets the replacements that nobody asks for any more.
 func (fr *freeing) step() {
-	fr.replacements = slices.DeleteFunc(fr.replacements, func(p *replacement) bool {
-		if fr.now.Sub(p.asked) > freePatience {
-			return true
-		}
-		if !fr.volumes.unfiled(p.block) {
-			return false
-		}
-		f := fr.fills.get(p.block.fill())
-		b, err := fr.checkFree(f, p.block.block(), p.freed)
-		return err != nil || b.Freed != nil || fr.swapArchive(f, b, p)
-	})
+	fr.replacements = slices.DeleteFunc(fr.replacements, func(p *replacement) bool { return fr.now.Sub(p.asked) > freePatience })
 }
 
-func (fr *freeing) swapArchive(f *fill, b *block, p *replacement) bool {
-	s := &seg{segRecord: segRecord{Order: p.name, Blocks: []blockKey{p.block}}}
+// swapArchive makes a replacement the block's archive, and reports whether it could: that needs it on two racks.
+func (fr *freeing) swapArchive(b *block, k blockKey, p *replacement) bool {
+	s := &seg{segRecord: segRecord{Order: p.name, Blocks: []blockKey{k}}}
 	for _, st := range fr.members.stores {
 		if id, made := p.offeredBy(st); made && st.inventoried && !st.isToDelete(id) && cmp.Or(s.id, id) == id {
 			s.id, s.copies = id, append(s.copies, replica{store: st})
@@ -199,6 +217,6 @@ func (fr *freeing) swapArchive(f *fill, b *block, p *replacement) bool {
 	fr.segments.adopt(s)
 	fr.segments.discard(fr.segments.byID[*b.Archive])
 	b.Archive = new(s.id)
-	fr.recordFreed(p.who, f, b, p.freed)
+	fr.replacements = slices.DeleteFunc(fr.replacements, func(o *replacement) bool { return o == p })
 	return true
 }

@@ -195,3 +195,27 @@ func TestALateAttemptAtTheDeadTimeOfAFreedBlockIsDeletedLikeAnyOther(t *testing.
 	r.drain(1, 3)
 	r.wantOn(late)
 }
+
+func TestNoBlockIsFreedOnceItsCallerHasGone(t *testing.T) {
+	r, request := transferred(t)
+	r.disks[0].failing, r.disks[2].failing = true, true
+	r.tryFree(request, 5*time.Second)
+	r.disks[0].failing, r.disks[2].failing = false, false
+	r.pass(2 * freePatience)
+	for _, b := range r.blocks(1) {
+		if b.Freed != nil || b.Archive.Segment != request.Blocks[b.Block].Segment {
+			t.Errorf("block %d is freed to %+v", b.Block, b.Freed)
+		}
+	}
+	r.wantOnlyArchives()
+}
+
+func TestAStoreWithNoByteLeftIsFreedByTheOthers(t *testing.T) {
+	r, request := transferred(t)
+	r.disks[0].failing, r.disks[0].next.Room.DiskFull = true, true
+	r.disks[3].next.Room.DiskFull = true
+	if !r.tryFree(request, 20*time.Second) {
+		t.Fatal("the blocks are not freed")
+	}
+	r.wantFreed(request)
+}

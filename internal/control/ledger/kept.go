@@ -6,6 +6,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,12 +36,15 @@ func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) 
 	}
 }
 
-// reviewKept sends the kept segments that are no longer needed through the usual checks for deletion.
+// reviewKept sends the kept segments that are no longer needed, and the destroyed ones, through the usual checks for deletion.
 func (dl *deletions) reviewKept() {
 	if dl.now.Sub(dl.keptReviewed) < reviewKeptEvery {
 		return
 	}
 	dl.keptReviewed = dl.now
+	for _, s := range slices.SortedFunc(maps.Keys(dl.segments.gone), byOrder) {
+		dl.dropIfSpent(s)
+	}
 	var spent []segment.ID
 	for id, k := range dl.kept {
 		if !k.needed() {

@@ -66,6 +66,10 @@ func (qu *queries) info(r *run) api.RunInfo {
 			info.Complete--
 			info.Damaged++
 		}
+		if v := f.volumeOf(k.block()); v != nil && v.Manifest == s.id && r.blocks().Has(k.block()) {
+			hidden := min(v.Blocks.Len()-v.Damaged.Len(), info.Complete)
+			info.Complete, info.Damaged = info.Complete-hidden, info.Damaged+hidden
+		}
 	}
 	return info
 }

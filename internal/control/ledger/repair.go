@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -21,13 +23,47 @@ const (
 	busyPerTick = 64
 )
 
-func (s *seg) couldUse(st *store) bool {
+// A buffer segment is only waiting for stage two, which ends its danger too. So under beam its copies leave the beam
+// its room: they fill a store's buffer only to these percentages. The first is where prescales would begin, and applies
+// while the other copy is probably intact. The second applies once that copy is known to be lost.
+const (
+	spareCopiesPercent = 60
+	lostCopiesPercent  = 80
+)
+
+// hasRoom reports whether a store has room for a copy of the segment.
+func (rp *repairs) hasRoom(st *store, s *seg) bool {
+	switch {
+	case s.offer != nil: // no room can be freed until it is claimed
+		return true
+	case s.replicaOn(st) != nil: // it takes the place of a damaged copy
+		return !st.room.Failing
+	case s.id.Kind != segment.Buffer:
+		return !st.room.DiskFull
+	case st.room.Full || !rp.underBeam:
+		return !st.room.Full
+	}
+	percent, used := int64(spareCopiesPercent), st.room.UsedBytes+s.id.Bytes
+	if !s.onTwoRacks(func(c replica) bool { return !c.damaged }) {
+		percent = lostCopiesPercent
+	}
+	for _, coming := range st.copying {
+		if coming.id.Kind == segment.Buffer {
+			used += coming.id.Bytes
+		}
+	}
+	return used <= st.room.BufferBytes/100*percent
+}
+
+func (rp *repairs) couldUse(st *store, s *seg) bool {
 	if s.danger == unreachable {
 		// Only a holder can tell whether the damaged copies add up to a whole one.
 		return s.replicaOn(st) != nil
 	}
-	return st.takesWrites() && (!st.room.Full || s.offer != nil) && !st.isToDelete(s.id) &&
-		!slices.ContainsFunc(s.copies, func(c replica) bool { return c.lasting() && c.store.Node.Rack == st.Node.Rack })
+	inTheWay := func(c replica) bool {
+		return c.lasting() && (c.store == st || c.store.Node.Rack == st.Node.Rack && s.danger != safe)
+	}
+	return st.takesWrites() && rp.hasRoom(st, s) && !st.isToDelete(s.id) && !slices.ContainsFunc(s.copies, inTheWay)
 }
 
 // prefers reports whether store a is a better target for a copy than store b. In order of importance, a good target has
@@ -52,11 +88,14 @@ type repairs struct {
 	segments    *segments
 	deletions   *deletions
 
-	later timers[*seg]
+	later     timers[*seg]
+	underBeam bool
+	spreadAt  time.Time // when manifests were last spread
 }
 
 // step orders copies and deletions, for the most endangered segments first.
 func (rp *repairs) step() {
+	rp.underBeam = len(rp.members.fills.open()) > 0
 	rp.later.fire(rp.now, func(s *seg) {
 		if rp.segments.byID[s.id] == s {
 			s.queuedAs = safe
@@ -78,6 +117,47 @@ func (rp *repairs) step() {
 	}
 	for _, s := range busy {
 		rp.repairQueue.review(s)
+	}
+	rp.recheckGone()
+	rp.spreadManifests()
+}
+
+// recheckGone has each store that holds a damaged copy of a destroyed segment read it again, after each of its
+// inventories and each scrub. The file may have been put back since.
+func (rp *repairs) recheckGone() {
+	for _, s := range slices.SortedFunc(maps.Keys(rp.segments.gone), byOrder) {
+		for i := range s.copies {
+			if c := &s.copies[i]; s.copier == nil && c.awaitsCheck(rp.head.Scrub) && c.store.inventoried && len(c.store.copying) < copiesPerStore {
+				c.checked = [2]uint64{c.store.inventory, rp.head.Scrub}
+				s.orderCopy(c.store)
+			}
+		}
+	}
+}
+
+func (c replica) awaitsCheck(scrub uint64) bool {
+	return c.damaged && c.store.live && c.checked != [2]uint64{c.store.inventory, scrub}
+}
+
+// spreadManifests gives every store a copy of every manifest. No block of a volume can be found without its manifest,
+// so that must outlive any loss of stores which some of the volume's archives outlive.
+func (rp *repairs) spreadManifests() {
+	if rp.now.Sub(rp.spreadAt) < repairPause {
+		return
+	}
+	rp.spreadAt = rp.now
+	writable := 0
+	for _, st := range rp.members.stores {
+		if st.takesWrites() {
+			writable++
+		}
+	}
+	for v := range rp.members.fills.volumes() {
+		if s := rp.segments.byID[v.Manifest]; s.danger == safe && !s.Gone && s.copier == nil && len(s.copies) < writable {
+			if st := rp.target(s); st != nil && len(st.copying) < copiesPerStore/4 { // most of its turns are kept for repair
+				s.orderCopy(st)
+			}
+		}
 	}
 }
 
@@ -105,7 +185,7 @@ func (rp *repairs) tend(s *seg) bool {
 		if len(target.copying) >= copiesPerStore {
 			return false
 		}
-		s.copier, target.copying = target, append(target.copying, s)
+		s.orderCopy(target)
 	}
 	return true
 }
@@ -114,19 +194,19 @@ func (rp *repairs) tend(s *seg) bool {
 func (rp *repairs) target(s *seg) *store {
 	var best *store
 	for _, st := range rp.members.stores {
-		if st.live && st.inventoried && s.couldUse(st) && (best == nil || s.prefers(st, best)) {
+		if st.live && st.inventoried && rp.couldUse(st, s) && (best == nil || s.prefers(st, best)) {
 			best = st
 		}
 	}
 	return best
 }
 
-// trim deletes surplus copies. It keeps copies in different racks, and only ones that
+// trim deletes surplus copies. It keeps copies in different racks, or all of a manifest, but only ones that
 // their stores have listed to this leader since they last started.
 func (rp *repairs) trim(s *seg) {
 	var keep []*store
 	for _, c := range s.copies {
-		sameRack := func(st *store) bool { return st.Node.Rack == c.store.Node.Rack }
+		sameRack := func(st *store) bool { return st.Node.Rack == c.store.Node.Rack && s.id.Kind != segment.Manifest }
 		if c.lasting() && c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
 			keep = append(keep, c.store)
 		}

@@ -173,3 +173,83 @@ func TestAStoreRetiresWithoutLoss(t *testing.T) {
 	}
 	r.wantOn(archive, 1, 6)
 }
+
+func TestADestroyedArchiveComesBackOnceItsFileIsIntactAgain(t *testing.T) {
+	for name, notice := range map[string]func(*rig){
+		"restart": func(r *rig) { r.disks[1].restart() },
+		"scrub":   func(r *rig) { r.Scrub("op", r.clock) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, archive := archived(t)
+			r.disks[0].files[archive].rotten, r.disks[1].files[archive].rotten = true, true
+			r.Scrub("op", r.clock)
+			r.pass(10 * time.Second)
+			r.wantStates(api.Damaged)
+			*r.disks[1].files[archive] = file{parts: span(0, 100)}
+			notice(r)
+			r.pass(10 * time.Second)
+			r.wantStates(api.Complete)
+			r.wantOnlyArchives()
+		})
+	}
+}
+
+func TestADestroyedArchiveIsForgottenOnceAFullerOneHasReplacedIt(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	real := []map[segment.ID]*file{maps.Clone(r.disks[0].files), maps.Clone(r.disks[1].files)}
+	r.disks[0].wipe()
+	r.disks[1].wipe()
+	r.drain(0, 1)
+	r.wantStates(api.Damaged)
+	for i, files := range real {
+		r.disks[i].files = files
+		r.disks[i].restart()
+	}
+	r.drain(2, 3)
+	r.drain(2, 3)
+	r.wantStates(api.Complete)
+	if storage := r.Status(r.clock).Storage; storage.Gone != 0 {
+		t.Errorf("nothing is lost, and storage is %+v", storage)
+	}
+}
+
+func TestUnderBeamRepairLeavesTheBufferItsRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		used   int64
+		lose   func(*rig)
+		copied bool
+	}{
+		"silent, with room":    {500, func(r *rig) { r.silence(0) }, true},
+		"silent, little room":  {680, func(r *rig) { r.silence(0) }, false},
+		"wiped, little room":   {680, func(r *rig) { r.disks[0].wipe() }, true},
+		"wiped, nearly full":   {850, func(r *rig) { r.disks[0].wipe() }, false},
+		"nearly full, no beam": {850, func(r *rig) { r.end(1); r.silence(0) }, true},
+	} {
+		r := newRig(t, 2)
+		r.cut(1, false)
+		parked := r.park(span(0, 100), 0, 1)
+		for _, d := range r.disks {
+			d.next.Room.UsedBytes = c.used
+		}
+		r.pass(time.Second)
+		c.lose(r)
+		r.pass(2 * time.Second)
+		readable := slices.DeleteFunc(r.holders(parked), func(i int) bool { return r.disks[i].silent })
+		if len(readable) == 2 != c.copied {
+			t.Errorf("%s: the segment is on stores %v", name, readable)
+		}
+	}
+}
+
+func TestAFullBufferDoesNotStopTheRepairOfArchivesButAFullDiskIsSpared(t *testing.T) {
+	r, archive := archived(t)
+	for i, d := range r.disks {
+		d.next.Room.Full, d.next.Room.DiskFull = true, i != 5
+	}
+	r.disks[0].wipe()
+	r.pass(5 * time.Second)
+	r.wantOn(archive, 1, 5)
+}

@@ -241,13 +241,15 @@ func (r *rig) nextPage(d *disk, number int) {
 }
 
 func (r *rig) copyTo(d *disk, order api.CopyOrder) {
-	if d.failing || d.next.Room.Full && !order.Unblocks {
+	if d.failing || d.next.Room.Full && order.Segment.Kind == segment.Buffer && !order.Unblocks {
 		d.next.Failed = append(d.next.Failed, api.CopyFailure{Segment: order.Segment})
 		return
 	}
 	if order.StripAs != 0 {
-		if f := d.files[order.Segment]; f != nil && !f.rotten {
-			d.files[segment.ID{Kind: segment.Archive, Name: order.StripAs, Bytes: 1}] = &file{parts: f.parts, unsettled: true}
+		for _, node := range append(order.From, d.node) {
+			if from := r.disks[node.Index]; !from.silent && from.files[order.Segment] != nil && !from.files[order.Segment].rotten {
+				d.files[segment.ID{Kind: segment.Archive, Name: order.StripAs, Bytes: 1}] = &file{parts: from.files[order.Segment].parts, unsettled: true}
+			}
 		}
 		return
 	}

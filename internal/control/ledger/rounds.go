@@ -63,8 +63,8 @@ func (ro *rounds) offeredUpTo(run uint32) uint64 {
 			offered[st.Node.Rack] = own
 		}
 	}
-	if len(offered) < 2 {
-		return math.MaxUint64 // nothing is on two racks, so nothing can win anyway
+	if len(offered) < 2 { // the other copies are written off, so no store that is left can be spared
+		return slices.Min(append(slices.Collect(maps.Values(offered)), math.MaxUint64))
 	}
 	racks := slices.SortedFunc(maps.Keys(offered), func(a, b int) int { return cmp.Or(cmp.Compare(offered[a], offered[b]), cmp.Compare(a, b)) })
 	last := racks[0]

@@ -128,3 +128,21 @@ func TestAStoreThatCannotFinishItsRoundIsAwaitedToo(t *testing.T) {
 	r.pass(time.Second)
 	r.wantWinners(0, only)
 }
+
+func TestTheOnlyRackThatIsLeftMustFinishItsRound(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	r.disks[0].unsealed = true
+	r.silence(1, 2, 4, 5)
+	for _, name := range []string{"store-1", "store-2", "store-4", "store-5"} {
+		r.stand(name, api.Absent)
+	}
+	r.end(1)
+	if r.pass(5 * time.Second); r.fills.list[0].final() {
+		t.Error("the fill has ended, though store-0 may have results past its end")
+	}
+	r.disks[0].unsealed = false
+	if r.pass(5 * time.Second); !r.fills.list[0].final() {
+		t.Error("the fill does not end")
+	}
+}

@@ -7,7 +7,10 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 )
+
+func (s *seg) orderCopy(st *store) { s.copier, st.copying = st, append(st.copying, s) }
 
 func (s *seg) cancelCopy() {
 	if s.copier != nil {
@@ -52,6 +55,8 @@ type replica struct {
 	store   *store
 	seen    uint64 // the inventory during or after which the store was known to have it
 	damaged bool
+	// checked is the inventory and the scrub after which the store last tried to read a copy of a segment that is gone.
+	checked [2]uint64
 }
 
 // usable reports whether the copy can be read now.
@@ -95,6 +100,16 @@ func (s *seg) bestFirst() []*store {
 		stores[i] = c.store
 	}
 	return stores
+}
+
+// otherHolders lists the stores from which one store can read the segment, best first.
+func (s *seg) otherHolders(reader *store) (nodes []site.Node) {
+	for _, st := range s.bestFirst() {
+		if st != reader {
+			nodes = append(nodes, st.Node)
+		}
+	}
+	return nodes
 }
 
 func (s *seg) source() api.Source {

@@ -80,7 +80,10 @@ type StoreSync struct {
 type Room struct {
 	BufferBytes int64 `json:"buffer_bytes"` // room for parked events
 	UsedBytes   int64 `json:"used_bytes"`   // of that, open segments included
-	Full        bool  `json:"full"`         // it cannot take a copy now, for whatever reason
+	Full        bool  `json:"full"`         // it cannot take a copy of a buffer segment now, for whatever reason
+	// DiskFull says the same of the other kinds of segment, which lie outside the buffer.
+	DiskFull bool `json:"disk_full,omitempty"`
+	Failing  bool `json:"failing,omitempty"` // the disk has lately refused a write, so it may not be able to seal its open segments
 }
 
 // Offer says that a sealed segment is synced here, and intact as far as is known.
@@ -124,8 +127,8 @@ type InventoryPage struct {
 type CopyFailure struct {
 	Segment segment.ID `json:"segment"`
 	// Unmendable means that every store in From answered, and some record is
-	// damaged on all of them. It ends blocks as damaged, so never set it for a
-	// timeout, a full disk or a missing file.
+	// damaged or missing on all of them. It ends blocks as damaged, so never set it
+	// for a timeout or a full disk.
 	Unmendable bool `json:"unmendable,omitempty"`
 }
 
@@ -169,8 +172,7 @@ type CopyOrder struct {
 	// Unblocks means that the segment's claim, and any that wait for it, need this
 	// copy. No room can be freed without them, so it may pass the buffer's limit.
 	Unblocks bool `json:"unblocks,omitempty"`
-	// StripAs asks instead for a new archive of this name, made from the store's own
-	// copy, with the same verdicts and no events.
+	// StripAs asks instead for a new archive of this name, with the same verdicts and no events.
 	StripAs uint64 `json:"strip_as,omitempty"`
 }
 

@@ -86,6 +86,9 @@ func (r *room) setFailing(cause error, now time.Time) (changed bool) {
 	return changed
 }
 
+// inReserve reports whether the file system has nothing left but its reserve.
+func (r *room) inReserve() bool { return r.space.Bytes > 0 && r.space.FreeBytes <= DiskReserveBytes }
+
 func (r *room) isFailing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -119,6 +122,7 @@ func (s *Files) Room() api.Room {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	room := r.Room()
-	room.Full = room.Full || r.failing
+	room.Full, room.DiskFull = room.Full || r.failing, r.inReserve() || r.failing
+	room.Failing = r.failing || s.Clock.Now().Sub(r.refusedAt) < refusalShown
 	return room
 }
