@@ -73,11 +73,16 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 			l.algorithms.warning.Store(l.warningOf(warnedOf))
 		}
 		var list []monitor.Failing
-		for _, f := range meter.Failing(len(farm)) {
+		for _, f := range meter.Failing(len(farm), l.witnesses) {
 			list = append(list, l.respondTo(ctx, f, inForce.Version, f.Menu == inForce.Version || slices.Contains(movedTo, f.Menu)))
 		}
 		l.algorithms.failing.Store(&list)
 	}
+}
+
+func (l *leader) witnesses(version string) (nodes int) {
+	l.apply(func(lg *ledger.Ledger, now time.Time) { nodes = lg.Witnesses(version, now) })
+	return nodes
 }
 
 // warningOf returns a stored menu's warning. It is also empty for a menu that this program cannot run, since other

@@ -18,9 +18,12 @@ func failingAlarm(o *observation) {
 		Action: "Its events go to debug, and other lines judge them as usual. Low-priority and switchable lines go off by themselves; " +
 			"switch off a protected one with `kestrel menu off LINE`, or switch to a menu with a mended version.",
 	}
-	var messages, slow []string
+	var messages, slow, sick, sickIn []string
 	for _, f := range o.ledger.Failing {
-		if f.Unconfirmed {
+		if f.Node != "" {
+			sick, sickIn = append(sick, f.Node), append(sickIn, f.Algorithm)
+			continue
+		} else if f.Unconfirmed {
 			slow = append(slow, f.Algorithm)
 			continue
 		}
@@ -43,7 +46,9 @@ func failingAlarm(o *observation) {
 	if alarm.Message = strings.Join(messages, ". "); len(messages) > 0 {
 		o.raise(alarm)
 	}
-	slow = slices.Compact(slow)
+	slow, sick = slices.Compact(slow), slices.Compact(slices.Sorted(slices.Values(sick)))
+	o.raiseIf(len(sick) > 0, api.Warning, "node_fails_alone", fmt.Sprintf("Algorithm %s keeps failing on %s, and on no other node", someOf(slices.Compact(sickIn)), someOf(sick)),
+		"No line is switched off for that. Stop the node, and look in its log for what its machine lacks.", api.Parties(api.PartyNode, sick...)...)
 	o.raiseIf(len(slow) > 0, api.Warning, "algorithm_slow", "Events take too long for stage one, and wait to be judged alone, in "+someOf(slow),
 		"They get the same decision later, but cost the farm far more. Measure the menu with `kestrel menu try`.", api.Parties(api.PartyAlgorithm, slow...)...)
 }

@@ -84,3 +84,12 @@ func TestEventsThatRunOutOfStepsInBurstsGiveOneAlarm(t *testing.T) {
 	r.ledger.Failing = []Failing{{Failing: failures.Failing{Algorithm: "muons", Unconfirmed: true}}}
 	trickle("algorithm_slow", "algorithm_exhausted")
 }
+
+func TestANodeOnWhichAloneAnAlgorithmFailsIsNamed(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Failing = []Failing{{Failing: failures.Failing{Algorithm: "muons", Unconfirmed: true, Node: "farm-1"}}}
+	r.pass(4, nil)
+	if r.shows(takingData, view.Warning, "node_fails_alone"); fmt.Sprint(r.last.Alarms[0].Parties) != fmt.Sprint(api.Parties(api.PartyNode, "farm-1")) {
+		t.Errorf("the alarm is %+v", r.last.Alarms[0])
+	}
+}

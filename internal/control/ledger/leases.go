@@ -64,6 +64,8 @@ type leases struct {
 	trouble  Trouble
 	stalls   map[string]stall     // by node
 	refused  map[string]time.Time // when a task was last kept from a node, by menu
+
+	witnesses witnesses
 }
 
 // Lease gives a farm node the most urgent task that it may do, or nil.
@@ -73,6 +75,7 @@ func (ls *leases) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 	if m := ls.members.byName[node]; m == nil || m.Node.Role != site.Farm || m.Standing != api.Present {
 		return nil
 	}
+	ls.witnesses.hear(node, request.Refused, now)
 	if out := ls.hedge(request); out != nil {
 		return out
 	}
@@ -144,9 +147,7 @@ func (ls *leases) isForOthers(request api.LeaseRequest, t *task, out *api.Task) 
 
 // refuses reports whether a task needs a menu that the node cannot run.
 func (ls *leases) refuses(request api.LeaseRequest, t *task, moves []api.Move) bool {
-	at := slices.IndexFunc(t.menus, func(version string) bool {
-		return slices.Contains(request.Refused, version) && !slices.ContainsFunc(moves, func(m api.Move) bool { return m.From == version })
-	})
+	at := firstRefused(t.menus, request.Refused, moves)
 	if at >= 0 {
 		ls.refused[t.menus[at]] = ls.now
 	}
@@ -161,7 +162,7 @@ func (ls *leases) describeTask(t *task) (*api.Task, []*seg) {
 			return nil, nil
 		}
 		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.fills.movesFor(s)}
-		out.OneNode = len(s.Crashes) > 0 && len(ls.members.indexes(site.Farm, true)) == 1
+		out.OneNode = len(s.Crashes) > 0 && ls.countWitnesses(t.menus, out.Moves) <= 1
 		return out, []*seg{s}
 	}
 	f, number := ls.fills.get(t.block.fill()), t.block.block()
@@ -182,6 +183,7 @@ func (ls *leases) Renew(renewal api.Renewal, now time.Time) error {
 	if held == nil {
 		return api.ErrLeaseLost
 	}
+	ls.witnesses.hear(held.node, ls.witnesses.last[held.node].refused, now)
 	if renewal.Progress != held.progress {
 		held.progress, held.advanced = renewal.Progress, now
 	}

@@ -112,6 +112,25 @@ func TestALoneFarmNodeConvictsOnItsSecondTry(t *testing.T) {
 	}
 }
 
+func TestACrashWaitsForASecondNodeOnlyWhileOneCouldCome(t *testing.T) {
+	killer := api.EventRef{Run: 1, ID: 7}
+	for other, waits := range map[string]time.Duration{"is dead": witnessWait, "cannot run the menu": 0} {
+		r, task := leased(t, 2)
+		r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
+		if waits == 0 {
+			r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-1", r.clock).Lease, Menu: "v1"}, r.clock)
+			r.Ledger.Lease(api.LeaseRequest{Node: "farm-1", Refused: []string{"v1"}}, r.clock)
+		}
+		began := r.clock
+		for task = r.Lease("farm-0", r.clock); task == nil && r.clock.Sub(began) < time.Minute; task = r.Lease("farm-0", r.clock) {
+			r.pass(time.Second)
+		}
+		if task == nil || !task.Confirms(killer, "farm-0") || r.Witnesses("v1", r.clock) != 1 || (r.clock.Sub(began)-waits).Abs() > 2*time.Second {
+			t.Errorf("when the other node %s, the first gets %+v after %v", other, task, r.clock.Sub(began))
+		}
+	}
+}
+
 // Only stage two and repair can make room, so neither may wait for room.
 func TestAFullBufferStopsNeitherStageTwoNorRepair(t *testing.T) {
 	r := newRig(t, 2)

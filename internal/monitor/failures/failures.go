@@ -1,8 +1,12 @@
 // Package failures works out from farm nodes' counters which algorithms keep failing.
 // It has no clock and does no I/O.
+//
+// Its invariant is that no one node's word counts against an algorithm while there is another to ask, since that
+// node's machine may be what fails.
 package failures
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -25,13 +29,17 @@ const (
 	// leastStopsPerNode replaces leastShare for events that kill or hang their process, if it is reached first. A hang
 	// takes seconds to confirm, so at this pace the farm would soon fall behind.
 	leastStopsPerNode = 2
+	// leastFatal is two deaths of a process that had one event to judge, less their fading.
+	leastFatal = 1.5
+	// A node fails alone if the others fail loneFactor times less, for the events that they have judged.
+	loneFactor = 10
 )
 
 // Meter follows the counters. Its zero value is ready.
 type Meter struct {
 	now    time.Time
 	nodes  map[string]node
-	recent map[string]count // by counter, over all nodes
+	recent map[string]*count // by counter
 }
 
 type node struct {
@@ -41,15 +49,34 @@ type node struct {
 
 type count struct {
 	faded float64
+	each  map[string]float64 // by node
 	rose  time.Time
 }
+
+// of returns a counter's count, which is zero if it has not risen lately.
+func (m *Meter) of(counter string) count { return *cmp.Or(m.recent[counter], &count{}) }
+
+// worst is the node that has counted most.
+func (c count) worst() (name string) {
+	for node, n := range c.each {
+		if most := c.each[name]; n > most || n == most && node < name {
+			name = node
+		}
+	}
+	return name
+}
+
+// without is what the other nodes have counted.
+func (c count) without(node string) float64 { return max(c.faded-c.each[node], 0) }
 
 // Tick decays the counts for the time that has passed.
 func (m *Meter) Tick(now time.Time) {
 	fade := math.Exp(-now.Sub(m.now).Seconds() / memory.Seconds())
 	for name, c := range m.recent {
-		c.faded *= fade
-		if m.recent[name] = c; c.faded < 0.01 {
+		for node := range c.each {
+			c.each[node] *= fade
+		}
+		if c.faded *= fade; c.faded < 0.01 {
 			delete(m.recent, name)
 		}
 	}
@@ -60,7 +87,7 @@ func (m *Meter) Tick(now time.Time) {
 // old, so they are left out.
 func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 	if m.nodes == nil {
-		m.nodes, m.recent = map[string]node{}, map[string]count{}
+		m.nodes, m.recent = map[string]node{}, map[string]*count{}
 	}
 	before, known := m.nodes[name]
 	if m.nodes[name] = (node{boot, counters}); !known || before.boot != boot {
@@ -68,8 +95,12 @@ func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 	}
 	for counter, n := range counters {
 		followed := strings.HasPrefix(counter, "algorithm_") || slices.Contains(api.JudgedEvents[:], counter)
-		if followed && n > before.counters[counter] {
-			m.recent[counter] = count{m.recent[counter].faded + float64(n-before.counters[counter]), m.now}
+		if rise := float64(n - before.counters[counter]); followed && rise > 0 {
+			if m.recent[counter] == nil {
+				m.recent[counter] = &count{each: map[string]float64{}}
+			}
+			c := m.recent[counter]
+			c.faded, c.each[name], c.rose = c.faded+rise, c.each[name]+rise, m.now
 		}
 	}
 }
@@ -78,34 +109,108 @@ func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 type Failing struct {
 	Menu, Algorithm string
 	Panics          bool // it only panics, and does not kill or hang its process
-	// Unconfirmed means that the algorithm has held up its process, but has not yet been seen to crash or hang alone.
-	// Its events may only be slow, or someone may have killed the process.
+	// Unconfirmed means that too little speaks against the algorithm. Its events may only be slow, or someone may have
+	// killed the process, or Node may be at fault.
 	Unconfirmed bool
-	Events      int // about how many it has lately failed on
+	Node        string // if not empty, the one node on which it fails
+	Events      int    // about how many it has lately failed on
 }
 
-// Failing lists the algorithms that keep failing, sorted by menu and name. farm is the number of working farm nodes.
-func (m *Meter) Failing(farm int) (list []Failing) {
-	found := map[string]Failing{}
-	for stage, family := range api.AlgorithmPanics {
+// Failing lists the algorithms that keep failing, sorted by menu and name. farm is the number of working farm nodes, and
+// witnesses gives the number that can be asked about a menu.
+func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Failing) {
+	labels := map[string]bool{}
+	for _, family := range append(api.AlgorithmPanics[:], api.AlgorithmStops) {
 		for label, c := range telemetry.Family(m.recent, family) {
-			if m.persists(c) && c.faded >= leastShare*m.recent[api.JudgedEvents[stage]].faded {
-				found[label] = Failing{Panics: true, Events: int(c.faded)}
+			if m.persists(*c) {
+				labels[label] = true
 			}
 		}
 	}
-	for label, c := range telemetry.Family(m.recent, api.AlgorithmStops) {
-		_, confirmed := m.recent[telemetry.Labelled(api.AlgorithmFatal, label)]
-		if m.persists(c) && c.faded >= min(leastShare*m.recent[api.JudgedEvents[0]].faded, leastStopsPerNode*float64(farm)) {
-			found[label] = Failing{Unconfirmed: !confirmed && !found[label].Panics, Events: found[label].Events + int(c.faded)}
+	for _, label := range slices.Sorted(maps.Keys(labels)) {
+		var f Failing
+		f.Menu, f.Algorithm = api.SplitAlgorithmLabel(label)
+		lone := witnesses(f.Menu) < 2
+		panics, deaths := m.panics(label, lone), m.deaths(label, farm, lone)
+		if f.Events = int(panics.confirmed + deaths.confirmed); f.Events > 0 {
+			f.Panics = deaths.confirmed == 0
+		} else {
+			f.Unconfirmed, f.Node, f.Events = true, cmp.Or(panics.node, deaths.node), int(panics.doubted+deaths.doubted)
+		}
+		if f.Events > 0 {
+			list = append(list, f)
 		}
 	}
-	for _, label := range slices.Sorted(maps.Keys(found)) {
-		f := found[label]
-		f.Menu, f.Algorithm = api.SplitAlgorithmLabel(label)
-		list = append(list, f)
-	}
 	return list
+}
+
+// evidence is the events on which an algorithm has failed in one way. A number that is too low to act on is 0.
+type evidence struct {
+	confirmed, doubted float64
+	node               string // that fails alone
+}
+
+// panics counts no more of one node's panics than the others have had together.
+func (m *Meter) panics(label string, lone bool) (e evidence) {
+	for stage, family := range api.AlgorithmPanics {
+		c, judged := m.of(telemetry.Labelled(family, label)), m.of(api.JudgedEvents[stage])
+		events := c.faded
+		if !lone {
+			events = min(events, 2*c.without(c.worst()))
+		}
+		if m.persists(c) && events >= max(leastFailures, leastShare*judged.faded) {
+			e.confirmed += c.faded
+		} else if node := failsAlone(c, judged); node != "" && m.persists(c) {
+			e.node, e.doubted = node, c.faded
+		}
+	}
+	return e
+}
+
+// deaths estimates how many of the events that were set aside would kill or hang a process alone, on a sound node. They
+// cannot all be tried in time, so it goes by the share of the trials that were fatal, on all nodes but the worst.
+func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
+	version, _ := api.SplitAlgorithmLabel(label)
+	stops, fatal := m.of(telemetry.Labelled(api.AlgorithmStops, label)), m.of(telemetry.Labelled(api.AlgorithmFatal, label))
+	trials, least := m.of(telemetry.Labelled(api.AlgorithmTrials, version)), min(leastShare*m.of(api.JudgedEvents[0]).faded, leastStopsPerNode*float64(farm))
+	if !m.persists(stops) || stops.faded < least {
+		return e
+	}
+	e.doubted, e.node = stops.faded, failsAlone(fatal, trials)
+	var worst string
+	if !lone {
+		worst = fatal.worst()
+	}
+	if died := fatal.without(worst); died >= leastFatal {
+		share := died / (died + 2*max(trials.without(worst)-died, 0)) // a fatal event is tried twice
+		if events := min(share*m.stopsUnder(version), stops.faded); events >= max(leastFailures, least) {
+			e.confirmed = events
+		}
+	}
+	return e
+}
+
+// stopsUnder adds up the stops of all of a menu's algorithms, as its trials are.
+func (m *Meter) stopsUnder(menu string) (stops float64) {
+	for label, c := range telemetry.Family(m.recent, api.AlgorithmStops) {
+		if version, _ := api.SplitAlgorithmLabel(label); version == menu {
+			stops += c.faded
+		}
+	}
+	return stops
+}
+
+// failsAlone names the node that has nearly all the failures, if the others have judged enough events to show that.
+func failsAlone(failed, judged count) (node string) {
+	node = failed.worst()
+	own := failed.each[node]
+	if own < leastFailures {
+		return ""
+	}
+	if expected := judged.without(node) * own / max(judged.each[node], own); expected < max(leastFailures, loneFactor*failed.without(node)) {
+		return ""
+	}
+	return node
 }
 
 func (m *Meter) persists(c count) bool { return c.faded >= leastFailures && m.now.Sub(c.rose) < quiet }

@@ -9,9 +9,12 @@ const (
 	// AlgorithmStops counts the events that were set aside because their process ended inside the algorithm. Some of
 	// them may only have been slow, or unlucky.
 	AlgorithmStops = "algorithm_stops"
-	// AlgorithmFatal counts the times that the algorithm certainly crashed or hung its process.
+	// AlgorithmFatal counts the times that the algorithm crashed or hung a process that had only one event to judge.
 	AlgorithmFatal = "algorithm_fatal"
 )
+
+// AlgorithmTrials is the family, by menu version, that counts all events which were judged alone.
+const AlgorithmTrials = "algorithm_trials"
 
 // FrozenChildren counts the judging processes that a farm node found stopped, and replaced.
 const FrozenChildren = "judge_frozen"

@@ -61,7 +61,7 @@ type Task struct {
 	Suspects bool    `json:"suspects,omitempty"`
 	Crashes  []Crash `json:"crashes,omitempty"` // what earlier leases on this segment reported
 	Moves    []Move  `json:"moves,omitempty"`
-	OneNode  bool    `json:"one_node,omitempty"` // the site has no second farm node to ask
+	OneNode  bool    `json:"one_node,omitempty"` // no second farm node is alive and able to run the task
 }
 
 // Source is a segment, where to read it, and which of its verdicts count.

@@ -64,6 +64,11 @@ func ChildMain() {
 		childMainCalled.Store(true)
 		return
 	}
+	// A helper that an algorithm starts must neither hold the pool's files nor take itself for a child.
+	_ = os.Unsetenv(childVariable)
+	for fd := ordersFD; fd < papersFD+paperFiles; fd++ {
+		syscall.CloseOnExec(fd)
+	}
 	// These signals are sent to the whole process group. A child that exited before its parent did would cast suspicion
 	// on an innocent event.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
@@ -166,20 +171,20 @@ func awaitOrder() (slot uint16, err error) {
 	}
 }
 
-// Enter shows the watchdog that the child has got further, and into which algorithm.
-func (c *child) Enter(algorithm int) {
+// Enter shows the watchdog that the child has got further, and into which instance of an algorithm.
+func (c *child) Enter(instance int) {
 	c.state.progress.Add(1)
-	c.state.running.Store(int64(algorithm))
+	c.state.running.Store(int64(instance))
 }
 
 // SetUp runs an algorithm's set-up, whose time counts neither toward the watchdog's limits for events nor toward Clock.
 // It reports whether the batch is still wanted.
-func (c *child) SetUp(algorithm int, setUp func()) (wanted bool) {
+func (c *child) SetUp(instance int, setUp func()) (wanted bool) {
 	c.Clock()
-	c.Enter(algorithm)
+	c.Enter(instance)
 	c.state.settingUp.Store(true)
 	defer func() {
-		c.Enter(algorithm)
+		c.Enter(instance)
 		c.state.settingUp.Store(false)
 		c.watch = startStopwatch()
 	}()
@@ -208,12 +213,15 @@ func (c *child) work(s *slot) (reply byte) {
 		return replyBadMenu
 	}
 	ev.Fatal, c.slot, c.watch, c.stageBegan = parcel.SetOfBytes(s.fatal[:s.fatalBytes]), s, startStopwatch(), c.cpu
+	// Among others, an event whose formulas take long is set aside like any slow one. Alone, it gets the time.
+	if ev.BeforeFormula = nil; s.alone {
+		ev.BeforeFormula = func() { c.state.progress.Add(1) }
+	}
 	for i, ok := s.claim(c.number, 0); ok; i, ok = s.claim(c.number, i+1) {
 		e := &s.entries[i]
 		switch s.task {
 		case fingerprint:
-			e.fingerprint = ev.Fingerprint(int(e.id))
-			c.Enter(noAlgorithm)
+			c.fingerprint(ev, e)
 		case examine:
 			ev.Load(c.view(s, i))
 			c.examine(ev, s.papers[i])

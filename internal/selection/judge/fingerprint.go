@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
 	"k8s.io/utils/lru"
 
@@ -68,25 +69,75 @@ func takeFingerprints(ctx context.Context, m *menu.Menu) (_ map[string]string, e
 	defer func() { err = errors.Join(err, pool.Close()) }()
 	all := map[string]string{}
 	for i, spec := range m.Algorithms {
-		b := Batch{Menu: m, Boards: menu.FixedBoards, IDs: []uint64{uint64(i)}, fingerprints: true, alone: true}
-		b.onResult = func(_ int, r *result) {
-			switch r.death {
-			case alive:
-				all[spec.Name] = fmt.Sprintf("%016x", r.fingerprint)
-			case crashed, hung:
-				all[spec.Name] = menu.FatalFingerprint
-			default: // not the algorithm's doing, unless it happens every time
-			}
-		}
-		for try := 0; all[spec.Name] == "" && try < maxBlamelessTries; try++ {
-			if _, err := pool.run(ctx, b, make([]parcel.Outcome, 1)); err != nil {
-				return nil, err
-			}
-		}
-		if all[spec.Name] == "" {
-			all[spec.Name] = menu.FatalFingerprint
+		if all[spec.Name], err = pool.fingerprint(ctx, m, i); err != nil {
+			return nil, err
 		}
 	}
 	fingerprinted.Add(m.Version, all)
 	return all, nil
+}
+
+// A fingerprint's entry has the algorithm in the low half of its ID. The high half is 0 for all the events together,
+// or else the place of one of them plus 1.
+const placeShift = 32
+
+// mostHangs is after how many hangs the rest of the fixed events, or of the examples, is left out.
+const mostHangs = 2
+
+// fingerprint takes one algorithm's. If it ends its process, as it may on the fixed events of a detector that is not
+// its own, it is given the events one at a time, so that a death hides only one event's rows.
+func (p *Pool) fingerprint(ctx context.Context, m *menu.Menu, algorithm int) (string, error) {
+	r, err := p.hash(ctx, m, uint64(algorithm))
+	if err != nil || r.death == alive {
+		return fmt.Sprintf("%016x", r.fingerprint), err
+	}
+	var survived []byte
+	var fixedHangs, exampleHangs int
+	for place := 0; exampleHangs < mostHangs; place++ {
+		hangs := &exampleHangs
+		if place < menu.FixedEvents {
+			if hangs = &fixedHangs; fixedHangs == mostHangs {
+				continue
+			}
+		}
+		if r, err = p.hash(ctx, m, uint64(algorithm)|uint64(place+1)<<placeShift); err != nil {
+			return "", err
+		} else if r.noSuchEvent || r.death != alive && r.culprit == noAlgorithm { // the second is Spec.Examples itself
+			break
+		}
+		switch r.death {
+		case alive:
+			survived = fmt.Appendf(survived, "%d %x\n", place, r.fingerprint)
+		case hung:
+			*hangs++
+		default:
+		}
+	}
+	if len(survived) == 0 {
+		return menu.FatalFingerprint, nil
+	}
+	return fmt.Sprintf("%016x", xxh3.Hash(survived)), nil
+}
+
+// hash has a child do one fingerprint's entry. A death from outside counts only if it happens every time.
+func (p *Pool) hash(ctx context.Context, m *menu.Menu, id uint64) (last result, err error) {
+	b := Batch{Menu: m, Boards: menu.FixedBoards, IDs: []uint64{id}, fingerprints: true, alone: true, onResult: func(_ int, r *result) { last = *r }}
+	for range maxBlamelessTries {
+		if _, err = p.run(ctx, b, make([]parcel.Outcome, 1)); err != nil || last.death != killed {
+			break
+		}
+	}
+	return last, err
+}
+
+// fingerprint is the child's side of hash.
+func (c *child) fingerprint(ev *evaluator, e *entry) {
+	algorithm, exists := int(uint32(e.id)), true
+	if place := int(e.id>>placeShift) - 1; place < 0 {
+		e.fingerprint = ev.Fingerprint(algorithm)
+	} else {
+		e.fingerprint, exists = ev.FingerprintOn(algorithm, place)
+	}
+	e.noSuchEvent = !exists
+	c.Enter(noAlgorithm)
 }

@@ -29,14 +29,40 @@ func init() {
 			},
 		})
 	}
+	trigger.Register(trigger.Spec{
+		Name: "picky", Version: 1, Stage: 1, Columns: []string{"pt"}, Needs: []string{"toy_particles"}, Examples: examples(0),
+		New: func(trigger.Setup) trigger.Algorithm {
+			return trigger.Func(func(in *trigger.Input, out *trigger.Table) {
+				if len(in.Event.Offsets) != menutest.Boards {
+					os.Exit(3)
+				}
+				out.Add(in.Needs[0].Values[0])
+			})
+		},
+	})
 }
 
 func TestFingerprintsSurviveAnyAlgorithm(t *testing.T) {
 	t.Parallel()
 	text := menutest.Text + "  - {name: all, stream: extra, stage1: [{algorithm: hangs}, {algorithm: exits}, {algorithm: panics}, {algorithm: works}]}"
 	got, err := Fingerprints(t.Context(), menutest.Parse(t, text))
-	if err != nil || got["hangs"] != menu.FatalFingerprint || got["exits"] != menu.FatalFingerprint || len(got["panics"]) != 16 || got["works"] == got["panics"] {
+	if err != nil || len(got["hangs"]) != 16 || got["hangs"] == got["works"] || got["exits"] != menu.FatalFingerprint || len(got["panics"]) != 16 || got["works"] == got["panics"] {
 		t.Errorf("got %v: %v", got, err)
+	}
+}
+
+func TestAnAlgorithmThatExitsOnForeignEventsIsKnownByItsExamples(t *testing.T) {
+	t.Parallel()
+	// Another gain stands for another program's code.
+	of := func(gain string) string {
+		got, err := Fingerprints(t.Context(), menutest.Parse(t, menutest.Text+"  - {name: l, stream: extra, stage1: [{algorithm: picky}]}\ncalibration: {toy_gain: "+gain+"}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return got["picky"]
+	}
+	if first, changed := of("1"), of("2"); first == changed {
+		t.Errorf("both have the fingerprint %q", first)
 	}
 }
 

@@ -45,17 +45,21 @@ func (m *measures) record(r *result, b *Batch) {
 	}
 }
 
-// recordDeath counts a child's death against the algorithm that it was in.
+// recordDeath counts a child's death against the algorithm that it was in. One on part of an event may be due to a
+// board that was not fetched. That event is built whole, and shows then whether the failure is real.
 func (m *measures) recordDeath(r *result, b *Batch) {
-	if r.culprit == noAlgorithm {
-		return
+	switch {
+	case r.culprit == noAlgorithm || b.Partly:
+	case b.alone:
+		m.count(api.AlgorithmFatal, b.Menu, b.Menu.AlgorithmOf(int(r.culprit)))
+	default:
+		m.count(api.AlgorithmStops, b.Menu, b.Menu.AlgorithmOf(int(r.culprit)))
 	}
-	if !b.alone {
-		m.count(api.AlgorithmStops, b.Menu, int(r.culprit))
-	}
-	if r.death == crashed || r.death == hung {
-		m.count(api.AlgorithmFatal, b.Menu, int(r.culprit))
-	}
+}
+
+// recordTrial counts an event that has been judged alone, with whatever outcome.
+func (m *measures) recordTrial(under *menu.Menu) {
+	m.Counter(telemetry.Labelled(api.AlgorithmTrials, under.Version)).Add(1)
 }
 
 func (m *measures) count(family string, of *menu.Menu, algorithm int) {

@@ -162,7 +162,7 @@ func (p *Pipeline) Waiting() bool { return p.waiting.Load() }
 func (c *chunk) takes(next *Case) bool {
 	n := len(c.IDs)
 	return n == 0 || n < ChunkEvents && 4*c.Boards*(n+1) <= tableBytes && c.end < c.OffsetsAt+tableBytes+chunkFill &&
-		c.Run == next.Run && c.Menu == next.Menu && c.Setting == next.Setting && c.Boards == next.Boards && c.fatal == next.Failing
+		c.Run == next.Run && c.Menu == next.Menu && c.Setting == next.Setting && c.Boards == next.Boards && c.fatal == next.Menu.Instances(next.Failing)
 }
 
 func (p *Pipeline) load(c *chunk, next *Case) {
@@ -173,7 +173,7 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 	event.Index(arena.Bytes, from, to, next.Run, next.ID, 0, offsets)
 	missing := next.Setting.Mask(offsets)
 	c.Run, c.Menu, c.Setting, c.Boards = next.Run, next.Menu, next.Setting, next.Boards
-	if c.fatal = next.Failing; next.paper != 0 {
+	if c.fatal = next.Menu.Instances(next.Failing); next.paper != 0 {
 		c.papers = append(c.papers, next.paper)
 	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
@@ -191,7 +191,7 @@ func (p *Pipeline) send(ctx context.Context, c *chunk) {
 		for i := range c.out {
 			j := &c.judged[i]
 			if j.Outcome = c.out[i]; err == nil && j.Reason == parcel.Suspect && p.Isolate {
-				j.Outcome, j.Fatal, err = p.pool.judgeAlone(ctx, c.part(i, i+1))
+				j.Outcome, j.Fatal, err = judgeAlone(ctx, p.pool.config, c.part(i, i+1))
 			}
 		}
 		c.done <- err

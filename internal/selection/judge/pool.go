@@ -71,8 +71,8 @@ type Batch struct {
 	Progress *atomic.Uint64
 
 	alone        bool       // the child does nothing else, and gets its full time
-	fatal        parcel.Set // algorithms that fail without running
-	fingerprints bool       // the IDs are algorithms to take the fingerprints of
+	fatal        parcel.Set // instances that fail without running
+	fingerprints bool       // the IDs name algorithms to take the fingerprints of
 	papers       []int64    // unless empty, the number of a question about each of at most ChunkEvents events
 	onResult     func(i int, r *result)
 }
@@ -127,6 +127,7 @@ type Pool struct {
 	limits   limits
 	measures measures
 	costs    costs
+	probes   probes
 }
 
 // NewPool starts the children, and returns once they are ready. One more than
@@ -156,7 +157,11 @@ func newPool(config PoolConfig, spares int) (*Pool, error) {
 	for number := range s.children {
 		p.running.Go(func() { p.supervise(number, started) })
 	}
-	p.running.Go(p.watch)
+	if p.running.Go(p.watch); spares > 0 { // only the beam's pool has any
+		p.probes.next = make(chan probe, 1)
+		p.probes.wanted.Store(true)
+		p.running.Go(p.runProbes)
+	}
 	for range s.children {
 		if err := <-started; err != nil {
 			return nil, errors.Join(fmt.Errorf("start a judging process: %w", err), p.Close())
@@ -294,6 +299,7 @@ func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Durati
 			continue
 		case e.death != alive:
 			p.measures.recordDeath(&e.result, b)
+			p.offerProbe(b.part(i, i+1))
 		}
 		if out[i] = (parcel.Outcome{Reason: e.reason, Partly: e.partly}); e.hasSets {
 			s.widths.read(s.setsOf(i), &out[i], &sets)

@@ -30,7 +30,7 @@ type settings struct {
 // childState is what a child shows to the watchdog.
 type childState struct {
 	progress atomic.Uint64 // changes whenever the child is not stuck in an algorithm
-	running  atomic.Int64  // the last algorithm to start on its current entry, or one of those below
+	running  atomic.Int64  // the last instance to start on its current entry, or one of those below
 	// settingUp means that the running algorithm is in its Spec.New.
 	settingUp atomic.Bool
 	_         [108]byte // a cache line of its own
@@ -54,7 +54,7 @@ const (
 	stageOne task = iota
 	screen        // stage one on part of an event
 	bothStages
-	fingerprint // the entry's ID is an algorithm
+	fingerprint // the entry's ID names an algorithm
 	examine     // answer the question on the entry's paper
 )
 
@@ -72,6 +72,7 @@ type slot struct {
 	boards    int
 	level     int
 	early     bool
+	alone     bool
 	offsetsAt int
 	papers    [ChunkEvents]int64
 	widths    setWidths
@@ -80,7 +81,7 @@ type slot struct {
 	textBytes  int
 	text       [menu.MaxTextBytes]byte
 	fatalBytes int
-	fatal      [parcel.MaxMember/8 + 1]byte // a set of algorithms
+	fatal      [parcel.MaxMember/8 + 1]byte // a set of instances
 
 	costs   slotCosts
 	entries [slotEntries]entry
@@ -128,6 +129,7 @@ func (s *slot) post(b *Batch) (events int) {
 	s.next.Store(0)
 	s.count, s.task, s.run, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Run, b.Boards, b.OffsetsAt
 	s.level, s.early, s.widths, s.fatalBytes = b.Setting.Level, b.Setting.Early, widthsOf(b.Menu), copy(s.fatal[:], b.fatal)
+	s.alone = b.alone
 	var version [len(s.version)]byte
 	if copy(version[:], b.Menu.Version); version != s.version {
 		s.version, s.textBytes = version, copy(s.text[:], b.Menu.Text)
@@ -176,7 +178,7 @@ type result struct {
 	reason  parcel.Reason
 	partly  bool
 	hasSets bool
-	// If the child died on the entry: how, and in which algorithm.
+	// If the child died on the entry: how, and in which instance of an algorithm.
 	death   death
 	culprit int32
 
@@ -184,6 +186,7 @@ type result struct {
 	cpu         [2]time.Duration // of each
 	longest     time.Duration    // of either, before any padding
 	fingerprint uint64
+	noSuchEvent bool // to take the fingerprint on
 	failures    shortList[failure]
 	points      shortList[point]
 }

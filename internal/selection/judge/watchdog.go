@@ -132,8 +132,8 @@ func (p *Pool) look(a assignment) (ran bool) {
 	running, settingUp, cpu := state.running.Load(), state.settingUp.Load(), cpuOf(pid)
 	ran = a.stall.look(state.progress.Load(), cpu, func() processState { return stateOf(pid) })
 	algorithm := ""
-	if running >= 0 && int(running) < len(a.batch.Menu.Algorithms) {
-		algorithm = a.batch.Menu.Algorithms[running].Name
+	if m := a.batch.Menu; running >= 0 && len(m.Algorithms) > 0 { // it may still show the last batch's
+		algorithm = m.Algorithms[m.AlgorithmOf(int(running))].Name
 	}
 	switch {
 	case a.stall.stopped >= frozenLimit:

@@ -45,6 +45,12 @@ func (w *worker) kill(as death) {
 	_ = w.process.Kill() // it fails only if the child is dead
 }
 
+// noteExit ends the wait for the child's replies. Their pipe may stay open, in a helper that the child has started.
+func (w *worker) noteExit(exit error) {
+	_ = w.replies.SetReadDeadline(time.Now()) // it fails only if the pipe is closed
+	w.exited <- exit
+}
+
 // deathBy is how a child ended, given how it exited.
 func (w *worker) deathBy(exit error) death {
 	if as := death(w.killedAs.Load()); as != alive {
@@ -122,7 +128,7 @@ func (p *Pool) start(number int) (_ *worker, err error) {
 	}
 	if err == nil {
 		files := append([]*os.File{orders, replies, arena, p.memory.file, profiles}, p.config.papers...)
-		w.process, err = launch(childCommand(p.closed, number, files...), w.exited)
+		w.process, err = launch(childCommand(p.closed, number, files...), w.noteExit)
 	}
 	closeFiles(orders, replies, arena, profiles)
 	if err != nil {
@@ -150,16 +156,16 @@ func childCommand(ctx context.Context, number int, files ...*os.File) *exec.Cmd 
 	return cmd
 }
 
-// launch starts cmd and sends its end to exited. The parent-death signal is
+// launch starts cmd and gives its end to exited. The parent-death signal is
 // tied to the thread that forks, so that thread is held for the child's life.
-func launch(cmd *exec.Cmd, exited chan<- error) (*os.Process, error) {
+func launch(cmd *exec.Cmd, exited func(error)) (*os.Process, error) {
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
 		if started <- err; err == nil {
-			exited <- cmd.Wait()
+			exited(cmd.Wait())
 		}
 	}()
 	err := <-started

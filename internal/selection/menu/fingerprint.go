@@ -41,8 +41,8 @@ func (m *Menu) WithFingerprints(program string, fingerprints map[string]string) 
 	})
 }
 
-// FatalFingerprint is the fingerprint of an algorithm that killed or hung its process on the fixed events. It says
-// nothing about the algorithm's rows. Earlier releases also gave it to an algorithm whose set-up took over 2 s.
+// FatalFingerprint is the fingerprint of an algorithm that killed or hung its process on every event tried. It
+// says nothing about the algorithm's rows. Earlier releases also gave it for one such event, or a set-up of over 2 s.
 const FatalFingerprint = "fatal"
 
 // FatalAlgorithms returns the indexes in Algorithms of the algorithms that have the FatalFingerprint.
@@ -87,22 +87,48 @@ func (m *Menu) Changed(fingerprints map[string]string) (changed []ChangedError) 
 //go:embed fixed.events
 var fixedEvents []byte
 
-// FixedBoards is the size of their detector.
-const FixedBoards = 24
+// FixedBoards is the size of their detector, and FixedEvents their number.
+const (
+	FixedBoards = 24
+	FixedEvents = 33
+)
 
-// Fingerprint hashes the rows that one of the menu's Algorithms gives on the fixed events, and the events on which it
-// fails. The hash ignores how much work the algorithm does, so an algorithm may be made faster. The algorithm runs in
-// this process, and may kill or hang it.
-func (ts *tables) Fingerprint(algorithm int) uint64 {
-	var events []event.Event
+func parseFixedEvents() (events []event.Event) {
 	for rest := fixedEvents; len(rest) > 0; {
 		end := 4 + binary.LittleEndian.Uint32(rest)
 		e, _ := event.Parse(rest[4:end], 1, uint64(len(events)), FixedBoards)
 		events, rest = append(events, e), rest[end:]
 	}
+	return events
+}
+
+func (ts *tables) examples(algorithm int) []event.Event {
 	if examples := ts.menu.Algorithms[algorithm].Examples; examples != nil {
-		events = append(events, examples()...)
+		return examples()
 	}
+	return nil
+}
+
+// Fingerprint hashes the rows that one of the menu's Algorithms gives on the fixed events and then on its examples, and
+// the events on which it fails. The hash ignores how much work the algorithm does, so an algorithm may be made faster.
+// The algorithm runs in this process, and may kill or hang it.
+func (ts *tables) Fingerprint(algorithm int) uint64 {
+	return ts.hashRows(algorithm, append(parseFixedEvents(), ts.examples(algorithm)...))
+}
+
+// FingerprintOn is Fingerprint for just one of those events, if there are so many.
+func (ts *tables) FingerprintOn(algorithm, place int) (hash uint64, exists bool) {
+	events := parseFixedEvents()
+	if place >= len(events) {
+		events = append(events, ts.examples(algorithm)...)
+	}
+	if place >= len(events) {
+		return 0, false
+	}
+	return ts.hashRows(algorithm, events[place:place+1]), true
+}
+
+func (ts *tables) hashRows(algorithm int, events []event.Event) uint64 {
 	var own tables
 	var text []byte
 	for _, e := range events {

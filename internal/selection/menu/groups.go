@@ -132,7 +132,7 @@ func (ev *Evaluator) examineGroup(g *group, dropped bool) {
 		}
 	}
 	candidates, good := ev.fillAll(g.first)
-	if good && (candidates < g.least || shut(g.gate)) {
+	if good && (candidates < g.least || ev.shut(g.gate)) {
 		return
 	}
 	safe := good && g.first != nil && candidates <= g.safe

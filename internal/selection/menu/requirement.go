@@ -95,13 +95,13 @@ func (ts *tables) workOut(r *requirement, line int) answer {
 	switch {
 	case !good:
 		return failed
-	case candidates < r.least, shut(r.gate):
+	case candidates < r.least, ts.shut(r.gate):
 		return unmet
 	case r.formula == nil:
 		return r.count()
 	}
 	start := ts.now()
-	holds, ok := r.formula.Holds()
+	holds, ok := ts.holds(r.formula)
 	switch r.took = ts.now() - start; {
 	case !ok:
 		ts.failures = append(ts.failures, Failure{r.tables[0].index, Exhausted, r.tables[0].spec.Name, nil, ts.menu.Lines[line].Name})
@@ -112,11 +112,18 @@ func (ts *tables) workOut(r *requirement, line int) answer {
 	return unmet
 }
 
-func shut(gate *formula.Program) bool {
+func (ts *tables) holds(p *formula.Program) (holds, ok bool) {
+	if ts.BeforeFormula != nil {
+		ts.BeforeFormula()
+	}
+	return p.Holds()
+}
+
+func (ts *tables) shut(gate *formula.Program) bool {
 	if gate == nil {
 		return false
 	}
-	holds, ok := gate.Holds()
+	holds, ok := ts.holds(gate)
 	return ok && !holds
 }
 

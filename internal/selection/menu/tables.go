@@ -10,17 +10,30 @@ import (
 	"valmont.example/kestrel/trigger"
 )
 
-// Supervisor watches over the process in which algorithms run. It identifies each algorithm by its index in the menu's
-// Algorithms, and so can tell which one killed or hung the process.
+// Supervisor watches over the process in which algorithms run. It identifies each algorithm by its instance number
+// (see [Menu.Instances]), and so can tell which one killed or hung the process, and under whose constants.
 type Supervisor interface {
 	// SetUp calls setUp, which makes an instance of an algorithm, and reports
 	// whether the current event is still wanted afterwards.
-	SetUp(algorithm int, setUp func()) (wanted bool)
+	SetUp(instance int, setUp func()) (wanted bool)
 	// Enter is called as an algorithm starts on an event.
-	Enter(algorithm int)
+	Enter(instance int)
 	// Clock is the processor time that has been spent on events. It stands still in SetUp.
 	Clock() time.Duration
 }
+
+// Instances numbers the instances of some of the menu's Algorithms. An algorithm's own index stands for its instance
+// under stage one's constants, and that plus len(Algorithms) for a second one, if stage two's constants differ.
+func (m *Menu) Instances(algorithms parcel.Set) parcel.Set {
+	var numbers []int
+	for i := range algorithms.All() {
+		numbers = append(numbers, i, len(m.Algorithms)+i)
+	}
+	return parcel.SetOf(numbers...)
+}
+
+// AlgorithmOf is the index in Algorithms of an instance's algorithm.
+func (m *Menu) AlgorithmOf(instance int) int { return instance % len(m.Algorithms) }
 
 type unsupervised struct{}
 
@@ -33,9 +46,12 @@ func (unsupervised) Clock() time.Duration           { return 0 }
 type tables struct {
 	// Supervisor is told what runs. The default one does nothing.
 	Supervisor Supervisor
-	// Fatal holds the algorithms that are known to kill or hang the process on the current event. They fail without
+	// Fatal holds the instances that are known to kill or hang the process on the current event. They fail without
 	// running.
 	Fatal parcel.Set
+	// BeforeFormula, unless nil, is called before each formula is worked out. One formula's steps are bounded, and a
+	// wide menu's together can take longer than any algorithm may.
+	BeforeFormula func()
 	// Timed turns on the timing of algorithms and formulas, for [Evaluator.Cost] and [Evaluator.Apportion].
 	Timed bool
 
@@ -62,6 +78,7 @@ type stage struct {
 type table struct {
 	trigger.Table
 	index     int
+	instance  int
 	spec      *trigger.Spec
 	needs     []*table
 	stage     int               // whose constants it has
@@ -134,7 +151,7 @@ func newTables(m *Menu, boards int) tables {
 		}
 		for i := range own {
 			if spec := &m.Algorithms[i]; s == 0 || m.recalibrated(spec.Name) {
-				own[i] = &table{Table: trigger.Table{Width: len(spec.Columns), Columns: spec.Columns}, index: i, spec: spec, stage: s + 1}
+				own[i] = &table{Table: trigger.Table{Width: len(spec.Columns), Columns: spec.Columns}, index: i, instance: s*len(own) + i, spec: spec, stage: s + 1}
 			} else {
 				own[i] = ts.stages[0].tables[i]
 			}
@@ -225,7 +242,7 @@ func (ts *tables) fill(t *table) bool {
 			return false
 		}
 	}
-	if ts.Fatal.Has(t.index) {
+	if ts.Fatal.Has(t.instance) {
 		ts.fail(t, Fatal, nil)
 	} else if !ts.needsWhole && !ts.unwanted {
 		ts.run(t)
@@ -243,12 +260,12 @@ func (ts *tables) run(t *table) {
 	}()
 	if t.algorithm == nil {
 		setUp := func() { t.algorithm = t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards)) }
-		if ts.unwanted = !ts.Supervisor.SetUp(t.index, setUp); ts.unwanted {
+		if ts.unwanted = !ts.Supervisor.SetUp(t.instance, setUp); ts.unwanted {
 			returned = true
 			return
 		}
 	}
-	ts.Supervisor.Enter(t.index)
+	ts.Supervisor.Enter(t.instance)
 	t.Reset()
 	in, start := t.given.of(&ts.event, t.needs), ts.now()
 	ts.ran = append(ts.ran, t)

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	// witnessWait is how long a silent farm node is waited for to confirm a crash. It outlasts a restart or a short cut,
+	// so that those do not leave a sick node's word to stand alone.
+	witnessWait = 30 * time.Second
+	// If no node has been heard for deafAfter, the leader may be what was away, and the wait begins again.
+	deafAfter = 5 * time.Second
+)
+
+// witnesses knows which farm nodes could repeat an algorithm's failure.
+type witnesses struct {
+	since, until time.Time // the leader has heard from the farm throughout
+	last         map[string]lastWord
+}
+
+type lastWord struct {
+	at      time.Time
+	refused []string // menus
+}
+
+func (w *witnesses) hear(node string, refused []string, now time.Time) {
+	if w.last == nil {
+		w.last = map[string]lastWord{}
+	}
+	if now.Sub(w.until) > deafAfter {
+		w.since = now
+	}
+	w.until, w.last[node] = now, lastWord{now, refused}
+}
+
+// Witnesses is the number of farm nodes that can run a menu, and are alive or still waited for.
+func (ls *leases) Witnesses(version string, now time.Time) int {
+	ls.now = now
+	return ls.countWitnesses([]string{version}, nil)
+}
+
+func (ls *leases) countWitnesses(menus []string, moves []api.Move) (nodes int) {
+	w := &ls.witnesses
+	allAwaited := ls.now.Sub(w.until) > deafAfter || ls.now.Sub(w.since) < witnessWait
+	for name, m := range ls.members.byName {
+		last := w.last[name]
+		awaited := allAwaited || ls.now.Sub(last.at) < witnessWait
+		if m.Node.Role == site.Farm && m.Standing == api.Present && awaited && firstRefused(menus, last.refused, moves) < 0 {
+			nodes++
+		}
+	}
+	return nodes
+}
+
+// firstRefused is the index of the first of a task's menus that a node has refused and would need, or -1.
+func firstRefused(menus, refused []string, moves []api.Move) int {
+	return slices.IndexFunc(menus, func(version string) bool {
+		return slices.Contains(refused, version) && !slices.ContainsFunc(moves, func(m api.Move) bool { return m.From == version })
+	})
+}

@@ -1,0 +1,75 @@
+package judge
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+const (
+	// probeMemory is how soon a suspect must follow the last to be probed.
+	probeMemory = 20 * time.Second
+	// longestProbePause leaves a hang's probes a fifth of one core.
+	longestProbePause = 4 * CPULimit
+)
+
+// probes tries a few of stage one's suspects alone, at once. That decides nothing. It only tells control whether an
+// algorithm is failing or slow, which stage two's trials would tell hours later if it lags or is held.
+type probes struct {
+	wanted atomic.Bool
+	next   chan probe // has room for the one that is wanted
+}
+
+// probe is a batch of one event, and a copy of its fragments.
+type probe struct {
+	Batch
+	fragments []byte
+}
+
+// offerProbe copies a suspect, if one is wanted.
+func (p *Pool) offerProbe(b Batch) {
+	if b.task() != stageOne || !p.probes.wanted.CompareAndSwap(true, false) {
+		return
+	}
+	arena := p.config.Arena
+	e := event.Event{Data: arena.Bytes, Offsets: arena.Offsets(b.OffsetsAt, b.Boards)}
+	p.probes.next <- probe{Batch{Menu: b.Menu, Setting: b.Setting, Run: b.Run, Boards: b.Boards, IDs: []uint64{b.IDs[0]}}, e.AppendTo(nil)}
+}
+
+// runProbes runs until the pool closes. The longer suspects keep coming, the fewer it tries.
+func (p *Pool) runProbes() {
+	var pause time.Duration
+	for since := (time.Time{}); ; since = time.Now() {
+		select {
+		case <-p.closed.Done():
+			return
+		case next := <-p.probes.next:
+			if time.Since(since) > probeMemory {
+				pause = 0
+			} else {
+				if err := p.try(next); err != nil && p.closed.Err() == nil {
+					slog.Warn("cannot try a suspect alone", "error", err)
+				}
+				pace.Sleep(p.closed, pause)
+				pause = min(2*pause+time.Second, longestProbePause)
+			}
+			p.probes.wanted.Store(true)
+		}
+	}
+}
+
+func (p *Pool) try(next probe) error {
+	table := (4*next.Boards + 7) &^ 7
+	arena, err := NewArena(table + len(next.fragments))
+	if err != nil {
+		return err
+	}
+	end := table + copy(arena.Bytes[table:], next.fragments)
+	event.Index(arena.Bytes, table, end, next.Run, next.IDs[0], 0, arena.Offsets(0, next.Boards))
+	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Quiet: true, Metrics: p.config.Metrics}, next.Batch)
+	return errors.Join(err, arena.Close())
+}
