@@ -63,14 +63,16 @@ func (d disks) takenFrom(n site.Node, index int) bool {
 // storeData matches the file by which a store's disk belongs to a ledger.
 const storeData = "ledger-*"
 
-// strays lists the stores' folders that hold data and have run at no address here.
-// They were carried from another machine, or an earlier release wrote them.
+// storeSegments matches the files in which a store keeps results.
+const storeSegments = "*/*.seg"
+
+// strays lists the stores' folders that hold data and have run at no address that the site file lists.
+// Their machine has a new address, or they were carried from another, or an earlier release wrote them.
 func (d disks) strays() (indexes []int) {
 	entries, _ := os.ReadDir(d.Dir)
-	known := slices.Collect(maps.Values(d.indexAt))
 	for _, entry := range entries {
 		number, isStore := strings.CutPrefix(entry.Name(), string(site.Store)+"-")
-		if index, err := strconv.Atoi(number); isStore && err == nil && !slices.Contains(known, index) && d.has(index, storeData) {
+		if index, err := strconv.Atoi(number); isStore && err == nil && !d.takenFrom(site.Node{}, index) && d.has(index, storeData) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -78,30 +80,36 @@ func (d disks) strays() (indexes []int) {
 }
 
 // storeIndex chooses the folder of the store at n's address. A folder with data decides. For an empty
-// one the number is only a guess, which control corrects.
-func (d disks) storeIndex(n site.Node) int {
+// one the number is only a guess, which control corrects. A store at a new address never starts empty beside data that
+// no listed address claims, unless its own folder has been made for it: that would pass for the data's loss.
+func (d disks) storeIndex(n site.Node) (int, error) {
 	last, ran := d.indexAt[n.DataAddr()]
 	ran = ran && !d.takenFrom(n, last)
 	placeIsFree, strays := !d.takenFrom(n, n.Index), d.strays()
-	switch {
-	case ran && d.has(last, storeData):
-		return last
-	case placeIsFree && d.has(n.Index, storeData):
-		return n.Index
-	case len(strays) == 1 && d.aloneHere(n):
-		return strays[0]
-	case ran:
-		return last
-	case placeIsFree:
-		return n.Index
+	fresh := n.Index
+	if !placeIsFree {
+		fresh = slices.Max(slices.AppendSeq(slices.Clone(strays), maps.Values(d.indexAt))) + len(d.Of(d.role))
 	}
-	return slices.Max(slices.AppendSeq(strays, maps.Values(d.indexAt))) + len(d.Of(d.role))
+	switch _, unmade := os.Stat(d.folder(fresh)); {
+	case ran && d.has(last, storeData):
+		return last, nil
+	case placeIsFree && d.has(n.Index, storeData):
+		return n.Index, nil
+	case len(strays) == 1 && d.aloneHere(n):
+		return strays[0], nil
+	case ran:
+		return last, nil
+	case unmade != nil && slices.ContainsFunc(strays, func(index int) bool { return d.has(index, storeSegments) }):
+		return 0, fmt.Errorf("no store has run at %s, and %s has data of stores %v, which the site file does not claim. If one of them is this store, "+
+			"write its number in %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, strays, addressFile(d.Site, n), d.folder(fresh))
+	}
+	return fresh, nil
 }
 
-// aloneHere reports whether no other node of the role has run in this folder.
+// aloneHere reports whether this folder has served no other node of the role than n, under whatever addresses.
 func (d disks) aloneHere(n site.Node) bool {
-	_, ran := d.indexAt[n.DataAddr()]
-	return len(d.indexAt) == 0 || len(d.indexAt) == 1 && ran
+	served := slices.Compact(slices.Sorted(maps.Values(d.indexAt)))
+	return len(served) == 0 || len(served) == 1 && !d.takenFrom(n, served[0])
 }
 
 // placeMatters has the roles whose number is fixed by their place in the site file. Each pattern matches the files that
@@ -117,8 +125,11 @@ func Recognize(s *site.Site, n site.Node) (site.Node, error) {
 	}
 	d := readDisks(s, n.Role)
 	if n.Role == site.Store {
-		n.Index = d.storeIndex(n)
-	} else if last, ran := d.indexAt[n.DataAddr()]; ran && last != n.Index && d.has(last, placeMatters[n.Role]) {
+		index, err := d.storeIndex(n)
+		n.Index = index
+		return n, err
+	}
+	if last, ran := d.indexAt[n.DataAddr()]; ran && last != n.Index && d.has(last, placeMatters[n.Role]) {
 		return n, fmt.Errorf("the site file makes %s %s, but that address ran %s-%d, whose data is in %s: put the entry back in its place, or move the folder to the machine that has that place now",
 			n.DataAddr(), n.Name(), n.Role, last, d.folder(last))
 	}
@@ -152,14 +163,17 @@ func lockDisks(s *site.Site) (*os.File, error) {
 	return folder, nil
 }
 
+func addressFile(s *site.Site, n site.Node) string {
+	return filepath.Join(s.Dir, addressFolder, string(n.Role)+"@"+n.DataAddr())
+}
+
 // recordAddress notes that n runs at its address.
 func recordAddress(s *site.Site, n site.Node) error {
-	folder, text := filepath.Join(s.Dir, addressFolder), fmt.Sprintln(n.Index)
-	path := filepath.Join(folder, string(n.Role)+"@"+n.DataAddr())
+	path, text := addressFile(s, n), fmt.Sprintln(n.Index)
 	if old, _ := os.ReadFile(path); n.Role == site.Farm || string(old) == text {
 		return nil
 	}
-	return errors.Join(durable.MakeDir(folder, 0o750), durable.WriteFile(path, []byte(text), 0o640))
+	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640))
 }
 
 // RenumberedError stops a store that started on an empty disk, at an address that control knows under another number.

@@ -73,3 +73,42 @@ func TestAReadoutOrControlNodeWithDataKeepsItsPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatMovesAfterItsPlaceHasChangedFindsItsDisk(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "a b c")
+	fillDisk(t, was, was.Nodes[2], "ledger-1")
+	for _, hosts := range []string{"moved b", "b again a"} {
+		s := listing(was.Dir, site.Store, hosts)
+		n := s.Nodes[len(s.Nodes)-2]
+		got, err := Recognize(s, n)
+		if err != nil || got.Index != 2 {
+			t.Fatalf("in %q, %s is %s, %v", hosts, n.Host, got.Name(), err)
+		}
+		fillDisk(t, s, got, "ledger-1")
+	}
+}
+
+func TestAStoreDoesNotStartEmptyBesideDataThatMayBeItsOwn(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "a b c")
+	for _, n := range was.Nodes {
+		fillDisk(t, was, n, "ledger-1")
+		fillDisk(t, was, n, "archive/1.seg")
+	}
+	s := listing(was.Dir, site.Store, "b moved")
+	n := s.Nodes[1]
+	if got, err := Recognize(s, n); err == nil || !strings.Contains(err.Error(), addressFile(s, n)) || !strings.Contains(err.Error(), "store-4") {
+		t.Fatalf("it is %s, %v", got.Name(), err)
+	}
+	if err := os.Mkdir(filepath.Join(s.Dir, "store-4"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, n); err != nil || got.Index != 4 {
+		t.Errorf("with a folder of its own it is %s, %v", got.Name(), err)
+	}
+	if err := os.WriteFile(addressFile(s, n), []byte("2\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, n); err != nil || got.Index != 2 {
+		t.Errorf("with its number written it is %s, %v", got.Name(), err)
+	}
+}
