@@ -1,7 +1,7 @@
 package menu
 
 import (
-	"maps"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/formula"
@@ -9,28 +9,39 @@ import (
 
 // Candidates marks the candidates of the current event that pass the whole of a line. Such a candidate passes every
 // requirement, in both stages, that takes candidates from its algorithm. The marks are rows of the tables that Table
-// returns. Candidates runs only the algorithms that the line would run, and marks nothing unless all of the line's
+// returns. Candidates runs only the algorithms that the line names, and marks nothing unless all of the line's
 // requirements hold.
 func (ev *Evaluator) Candidates(line int) formula.Marks {
 	passing := formula.Marks{}
 	for stage, requirements := range ev.lines[line].stages {
-		for _, r := range requirements {
+		for i, r := range requirements {
 			if ev.ask(r, line) != met {
 				return nil
 			}
 			marks := r.candidates()
-			// Stage two's constants may have changed what is found, and with it the rows' numbers.
-			maps.DeleteFunc(marks, func(algorithm string, _ parcel.Set) bool {
-				final := ev.Table(algorithm)
-				return final == nil || final.Len() != ev.named(stage+1, algorithm).Len()
-			})
+			if stage == 0 && slices.ContainsFunc(r.tables, func(t *table) bool { return t != ev.stages[1].tables[t.index] }) {
+				marks = ev.remark(ev.menu.Lines[line].Stage1[i], marks)
+			}
 			passing.And(marks)
 		}
 	}
 	return passing
 }
 
-// candidates marks the candidates that pass a requirement, which must be met.
+// remark replaces the marks of a stage-one requirement with those that it gives under stage two's constants. These may
+// change what is found and in what order, so no row of one stage can be matched with a row of the other.
+func (ev *Evaluator) remark(r Requirement, first formula.Marks) formula.Marks {
+	marks := formula.Marks{}
+	if !slices.ContainsFunc(r.Algorithms(), func(name string) bool { return ev.Table(name) == nil }) {
+		marks = ev.bind(2, r).candidates()
+	}
+	for algorithm := range first {
+		marks[algorithm] = marks[algorithm].Union("") // with no entry, all its candidates would count as passing
+	}
+	return marks
+}
+
+// candidates marks the candidates that pass a requirement.
 func (r *requirement) candidates() formula.Marks {
 	if r.formula != nil {
 		return r.formula.Candidates()

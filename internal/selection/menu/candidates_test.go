@@ -23,3 +23,17 @@ func TestACandidateFiresALineOnlyByPassingAllOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestMarksAreOfTheCandidatesThatStageTwosConstantsGive(t *testing.T) {
+	for line, want := range map[string]parcel.Set{
+		`stage1: ["any(toy_particles, pt > 20 and pt < 40)"]`:                                         parcel.SetOf(1),
+		`stage1: [{algorithm: toy_particles, cuts: [pt > 20, pt < 40]}]`:                              parcel.SetOf(1),
+		`stage1: ["any(toy_particles, pt > 20 and pt < 29)"], stage2: ["any(toy_particles, pt > 1)"]`: "",
+	} {
+		ev := evaluator(t, menutest.Text+"  - {name: probe, stream: physics, "+line+"}\nstage2_calibration: {toy_gain: 2}")
+		ev.Load(toy{Pt: []float64{5, 15, 25, 45}}.View(1, 1))
+		if got := ev.Candidates(2); got == nil || got["toy_particles"] != want {
+			t.Errorf("%s marks %q, want %q", line, got, want)
+		}
+	}
+}
