@@ -14,6 +14,7 @@
 #ifndef _GNU_SOURCE
 #define _GNU_SOURCE
 #endif
+#include <limits.h>
 #include <poll.h>
 #include <stdatomic.h>
 #include <stdbool.h>
@@ -62,7 +63,9 @@ struct kestrel_run {
 
 struct kestrel_feeder {
   uint16_t first_board, boards;
-  int patience_s; // how long the readout may be away before kestrel_wait gives up
+  // How long the readout may be away before kestrel_wait gives up, between runs and in one. The ring ends with the
+  // program, so the second is more than half of the longest readout_buffer.
+  int patience_s, run_patience_s;
 
   // The rest is the header's own. The staged packet is the events that are not in the ring yet.
   struct kestrel_ring *ring;
@@ -100,7 +103,7 @@ static inline struct kestrel_feeder *kestrel_open(void) {
   struct kestrel_feeder *f = calloc(1, sizeof *f);
   kestrel_check(f && (f->data = malloc(KESTREL_MAX_EVENT_BYTES)), "memory");
   f->first_board = kestrel_setting("KESTREL_FIRST_BOARD"), f->boards = kestrel_setting("KESTREL_BOARDS");
-  f->patience_s = 10, f->link = -1, f->seen = kestrel_clock(CLOCK_MONOTONIC);
+  f->patience_s = 10, f->run_patience_s = 1860, f->link = -1, f->seen = kestrel_clock(CLOCK_MONOTONIC);
   uint64_t size = kestrel_setting("KESTREL_RING_BYTES") / 8 * 8;
   f->file = memfd_create("ring", MFD_CLOEXEC);
   kestrel_check(f->file >= 0 && ftruncate(f->file, sizeof *f->ring + size) == 0, "the ring's file");
@@ -124,7 +127,7 @@ static inline uint32_t kestrel_crc32c(const struct kestrel_feeder *f, const char
   return ~crc;
 }
 
-// kestrel_flush moves the staged packet into the ring, or drops it if the ring is full.
+// kestrel_flush moves the staged packet into the ring, or drops it if the ring is full. An event that is too large is all zeros.
 static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r) {
   struct kestrel_ring *ring = f->ring;
   uint32_t events = f->staged.events, index_bytes = (events + events % 2) * 4, bytes = sizeof f->staged + index_bytes + f->staged_bytes;
@@ -135,7 +138,9 @@ static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r
     if (at != head) memset(ring->packets + head % ring->size, 0, 8);
     f->staged.header = (struct kestrel_header){KESTREL_PACKET, bytes - 8}, f->ends[events] = 0;
     char *to = mempcpy(ring->packets + at % ring->size, &f->staged, sizeof f->staged);
-    memcpy(mempcpy(to, f->ends, index_bytes), f->data, f->staged_bytes);
+    to = mempcpy(to, f->ends, index_bytes);
+    if (f->staged_bytes > KESTREL_MAX_EVENT_BYTES) memset(to, 0, f->staged_bytes);
+    else memcpy(to, f->data, f->staged_bytes);
     atomic_store(&ring->head, at + bytes);
   }
   f->staged.events = f->staged_bytes = 0;
@@ -167,15 +172,20 @@ static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r,
 
 // kestrel_event writes one collision: a payload for each board, in order. One with a NULL base is a board that has sent nothing.
 // It marks every few milliseconds and at each block's boundary; call kestrel_mark when no event has come for as long.
-// It returns false, and says why on standard error, if it leaves the event out. The run can go on.
+// It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
 static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
   size_t bytes = 0;
   for (int b = 0; b < f->boards; b++) bytes += payloads[b].iov_base ? 32 + (payloads[b].iov_len + 7) / 8 * 8 : 0;
-  if (bytes > KESTREL_MAX_EVENT_BYTES) return fprintf(stderr, "event %ju has %zu bytes: an event may have %d\n", (uintmax_t)id, bytes, KESTREL_MAX_EVENT_BYTES), false;
   if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
   if (beam_ns >= (int64_t)r->blocks * r->block_ns || beam_ns >= r->marked_ns + KESTREL_MARK_NS) kestrel_mark(f, r, beam_ns, id);
   if (id != r->next_id || f->staged_bytes + bytes > KESTREL_PACKET_BYTES || f->staged.events == KESTREL_PACKET_EVENTS) kestrel_flush(f, r);
   if (f->staged.events == 0) f->staged = (struct kestrel_packet){.run = r->number, .start = r->start, .first = id, .first_ns = beam_ns};
+  if (bytes > KESTREL_MAX_EVENT_BYTES) { // The readout must see that it is too large, or it would blame the boards for being silent.
+    f->ends[f->staged.events++] = f->staged_bytes = KESTREL_MAX_EVENT_BYTES + 8;
+    f->staged.last_ns = r->event_ns = beam_ns, r->next_id = id + 1;
+    kestrel_flush(f, r);
+    return fprintf(stderr, "event %ju has %zu bytes: an event may have %d\n", (uintmax_t)id, bytes, KESTREL_MAX_EVENT_BYTES), false;
+  }
   for (int b = 0; b < f->boards; b++) {
     if (!payloads[b].iov_base) continue;
     uint32_t length = 32 + (payloads[b].iov_len + 7) / 8 * 8;
@@ -252,14 +262,19 @@ static inline int kestrel_attach(struct kestrel_feeder *f) {
 }
 
 // kestrel_wait waits up to so many milliseconds for word from the readout. Call it every few milliseconds.
-// It returns false once the readout has been away for patience_s, when the program should end.
+// It returns false once the readout has been away too long, when the program should end.
 static inline bool kestrel_wait(struct kestrel_feeder *f, int milliseconds) {
   if (f->link < 0) f->link = kestrel_attach(f);
   if (f->link >= 0) f->seen = kestrel_clock(CLOCK_MONOTONIC);
   if (poll(&(struct pollfd){.fd = f->link, .events = POLLIN}, 1, milliseconds) > 0 && !kestrel_receive(f))
     close(f->link), f->link = -1, usleep(milliseconds * 1000);
   kestrel_send_marks(f);
-  return f->link >= 0 || kestrel_clock(CLOCK_MONOTONIC) - f->seen < f->patience_s * INT64_C(1000000000);
+  if (f->link >= 0) return true;
+  int patience_s = f->patience_s;
+  char folder[PATH_MAX];
+  for (int i = 0; i < f->run_count; i++)
+    if (!f->runs[i].ended && f->run_patience_s > patience_s && getcwd(folder, sizeof folder)) patience_s = f->run_patience_s;
+  return kestrel_clock(CLOCK_MONOTONIC) - f->seen < patience_s * INT64_C(1000000000);
 }
 
 #endif

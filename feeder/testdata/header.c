@@ -1,0 +1,17 @@
+// Checks the C header against a ring that no readout takes from. It exits 0 if the check that its argument names holds.
+#include "../../examples/c-feeder/kestrel_feeder.h"
+
+int main(int argc, char **argv) {
+  struct kestrel_feeder *f = kestrel_open();
+  struct kestrel_run *r = &f->runs[f->run_count++];
+  *r = (struct kestrel_run){.number = 1, .block_ns = 1000000000, .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
+  if (argc > 1 && strcmp(argv[1], "patience") == 0) {
+    f->seen -= 1799 * INT64_C(1000000000);
+    bool waits = kestrel_wait(f, 0);
+    r->ended = true;
+    return !waits || kestrel_wait(f, 0);
+  }
+  bool taken = kestrel_event(f, r, 7, 0, &(struct iovec){calloc(1, 9 << 20), 9 << 20});
+  struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
+  return taken || f->ring->head <= KESTREL_MAX_EVENT_BYTES || packet->first != 7 || packet->events != 1;
+}
