@@ -88,6 +88,10 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 	if call.Access == api.ForReaders {
 		limit = maxReaderBytes
 	}
+	decode := api.DecodeRequest
+	if call.Access == api.ForNodes { // one of another release must be understood well enough to be refused by name
+		decode = json.Unmarshal
+	}
 	answer := func(w http.ResponseWriter, r *http.Request) (any, error) {
 		peer := credentials.Peer(r.TLS)
 		if !allowed(call.Access, peer) {
@@ -107,7 +111,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 			return nil, err
 		}
 		var request Request
-		if err := json.Unmarshal(body, &request); err != nil && len(body) > 0 {
+		if err := decode(body, &request); err != nil {
 			return nil, api.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
 		c := caller{r.Context(), describe(peer, r), new(atomic.Bool)}

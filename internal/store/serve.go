@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -109,16 +110,19 @@ func (c *session) refuse(cause error) error {
 }
 
 func (c *session) read(ctx context.Context, request storewire.Request) error {
+	giveBack := func() {}
 	if !c.isNode {
 		c.userReads <- struct{}{}
-		defer func() { <-c.userReads }()
+		giveBack = func() { <-c.userReads }
 	}
 	if err := c.throttle.admit(ctx, request.Length); err != nil {
+		giveBack()
 		return err
 	}
 	buffer := disk.NewBuffer()
 	defer buffer.Free()
 	copied, cached, err := c.readSpan(request, buffer)
+	giveBack() // before the reply, which a user can be slow to take
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return c.reply(storewire.NotHere, 0)
@@ -133,10 +137,16 @@ func (c *session) read(ctx context.Context, request storewire.Request) error {
 		}
 		return c.socket.(*link.Socket).WriteSpan(reply.Append(buffer[:0]), cached)
 	}
-	if err = c.reply(storewire.OK, int64(len(copied))); err == nil {
-		_, err = c.socket.Write(copied)
+	if err := c.reply(storewire.OK, int64(len(copied))); err != nil {
+		return err
 	}
-	return err
+	for step := range slices.Chunk(copied, storewire.StepBytes) {
+		_ = c.socket.SetWriteDeadline(c.Clock.Now().Add(sendTimeout)) // if this fails, so does the write
+		if _, err := c.socket.Write(step); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readSpan reads what a request asks for. The bytes stay in the kernel's cache if the client is on

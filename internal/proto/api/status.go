@@ -182,6 +182,7 @@ type NodeStatus struct {
 	Rack     int       `json:"rack"`
 	Standing Standing  `json:"standing"`
 	Version  string    `json:"version,omitempty"` // of its program, with a hash of the executable
+	Dir      string    `json:"dir,omitempty"`     // where its machine keeps the nodes' folders
 	Alive    bool      `json:"alive"`
 	Ready    bool      `json:"ready"`
 	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began
