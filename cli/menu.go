@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/api"
@@ -97,6 +98,8 @@ func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, er
 	}
 	return parseNewMenu(argument, found.Text)
 }
+
+func init() { control.CheckForReaders = export.CheckNames }
 
 // parseNewMenu also refuses names that export could not tell apart.
 func parseNewMenu(name string, text []byte) (*menu.Menu, error) {

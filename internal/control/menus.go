@@ -15,7 +15,16 @@ import (
 	"valmont.example/kestrel/internal/util/program"
 )
 
+// CheckForReaders refuses a new menu that the tools which read its events could not show. Those lie above control, so
+// the program sets it before it runs a node.
+var CheckForReaders = func(*menu.Menu) error { return nil }
+
 func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
+	return l.storeMenu(c, file, CheckForReaders)
+}
+
+// storeMenu stores a text under the present rules, if check allows it.
+func (l *leader) storeMenu(c caller, file api.MenuFile, check func(*menu.Menu) error) (api.Menu, error) {
 	if len(file.Text) > menu.MaxTextBytes {
 		return api.Menu{}, api.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), menu.MaxTextBytes)
 	}
@@ -28,7 +37,7 @@ func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
 			return api.Menu{}, api.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
 		}
 	}
-	if err := parsed.Fits(l.site.Boards()); err != nil {
+	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
 		return api.Menu{}, api.ErrInvalid.With("%v", err)
 	}
 	if err := l.checkUnchanged(c, parsed); err != nil {
@@ -166,7 +175,7 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		return "", err
 	}
 	if m.Rules == 1 {
-		renewed, err := l.putMenu(c, api.MenuFile{Name: m.Name, Text: m.Text})
+		renewed, err := l.storeMenu(c, api.MenuFile{Name: m.Name, Text: m.Text}, func(*menu.Menu) error { return nil })
 		if err != nil {
 			return "", err
 		}

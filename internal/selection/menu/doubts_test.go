@@ -88,3 +88,37 @@ func TestAShortTextCannotStandForAHugeMenu(t *testing.T) {
 		}
 	}
 }
+
+func TestAnItemThatIsIndentedTooFarIsRefused(t *testing.T) {
+	const cuts = "algorithm: toy_particles\n    cuts:\n    - pt > 3\n"
+	for requirement, want := range map[string]string{
+		cuts + "     - abs(pt) < 9":                                  "line 11: it is indented",
+		cuts + "\n      - abs(pt) > 1 # why":                         "line 12: it is indented",
+		"count(toy_particles) > 1\n   - sum(toy_particles, pt) > 3":  "line 9: it is indented",
+		cuts + "    - pt - 1 > 2\n    - pt - 1 > 2":                  "",
+		"count(toy_particles) > 1 -\n    sum(toy_particles, pt) - 3": "",
+	} {
+		if _, err := menu.Parse("m", []byte(oneRequirement("", requirement))); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v, want %q", requirement, err, want)
+		}
+	}
+}
+
+func TestAChainThatIsNoWindowIsRefusedWhenNewAndKeptWhenStored(t *testing.T) {
+	for chain, c := range map[string]struct{ ranAs, refusal string }{
+		"60 < pt > 120":           {"60 < pt and pt > 120", "both ways"},
+		"1 < pt < 2 * pt > 3":     {"1 < pt and pt < 2 * pt and 2 * pt > 3", "both ways"},
+		"120 < pt < 60":           {"120 < pt and pt < 60", "is empty"},
+		"-1 > pt >= 1":            {"-1 > pt and pt >= 1", "is empty"},
+		"9 > 1 - pt >= -1":        {"9 > 1 - pt and 1 - pt >= -1", ""},
+		"3 <= pt <= 3 && pt > -1": {"3 <= pt and pt <= 3 and pt > -1", ""},
+	} {
+		text := func(cut string) string { return oneRequirement("", "any(toy_particles, "+cut+")") }
+		if _, err := menu.Parse("m", []byte(text(chain))); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s gives %v, want %q", chain, err, c.refusal)
+		}
+		if stored, err := menu.ParseStored(menutest.Parse(t, text(c.ranAs)).Version, []byte(text(chain))); err != nil || !strings.Contains(stored.Warning(), c.refusal) {
+			t.Errorf("stored, %s gives %+v and %v", chain, stored, err)
+		}
+	}
+}

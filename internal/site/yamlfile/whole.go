@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -31,6 +32,31 @@ func Dropped(document *yaml.Node) (dropped []string) {
 	}
 	visit(document)
 	return dropped
+}
+
+// swallowedItem finds a line that looks like an item of a list, and that YAML has taken for more text of the item
+// above. It returns the line's number, or 0.
+func swallowedItem(n *yaml.Node, lines []string) (line int) {
+	indent := func(line string) int { return len(line) - len(strings.TrimLeft(line, " ")) }
+	for _, child := range n.Content {
+		const quoted = yaml.SingleQuotedStyle | yaml.DoubleQuotedStyle | yaml.LiteralStyle | yaml.FoldedStyle
+		if n.Kind == yaml.SequenceNode && child.Style&quoted == 0 && strings.Contains(child.Value, "- ") {
+			for at := child.Line; at < len(lines); at++ {
+				text, _, _ := strings.Cut(lines[at], " #")
+				if text = strings.TrimSpace(text); text == "" {
+					continue
+				} else if !strings.Contains(child.Value, text) || indent(lines[at]) <= indent(lines[child.Line-1]) {
+					break
+				} else if strings.HasPrefix(text, "- ") {
+					return at + 1
+				}
+			}
+		}
+		if line = swallowedItem(child, lines); line > 0 {
+			return line
+		}
+	}
+	return 0
 }
 
 // sizes remembers how long each anchored node is when written out.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -53,6 +54,10 @@ func Document(text []byte) (*yaml.Node, error) {
 	}
 	if dropped := Dropped(document); len(dropped) > 0 {
 		return nil, errors.New(dropped[0] + "; put the value in quotes")
+	}
+	if line := swallowedItem(document, strings.Split(string(text), "\n")); line > 0 {
+		return nil, fmt.Errorf("line %d: it is indented further than the item above, so YAML joins the two; "+
+			"put the dashes in line or, if a minus is meant, end the line above with it", line)
 	}
 	if (sizes{}).of(document) > MaxBytes {
 		return nil, fmt.Errorf("%w, with its aliases written out", errTooLong)
