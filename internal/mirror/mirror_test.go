@@ -239,3 +239,22 @@ func TestAFrameThatCannotBeReadBackIsNotAcknowledged(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeCommitIsMirroredInSmallFrames(t *testing.T) {
+	s, blocks := newSite(1), records{}
+	_ = s.replicas[0].Apply(s.call(0)) // the disk has room
+	for i := range 40 {
+		blocks[fmt.Sprint(i)] = make([]byte, 1<<20)
+	}
+	s.at.Seq, s.history = s.at.Seq+1, append(s.history, blocks)
+	s.sender.Commit(s.at, blocks, nil)
+	for range len(blocks) + 2 {
+		orders := s.call(0)
+		if err := s.replicas[0].Apply(orders); err != nil || len(orders.Frame) > 2<<20 {
+			t.Fatalf("a frame has %d bytes, %v", len(orders.Frame), err)
+		}
+	}
+	if r := s.read(0); r.At != s.at || len(r.Records) != len(blocks) {
+		t.Errorf("the mirror has %d records, and reaches %+v", len(r.Records), r.At)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	frameBytes = 4 << 20
 	// maxLogBytes bounds the commits that wait for a slow feed, which then starts afresh.
 	maxLogBytes = 128 << 20
+	// maxCommitBytes bounds a commit in a frame. After a larger one the feeds start afresh, since a snapshot can be cut.
+	maxCommitBytes = 32 << 20
 	// A file is written afresh once it is this many times its snapshot, plus slackBytes.
 	growth, slackBytes = 4, 16 << 20
 )
@@ -74,7 +76,7 @@ func (s *Sender) Commit(at mirrorwire.Position, puts map[string][]byte, deletes 
 	for len(s.log) > 0 {
 		oldest := s.at.Seq - uint64(len(s.log)) + 1
 		needs := func(f *feed) bool { return f.sent < oldest }
-		if s.logBytes <= maxLogBytes && slices.ContainsFunc(s.feeds, needs) {
+		if s.logBytes <= maxLogBytes && len(changes) <= maxCommitBytes && slices.ContainsFunc(s.feeds, needs) {
 			break
 		}
 		s.feeds = slices.DeleteFunc(s.feeds, needs)

@@ -33,7 +33,7 @@ const (
 	leaderPoll    = 20 * time.Millisecond
 	fencePause    = time.Second // before a leader that could not write tries again
 
-	// MaxCommitBytes bounds the keys and values of one Commit.
+	// MaxCommitBytes bounds one transaction of etcd. A larger Commit takes several.
 	MaxCommitBytes = 32 << 20
 	// shrinkAboveBytes is the least size of file that is worth defragmenting.
 	shrinkAboveBytes = 1 << 30

@@ -22,7 +22,7 @@ type Store interface {
 	// Get returns a key's value, or nil, as of this term's last commit. It asks no
 	// other member, so it proves nothing about leadership.
 	Get(ctx context.Context, key string) ([]byte, error)
-	// Commit applies all of the change or none, and returns nil once a majority has
+	// Commit applies all of the change, whatever its size, or none, and returns nil once a majority has
 	// synced it. It takes effect only if no later leader has begun. A key in both
 	// puts and deletes is put. An empty commit proves leadership and syncs nothing.
 	Commit(ctx context.Context, puts map[string][]byte, deletes []string) error
@@ -89,11 +89,13 @@ func (s *fencedStore) load(ctx context.Context, end string) (map[string][]byte, 
 		return nil, fmt.Errorf("load control's state: %w", err)
 	}
 	records := reply.Responses[0].GetResponseRange().Kvs
-	all := make(map[string][]byte, len(records))
+	all, staged := make(map[string][]byte, len(records)), map[string][]byte{}
 	s.records = newTally(len(records))
 	for _, kv := range records {
 		key := strings.TrimPrefix(string(kv.Key), dataPrefix)
-		if s.records.put(key, kv.Value); key < end {
+		if s.records.put(key, kv.Value); strings.HasPrefix(key, stagedPrefix) {
+			staged[key] = kv.Value
+		} else if key < end {
 			all[key] = kv.Value
 		}
 	}
@@ -101,7 +103,13 @@ func (s *fencedStore) load(ctx context.Context, end string) (map[string][]byte, 
 		s.end(err)
 		return nil, err
 	}
-	return all, nil
+	if len(staged) == 0 {
+		return all, nil
+	}
+	if err := s.unstage(ctx, staged); err != nil {
+		return nil, fmt.Errorf("finish the last leader's commit: %w", err)
+	}
+	return s.load(ctx, end)
 }
 
 func rangeOp(request *pb.RangeRequest) *pb.RequestOp {
@@ -110,6 +118,10 @@ func rangeOp(request *pb.RangeRequest) *pb.RequestOp {
 
 func putOp(key string, value []byte) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+func deleteOp(key string) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}}
 }
 
 // valueOf is the value that a read of one key found, or nil.
@@ -139,26 +151,43 @@ func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, delete
 	ops := make([]*pb.RequestOp, 0, len(puts)+len(deletes)+1)
 	for _, key := range deletes {
 		if _, put := puts[key]; !put {
-			request := &pb.DeleteRangeRequest{Key: []byte(dataPrefix + key)}
-			ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
-			s.records.remove(key)
+			ops = append(ops, deleteOp(dataPrefix+key))
 		}
 	}
 	for key, value := range puts {
 		ops = append(ops, putOp(dataPrefix+key, value))
-		s.records.put(key, value)
 	}
-	if len(ops) > 0 {
-		ops = append(ops, putOp(sumKey, s.records.encode()))
-	} else {
+	var err error
+	switch pieces := cut(ops); {
+	case len(ops) == 0:
 		// etcd takes a transaction with no operations for a serializable read, which
 		// asks no other member. An ordinary read makes it confirm the quorum first.
-		ops = append(ops, rangeOp(&pb.RangeRequest{Key: []byte(fenceKey)}))
+		_, err = s.fenced(ctx, []*pb.RequestOp{rangeOp(&pb.RangeRequest{Key: []byte(fenceKey)})})
+	case len(pieces) == 1:
+		err = s.write(ctx, ops)
+	default:
+		var staged map[string][]byte
+		if staged, err = s.stage(ctx, pieces); err == nil {
+			err = s.unstage(ctx, staged)
+		}
 	}
-	if _, err := s.fenced(ctx, ops); err != nil {
+	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	return nil
+}
+
+// write puts and deletes records in one transaction, which also stores their new sum.
+func (s *fencedStore) write(ctx context.Context, ops []*pb.RequestOp) error {
+	for _, op := range ops {
+		if put := op.GetRequestPut(); put != nil {
+			s.records.put(string(put.Key[len(dataPrefix):]), put.Value)
+		} else {
+			s.records.remove(string(op.GetRequestDeleteRange().Key[len(dataPrefix):]))
+		}
+	}
+	_, err := s.fenced(ctx, append(ops, putOp(sumKey, s.records.encode())))
+	return err
 }
 
 // fenced runs ops as one transaction behind the fence, and ends the term on any failure.
