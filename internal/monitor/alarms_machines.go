@@ -80,6 +80,11 @@ func quorumAlarms(o *observation) {
 		Name: "control_outside_quorum", Severity: api.Warning, Message: "Running, but no part of control's quorum",
 		Action: "Stop no other control node. Its log says what it waits for; check its disk, and its peer port from the other control nodes.",
 	})
+	short, _ := o.flagged("ledger_disk_short", site.Control)
+	o.blame(short, api.Alarm{
+		Name: "control_disk", Severity: api.Warning, Message: "Control's disk is full, or nearly",
+		Action: "Make room on it: 256 MiB and twice the database. A member with a full disk leaves the quorum, and returns by itself.",
+	})
 	if size > advisedLedgerBytes/2 {
 		o.raise(api.Alarm{
 			Name: "ledger_large", Severity: api.Warning, Parties: api.Parties(api.PartyRole, site.Control),

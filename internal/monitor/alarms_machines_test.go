@@ -48,6 +48,7 @@ func TestQuorumNameAndCertificateAlarms(t *testing.T) {
 		"warning credentials_expiring [control-1] Certificates end (prometheus on 2033-05-18), as seen from: control-1": {
 			"certificate_ends_at/prometheus": 2e9, "certificate_ends_at/web.pem": 0,
 		},
+		"warning control_disk [control-1] Control's disk is full, or nearly: control-1":                                   {"ledger_disk_short": 1},
 		"warning ledger_large [the control nodes] Control's database has 5.0 GiB, and etcd is made for 8.0 GiB":           {"ledger_bytes": 5 << 30},
 		"warning names_unresolved [control-1] DNS gives no address for some of the site's hosts, as seen from: control-1": {"names_unresolved": 1},
 	} {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -27,6 +28,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
+	folders "valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -49,8 +51,9 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
-	// Tests replace these three fields.
+	// Tests replace these four fields.
 	listen        func(addr string, config *tls.Config) (net.Listener, error)
+	freeBytes     func() int64 // on the member's disk
 	shrinkAbove   int64
 	keepRevisions time.Duration
 
@@ -76,6 +79,12 @@ func New(c Config) *Member {
 		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
 		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, keepRevisions: keepRevisions, patience: firstPatience,
 		doubted: pace.NewWakeUp(),
+		freeBytes: func() int64 {
+			if space, err := folders.Folder(c.Dir).Space(); err == nil && space.Bytes > 0 {
+				return space.FreeBytes
+			}
+			return math.MaxInt64
+		},
 	}
 }
 
@@ -97,6 +106,7 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 	}
 	defer stopServing()
 	for {
+		m.awaitRoom(ctx)
 		if err := m.rejoin(ctx, d); err != nil || ctx.Err() != nil {
 			return err
 		}
@@ -106,17 +116,18 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 	}
 }
 
-// runWhileFit runs the server until ctx ends, or the disk turns out to be damaged or of another founding than the
+// runWhileFit runs the server until ctx ends, or the disk turns out to be full, damaged, or of another founding than the
 // quorum's. This process wrote the disk itself a moment ago, so any other restart of the server needs no rejoining.
 func (m *Member) runWhileFit(ctx context.Context, d disk, lead func(context.Context, Store) error) error {
 	for {
 		why := m.runServer(ctx, d, lead)
-		if !errors.Is(why, errRedial) && !errors.Is(why, errDamaged) {
+		full := errors.Is(why, errNoRoom)
+		if !errors.Is(why, errRedial) && !errors.Is(why, errDamaged) && !full {
 			return why
 		}
 		m.config.Log.Warn("connecting to the other members afresh", "why", why)
-		if outvoted := m.outvoted(ctx); outvoted || errors.Is(why, errDamaged) {
-			if own, err := m.inspect(d); err != nil || outvoted || own.State == damaged {
+		if unfit := full || m.outvoted(ctx); unfit || errors.Is(why, errDamaged) {
+			if own, err := m.inspect(d); err != nil || unfit || own.State == damaged {
 				m.tell(own)
 				return err
 			}
@@ -138,6 +149,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
+	group.Go(func() error { return m.keepRoom(ctx, server) })
 	group.Go(func() error { return m.awaitDamage(ctx, d, server) })
 	group.Go(func() error { return m.serve(ctx, server, lead) })
 	return group.Wait()

@@ -47,8 +47,12 @@ func (c trio) await(what string, done func() bool) {
 
 // holds reports whether a running member's own database has the record that these tests commit.
 func holds(m *Member) bool {
-	server := m.running()
-	if server == nil || !m.InQuorum() {
+	m.donating.RLock() // keeps the database open
+	defer m.donating.RUnlock()
+	m.mu.Lock()
+	server, stopping := m.server, m.raft == nil
+	m.mu.Unlock()
+	if stopping || !m.InQuorum() {
 		return false
 	}
 	reply, err := server.Range(context.Background(), &pb.RangeRequest{Key: []byte("d/segment"), Serializable: true})

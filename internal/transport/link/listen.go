@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 const (
@@ -34,9 +36,14 @@ func Listen(addr string, key []byte) (net.Listener, error) {
 // ListenTLS takes TLS connections on addr. Accept yields a *tls.Conn whose
 // handshake is complete, and fails only once the listener is closed.
 func ListenTLS(addr string, config *tls.Config) (net.Listener, error) {
+	users := newGuests()
 	return listen(addr, func(conn net.Conn) (net.Conn, error) {
 		secured := tls.Server(conn, config)
-		return secured, secured.Handshake()
+		err := secured.Handshake()
+		if err == nil && credentials.Peer(new(secured.ConnectionState())).Role != credentials.Node {
+			users.add(conn.(*net.TCPConn))
+		}
+		return secured, err
 	})
 }
 
@@ -75,12 +82,12 @@ func listen(addr string, handshake func(net.Conn) (net.Conn, error)) (net.Listen
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	g := &gate{Listener: inner, handshake: handshake, admitted: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
-	go g.run(ctx)
+	go g.run(ctx, share(8, maxPending))
 	return g, nil
 }
 
-func (g *gate) run(ctx context.Context) {
-	var recent []*pending // the last maxPending callers, oldest first
+func (g *gate) run(ctx context.Context, mostPending int) {
+	var recent []*pending // the last mostPending callers, oldest first
 	for {
 		conn, err := g.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -91,7 +98,7 @@ func (g *gate) run(ctx context.Context) {
 			time.Sleep(retryPause)
 			continue
 		}
-		if len(recent) == maxPending {
+		if len(recent) == mostPending {
 			recent[0].end()
 			recent = recent[1:]
 		}
