@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,9 @@ func flip(t *testing.T, m *Member, text string, at int) {
 	t.Helper()
 	if server := m.running(); server != nil {
 		server.KV().Commit()
+		writing := server.Backend().BatchTx() // which could otherwise move the text
+		writing.LockOutsideApply()
+		defer writing.Unlock()
 	}
 	f, err := os.OpenFile(filepath.Join(m.config.Dir, "etcd/member/snap/db"), os.O_RDWR, 0)
 	must(t, err)
@@ -132,8 +136,9 @@ func TestAMemberWhoseCopyIsRefusedMendsItself(t *testing.T) {
 	}
 	flip(t, victim, "precious", 0)
 	before := victim.running()
-	s.leader.doubt(t.Context(), victim.config.Node)
-	c.await("a sound copy", func() bool { return victim.running() != before && holds(victim) })
+	c.await("the doubt to be heard", func() bool { return s.leader.agrees(t.Context(), http.MethodPost, victim.config.Node, doubtPath) })
+	c.await("the member to stop", func() bool { return victim.running() != before })
+	c.await("a sound copy", func() bool { return holds(victim) })
 }
 
 // Raft sends its leader's whole database to a member that has fallen behind.
