@@ -88,12 +88,19 @@ func runNode(ctx context.Context, s *sitefile.File, n site.Node, run func(contex
 		return err
 	}
 	slog.SetDefault(env.Log)
-	if err = run(ctx, env); ctx.Err() != nil && errors.Is(err, context.Canceled) {
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	env.Renumber = func(index int) { stop(node.RenumberedError{Index: index}) }
+	if err = run(running, env); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil // being asked to stop is a node's normal end
 	}
 	closing := env.Close()
-	if renumbered, ok := errors.AsType[node.RenumberedError](err); ok {
-		env.Log.Info("starting again under another number", "why", err)
+	if renumbered, ok := errors.AsType[node.RenumberedError](context.Cause(running)); ok {
+		env.Log.Info("starting again under another number", "why", renumbered)
+		if n.Role == site.Farm { // which has no disk to take along
+			n.Index = renumbered.Index
+			return runNode(ctx, s, n, run)
+		}
 		if n, err = node.Renumber(s.Site, env.Node, renumbered.Index); err == nil {
 			return runNode(ctx, s, n, run)
 		}

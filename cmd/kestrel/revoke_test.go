@@ -72,6 +72,12 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 	s.run("site revoke ada --undo --dir data", 0)
 	s.run("status --dir kestrel-ada", 0)
 	s.eventually("the store take her back", func() bool { return s.storeAnswers("kestrel-ada")() })
+	s.run("site revoke operator --dir kestrel-ada", 0)
+	s.signal(up, syscall.SIGTERM)
+	s.finish(up, 0)
+
+	up = s.start("up --dir data") // which needs no user's credentials
+	s.await(up, "ready: ")
 	s.signal(up, syscall.SIGTERM)
 	s.finish(up, 0)
 }

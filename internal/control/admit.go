@@ -18,6 +18,7 @@ type verdict struct {
 	misfit   error // how it differs from what control believes, if it does; no run then counts on it
 	refused  bool  // it gets no orders
 	stranger bool  // it is not the member of its name, and says nothing of that one's health
+	renumber *int  // the number under which it is to start again
 }
 
 // admit checks who has sent a heartbeat, and lets it join or move.
@@ -32,6 +33,11 @@ func (l *leader) admit(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) ve
 		own, err := lg.CheckStore(beat)
 		return verdict{misfit: err, refused: err != nil, stranger: !own}
 	}
+	if node.Role == site.Farm {
+		if v := l.placeFarmNode(lg, node, now); v.stranger {
+			return v
+		}
+	}
 	err := l.checkMove(lg, beat, now)
 	if err == nil {
 		err = lg.Join(node, now)
@@ -40,6 +46,28 @@ func (l *leader) admit(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) ve
 		return verdict{misfit: err, refused: true, stranger: true}
 	}
 	return verdict{misfit: l.checkLayout(beat)} // it still gets orders, since a run that is open has its own cabling
+}
+
+// placeFarmNode finds out whether a farm node has the name of another. Its standing and its place as the dispatcher's
+// host go by its name, and the name by its place in a site file that may be older or newer than control's.
+func (l *leader) placeFarmNode(lg *ledger.Ledger, node site.Node, now time.Time) verdict {
+	named, known := lg.Member(node.Name())
+	if known && named.Node.SameAddress(node) {
+		return verdict{}
+	}
+	if known && named.Standing == api.Present && !lg.Occupied(node) { // it may be that member, on another machine
+		last := l.roster.pulses([]ledger.Member{named})[0]
+		switch heard := cmp.Or(last.at, l.roster.began); {
+		case now.Sub(heard) >= l.roster.lateAfter, last.Heartbeat != nil && last.Node.SameAddress(node):
+			return verdict{}
+		case last.Heartbeat == nil:
+			return verdict{refused: true, stranger: true, misfit: api.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), named.Node.DataAddr())}
+		}
+	}
+	if number := lg.FarmNumber(node); number != node.Index {
+		return verdict{refused: true, stranger: true, renumber: &number}
+	}
+	return verdict{}
 }
 
 // checkLayout compares a node's site file with the leader's. A farm node takes each run's cabling from the run.
@@ -81,7 +109,7 @@ func (l *leader) checkMove(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time
 type misfit struct {
 	monitor.Misfit
 	boot      uint64
-	passing   bool      // it is a readout that is about to move
+	passing   bool      // it is about to move
 	since, at time.Time // when this process was first and last found so
 }
 

@@ -134,3 +134,16 @@ func TestALedgerThatGivesNoOrdersStillPassesOnWhoIsRevoked(t *testing.T) {
 		t.Errorf("a control node with an empty disk is told %+v", reply)
 	}
 }
+
+func TestAFarmNodeIsKnownByItsAddress(t *testing.T) {
+	d := newDoor(t)
+	farm := d.site.Of(site.Farm)
+	shifted, added := &api.Heartbeat{Node: farm[1], Protocol: api.Protocol}, &api.Heartbeat{Node: farm[0], Protocol: api.Protocol}
+	shifted.Node.Index, added.Node.Host = 0, "added"
+	d.knock(time.Second, &api.Heartbeat{Node: farm[0]})
+	for beat, want := range map[*api.Heartbeat]int{shifted: 1, added: len(farm)} {
+		if v := d.admit(d.lg, beat, d.now); v.renumber == nil || *v.renumber != want {
+			t.Errorf("farm-0 at %s: %+v", beat.Node.Host, v)
+		}
+	}
+}

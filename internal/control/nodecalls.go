@@ -24,6 +24,8 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 		l.monitor.Hear(beat, time.Now())
 	}
 	switch {
+	case v.renumber != nil:
+		return tell(l, c, &api.Orders{Protocol: api.Protocol, Renumber: v.renumber})
 	case v.refused:
 		return nil, v.misfit
 	case orders == nil:

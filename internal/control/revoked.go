@@ -44,14 +44,14 @@ func (l *leader) withRevocations(lg *ledger.Ledger, beat *api.Heartbeat, orders 
 		lg.HearRevocations(*beat.Revocations, now)
 	}
 	list, sure := l.revocations(lg, now)
-	behind := beat.Seen == 0 && api.KeepsRevocations(beat.Node) // it has had no list at all
+	behind := sure && beat.Seen == 0 && api.KeepsRevocations(beat.Node) // it has had no list at all
 	if beat.Revocations != nil {
 		behind = beat.Revocations.Behind(list)
 	}
 	reply := api.Orders{Protocol: api.Protocol}
 	if orders != nil {
 		reply = *orders
-	} else if !sure || !behind {
+	} else if !behind {
 		return nil
 	}
 	reply.Revocations = list

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // UpConfig describes a cluster that runs with no fill.
@@ -41,6 +44,8 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 	if err := CheckMemory(s, config.Nodes(s), AvailableMemory()); err != nil {
 		return err
 	}
+	_, missing := os.Stat(s.Credentials)
+	used := config.Site != nil || missing == nil
 	sweeper, err := StartJanitor()
 	if err != nil {
 		return err
@@ -51,11 +56,22 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 		return err
 	}
 	defer m.Close()
+	own, err := credentials.Load(s.Credentials, credentials.Node) // any user's may be revoked
+	if err != nil {
+		return err
+	}
+	m.Control = api.NewClient(s.Site, own, site.Node{})
 	wait, screen := time.Minute, NewScreen(config.Progress)
 	if config.Site != nil {
 		wait = 365 * 24 * time.Hour // the other machines start when they start
 	}
 	err = m.RetryStart(ctx, screen, wait, m.checkUp)
+	if err != nil && ctx.Err() == nil && used && m.anyRuns() { // the nodes that are well may be taking beam
+		screen.Say("the other nodes run on, but %v", err)
+		for err != nil && pace.Sleep(ctx, time.Second) {
+			err = m.checkUp(ctx)
+		}
+	}
 	screen.Clear()
 	if ctx.Err() != nil {
 		return nil
@@ -111,6 +127,11 @@ func (m *Machine) checkUp(ctx context.Context) error {
 	return OfferMenu(ctx, m.Control, m.Layout)
 }
 
+// anyRuns reports whether some node of this machine has been running since it was started.
+func (m *Machine) anyRuns() bool {
+	return slices.ContainsFunc(m.Own, func(n site.Node) bool { return len(m.Processes[n].Deaths()) == 0 })
+}
+
 func isStale(status api.Status) bool {
 	return slices.ContainsFunc(status.Alarms, func(a api.Alarm) bool { return a.Name == "ledger_stale" })
 }
@@ -119,20 +140,24 @@ func isStale(status api.Status) bool {
 func refuses(n api.NodeStatus) bool { return n.Obstacle != nil && n.Obstacle.Lasting }
 
 // checkNodesUp returns an error that names the first node that is not up. No run waits for an absent or retired node,
-// so such a node only has to be alive.
+// so such a node only has to be alive. So has a store, which is unready only because of its disk, and has an alarm for that.
 func checkNodesUp(nodes []site.Node, status api.Status) error {
+	type place struct {
+		role site.Role
+		host string
+	}
 	up := map[string]bool{}
-	stores := map[string]int{} // by host, since control may give an empty one another number
+	upAt := map[place]int{} // since control may know a store or a farm node by another number
 	for _, n := range status.Nodes {
-		up[n.Name] = n.Alive && (n.Ready || refuses(n) || n.Standing == api.Absent || n.Standing == api.Retired)
-		if up[n.Name] && n.Role == site.Store {
-			stores[n.Host]++
+		up[n.Name] = n.Alive && (n.Ready || refuses(n) || n.Role == site.Store || n.Standing == api.Absent || n.Standing == api.Retired)
+		if up[n.Name] {
+			upAt[place{n.Role, n.Host}]++
 		}
 	}
 	for _, n := range nodes {
-		if n.Role == site.Store {
-			stores[n.Host]--
-			up[n.Name()] = up[n.Name()] || stores[n.Host] >= 0
+		if at := (place{n.Role, n.Host}); n.Role == site.Store || n.Role == site.Farm {
+			upAt[at]--
+			up[n.Name()] = up[n.Name()] || upAt[at] >= 0
 		}
 		if !up[n.Name()] {
 			return api.ErrNotReady.With("%s is not ready", n.Name())

@@ -26,3 +26,11 @@ func TestUpWaitsForReadinessOnlyOfNodesThatArePresent(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreWithAFullDiskIsUp(t *testing.T) {
+	store := site.Node{Role: site.Store}
+	full := api.NodeStatus{Name: store.Name(), Role: site.Store, Standing: api.Present, Alive: true}
+	if err := checkNodesUp([]site.Node{store}, api.Status{Nodes: []api.NodeStatus{full}}); err != nil {
+		t.Error(err)
+	}
+}

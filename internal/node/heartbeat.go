@@ -50,7 +50,9 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 		}
 		e.logReply(failed, err)
 		failed, refused = err, errors.Is(err, api.ErrConflict) || refused && err != nil
-		if err == nil && orders != nil {
+		if err == nil && orders != nil && orders.Renumber != nil {
+			e.Renumber(*orders.Renumber)
+		} else if err == nil && orders != nil {
 			if revoked = e.followRevoked(revoked, orders.Revocations); orders.Version != 0 {
 				if seen = orders.Version; onOrders != nil {
 					onOrders(*orders)

@@ -29,6 +29,8 @@ type Env struct {
 	// Boot differs for each start of the process: it is the start's Unix time in
 	// microseconds, which JSON readers can hold exactly.
 	Boot uint64
+	// Renumber stops the node, so that it starts again under the number that control knows it by.
+	Renumber func(index int)
 
 	revoked *api.Revocations // as it was on the disk
 	close   func() error
@@ -59,10 +61,11 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 	}
 	e := Env{
 		Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds,
-		Metrics: telemetry.NewSet(),
-		Log:     newLogger(os.Getenv("KESTREL_LOG")).With("node", n.Name()),
-		Control: api.NewClient(s, creds, n),
-		Boot:    uint64(time.Now().UnixMicro()),
+		Metrics:  telemetry.NewSet(),
+		Log:      newLogger(os.Getenv("KESTREL_LOG")).With("node", n.Name()),
+		Control:  api.NewClient(s, creds, n),
+		Renumber: func(int) {},
+		Boot:     uint64(time.Now().UnixMicro()),
 	}
 	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
 		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)

@@ -38,14 +38,12 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return errors.Join(err, data.Close())
 	}
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	peers := storeclient.New(storeclient.ForCopies(env))
 	defer peers.Close()
 	s, err := Open(Config{
 		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: env.Site.BufferBytes,
 		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
-		Renumber: func(index int) { stop(node.RenumberedError{Index: index}) },
+		Renumber: env.Renumber,
 	})
 	if err != nil {
 		return errors.Join(err, data.Close(), users.Close())
@@ -54,9 +52,6 @@ func Run(ctx context.Context, env node.Env) error {
 	defer beating.Wait()
 	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil, func(beat *api.Heartbeat) { beat.Ledger = s.ledger() }) })
 	s.Serve(ctx, data, env.Credentials.Admitting(users))
-	if renumbered, ok := errors.AsType[node.RenumberedError](context.Cause(ctx)); ok {
-		return renumbered
-	}
 	return nil
 }
 

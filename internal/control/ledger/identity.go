@@ -88,20 +88,53 @@ func (ms *members) listedAt(node site.Node) *store {
 	return ms.stores[at]
 }
 
-// numberForEmpty is the number under which a store with an empty disk is to run. It never takes
-// the number of a listed store at another address.
+// numberForEmpty is the number under which a node with no data is to run: a farm node, or a store with an empty disk.
+// Site files of different ages number the machines differently, so the node takes the number of the member at its
+// address, and never that of a member elsewhere.
 func (ms *members) numberForEmpty(node site.Node) int {
 	named := ms.byName[node.Name()]
 	if named != nil && named.Node.SameAddress(node) {
 		return node.Index
 	}
-	if st := ms.listedAt(node); st != nil {
-		return st.Node.Index
+	var there *member
+	unused := 0
+	for _, m := range ms.byName {
+		if m.Node.Role != node.Role {
+			continue
+		}
+		unused = max(unused, m.Node.Index+1)
+		if node.Port != 0 && m.Node.SameAddress(node) && (there == nil || m.listed || !there.listed && m.Node.Index > there.Node.Index) {
+			there = m
+		}
 	}
-	if named != nil && named.listed {
-		return ms.stores[len(ms.stores)-1].Node.Index + 1
+	switch {
+	case there != nil && (there.listed || named != nil):
+		return there.Node.Index
+	case named == nil:
+		return node.Index
 	}
-	return node.Index
+	return unused
+}
+
+// FarmNumber is the number under which a farm node is to run.
+func (ms *members) FarmNumber(node site.Node) int { return ms.numberForEmpty(node) }
+
+// Member returns what the ledger knows of the node with a name.
+func (ms *members) Member(name string) (_ Member, known bool) {
+	if m := ms.byName[name]; m != nil {
+		return Member{Node: m.Node, Standing: m.Standing, Listed: m.listed}, true
+	}
+	return Member{}, false
+}
+
+// Occupied reports whether some member is at a node's address.
+func (ms *members) Occupied(node site.Node) bool {
+	for _, m := range ms.byName {
+		if node.Port != 0 && m.Node.SameAddress(node) {
+			return true
+		}
+	}
+	return false
 }
 
 // followDisk records that a store's disk now runs at another address than the ledger had for it.
@@ -116,7 +149,7 @@ func (mb *membership) followDisk(node site.Node) error {
 	}
 	displaced := ms.listedAt(node)
 	switch {
-	case displaced == nil && (m == nil || !m.listed):
+	case displaced == nil && m == nil:
 		return nil // it is a store that joins
 	case m == nil:
 		m = ms.add(memberRecord{Node: node, Standing: api.Present})

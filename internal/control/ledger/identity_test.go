@@ -80,3 +80,17 @@ func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
 		t.Errorf("a second store-1 is told %v", err)
 	}
 }
+
+func TestTwoEmptyDisksNeverGetOneNumber(t *testing.T) {
+	r := newRig(t, 1)
+	number := func(index int, host string) int {
+		orders, err := r.StoreSync(api.StoreSync{Node: site.Node{Role: site.Store, Index: index, Host: host, Port: 1}}, r.clock)
+		if r.must(err); orders.Renumber != nil {
+			return *orders.Renumber
+		}
+		return index
+	}
+	if got := fmt.Sprint(number(5, "a"), number(6, "b"), number(6, "a"), number(7, "a"), number(5, "a")); got != "6 6 7 7 7" {
+		t.Errorf("the numbers are %s", got)
+	}
+}

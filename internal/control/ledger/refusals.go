@@ -26,7 +26,10 @@ func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 	if err := mb.checkLedger(node, sync.Ledger); err != nil {
 		return nil, mb.refuse(node, err, true)
 	}
-	err := mb.followDisk(node)
+	err := ms.checkMachine(node)
+	if err == nil {
+		err = mb.followDisk(node)
+	}
 	if err == nil {
 		err = mb.Join(node, mb.now)
 	}
@@ -51,6 +54,20 @@ func (mb *membership) checkLedger(node site.Node, ledger string) error {
 		return nil
 	}
 	return api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, mb.head.ID)
+}
+
+// checkMachine refuses a store that would join on a machine that has a store of another rack. On loopback each node
+// stands in for a machine.
+func (ms *members) checkMachine(node site.Node) error {
+	if m := ms.byName[node.Name()]; node.Port == 0 || m != nil && m.Node == node || ms.listedAt(node) != nil || node.Loopback() {
+		return nil
+	}
+	for _, st := range ms.stores {
+		if other := st.Node; other.Host == node.Host && other.Port != node.Port && other.Index != node.Index && other.Rack != node.Rack && st.takesWrites() {
+			return api.ErrConflict.With("%s is in rack %d, and %s on the same machine in rack %d; give them their real rack", node.Name(), node.Rack, other.Name(), other.Rack)
+		}
+	}
+	return nil
 }
 
 // refuse records a refusal, and returns its cause. The member at that address is evidently not running.

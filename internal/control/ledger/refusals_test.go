@@ -67,3 +67,16 @@ func TestALedgerTakesBackRevocationsThatItHasLost(t *testing.T) {
 		t.Errorf("a node's old list undoes a restore: %v", r.Orders().Revoked)
 	}
 }
+
+func TestOneMachineNeverJoinsAsTwoRacks(t *testing.T) {
+	r := newRig(t, 1)
+	for i, c := range []struct {
+		rack    int
+		refused bool
+	}{{1, false}, {2, true}, {1, false}} {
+		node := site.Node{Role: site.Store, Index: 10 + i, Host: "new", Port: 100 + 4*i, Rack: c.rack}
+		if _, err := r.StoreSync(api.StoreSync{Node: node}, r.clock); (err != nil) != c.refused {
+			t.Errorf("%+v is told %v", node, err)
+		}
+	}
+}
