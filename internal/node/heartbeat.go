@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
@@ -26,13 +27,14 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 	period := HeartbeatPeriod(len(e.Site.Nodes))
 	layout, revoked := api.LayoutOf(e.Site), e.revoked
 	_, listed := e.Site.At(e.Node)
+	dir, _ := filepath.Abs(e.Site.Dir) // empty if the working folder is gone
 	var seen uint64
 	var failed error
 	var otherRelease, refused bool
 	for {
 		beat := api.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
-			Layout: layout, Revocations: revoked, Refused: refused, Spare: !listed,
+			Layout: layout, Revocations: revoked, Refused: refused, Spare: !listed, Dir: dir,
 		}
 		beat.ClockNs = time.Now().UnixNano()
 		for _, add := range amend {

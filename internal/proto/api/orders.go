@@ -111,6 +111,8 @@ type Heartbeat struct {
 	Layout Layout `json:"layout,omitzero"`
 	// Ledger is the ID of the ledger that a store's disk belongs to, if any.
 	Ledger string `json:"ledger,omitempty"`
+	// Dir is where the node's machine keeps the nodes' folders.
+	Dir string `json:"dir,omitempty"`
 	// Spare means that the node is not at the address that its site file gives it.
 	Spare bool `json:"spare,omitempty"`
 	// Fed means that a feeder is connected to the readout over TCP.
