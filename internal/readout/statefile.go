@@ -23,11 +23,25 @@ const (
 
 var errStateDamaged = errors.New("the readout's state file is damaged")
 
+// withHead puts a line with a text's hash in front of it.
+func withHead(format string, text []byte) []byte {
+	return append(fmt.Appendf(nil, format+"\n", xxh3.Hash(text)), text...)
+}
+
+// afterHead undoes withHead. It returns nil if the file is damaged.
+func afterHead(format string, file []byte) []byte {
+	head, text, _ := bytes.Cut(file, []byte("\n"))
+	if string(head) != fmt.Sprintf(format, xxh3.Hash(text)) {
+		return nil
+	}
+	return text
+}
+
 // DecodeState reads the bytes of a state file.
 func DecodeState(file []byte) (follower.State, error) {
 	var state follower.State
-	head, text, _ := bytes.Cut(file, []byte("\n"))
-	if string(head) != fmt.Sprintf(stateHead, xxh3.Hash(text)) {
+	text := afterHead(stateHead, file)
+	if text == nil {
 		return state, errStateDamaged
 	}
 	err := json.Unmarshal(text, &state)
@@ -48,14 +62,14 @@ func LoadState(dir string) (follower.State, error) {
 // EncodeState gives the bytes of a state file.
 func EncodeState(state follower.State) ([]byte, error) {
 	text, err := json.Marshal(state)
-	return append(fmt.Appendf(nil, stateHead+"\n", xxh3.Hash(text)), text...), err
+	return withHead(stateHead, text), err
 }
 
-// saveState replaces the state file in one synced step.
+// saveState replaces the state file in one synced step, and then shelves the menus of its orders.
 func saveState(dir string, state follower.State) error {
 	file, err := EncodeState(state)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, stateFile), file, 0o644)
+	return errors.Join(durable.WriteFile(filepath.Join(dir, stateFile), file, 0o644), shelveMenus(dir, &state.Orders))
 }

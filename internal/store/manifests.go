@@ -21,7 +21,9 @@ func (s *Store) serveManifests(orders api.StoreOrders) (err error) {
 	for _, id := range orders.ReadManifests {
 		err = errors.Join(err, s.inspect(context.Background(), id, urgent, func(r *segment.Reader) error {
 			return r.Scan(ids.Of(segment.Everything), func(_ uint32, e parcel.Stored) error {
-				s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: slices.Clone(e.Data)})
+				from := min(max(orders.ReadFrom[id.Name], 0), len(e.Data))
+				end := min(from+api.MaxManifestPiece, len(e.Data))
+				s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: slices.Clone(e.Data[from:end]), Offset: from, More: end < len(e.Data)})
 				return nil
 			})
 		}))

@@ -27,6 +27,7 @@ type volume struct {
 type fetch struct {
 	*volume
 	asked time.Time
+	got   []byte // the pieces so far
 }
 
 func volumeKey(v *volume) string { return runRecordKey(volumePrefix, v.fill.Number, v.Blocks.First) }
@@ -114,18 +115,26 @@ func (vs *volumes) orderFetches(st *store, reply *api.StoreOrders) {
 		c := vs.segments.byID[wanted.Manifest].replicaOn(st)
 		if c != nil && c.usable() && vs.now.Sub(wanted.asked) > manifestPatience && len(reply.ReadManifests) < api.MaxManifests {
 			reply.ReadManifests, wanted.asked = append(reply.ReadManifests, wanted.Manifest), vs.now
+			if reply.ReadFrom == nil {
+				reply.ReadFrom = map[uint64]int{}
+			}
+			reply.ReadFrom[wanted.Manifest.Name] = len(wanted.got)
 		}
 	}
 }
 
 func (vs *volumes) takeManifest(sent api.Manifest) {
 	at := slices.IndexFunc(vs.fetches, func(o *fetch) bool { return o.Manifest.Name == sent.Name })
-	if at < 0 {
+	if at < 0 || sent.Offset != len(vs.fetches[at].got) {
 		return
 	}
-	v := vs.fetches[at].volume
+	v, text := vs.fetches[at].volume, append(vs.fetches[at].got, sent.Text...)
+	if sent.More {
+		*vs.fetches[at] = fetch{volume: v, got: text} // the next piece is asked for at once
+		return
+	}
 	vs.fetches = slices.Delete(vs.fetches, at, at+1)
-	m, err := decodeManifest(sent.Text)
+	m, err := decodeManifest(text)
 	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Run.Number != v.fill.Number || m.Blocks[0].Block != v.Blocks.First) {
 		err = errOutOfPlace
 	}

@@ -172,25 +172,28 @@ func (s *session) menuOf(block uint64) string {
 	return menus[at].value
 }
 
-// neededMenus returns the texts of the menus that a slice may still be stamped with.
+// neededMenus returns the menus that a slice may still be stamped with, and the texts of the newest.
 func (s *session) neededMenus() map[string][]byte {
 	boundaries, first := s.fill.vote.Boundaries, s.firstUnreleased()
 	open := uint64(max(sort.Search(len(boundaries), func(i int) bool { return boundaries[i] > first }), 1) - 1)
 	menus, needed := s.followed().menus, map[string][]byte{}
 	last := menus[len(menus)-1].value
 	delete(s.dropped, last)
-	for _, step := range menus[menus.after(open)-1:] {
+	var budget api.MenuBudget
+	for _, step := range slices.Backward(menus[menus.after(open)-1:]) {
 		menu := step.value
 		if menu != last && s.blocksAll(menu, last) {
 			s.dropped[menu] = true
 		}
-		if s.dropped[menu] {
+		if _, listed := needed[menu]; listed || s.dropped[menu] {
 			continue
 		}
-		if text, ordered := s.lead.node.orders.Menus[menu]; ordered {
-			needed[menu] = text.Text
-		} else {
-			needed[menu] = s.setup.Menus[menu]
+		text := s.setup.Menus[menu]
+		if ordered, carried := s.lead.node.orders.Menus[menu]; carried {
+			text = ordered.Text
+		}
+		if needed[menu] = nil; budget.Admits(text) {
+			needed[menu] = text
 		}
 	}
 	return needed

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -95,4 +96,33 @@ func (c *Client) Menu(ctx context.Context, version string) (Menu, error) {
 // Menus lists the stored menus, oldest first, without their text.
 func (c *Client) Menus(ctx context.Context) ([]Menu, error) {
 	return call(ctx, c, CallMenus, None{}, 0)
+}
+
+// MenuBudget bounds the texts of menus that travel in one message. Offer it the newest first. It admits two, which
+// cover a change of menu, and more while they are small. A node that needs another asks for that by its version.
+type MenuBudget struct{ menus, bytes int }
+
+// Admits reports whether a text may travel too.
+func (b *MenuBudget) Admits(text []byte) bool {
+	const always, mostBytes = 2, 1 << 20
+	b.menus, b.bytes = b.menus+1, b.bytes+len(text)
+	return b.menus <= always || b.bytes <= mostBytes
+}
+
+// NamedMenus lists the versions that the orders name, each once: the one in force, and then those of the fills, the newest first.
+func (o *Orders) NamedMenus() (versions []string) {
+	var changes []MenuChange
+	for _, late := range o.Late {
+		changes = append(changes, late.Menus...)
+	}
+	for _, open := range o.Open {
+		changes = append(changes, open.Menus...)
+	}
+	listed := map[string]bool{"": true}
+	for _, change := range slices.Backward(append(changes, MenuChange{Menu: o.Menu})) {
+		if !listed[change.Menu] {
+			versions, listed[change.Menu] = append(versions, change.Menu), true
+		}
+	}
+	return versions
 }

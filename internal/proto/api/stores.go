@@ -21,6 +21,8 @@ const (
 	MaxOffers = 1024
 	// MaxManifests bounds ReadManifests.
 	MaxManifests = 4
+	// MaxManifestPiece bounds the bytes of one manifest in a request.
+	MaxManifestPiece = 2 << 20
 	// MaxInventoryPage bounds one page of an inventory.
 	MaxInventoryPage = 4096
 )
@@ -98,6 +100,9 @@ type Offer struct {
 type Manifest struct {
 	Name uint64 `json:"name"`
 	Text []byte `json:"text"`
+	// A store sends a manifest in pieces. Offset is where Text begins, and More means that it is not the last.
+	Offset int  `json:"offset,omitempty"`
+	More   bool `json:"more,omitempty"`
 }
 
 // Part is the IDs that a segment has verdicts for in one block.
@@ -155,6 +160,8 @@ type StoreOrders struct {
 	// These two orders are sent only once. A manifest that was written is offered like any other segment.
 	WriteManifest *Manifest    `json:"write_manifest,omitempty"`
 	ReadManifests []segment.ID `json:"read_manifests,omitempty"`
+	// ReadFrom has, by name, how many bytes of those manifests the ledger has already.
+	ReadFrom map[uint64]int `json:"read_from,omitempty"`
 
 	// Each number below asks for something when it is not 0, and differs from the
 	// one that the store last began. A new number replaces work on an old one.

@@ -50,6 +50,7 @@ const (
 	KindEpoch                     // a builder names its orders, and a dispatcher that has older ones names its own
 	KindOrders                    // builder to a dispatcher that has older ones
 	KindSummons                   // a new dispatcher gives a farm node its site.Node
+	KindMenu                      // a farm node names a version, and a readout answers with its text, or with none
 )
 
 // Purpose says what a connection is for.
@@ -61,6 +62,7 @@ const (
 	ForSlices  Purpose = "slices"
 	ForCalls   Purpose = "calls"
 	ForSummons Purpose = "summons"
+	ForMenus   Purpose = "menus"
 )
 
 // Hello opens a connection.

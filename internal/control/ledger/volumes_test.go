@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestAManifestIsPutTogetherFromPiecesThatMayRepeat(t *testing.T) {
+	r := oldRun(t)
+	if _, err := r.Blocks(api.BlockQuery{Run: 1}); !errors.Is(err, ErrAgain) {
+		t.Fatalf("with no manifest in memory it gave %v", err)
+	}
+	v := r.fills.get(1).volumes[0]
+	holder := r.segments.byID[v.Manifest].copies[0].store
+	text := r.disks[holder.Node.Index].files[v.Manifest].text
+	for pieces := 0; v.manifest == nil; pieces++ {
+		var orders api.StoreOrders
+		r.volumes.orderFetches(holder, &orders)
+		from, asked := orders.ReadFrom[v.Manifest.Name]
+		if !asked || from != 100*pieces {
+			t.Fatalf("after %d pieces it asks for %v (%v)", pieces, orders.ReadFrom, v.failure)
+		}
+		end := min(from+100, len(text))
+		for range 2 {
+			r.volumes.takeManifest(api.Manifest{Name: v.Manifest.Name, Text: text[from:end], Offset: from, More: end < len(text)})
+		}
+	}
+}
