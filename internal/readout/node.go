@@ -57,7 +57,7 @@ func Run(ctx context.Context, env node.Env) error {
 	})
 	group.Go(func() error {
 		wire.Serve(ctx, peers, env.Log, map[wire.Purpose]wire.Handler{
-			wire.ForGrants: r.serveGrants, wire.ForCalls: r.duty.answerCalls, wire.ForSlices: dispatcher.ServeBuilder,
+			wire.ForGrants: r.serveGrants, wire.ForCalls: r.duty.answerCalls, wire.ForSlices: dispatcher.ServeBuilder, wire.ForMenus: r.serveMenu,
 		})
 		return nil
 	})

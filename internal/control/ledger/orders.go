@@ -91,22 +91,13 @@ func (od *orders) revise() {
 		od.saveHead()
 	}
 	orders.Version, orders.Menus = od.head.OrdersVersion, map[string]api.MenuText{}
-	od.attachMenu(orders, orders.Menu)
-	for _, r := range orders.Open {
-		for _, change := range r.Menus {
-			od.attachMenu(orders, change.Menu)
+	var budget api.MenuBudget
+	for _, version := range orders.NamedMenus() {
+		text := od.menus.get(version).Text
+		if !budget.Admits(text) {
+			break
 		}
-	}
-	for _, late := range orders.Late {
-		for _, change := range late.Menus {
-			od.attachMenu(orders, change.Menu)
-		}
+		orders.Menus[version] = api.MenuText{Text: text}
 	}
 	od.current = orders
-}
-
-func (od *orders) attachMenu(orders *api.Orders, version string) {
-	if version != "" {
-		orders.Menus[version] = api.MenuText{Text: od.menus.get(version).Text}
-	}
 }

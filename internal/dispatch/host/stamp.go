@@ -192,7 +192,7 @@ func (s *session) neededMenus() map[string][]byte {
 		if ordered, carried := s.lead.node.orders.Menus[menu]; carried {
 			text = ordered.Text
 		}
-		if needed[menu] = nil; budget.Admits(text) {
+		if needed[menu] = []byte{}; text != nil && budget.Admits(text) {
 			needed[menu] = text
 		}
 	}

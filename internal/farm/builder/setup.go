@@ -53,6 +53,11 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 			s.menus[version] = m
 			continue
 		}
+		if len(text) == 0 {
+			if text, err = c.fetchMenu(ctx, version); err != nil {
+				return nil, nil, err
+			}
+		}
 		m, err := menu.ParseStored(version, text)
 		if err == nil {
 			err = judge.Check(ctx, m)

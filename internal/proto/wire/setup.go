@@ -12,7 +12,7 @@ type Setup struct {
 	Run     uint32 `json:"run"` // 0 between runs
 	// Cabling is how many boards each readout has in the run, which counts even if the site file has changed.
 	Cabling []int `json:"cabling,omitempty"`
-	// Menus has, by version, the texts of those that a slice may yet be stamped with.
+	// Menus has, by version, those that a slice may yet be stamped with. Texts beyond an api.MenuBudget are empty.
 	Menus  map[string][]byte `json:"menus,omitempty"`
 	Stores []site.Node       `json:"stores"`
 	Ledger string            `json:"ledger,omitempty"` // that the stores belong to
