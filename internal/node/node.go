@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/durable"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -98,7 +99,7 @@ func (e Env) Close() error {
 }
 
 // checkDescriptors refuses a limit on open files that the site's connections would
-// use up, since the node could then open no spill file or segment. Go has already
+// use up, since the node could then open no spill file or segment. Strangers and users get only what is left. Go has already
 // raised the soft limit to the hard one.
 //
 // Any two nodes have up to three connections between them.
@@ -108,6 +109,7 @@ func checkDescriptors(s *site.Site, n site.Node, limit uint64) error {
 	if limit < need {
 		return fmt.Errorf("%s needs at least %d open files on this site, and may have %d: raise `ulimit -Hn`, or LimitNOFILE under systemd", n.Name(), need, limit)
 	}
+	link.Spare(limit - need + files/2)
 	return nil
 }
 
