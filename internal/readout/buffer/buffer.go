@@ -60,6 +60,8 @@ type Buffer struct {
 	closed  bool
 	// heldUntil is when the last request to hold the spill lapses.
 	heldUntil time.Time
+	// spilling is when the write to the spill began that is under way, or zero.
+	spilling time.Time
 
 	wakeSpill, wakeJournal pace.WakeUp
 	stop                   context.CancelFunc
@@ -115,6 +117,9 @@ func (buf *Buffer) recover() error {
 
 // nowNs is the clock, as beam time.
 func (buf *Buffer) nowNs() int64 { return int64(buf.config.Clock.Now().Sub(buf.config.Start)) }
+
+// Lag is how far the clock is past a beam time.
+func (buf *Buffer) Lag(beamNs int64) time.Duration { return time.Duration(buf.nowNs() - beamNs) }
 
 // Depth is how long the memory is meant to last.
 func (buf *Buffer) Depth() time.Duration { return buf.config.Depth }
@@ -339,6 +344,15 @@ func (buf *Buffer) SpillFill() float64 {
 		return 0
 	}
 	return min(float64(buf.files.bytes)/float64(max(buf.config.SpillBytes, 1)), 1)
+}
+
+// Abandon gives back the memory of a run that is over, without waiting for the disk. Close must follow.
+func (buf *Buffer) Abandon() {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.closed = true
+	buf.announce()
+	buf.index.DropFrom(0)
 }
 
 // Close syncs the marks and releases, and gives the memory back, including any events still in it. The spill stays on

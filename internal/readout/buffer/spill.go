@@ -27,10 +27,11 @@ const (
 // spiller is the one goroutine that writes the spill.
 type spiller struct {
 	*Buffer
-	buffer []byte // aligned, and made when first needed
-	out    disk.File
-	file   uint64
-	size   int64
+	buffer  []byte // aligned, and made when first needed
+	out     disk.File
+	file    uint64
+	size    int64
+	records []eventindex.Batch // that are synced in out
 
 	gaugesAtRest bool
 }
@@ -59,6 +60,9 @@ func (buf *Buffer) Spill() (hopeful bool) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	buf.wakeSpill.Ask()
+	if !buf.spilling.IsZero() && buf.config.Clock.Now().Sub(buf.spilling) > buf.config.Depth/8 {
+		buf.index.NoteStall(buf.nowNs())
+	}
 	_, spillable := buf.index.Oldest()
 	return spillable && !buf.files.blocked && !buf.closed && !buf.spillHeld()
 }
@@ -81,11 +85,14 @@ var errSpillFull = errors.New("the spill is full")
 
 // spillGroup moves one group of batches that are due from memory to the disk.
 func (s *spiller) spillGroup() (more bool, err error) {
+	s.noteSpilling(s.config.Clock.Now())
+	defer s.noteSpilling(time.Time{})
+	s.closeSpent()
 	due, more, err := s.takeDue()
 	if len(due) == 0 {
 		return false, err
 	}
-	places, err := s.write(due)
+	err = s.write(due)
 	if err != nil {
 		// After a failed write or sync the file's end cannot be trusted.
 		s.closeFile()
@@ -97,20 +104,43 @@ func (s *spiller) spillGroup() (more bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var events uint64
-	for i, place := range places {
-		s.files.keep(place.File)
-		events += s.index.Spilled(due[i].Range, place, s.nowNs())
+	for _, b := range due {
+		s.files.keep(b.Place.File)
+		events += s.index.Spilled(b.Range, b.Place, s.nowNs())
+		s.records = append(s.records, eventindex.Batch{Range: b.Range, Place: b.Place})
 	}
 	s.config.Metrics.Counter("spilled_events").Add(int64(events))
 	return more, nil
 }
 
-// takeDue chooses the next group of batches to spill, and pins them. It also closes the current file if that is long
-// enough or has no needed batch, so that it can be deleted.
+func (s *spiller) noteSpilling(since time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spilling = since
+}
+
+// closeSpent closes the current file if that is long enough or has no needed batch, so that it can be deleted.
+func (s *spiller) closeSpent() {
+	if s.out == nil {
+		return
+	}
+	s.mu.Lock()
+	needed := s.files.batches(s.file) > 0
+	s.mu.Unlock()
+	if needed && s.size < min(maxSpillFileBytes, s.config.SpillBytes/16) {
+		return
+	}
+	if needed && len(s.records) >= leastListed {
+		_ = s.append(encodeFooter(s.config.Run, s.records)) // a restart scans a file whose footer is not sound
+	}
+	s.closeFile()
+}
+
+// takeDue chooses the next group of batches to spill, and pins them.
 func (s *spiller) takeDue() (due []eventindex.Batch, more bool, err error) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	held := s.spillHeld()
-	spent := s.out != nil && (s.files.batches(s.file) == 0 || s.size >= min(maxSpillFileBytes, s.config.SpillBytes/16))
 	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
 	beforeNs := s.nowNs() - int64(timing.SpillAge(s.config.Depth))
 	due = s.index.Due(beforeNs, func(b *eventindex.Batch) bool {
@@ -124,55 +154,58 @@ func (s *spiller) takeDue() (due []eventindex.Batch, more bool, err error) {
 	for i := range due {
 		due[i].Pin()
 	}
-	s.mu.Unlock()
-	if spent {
-		s.closeFile()
-	}
 	if more && len(due) == 0 {
 		err = errSpillFull
 	}
 	return due, more, err
 }
 
-// write unpins the batches, and returns their places once they are durable.
-func (s *spiller) write(due []eventindex.Batch) (places []eventindex.Place, err error) {
-	err = s.prepare()
+// write unpins the batches, makes them durable and sets their places. It copies them before any call to the disk, so a
+// disk that hangs keeps no released event in its ring.
+func (s *spiller) write(due []eventindex.Batch) error {
+	if s.buffer == nil {
+		s.buffer = disk.Aligned(int(min(s.config.SpillBytes, groupBytes)))
+	}
 	group := s.buffer[:0]
 	for i := range due {
-		if err == nil {
-			at := len(group)
-			group = appendSpillRecord(group, s.config.Run, &due[i])
-			places = append(places, eventindex.Place{File: s.file, At: s.size + int64(at), Bytes: int64(len(group) - at)})
-			group = pad(group, spillAlign)
-		}
+		at := len(group)
+		group = appendSpillRecord(group, s.config.Run, &due[i])
 		due[i].Unpin()
+		due[i].Place = eventindex.Place{At: int64(at), Bytes: int64(len(group) - at)}
+		group = pad(group, spillAlign)
 	}
-	if err != nil {
-		return nil, err
+	if err := s.prepare(); err != nil {
+		return err
 	}
-	group = pad(group, disk.BlockBytes)
 	at := s.size
-	s.size += int64(len(group))
-	s.mu.Lock()
-	s.files.grow(s.file, int64(len(group)))
-	s.mu.Unlock()
-	for done := 0; done < len(group) && err == nil; done += writeBytes {
-		_, err = s.out.WriteAt(group[done:min(done+writeBytes, len(group))], at+int64(done))
+	for i := range due {
+		due[i].Place.File, due[i].Place.At = s.file, at+due[i].Place.At
 	}
+	err := s.append(pad(group, disk.BlockBytes))
 	if err == nil {
 		err = s.out.Sync()
 	}
 	if err != nil {
 		_ = s.out.Truncate(at) // otherwise a restart would prefer these doubtful records to the sound ones in the ring
 	}
-	return places, err
+	return err
 }
 
-// prepare makes sure that the spiller has a write buffer, and an open file whose name is durable.
-func (s *spiller) prepare() (err error) {
-	if s.buffer == nil {
-		s.buffer = disk.Aligned(int(min(s.config.SpillBytes, groupBytes)))
+// append writes whole blocks at the end of the current file.
+func (s *spiller) append(blocks []byte) (err error) {
+	at := s.size
+	s.size += int64(len(blocks))
+	s.mu.Lock()
+	s.files.grow(s.file, int64(len(blocks)))
+	s.mu.Unlock()
+	for done := 0; done < len(blocks) && err == nil; done += writeBytes {
+		_, err = s.out.WriteAt(blocks[done:min(done+writeBytes, len(blocks))], at+int64(done))
 	}
+	return err
+}
+
+// prepare makes sure that the spiller has an open file whose name is durable.
+func (s *spiller) prepare() (err error) {
 	if s.out != nil {
 		return nil
 	}
@@ -180,7 +213,7 @@ func (s *spiller) prepare() (err error) {
 		return err
 	}
 	s.mu.Lock()
-	s.file, s.size = s.files.begin(), 0
+	s.file, s.size, s.records = s.files.begin(), 0, s.records[:0]
 	s.mu.Unlock()
 	if s.out, err = s.config.Disk.Create(spillPath(s.dir, s.file)); err != nil {
 		return err

@@ -92,10 +92,10 @@ func parseSpillHeader(header []byte, run uint32) (ids.Range, int, error) {
 	return r, spillRecordBytes(r.Len(), int(dataBytes)), nil
 }
 
-// parseSpillRecord verifies that record is exactly the spill record of want.
+// parseSpillRecord verifies that record is exactly a spill record that ends with the events in want, and returns those.
 func parseSpillRecord(record []byte, run uint32, want ids.Range) (eventindex.Part, error) {
 	r, bytes, err := parseSpillHeader(record, run)
-	if err != nil || r != want || bytes != len(record) || le.Uint32(record[28:]) != checksum(record[spillHeaderBytes:]) {
+	if err != nil || r.First > want.First || r.End != want.End || bytes != len(record) || le.Uint32(record[28:]) != checksum(record[spillHeaderBytes:]) {
 		return eventindex.Part{}, errDamaged
 	}
 	p := eventindex.Part{Offsets: make([]uint32, r.Len()+1), Data: record[spillRecordBytes(r.Len(), 0):]}
@@ -106,6 +106,7 @@ func parseSpillRecord(record []byte, run uint32, want ids.Range) (eventindex.Par
 		}
 		p.Offsets[i+1] = end
 	}
+	p.Offsets = p.Offsets[want.First-r.First:]
 	return p, nil
 }
 
@@ -138,15 +139,39 @@ func gone(err error) bool {
 	return absent(err) || errors.Is(err, io.EOF) || disk.Damaged(err)
 }
 
+// scanBytes is how much a scan reads at once.
+const scanBytes = 1 << 20
+
+// headerReader reads the headers of a file's records in order, with one read for many small records.
+type headerReader struct {
+	disk.File
+	memory   []byte
+	from, to int64 // the span of the file that the last large read was for
+	failed   bool
+}
+
+func (h *headerReader) read(at int64) ([]byte, error) {
+	if at >= h.to {
+		h.from = at - at%disk.BlockBytes
+		h.to = h.from + int64(len(h.memory))
+		_, err := disk.ReadSpan(h.File, h.memory, h.from, len(h.memory))
+		h.failed = err != nil
+	}
+	if h.failed { // a bad sector must cost only its own records
+		return disk.ReadSpan(h.File, h.memory, at, spillHeaderBytes)
+	}
+	return h.memory[at-h.from:][:spillHeaderBytes], nil
+}
+
 // scanSpill lists the batches in one file by their headers. Bodies are checked
 // when they are read, so a restart does not wait for gigabytes.
 func scanSpill(f disk.File, size int64, run uint32, file uint64) ([]*eventindex.Batch, error) {
 	var found []*eventindex.Batch
-	memory := disk.Aligned(disk.BlockBytes)
+	headers := headerReader{File: f, memory: disk.Aligned(int(min(size, scanBytes)))}
 	for at := int64(0); at+spillHeaderBytes <= size; {
 		var r ids.Range
 		var bytes int
-		header, err := disk.ReadSpan(f, memory, at, spillHeaderBytes)
+		header, err := headers.read(at)
 		if err == nil {
 			r, bytes, err = parseSpillHeader(header, run)
 		}
@@ -171,39 +196,41 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 		return nil, err
 	}
 	var found []*eventindex.Batch
+	whole := map[uint64]bool{} // the files that were synced to their end
 	for _, entry := range entries {
 		var file uint64
 		if _, err := fmt.Sscanf(entry.Name, spillName, &file); err != nil || file == 0 || spillPath("", file) != entry.Name {
 			continue
 		}
-		batches, err := scanSpillFile(d, spillPath(dir, file), entry.Bytes, run, file)
+		batches, listed, err := scanSpillFile(d, spillPath(dir, file), entry.Bytes, run, file)
 		if err != nil {
 			return nil, err
 		}
 		files.grow(file, entry.Bytes)
-		found = append(found, batches...)
+		found, whole[file] = append(found, batches...), whole[file] || listed
+		whole[file-1] = whole[file-1] || len(batches) > 0
 	}
-	// Only a file's last write can be torn, and not even that if the file with the next number has records (see
+	// Only a file's last write can be torn, and not even that if it has a footer or the file with the next number has records (see
 	// spillFiles.doubt). Records that a torn write damaged are left out, so that a feeder can send them again.
-	written := map[uint64]bool{}
-	for _, b := range found {
-		written[b.Place.File] = true
-	}
 	files.doubt()
 	found = slices.DeleteFunc(found, func(b *eventindex.Batch) bool {
-		if written[b.Place.File+1] || files.byNumber[b.Place.File].bytes-b.Place.At > groupBytes {
+		if whole[b.Place.File] || files.byNumber[b.Place.File].bytes-b.Place.At > groupBytes {
 			return false
 		}
 		_, err := readSpillRecord(d, dir, run, b, disk.Aligned(spillReadBytes(b)))
 		return errors.Is(err, errDamaged)
 	})
-	// A batch is written again after a failed write, so its last copy is the good one.
+	// A batch is written again after a failed write, so its last copy is the good one. Records also overlap where a
+	// process had released one and cut its batches elsewhere, and the later one then keeps what it alone has.
 	slices.SortFunc(found, func(a, b *eventindex.Batch) int {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Place.File, a.Place.File))
 	})
 	var kept []*eventindex.Batch
 	for _, b := range found {
-		if len(kept) == 0 || b.First >= kept[len(kept)-1].End {
+		if len(kept) > 0 {
+			b.First = max(b.First, kept[len(kept)-1].End)
+		}
+		if b.First < b.End {
 			files.keep(b.Place.File)
 			kept = append(kept, b)
 		}
@@ -214,20 +241,23 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 	return kept, nil
 }
 
-func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) ([]*eventindex.Batch, error) {
+// scanSpillFile returns a file's batches, and whether its footer listed them.
+func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) (batches []*eventindex.Batch, listed bool, err error) {
 	f, err := d.Open(path, disk.Cache)
 	if gone(err) {
 		slog.Error("a spill file is damaged, and its events are lost unless they are sent again", "error", err)
-		return nil, nil
+		return nil, false, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer func() { _ = f.Close() }() // only read
+	if batches = readFooter(f, size, run, file); batches != nil {
+		return batches, true, nil
+	}
 	// The last process may have died before its sync. If this one fails, the bytes are still worth having.
 	_ = f.Sync()
-	batches, err := scanSpill(f, size, run, file)
-	if err != nil {
+	if batches, err = scanSpill(f, size, run, file); err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
-	return batches, err
+	return batches, false, err
 }

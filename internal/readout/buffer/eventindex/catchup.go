@@ -24,6 +24,13 @@ func (ix *Index) NoteLag(nowNs int64) {
 	}
 }
 
+// NoteStall is called while a feeder waits for a disk that stands still. One that was catching up still is, though its marks gain nothing.
+func (ix *Index) NoteStall(nowNs int64) {
+	if c := &ix.catchUp; nowNs < c.until {
+		c.until = nowNs + int64(ix.Depth/2)
+	}
+}
+
 // CatchingUp reports whether the marks have lately gained on the clock, and the oldest events in memory come from
 // feeders that can wait for room. A board that writes a ring cannot wait.
 func (ix *Index) CatchingUp(nowNs int64) bool {
