@@ -148,6 +148,9 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 				named = append(named, st.Run)
 			}
 			r := c.admit(welcome, status, body.Bytes(), named)
+			if r == nil {
+				return
+			}
 			c.hear(r, status)
 			c.streams = append(c.streams, &stream{Run: r, nextBlock: int64(status.NextBlock), sentNs: status.TakenNs, sentID: status.TakenID})
 		})

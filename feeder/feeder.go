@@ -195,10 +195,14 @@ func (f *feeder) update(change func()) {
 
 // admit returns the run that a welcome names. It ends the run before, which
 // lasts until this one starts, and forgets any that the readout no longer names.
+// It returns nil for a run that is older than one of the feeder's own, as from a readout with an old disk.
 func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, named []*Run) *Run {
 	f.forget(func(r *Run) bool { return r.startUnixNs < w.StartUnixNs && !slices.Contains(named, r) })
 	if at := slices.IndexFunc(f.runs, func(r *Run) bool { return r.startUnixNs == w.StartUnixNs }); at >= 0 {
 		return f.runs[at]
+	}
+	if slices.ContainsFunc(f.runs, func(r *Run) bool { return r.startUnixNs > w.StartUnixNs }) {
+		return nil
 	}
 	for _, r := range f.runs {
 		r.lengthNs = min(r.lengthNs, max(w.StartUnixNs-r.startUnixNs, 0))

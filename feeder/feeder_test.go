@@ -116,6 +116,21 @@ func TestEventsBringTheirMarksAndAreSentAgain(t *testing.T) {
 	})
 }
 
+func TestAWelcomeToAnOlderRunDoesNotEndThePresentOne(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 104)
+		r.HangUp()
+		time.Sleep(time.Second)
+		r.Welcome(api.Run{Number: 2, Start: r.settings.Start.Add(-time.Hour), Block: r.Block}, board.Status{})
+		r.Welcome(r.settings, board.Status{})
+		r.write(104, 108)
+		if r.must(r.Mark(25*ms, 108)); r.live.Err() != nil {
+			t.Error("the run has been ended")
+		}
+		r.want(ids.Range{First: 100, End: 108}, 0, 100, 103, 107)
+	})
+}
+
 func TestAFullRingDropsEventsUntilOthersAreReleased(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.write(100, 140)

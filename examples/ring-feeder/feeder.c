@@ -123,6 +123,7 @@ static void take_welcome(const struct welcome *w) {
   struct run *r = runs;
   for (run_count = kept; r < runs + run_count && r->start != w->start;) r++;
   if (r == runs + run_count) {
+    if (run_count > 0 && r[-1].start > w->start) return; // an older run, from a readout with an old disk
     check(++run_count <= MAX_RUNS, "too many runs");
     *r = (struct run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .written_ns = w->status.taken_ns};
   }

@@ -17,10 +17,12 @@ type checker struct {
 	// is a repeat.
 	marks   eventindex.Marks
 	resumed eventindex.Head
-	// trusting turns the doubting of marks off. It is for a feeder that sends only some of the events, whose marks are
-	// checked against the other lanes'.
-	trusting bool
-	filled   uint64 // the ID after the highest sent
+	// shared is set if the connection is one of several lanes, and returns the ID after the highest that any has sent.
+	shared func() uint64
+	filled uint64 // the ID after the highest sent
+
+	// owedNs is the last boundary whose mark went back below the head, and so was not taken.
+	owedNs int64
 
 	doubted     *mark
 	filledThen  uint64
@@ -62,26 +64,51 @@ func (c *checker) mark(m mark) error {
 	if err := c.settle(m.id); err != nil {
 		return err
 	}
+	if err := c.catchUp(m); err != nil {
+		return err
+	}
 	head := c.marks.Head
 	if err := c.marks.Check(m.beamNs, m.id); err != nil {
 		return board.Refuse(board.CodeOrder, "%v", err)
 	}
-	if head.Started && !m.end && !c.trusting && m.id > max(c.filled, head.NextID) {
+	if head.Started && !m.end && m.id > max(c.filled, head.NextID) && (c.shared == nil || m.id > c.shared()) {
 		c.doubted, c.filledThen = &m, max(c.filled, head.NextID)
 		return nil
 	}
 	return c.pass(m)
 }
 
+// catchUp deals with a counter that ran ahead and has been put right. Its marks are refused, all alike, until they reach
+// the head again. The boundaries among them then begin at the head, since the IDs below it may have their decisions.
+func (c *checker) catchUp(m mark) error {
+	head, blockNs := c.marks.Head, int64(c.marks.Block)
+	if m.id < head.NextID && m.beamNs > head.BeamNs {
+		if m.beamNs == max(c.marks.NextBoundaryNs(), c.owedNs+blockNs) {
+			c.owedNs = m.beamNs
+		}
+		return board.Refuse(board.CodeOrder, "a mark goes back from (%d ns, ID %d)", head.BeamNs, head.NextID)
+	}
+	for next := c.marks.NextBoundaryNs(); head.Started && next <= c.owedNs && next < m.beamNs; next += blockNs {
+		if err := c.pass(mark{beamNs: next, id: head.NextID}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // settle accepts the mark that is in doubt, given an ID that came after it. If that ID shows the mark to be wrong, the
-// mark is corrected to cover only the events sent before it.
+// mark is corrected to cover only the events sent before it. One lane of several does not know those, and takes the
+// later ID: the lowest of all the lanes' marks counts.
 func (c *checker) settle(laterID uint64) error {
 	m := c.doubted
 	if m == nil {
 		return nil
 	}
 	if c.doubted = nil; laterID < m.id {
-		m.id = max(min(c.filledThen, laterID), c.marks.Head.NextID)
+		if c.shared == nil {
+			laterID = min(c.filledThen, laterID)
+		}
+		m.id = max(laterID, c.marks.Head.NextID)
 		c.onWrongMark()
 	}
 	return c.pass(*m)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
@@ -15,6 +16,8 @@ type mark struct {
 	id      uint64
 	end     bool
 	arrived time.Duration
+	// backlog means that it came well after its time, so its feeder can keep events.
+	backlog bool
 }
 
 // lane is what one feeder has sent of a run, and the merger has not yet passed on.
@@ -31,10 +34,10 @@ type lane struct {
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are
 	// lost. Events that it skips later found no room in its ring.
 	from uint64
-	// served means that the events which the lane skipped before from may have been sent to builders by an earlier
-	// readout process, and so may have a result.
-	served bool
-	late   bool // the merger has stopped waiting for this lane
+	late bool // the merger has stopped waiting for this lane
+	// stuck means that its event counter stood still while other lanes had events. Its marks count again once they reach
+	// the head. told means that its feeder has been told so.
+	stuck, told bool
 	// renewedTo is the end of the packets that makeWay has moved.
 	renewedTo uint64
 	// Before overrunUntil, events that overflow the lane's ring do so because the site is too slow to take them, and so
@@ -42,21 +45,60 @@ type lane struct {
 	overrunUntil time.Time
 }
 
-func (l *lane) overlaps(h board.Hello) bool {
-	return l.FirstBoard < h.FirstBoard+h.Boards && h.FirstBoard < l.FirstBoard+l.Boards
+// splitsOtherwise reports whether two hellos share boards, but divide them differently.
+func splitsOtherwise(a, b board.Hello) bool {
+	overlap := a.FirstBoard < b.FirstBoard+b.Boards && b.FirstBoard < a.FirstBoard+a.Boards
+	return overlap && (a.FirstBoard != b.FirstBoard || a.Boards != b.Boards || a.Lanes != b.Lanes)
 }
 
+// add takes those of a packet's events that the lane lacks, and takes over its pin.
 func (l *lane) add(packet *eventindex.Batch) {
-	l.dropStrays(packet.Range)
-	if packet.End <= l.nextID {
-		packet.Unpin()
+	if l.dropStrays(packet.Range); packet.First >= l.nextID {
+		l.insert(len(l.packets), packet)
 		return
 	}
-	if packet.First < l.nextID {
-		packet = packet.Cut(ids.Range{First: l.nextID, End: packet.End})
+	defer packet.Unpin()
+	lacking := ids.Of(packet.Range)
+	for at := l.after(packet.First); at < len(l.packets) && l.packets[at].First < packet.End; at++ {
+		lacking.Remove(l.packets[at].Range)
 	}
-	l.packets, l.nextID, l.from = append(l.packets, packet), packet.End, min(l.from, packet.First)
+	for _, r := range lacking {
+		part := packet.Cut(r)
+		part.Pin()
+		l.insert(l.after(r.First), part)
+	}
+}
+
+func (l *lane) insert(at int, packet *eventindex.Batch) {
+	l.packets, l.nextID, l.from = slices.Insert(l.packets, at, packet), max(l.nextID, packet.End), min(l.from, packet.First)
 	l.dropped.Remove(packet.Range)
+}
+
+// after is the index of the first packet that ends beyond id.
+func (l *lane) after(id uint64) int {
+	return sort.Search(len(l.packets), func(i int) bool { return l.packets[i].End > id })
+}
+
+// impliedMark returns a mark for packets that have filled half of the inbox with none. Only marked events can be spilled,
+// so a backlog with a mark at each boundary would otherwise find no room. The mark stops short of the next boundary, and
+// of the newest packet, which may be a stray.
+func (l *lane) impliedMark(block time.Duration) (m mark, due bool) {
+	if l.last == nil || l.last.end {
+		return m, false
+	}
+	unmarked := l.packets[l.after(l.last.id):]
+	if len(unmarked) < 2 || !unmarked[0].Parts[0].Lease.Reserved || unmarked[0].Fill() <= 0.5 {
+		return m, false
+	}
+	boundaryNs := (l.last.beamNs/int64(block) + 1) * int64(block)
+	for _, p := range unmarked[:len(unmarked)-1] {
+		beamNs := max(p.LastNs, l.last.beamNs) + 1
+		if beamNs >= boundaryNs {
+			break
+		}
+		m, due = mark{beamNs: beamNs, id: p.End}, true
+	}
+	return m, due
 }
 
 // dropStrays drops the packets that had jumped past r, if no mark covers them and r continues from before the jump.

@@ -133,8 +133,8 @@ func TestASilentRingIsWaitedForThenSkippedAndTakenBack(t *testing.T) {
 	f.want(0, 6, "45,45,4,4,45,45", 0)
 }
 
-// One ring may have freed an event that the other has not. Half of it would be judged incomplete for good.
-func TestAfterARestartAnEventThatOneRingHasFreedIsLostNotPartial(t *testing.T) {
+// One ring may have freed an event that the other has not, or have nothing to send. A verdict that lacks a board loses to a whole one.
+func TestAfterARestartEachRingsEventsAreServedWhateverTheOtherHas(t *testing.T) {
 	f := startFed(t)
 	drivers := []*driver{f.newDriver(4, 1), f.newDriver(5, 1)}
 	f.run.Start = time.Now().Add(-time.Millisecond)
@@ -145,7 +145,7 @@ func TestAfterARestartAnEventThatOneRingHasFreedIsLostNotPartial(t *testing.T) {
 		drivers[i].send(mark2(3, 0, 0), mark2(3, 500, 4))
 	}
 	drivers[0].await(board.Status{NextBlock: 1, TakenNs: 500, TakenID: 4})
-	f.want(0, 4, "-,-,45,45", 0)
+	f.want(0, 4, "4,4,45,45", 0)
 }
 
 // announceNext opens run 4, which begins after one block, and waits for the feeder's welcome to it.

@@ -50,7 +50,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		if l.Hello == h {
 			joined = l
 		}
-		conflict := l.overlaps(h) && (l.FirstBoard != h.FirstBoard || l.Boards != h.Boards || l.Lanes != h.Lanes)
+		conflict := splitsOtherwise(l.Hello, h)
 		if conflict {
 			l.dropBelow(board.MaxID)
 			displaced = append(displaced, l)
@@ -58,14 +58,22 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		return conflict
 	})
 	if joined != nil {
-		joined.from, joined.served = board.MaxID, false
+		joined.from = board.MaxID
 		return joined, displaced
 	}
-	joined = &lane{Hello: h, from: board.MaxID, served: m.restarted && !m.short, late: m.short}
+	joined = &lane{Hello: h, from: board.MaxID, late: m.short}
 	m.lanes = append(m.lanes, joined)
 	slices.SortStableFunc(m.lanes, func(a, b *lane) int { return cmp.Compare(a.FirstBoard, b.FirstBoard) })
 	m.short = m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards
 	return joined, displaced
+}
+
+// unmark takes back a lane's marks beyond the head. A feeder that sends again may deal its packets to other lanes than
+// before, so they no longer say that the lane has had all of its share.
+func (m *merger) unmark(l *lane) {
+	if l.marks, l.last = nil, nil; m.head.Started {
+		l.last = &mark{beamNs: m.head.BeamNs, id: m.head.NextID}
+	}
 }
 
 // boardsOf counts the boards whose lanes have all joined, and are all accepted by want.
@@ -97,7 +105,10 @@ func (m *merger) mark(l *lane, k mark) {
 	if l.last != nil && (k.beamNs < l.last.beamNs || k.beamNs == l.last.beamNs && !k.end) {
 		return
 	}
-	l.marks, l.last = append(l.marks, k), &k
+	if l.stuck = l.stuck && k.id < m.head.NextID; l.stuck {
+		return
+	}
+	l.marks, l.last, l.told = append(l.marks, k), &k, false
 	l.late = l.late && k.beamNs < m.head.BeamNs-int64(m.patience)/2
 }
 
@@ -147,6 +158,15 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 			return next, false
 		}
 	}
+	if stuck := m.stuckAt(next.beamNs); len(stuck) > 0 {
+		if !overdue {
+			return next, false
+		}
+		for _, l := range stuck {
+			l.marks, l.late, l.stuck = nil, true, true
+		}
+		return m.next(overdueAt)
+	}
 	for _, l := range m.lanes {
 		switch {
 		case len(l.marks) > 0 && !l.marks[0].end:
@@ -165,6 +185,24 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 	}
 	next.id = max(next.id, m.head.NextID)
 	return next, true
+}
+
+// stuckAt returns the lanes whose marks say that no event has come since the head, although another lane has sent some
+// with its mark at beamNs.
+func (m *merger) stuckAt(beamNs int64) (stuck []*lane) {
+	for _, l := range m.lanes {
+		if m.head.Started && len(l.marks) > 0 && !l.last.end && l.last.id <= m.head.NextID {
+			stuck = append(stuck, l)
+		}
+	}
+	hasEvents := func(l *lane) bool {
+		at := l.after(m.head.NextID)
+		return len(l.marks) > 0 && l.marks[0].beamNs == beamNs && at < len(l.packets) && max(l.packets[at].First, m.head.NextID) < l.marks[0].id
+	}
+	if len(stuck) == 0 || !slices.ContainsFunc(m.lanes, hasEvents) {
+		return nil
+	}
+	return stuck
 }
 
 // ended reports whether the head has passed the end of every lane that is waited for.
@@ -192,16 +230,17 @@ func (m *merger) gather(s *step) {
 		var having []*eventindex.Batch
 		var lacking []*lane
 		var fed []uint16 // the first boards of the lanes that have these IDs
-		var boards int
-		var lost, served bool
+		var lost bool
 		for i, l := range m.lanes {
 			for at[i] < len(l.packets) && l.packets[at[i]].End <= first {
 				at[i]++
 			}
 			if at[i] < len(l.packets) {
 				p := l.packets[at[i]]
-				if p.First <= first {
-					having, boards, r.End = append(having, p), boards+int(l.Boards), min(r.End, p.End)
+				if p.First <= first && slices.Contains(fed, l.FirstBoard) { // it was sent again on this lane
+					continue
+				} else if p.First <= first {
+					having, r.End = append(having, p), min(r.End, p.End)
 					fed = append(fed, l.FirstBoard)
 					continue
 				}
@@ -212,7 +251,6 @@ func (m *merger) gather(s *step) {
 				r.End = min(r.End, l.from)
 			}
 			lost = lost || first < l.from || l.late
-			served = served || first < l.from && l.served && !l.late
 		}
 		first = r.End
 		for _, l := range lacking {
@@ -223,7 +261,7 @@ func (m *merger) gather(s *step) {
 		switch {
 		case len(having) == 0 && !lost && !m.short:
 			s.overflow.Add(r)
-		case len(having) > 0 && (boards >= m.boards || !served):
+		case len(having) > 0:
 			b := having[0].Cut(r)
 			for _, p := range having[1:] {
 				b.Parts = append(b.Parts, p.Cut(r).Parts...)

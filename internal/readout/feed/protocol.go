@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"io"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -94,7 +95,9 @@ func (v version2) take(kind uint32, bodyBytes int) error {
 
 func (version2) cover(*stream, eventindex.Head, mark) error { return nil }
 
-func (version2) offer(runs []*run) ([]*run, error) { return runs, nil }
+func (version2) offer(runs []*run) ([]*run, error) {
+	return slices.DeleteFunc(runs, func(r *run) bool { return !r.isConfirmed() }), nil
+}
 
 func (v version2) welcome(st *stream) []byte {
 	settings, _ := json.Marshal(st.run.Run) // it came as JSON

@@ -23,7 +23,7 @@ const (
 type run struct {
 	api.Run
 	buffer *buffer.Buffer
-	// onEnd tells the feeders that the run has ended.
+	// onEnd tells the feeders that the run has ended, or is confirmed.
 	onEnd  func()
 	stopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool) // or nil
 
@@ -33,11 +33,12 @@ type run struct {
 	stopBlock uint64
 	standing  standing
 	// now is how long the process has had this run, by the server's clock.
-	now      time.Duration
-	moved    time.Duration // when the head last moved
-	stopping time.Duration // for how long the run has been due to end
-	closed   bool          // the run takes no more packets or marks
-	over     bool          // it is closed, and no feeder will be asked to resend any of it
+	now       time.Duration
+	moved     time.Duration // when the head last moved
+	stopping  time.Duration // for how long the run has been due to end
+	confirmed bool          // it has been allowed to take a mark
+	closed    bool          // the run takes no more packets or marks
+	over      bool          // it is closed, and no feeder will be asked to resend any of it
 }
 
 // join makes a session the feeder of its lane. It returns the marks from which the feeder is to continue, and whether
@@ -45,17 +46,45 @@ type run struct {
 func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	marks.Block, marks.Boundaries = r.Block, r.buffer.Boundaries(0)
+	marks.Head, _ = r.buffer.Head()
+	for _, other := range r.feeders { // connections that waited for the run join it in any order
+		if other.serial > f.serial && (other.hello == f.hello || splitsOtherwise(other.hello, f.hello)) {
+			f.yieldTo(other)
+			return &lane{}, marks, false
+		}
+	}
 	l, displaced := r.merger.join(f.hello)
 	for _, old := range append(displaced, l) {
 		if other := r.feeders[old]; other != nil {
-			other.cancel(board.Refuse(board.CodeReplaced, "a newer connection, from %v, feeds these boards now", f.conn.RemoteAddr()))
+			other.yieldTo(f)
 		}
 		delete(r.feeders, old)
 	}
+	rejoins := l.Lanes > 1 && l.last != nil
+	for _, sibling := range r.merger.lanes {
+		if rejoins && sibling.FirstBoard == l.FirstBoard && r.feeders[sibling] == nil {
+			r.merger.unmark(sibling)
+		}
+	}
 	r.feeders[l] = f
-	marks.Block, marks.Boundaries = r.Block, r.buffer.Boundaries(0)
-	marks.Head, _ = r.buffer.Head()
 	return l, marks, r.merger.restarted || marks.Head.Started
+}
+
+func (f *session) yieldTo(newer *session) {
+	f.cancel(board.Refuse(board.CodeReplaced, "a newer connection, from %v, feeds these boards now", newer.conn.RemoteAddr()))
+}
+
+// sentTo is the ID after the highest that any lane of the same boards has sent.
+func (r *run) sentTo(l *lane) (id uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, sibling := range r.merger.lanes {
+		if sibling.FirstBoard == l.FirstBoard {
+			id = max(id, sibling.nextID)
+		}
+	}
+	return id
 }
 
 func (r *run) leave(l *lane, f *session) {
@@ -75,6 +104,9 @@ func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
 		return
 	}
 	l.add(packet)
+	if m, due := l.impliedMark(r.Block); due {
+		r.take(l, m)
+	}
 }
 
 func (r *run) drop(l *lane, f *session, events ids.Range) {
@@ -89,10 +121,14 @@ func (r *run) mark(l *lane, f *session, m mark) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed && r.feeders[l] == f {
-		m.arrived = r.now
-		r.merger.mark(l, m)
-		r.advance(r.pressed())
+		r.take(l, m)
 	}
+}
+
+func (r *run) take(l *lane, m mark) {
+	m.arrived, m.backlog = r.now, r.buffer.Lag(m.beamNs) > r.buffer.Depth()/8
+	r.merger.mark(l, m)
+	r.advance(r.pressed())
 }
 
 // ahead reports whether a lane is to take no more until the others have caught up.
@@ -109,10 +145,11 @@ func (r *run) makeWay() bool {
 }
 
 // pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
-// feeder on TCP can be held back while another catches up, but a board that writes a ring cannot.
+// board that writes a ring cannot be held back. A feeder on TCP can while another catches up, and for longer if it is
+// sending a backlog itself.
 func (r *run) pressed() bool {
 	return r.standing.Hurried || slices.ContainsFunc(r.merger.lanes, func(l *lane) bool {
-		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || r.now-r.moved >= r.merger.patience)
+		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && r.now-r.moved >= r.merger.patience)
 	})
 }
 
@@ -146,6 +183,10 @@ func (r *run) heedStop() (mayMark bool) {
 		if r.stopBlock = max(r.stopBlock, stopBlock); !mayMark {
 			return false
 		}
+	}
+	if !r.confirmed {
+		r.confirmed = true
+		r.onEnd()
 	}
 	if r.stopBlock != 0 && at%int64(r.Block) == 0 && uint64(at/int64(r.Block)) >= r.stopBlock {
 		r.buffer.End()
@@ -190,6 +231,12 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 		r.buffer.End()
 		r.advance(true)
 	}
+	for l, f := range r.feeders {
+		if l.stuck && !l.told {
+			l.told = true
+			f.passOver(board.Refuse(board.CodeOrder, "the marks stand still at ID %d while other boards have events, so the run goes on without these", l.last.id))
+		}
+	}
 	return r.now - r.moved, r.merger.silentBoards()
 }
 
@@ -207,6 +254,14 @@ func (r *run) status() board.Status {
 		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(r.Block))+1, r.buffer.FirstUnreleased()
 	}
 	return st
+}
+
+// isConfirmed reports whether feeders may be welcomed. A restarted readout first listens for newer orders, since its
+// disk may name a run that is long over, and a feeder could take that for the next.
+func (r *run) isConfirmed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.confirmed || !r.closed && r.heedStop()
 }
 
 func (r *run) isClosed() bool {

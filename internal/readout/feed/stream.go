@@ -29,7 +29,9 @@ type stream struct {
 func (f *session) newStream(r *run) *stream {
 	st := &stream{session: f, run: r}
 	st.lane, st.checker.marks, st.afterGap = r.join(f)
-	st.told, st.checker.resumed, st.checker.trusting = r.status(), st.checker.marks.Head, f.hello.Lanes > 1
+	if st.told, st.checker.resumed = r.status(), st.checker.marks.Head; f.hello.Lanes > 1 {
+		st.checker.shared = func() uint64 { return r.sentTo(st.lane) }
+	}
 	// The welcome must say where the checker starts, whatever other feeders have done since.
 	if head := st.checker.resumed; st.told.Ended == 0 {
 		st.told.TakenNs, st.told.TakenID, st.told.NextBlock = head.BeamNs, head.NextID, uint64(len(st.checker.marks.Boundaries))
