@@ -60,7 +60,7 @@ func listen(n site.Node, creds *credentials.Set) (net.Listener, error) {
 
 // serve answers calls on a TLS listener until ctx ends.
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s.pointingToLeader(s.routes()), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+	server := &http.Server{Handler: s.pointingToLeader(api.RefusingLateTries(s.routes())), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
 	return link.ServeHTTP(ctx, server, listener, s.log)
 }
 

@@ -47,12 +47,13 @@ type Client struct {
 	http      *http.Client
 	user      string
 	addresses addresses
+	tries     *tries
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the
 // address of the node from, which is zero for users.
 func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
-	c := &Client{members: s.Of(site.Control), leaseWait: LeaseWaitFor(len(s.Nodes))}
+	c := &Client{members: s.Of(site.Control), leaseWait: LeaseWaitFor(len(s.Nodes)), tries: newTries()}
 	var protocols []string
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -61,7 +62,11 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 			defer cancel()
 			config := creds.ClientTLS()
 			config.NextProtos = protocols
-			return link.DialTLS(ctx, from, addr, config)
+			conn, err := link.DialTLS(ctx, from, addr, config)
+			if err == nil {
+				discardOnClose(conn)
+			}
+			return conn, err
 		},
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     time.Minute,
@@ -107,7 +112,7 @@ func call[Request, Reply any](ctx context.Context, c *Client, to Call[Request, R
 	}
 	var effect *Effect
 	if to.Access == ForOperators {
-		effect = EffectOf(ctx)
+		effect, ctx = EffectOf(ctx), context.WithValue(ctx, commandKey{}, true)
 	}
 	if body, err = pace.Awake(func() ([]byte, error) { return c.send(ctx, to.Path, body, wait, effect) }); err != nil {
 		return reply, err
@@ -184,6 +189,9 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	}
 	if user, ok := ctx.Value(behalfKey{}).(string); ok {
 		request.Header.Set(UserHeader, url.PathEscape(user))
+	}
+	if ctx.Value(commandKey{}) != nil {
+		c.tries.number(request)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
