@@ -90,9 +90,13 @@ func TestBlockReportsMayRepeatButNotSkipOrOverlap(t *testing.T) {
 	if r.must(err); next != 3 || r.Runs()[0].Ended {
 		t.Fatalf("after a gap next is %d, and the run is %+v", next, r.Runs()[0])
 	}
-	_, err = r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: 3, First: 299, End: 400}}}, r.clock)
+	_, err = r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: 3, First: 400, End: 300}}}, r.clock)
 	if !errors.Is(err, api.ErrInvalid) {
-		t.Fatalf("an overlapping block gave %v", err)
+		t.Fatalf("a block that ends before it begins gave %v", err)
+	}
+	_, err = r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: 3, First: 299, End: 400}}}, r.clock)
+	if r.must(err); r.blocks(1)[3].Range() != (ids.Range{First: 300, End: 400}) {
+		t.Fatalf("an overlapping block was recorded with %v", r.blocks(1)[3].Range())
 	}
 }
 

@@ -141,7 +141,7 @@ func (cl *claims) relocate() {
 // settle accepts or dismisses an offer, if that can be decided now. Only a segment on two racks wins anything, so by
 // the time a loser is deleted, the segments that beat it are durable.
 func (cl *claims) settle(s *seg) {
-	switch {
+	switch cl.placeStrays(s.offer); {
 	case !cl.canWin(s.offer):
 		cl.dismiss(s)
 	case !cl.canClaim(s):
@@ -155,6 +155,7 @@ func (cl *claims) settle(s *seg) {
 func (cl *claims) claim(offers []*seg) {
 	won := make([]byBlock, len(offers))
 	for i := range won {
+		cl.placeStrays(offers[i].offer)
 		won[i] = byBlock{}
 	}
 	for grade := range parcel.Grades {

@@ -47,9 +47,10 @@ func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, 
 		if f.Ended || cut.Block != f.count() || f.count() == limit {
 			continue
 		}
-		if cut.End < cut.First || cut.Block > 0 && cut.First != f.span().End {
-			return 0, api.ErrInvalid.With("block %d of fill %d has IDs %v, which do not follow %v", cut.Block, f.Number, cut.Range(), f.span())
+		if cut.End < cut.First {
+			return 0, api.ErrInvalid.With("block %d of fill %d begins at ID %d, and ends at %d", cut.Block, f.Number, cut.First, cut.End)
 		}
+		cut = f.follow(cut)
 		if report.Ended && cut.Block+1 == report.Total {
 			last = &cut // the stores may have results past its end
 		} else {
