@@ -40,7 +40,7 @@ func newDuty(env node.Env, buffers follower.Buffers) *duty {
 	}
 	d := &duty{Env: env, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
 	d.follower = follower.New(time.Now(), follower.Config{
-		Calls: timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
+		Self: env.Node, Calls: timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
 	}, state)
 	d.state.Store(&state)
 	d.takeDue.Ask()
@@ -103,7 +103,8 @@ func (d *duty) step(ctx context.Context, heed func(regard wire.Regard, recent bo
 // a restart it behaves like one with an old disk.
 func (d *duty) save(ctx context.Context) {
 	for failing := false; d.saveDue.Await(ctx); {
-		state := *d.state.Load()
+		var state follower.State
+		d.act(func(f *follower.Follower, now time.Time) { state = f.Saving(now) })
 		err := saveState(d.Dir, state)
 		d.act(func(f *follower.Follower, _ time.Time) { f.Saved(state, err) })
 		if err != nil && !failing {

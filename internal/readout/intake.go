@@ -28,6 +28,8 @@ type intake struct {
 	boards  *feed.Server
 	program *boardProgram
 	swept   uint32 // the files of the runs up to this one have been deleted
+	// cleaning deletes finished runs' files, so that the next run never waits for a disk that hangs.
+	cleaning sync.WaitGroup
 
 	taking   atomic.Pointer[[]taking] // oldest first
 	ordered  atomic.Bool              // taking has been set from the orders at least once
@@ -110,10 +112,13 @@ func (in *intake) take(orders []api.Run, wrong *follower.WrongHead) error {
 	in.boards.Take(orders, buffers)
 	for _, t := range was {
 		if !slices.Contains(buffers, t.buffer) {
-			_ = t.buffer.Close() // a journal that could not be saved is about to be deleted
-			if !slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == t.Number }) {
-				in.remove(t.Number)
-			}
+			t.buffer.Abandon()
+			replaced := slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == t.Number })
+			in.cleaning.Go(func() {
+				if _ = t.buffer.Close(); !replaced { // a journal that could not be saved is about to be deleted
+					in.remove(t.Number)
+				}
+			})
 		}
 	}
 	return nil
@@ -144,11 +149,17 @@ func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.S
 
 // sweep deletes the files of fills that ended while this readout was away, except those that it still takes.
 func (in *intake) sweep(over uint32) {
+	var runs []uint32
 	for ; in.swept < over; in.swept++ {
 		if in.bufferOf(in.swept+1) == nil {
-			in.remove(in.swept + 1)
+			runs = append(runs, in.swept+1)
 		}
 	}
+	in.cleaning.Go(func() {
+		for _, run := range runs {
+			in.remove(run)
+		}
+	})
 }
 
 func (in *intake) remove(run uint32) {
@@ -159,6 +170,7 @@ func (in *intake) remove(run uint32) {
 
 // close saves the open runs' journals, and leaves their events in the rings and the spill.
 func (in *intake) close() {
+	defer in.cleaning.Wait()
 	in.boards.Freeze()
 	for _, t := range *in.taking.Load() {
 		if err := t.buffer.Close(); err != nil {

@@ -475,20 +475,6 @@ func TestARunEndsAfterTheLastEventThatAnyReadoutHas(t *testing.T) {
 	}
 }
 
-func TestEventsThatOnlyAMaskedReadoutHasAreDeadTime(t *testing.T) {
-	r := newRig(t, 2)
-	r.mask(true, 2, 3)
-	r.startRun()
-	r.run(1500 * ms)
-	r.machines[0].runs[1].Ended = true
-	r.run(100 * ms)
-	r.machines[1].runs[1].Ended = true
-	r.finish(1)
-	if dead := r.ids(1, func(b built) bool { return b.Dead }); !slices.Equal(dead, ids.Set{{First: firstID + 1500, End: firstID + 1600}}) {
-		t.Errorf("%v are dead time", dead)
-	}
-}
-
 func TestARunIsStoppedWhenOneFeedersEndIsLost(t *testing.T) {
 	for lost := range 2 {
 		r := newRig(t, 2)

@@ -17,6 +17,8 @@ const (
 	witnessCount = 2
 	// judgingSpacing, times the number of readouts, is the time between two looks at all of them.
 	judgingSpacing = 100 * time.Microsecond
+	// earlyBy is how far ahead of the clock a readout's marks must be to be suspected of a wrong time.
+	earlyBy = 5 * time.Second
 )
 
 // lead is what a node knows while it dispatches. None of it needs to survive a restart.
@@ -56,6 +58,9 @@ type tracker struct {
 	// hold is the block at which readouts are asked to wait for the stop, or 0.
 	hold     uint64
 	stopping *stopRequest // nil until this dispatcher begins to choose one
+	// advanced is when the vote's beam time last moved, and polled means that all readouts have been asked for the first ID.
+	advanced time.Time
+	polled   bool
 	readouts []follower
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
@@ -115,6 +120,7 @@ func (l *lead) track(now time.Time) {
 		if t.ordered, t.late = ordered, late; late != nil {
 			t.release(ids.Of(ids.Range{End: late.Released}))
 		}
+		l.mute(t)
 		fills = append(fills, t)
 	}
 	orders := &l.node.orders
@@ -144,7 +150,11 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 	l.endCall(now, p)
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
-			if stop := t.observe(now, readout, status, p.brief); stop > t.stop {
+			stop := t.observe(now, readout, status, p.brief)
+			if !l.mayEnd(now, t, readout) {
+				continue
+			}
+			if stop > t.stop {
 				t.stop, l.node.out.CallAll = stop, true
 			}
 			if hold := t.readouts[readout].hold; t.hold == 0 && hold != 0 { // an earlier dispatcher has announced a stop
@@ -172,7 +182,7 @@ func (t *tracker) observe(now time.Time, readout int, status *wire.Status, brief
 		s.Released = f.Released
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved, f.hold = s.FillProgress, true, s.Synced, s.Unsaved, s.HoldBlock
-	f.missed = s.Missed
+	f.missed, f.Early = s.Missed, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	return s.StopBlock
 }
 
@@ -228,14 +238,18 @@ func (l *lead) advance(now time.Time) {
 	n := l.node
 	l.advanced = now
 	for _, t := range l.fills {
+		wasNs := t.vote.BeamNs
 		if !l.count(now, t) {
 			t.vote, t.report = marks.Vote{Block: t.vote.Block}, reporter{}
 			if n.out.CallAll = true; t == l.session.fill {
 				l.restartSession()
 			}
 		}
+		if t.vote.BeamNs != wasNs {
+			t.advanced = now
+		}
 		t.inherit()
-		t.rate.observe(now, t.vote.NextID)
+		t.rate.observe(now, t.vote.NextID, t.vote.BeamNs)
 	}
 	due := l.due()
 	if l.session.fill != nil && l.session.fill != due {
@@ -260,16 +274,21 @@ func (l *lead) due() *tracker {
 // start again. That happens when the only readout that had some marks is lost.
 func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	t.ballots = t.ballots[:0]
+	l.mute(t)
 	var furthestNs int64
 	awaited, ended, stuckBefore := false, false, now.Add(-l.stuckAfter())
 	for i := range t.readouts {
 		f := &t.readouts[i]
-		f.Live = !f.Ended && !l.skipped(i)
-		furthestNs, awaited, ended = max(furthestNs, f.BeamNs), awaited || f.Live, ended || f.Ended
+		if f.Live = !f.Ended && !l.skipped(i); !f.Mute {
+			awaited, ended = awaited || f.Live, ended || f.Ended
+		}
+		if f.Counts() {
+			furthestNs = max(furthestNs, f.BeamNs)
+		}
 	}
 	for i := range t.readouts {
 		f := &t.readouts[i]
-		if f.BeamNs == furthestNs && !ended {
+		if f.BeamNs == furthestNs && !ended || now.Before(t.start) {
 			f.moved = now
 		}
 		f.Live = f.Live && !f.moved.Before(stuckBefore)
@@ -278,10 +297,25 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 		}
 	}
 	if ended && !awaited {
-		return t.vote.End(slices.DeleteFunc(t.ballots, func(b *marks.Ballot) bool { return !b.Ended }))
+		return t.vote.End(slices.DeleteFunc(t.ballots, func(b *marks.Ballot) bool { return !b.Ended || b.Mute }))
 	}
-	t.vote.Count(t.ballots)
+	if t.vote.Count(t.ballots); !t.polled && len(t.vote.Boundaries) == 0 && furthestNs > 0 {
+		t.polled, l.node.out.CallAll = true, true
+	}
 	return true
+}
+
+// mute takes the say from the readouts that are wholly masked or absent, unless that leaves none. In a late fill all
+// have a say, since its IDs are those of a readout that was away.
+func (l *lead) mute(t *tracker) {
+	some := false
+	for i := range t.readouts {
+		t.readouts[i].Mute = t.late == nil && (l.masked(t, i) || l.absent(i))
+		some = some || !t.readouts[i].Mute
+	}
+	for i := 0; !some && i < len(t.readouts); i++ {
+		t.readouts[i].Mute = false
+	}
 }
 
 // chooseWitnesses picks the readouts that are asked for their marks as they come.
@@ -297,26 +331,28 @@ func (l *lead) chooseWitnesses(now time.Time) {
 		if len(l.witnesses) == witnessCount {
 			return
 		}
-		if !l.skipped(i) && !l.stuck(now, t, i) && !t.readouts[i].Ended {
+		if f := &t.readouts[i]; f.Counts() && !f.Ended && !l.skipped(i) && !l.stuck(now, t, i) {
 			l.witnesses = append(l.witnesses, i)
 			l.node.out.CallAll = l.node.out.CallAll || !slices.Contains(were, i)
 		}
 	}
 }
 
-// meter measures how fast IDs come.
+// meter measures how fast IDs come. Marks that gain on the clock, as after a takeover or in a feeder's backlog, count
+// for the beam time that they cover.
 type meter struct {
 	since  time.Time
 	nextID uint64
+	beamNs int64
 	perS   float64
 }
 
-func (m *meter) observe(now time.Time, nextID uint64) {
+func (m *meter) observe(now time.Time, nextID uint64, beamNs int64) {
 	const window = 500 * time.Millisecond
 	switch took := now.Sub(m.since); {
 	case m.nextID == 0 || nextID < m.nextID:
-		m.since, m.nextID = now, nextID
+		m.since, m.nextID, m.beamNs = now, nextID, beamNs
 	case took >= window:
-		*m = meter{now, nextID, float64(nextID-m.nextID) / took.Seconds()}
+		*m = meter{now, nextID, beamNs, float64(nextID-m.nextID) / max(took, time.Duration(beamNs-m.beamNs)).Seconds()}
 	}
 }

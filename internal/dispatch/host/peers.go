@@ -182,7 +182,7 @@ func (l *lead) hopeful(now time.Time, t *tracker) bool {
 // fullest is how full the fullest spill and memory are among the readouts that are waiting. The tracker may be nil.
 func (l *lead) fullest(now time.Time, t *tracker) (spill, memory float64) {
 	for i := 0; t != nil && i < len(t.readouts); i++ {
-		if f := &t.readouts[i]; (f.Load.SpillFill > spill || f.Load.MemoryFill > memory) && !l.stuck(now, t, i) && !f.Outvoted {
+		if f := &t.readouts[i]; (f.Load.SpillFill > spill || f.Load.MemoryFill > memory) && !l.stuck(now, t, i) && f.Counts() {
 			spill, memory = max(spill, f.Load.SpillFill), max(memory, f.Load.MemoryFill)
 		}
 	}

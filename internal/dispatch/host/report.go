@@ -85,7 +85,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 }
 
 // settled reports whether the ledger may be told of a fill's end. The whole fill must be released, and every readout
-// that is waited for must know that and have the fill's end on its disk. A readout whose disk fails is excused if
+// that has a say and is waited for must know that and have the fill's end on its disk. A readout whose disk fails is excused if
 // another readout has the end on disk. At least one must remember it, or a restart would take the fill up again.
 func (l *lead) settled(t *tracker) bool {
 	if !t.drained() {
@@ -94,7 +94,7 @@ func (l *lead) settled(t *tracker) bool {
 	remembered := slices.ContainsFunc(t.readouts, func(f follower) bool { return f.synced })
 	for i := range t.readouts {
 		f := &t.readouts[i]
-		if ended := f.synced || f.unsaved && remembered; !l.skipped(i) && (!ended || len(t.released.Minus(f.Released)) > 0) {
+		if ended := f.synced || f.unsaved && remembered; !f.Mute && !l.skipped(i) && (!ended || len(t.released.Minus(f.Released)) > 0) {
 			return false
 		}
 	}

@@ -55,10 +55,13 @@ type machine struct {
 	duty    *readout.Follower
 	disk    readout.State
 	diskErr error
-	runs    map[uint32]*wire.FillProgress
-	seen    uint64
-	due     []time.Time // by readout: the next call
-	stepAt  time.Time
+	// While diskHangs, a write of the state in written does not return.
+	diskHangs, writing bool
+	written            readout.State
+	runs               map[uint32]*wire.FillProgress
+	seen               uint64
+	due                []time.Time // by readout: the next call
+	stepAt             time.Time
 	// frozen stops its process whenever it returns true, and delay is how long its calls take.
 	frozen  func() bool
 	delay   time.Duration
@@ -69,6 +72,9 @@ type machine struct {
 	skew      uint64
 	ordered   bool // marks that go back are refused
 	spillFill float64
+	babbles   bool // its memory is always full
+	// early is how far its marks' beam time is ahead, and slowed is by how many times it is slower than the clock, less one.
+	early, slowed time.Duration
 }
 
 type answer struct {
@@ -168,7 +174,7 @@ func (r *rig) start(i int) {
 		Dispatch: dispatch.Config{Timing: timing.For(n, 2*time.Second), Readouts: n, EventBytes: 1000, SpillBytes: 1 << 30},
 	})
 	if i < n {
-		m.duty = readout.New(r.now, readout.Config{Calls: m.calls, Buffer: 2 * time.Second, Buffers: m}, m.disk)
+		m.duty = readout.New(r.now, readout.Config{Self: m.Self, Calls: m.calls, Buffer: 2 * time.Second, Buffers: m}, m.disk)
 		m.Adopt(r.now, &m.disk.Orders)
 	}
 }
@@ -233,6 +239,9 @@ func (m *machine) Progress(run uint32, fromBlock uint64, count int) (wire.FillPr
 		p.Load.Oldest = max(waiting[0].First, p.NextID-1000)
 		p.Load.Age = time.Duration(p.NextID-p.Load.Oldest) * ms
 	}
+	if m.babbles {
+		p.Load.MemoryFill = 1
+	}
 	if m.ordered && m.skew > 0 && len(m.runs[run].Boundaries) > 3 { // nobody releases what it has under IDs to come
 		p.Load = wire.Load{Oldest: p.Released.Span().End, Age: time.Second, MemoryFill: 1}
 	}
@@ -247,6 +256,10 @@ func (m *machine) Free(run uint32, released, _ ids.Set) {
 
 // markAsAllowed moves a run's marks towards the present, and asks the follower again at each boundary.
 func (m *machine) markAsAllowed(run api.Run, now time.Time) {
+	feederNow := run.Start.Add(now.Sub(run.Start) / (1 + m.slowed))
+	if !feederNow.Before(run.Start) {
+		feederNow = feederNow.Add(m.early)
+	}
 	for was := int64(-1); ; {
 		head, _ := m.Progress(run.Number, 0, 0)
 		if _, mayMark := m.duty.StopOf(now, run.Number, head.BeamNs); !mayMark || head.BeamNs == was {
@@ -255,9 +268,9 @@ func (m *machine) markAsAllowed(run api.Run, now time.Time) {
 		was = head.BeamNs
 		boundary := time.Duration(was).Truncate(run.Block) + run.Block
 		if m.ordered { // its head may be ahead of the next boundary's ID
-			boundary = now.Sub(run.Start)
+			boundary = feederNow.Sub(run.Start)
 		}
-		m.mark(run, run.Start.Add(min(now.Sub(run.Start), boundary)))
+		m.mark(run, run.Start.Add(min(feederNow.Sub(run.Start), boundary)))
 	}
 }
 
@@ -273,7 +286,7 @@ func (m *machine) mark(run api.Run, now time.Time) {
 	if stop := max(time.Duration(run.StopBlock)*run.Block, (time.Duration(p.BeamNs) + run.Block - 1).Truncate(run.Block)); run.StopBlock != 0 && at >= stop {
 		at, p.Ended = stop, true
 	}
-	idAt := func(at time.Duration) uint64 { return firstID + uint64(at/ms) + m.skew }
+	idAt := func(at time.Duration) uint64 { return firstID + uint64(max(at-m.early, 0)/ms) + m.skew }
 	if m.ordered && idAt(at) < p.NextID {
 		return
 	}
@@ -306,9 +319,7 @@ func (r *rig) step(i int, m *machine) {
 		for _, run := range state.Fills {
 			m.markAsAllowed(run.Run, r.now)
 		}
-		if m.duty.Saved(state, m.diskErr); m.diskErr == nil {
-			m.disk = state
-		}
+		m.save(r.now)
 		m.duty.Step(r.now)
 	}
 	if !r.now.Before(m.stepAt) {
@@ -341,6 +352,18 @@ func (r *rig) step(i int, m *machine) {
 		if lacking, err := r.ledger.ReportBlocks(report, r.now); err == nil {
 			m.Reported(report.Run, lacking)
 		}
+	}
+}
+
+func (m *machine) save(now time.Time) {
+	if !m.writing {
+		m.written = m.duty.Saving(now)
+	}
+	if m.writing = m.diskHangs; m.writing {
+		return
+	}
+	if m.duty.Saved(m.written, m.diskErr); m.diskErr == nil {
+		m.disk = m.written
 	}
 }
 

@@ -95,7 +95,7 @@ func (s *session) dateOldest(at time.Duration) {
 	}
 	var fronts []*follower // the readouts have heard of releases at different times, so each gives another point
 	for i := range s.fill.readouts {
-		if f := &s.fill.readouts[i]; f.NextID > 0 && !f.Outvoted && !s.lead.behind(s.fill, i) && f.Load.Oldest <= v.NextID {
+		if f := &s.fill.readouts[i]; f.NextID > 0 && f.Counts() && !s.lead.behind(s.fill, i) && f.Load.Oldest <= v.NextID {
 			fronts, s.dated = append(fronts, f), true
 		}
 	}
@@ -127,7 +127,7 @@ func (s *session) tick(now time.Time) {
 	s.fill.release(d.Released())
 	for i := range s.fill.readouts {
 		load := s.fill.readouts[i].Load
-		if s.lead.unsure || s.lead.skipped(i) || s.lead.silent(now, i) || s.fill.readouts[i].Outvoted { // what it holds is of other collisions
+		if s.lead.unsure || s.lead.skipped(i) || s.lead.silent(now, i) || !s.fill.readouts[i].Counts() { // no event needs what it holds
 			load = dispatch.Load{}
 		}
 		d.Load(at, i, load)

@@ -189,20 +189,39 @@ func TestAReadoutWithNothingRealPastTheEndLetsTheFillGo(t *testing.T) {
 	}
 }
 
-func TestAStopWaitsBrieflyForMarksThatLag(t *testing.T) {
-	for _, c := range []struct{ lagsFor, least, most time.Duration }{{time.Second, 5 * time.Second, 7 * time.Second}, {time.Hour, 0, 2 * time.Second}} {
+// stopBlock is the block at which a readout has been told to end fill 1, or 0.
+func (r *rig) stopBlock(readout int) uint64 {
+	state, _ := r.machines[readout].duty.State()
+	return state.Fills[0].StopBlock
+}
+
+func TestAStopIsNeverSetBeforeItsRequestHoweverLongTheMarksStandStill(t *testing.T) {
+	for _, lagsFor := range []time.Duration{time.Second, 1900 * ms, 4 * time.Second, 20 * time.Second} {
 		r := newSite(t, 2, 2)
 		r.startRun()
 		r.run(time.Second)
 		r.machines[0].stalled, r.machines[1].stalled = true, true
 		r.run(4 * time.Second)
 		r.stopRun()
-		r.run(min(c.lagsFor, 2200*ms))
-		r.machines[0].stalled, r.machines[1].stalled = c.lagsFor == time.Hour, c.lagsFor == time.Hour
-		r.run(100 * ms)
-		state, _ := r.machines[0].duty.State()
-		if stop := time.Duration(state.Fills[0].StopBlock) * time.Second; stop <= c.least || stop > c.most {
-			t.Errorf("with marks that lag for %v more, a stop that was asked for at 5 s is set at %v", c.lagsFor, stop)
+		if r.run(lagsFor); r.stopBlock(0) != 6 {
+			t.Errorf("with marks that lag for %v more, a stop that was asked for at 5 s is set at block %d", lagsFor, r.stopBlock(0))
+		}
+		r.machines[0].stalled, r.machines[1].stalled = false, false
+		if span := r.finish(1); span.Len() != 6000 {
+			t.Errorf("with marks that lag for %v more, a fill that was stopped at 5 s has %v", lagsFor, span)
+		}
+	}
+}
+
+func TestAStopWaitsForSlowFeedersOnlyIfTheyWillSoonGetThere(t *testing.T) {
+	for slowed, want := range map[time.Duration]uint64{1: 11, 9: 2} {
+		r := newSite(t, 2, 2)
+		r.machines[0].slowed, r.machines[1].slowed = slowed, slowed
+		r.startRun()
+		r.run(10 * time.Second)
+		r.stopRun()
+		if r.run(3 * time.Second); r.stopBlock(0) != want {
+			t.Errorf("with marks %d times slower than the clock, a stop that was asked for at 10 s is set at block %d", slowed+1, r.stopBlock(0))
 		}
 	}
 }

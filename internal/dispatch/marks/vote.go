@@ -1,31 +1,44 @@
 // Package marks works out which IDs a fill has, and where its blocks begin, from the marks of all readouts.
 //
-// Invariant: no single wrong mark counts. An ID exists once two readouts have marked it, and a block
-// begins where two say so. A readout is believed alone only when no other is left to ask.
+// Invariant: no single wrong mark counts, and no minority leads the rest. Most readouts are heard only now and then, so
+// an ID exists once two that are in step have marked it, and a block begins where two say so. The fill's first ID, a
+// leap, and a boundary that is disputed need the majority. A readout is believed alone only when no other is left to ask.
 package marks
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
+// A leap is a step of the IDs by more than twice the largest block so far, and by more than leastLeap. Until a block
+// has closed, it is one by more than firstLeap.
+const leastLeap, firstLeap = 1 << 10, 1 << 20
+
 // Ballot is what one readout's marks say of a fill.
 type Ballot struct {
 	wire.FillProgress
 	// Live means that more marks can be expected from it.
 	Live bool
-	// Outvoted means that the readout's ID at the last boundary differs from the one on which two others agree.
+	// Mute means that the readout has no say. The vote only finds out whether it is outvoted.
+	Mute bool
+	// Early means that its marks are far ahead of the clock, which counts against it in a tie.
+	Early bool
+	// Outvoted means that the readout's ID at the last boundary differs from the one with the most support.
 	Outvoted bool
 }
+
+// Counts reports whether the readout has a say, and is in step.
+func (b *Ballot) Counts() bool { return !b.Mute && !b.Outvoted }
 
 // Vote follows one fill. Callers set Block, and only read the rest.
 type Vote struct {
 	Block time.Duration
 	// Boundaries is the first IDs of the blocks so far. Once ended, the last entry is the end.
 	Boundaries []uint64
-	agreed     bool // two readouts gave the last boundary
+	largest    uint64 // the most IDs in a block
 	// The events before BeamNs are those below NextID.
 	NextID uint64
 	BeamNs int64
@@ -52,19 +65,18 @@ func (v *Vote) Count(ballots []*Ballot) {
 	if len(v.Boundaries) == 0 {
 		return
 	}
-	for _, b := range ballots {
-		if first, known := v.boundaryIn(b, v.Wanted()); known {
-			b.Outvoted = v.agreed && first != v.Boundaries[v.Wanted()]
-		}
-	}
+	v.findOutvoted(ballots)
 	front := seconded(ballots)
+	if front != nil && v.leapsTo(front.NextID) {
+		front = median(ballots)
+	}
 	if front == nil {
 		return
 	}
 	// No ID is taken that may lie beyond the next boundary.
 	next, nextID, bounded := uint64(len(v.Boundaries)), front.NextID, false
 	for _, b := range ballots {
-		if first, known := v.boundaryIn(b, next); known {
+		if first, known := v.boundaryIn(b, next); known && b.Counts() {
 			nextID, bounded = min(nextID, first), true
 		}
 	}
@@ -73,42 +85,51 @@ func (v *Vote) Count(ballots []*Ballot) {
 	}
 }
 
-// decide settles the next boundary, if it can. If no two readouts agree it takes the lowest ID, since that invents no
-// event.
-func (v *Vote) decide(ballots []*Ballot) bool {
-	block := uint64(len(v.Boundaries))
-	var said []uint64
-	awaited := false
+func (v *Vote) findOutvoted(ballots []*Ballot) {
+	t := v.tally(ballots, v.Wanted())
 	for _, b := range ballots {
-		first, known := v.boundaryIn(b, block)
-		switch {
-		case !known:
-			awaited = awaited || b.Live
-		case slices.Contains(said, first):
-			v.begin(first, true)
-			return true
-		default:
-			said = append(said, first)
+		if first, known := v.boundaryIn(b, v.Wanted()); known && len(t.claims) > 0 {
+			b.Outvoted = first != t.claims[0].first && t.clear()
 		}
 	}
-	if awaited || len(said) == 0 {
+}
+
+func (v *Vote) leapsTo(id uint64) bool {
+	if len(v.Boundaries) < 2 {
+		return id > v.NextID+firstLeap || len(v.Boundaries) == 0
+	}
+	return id > v.NextID+max(2*v.largest, leastLeap)
+}
+
+// decide settles the next boundary, if it can.
+func (v *Vote) decide(ballots []*Ballot) bool {
+	t := v.tally(ballots, uint64(len(v.Boundaries)))
+	if len(t.claims) == 0 || !t.final() && (!t.undisputed() || v.leapsTo(t.claims[0].first)) {
 		return false
 	}
-	v.begin(slices.Min(said), false)
+	if v.begin(t.claims[0].first); len(t.claims) > 1 {
+		v.findOutvoted(ballots)
+	}
 	return true
 }
 
-func (v *Vote) begin(first uint64, agreed bool) {
-	v.NextID, v.BeamNs, v.agreed = max(v.NextID, first), int64(len(v.Boundaries))*int64(v.Block), agreed
+func (v *Vote) begin(first uint64) {
+	v.NextID, v.BeamNs = max(v.NextID, first), int64(len(v.Boundaries))*int64(v.Block)
+	if len(v.Boundaries) > 0 {
+		v.largest = max(v.largest, v.NextID-v.Boundaries[v.Wanted()])
+	}
 	v.Boundaries = append(v.Boundaries, v.NextID)
 }
 
-// seconded returns the furthest mark that a second readout has also reached. If only one readout is live, it returns
-// that readout's mark.
+// seconded returns the furthest mark that a second readout which counts has also reached. If only one of those is live,
+// it returns that readout's mark.
 func seconded(ballots []*Ballot) *Ballot {
 	var first, second, only *Ballot
 	live := 0
 	for _, b := range ballots {
+		if !b.Counts() {
+			continue
+		}
 		if b.Live {
 			live, only = live+1, b
 		}
@@ -128,6 +149,18 @@ func seconded(ballots []*Ballot) *Ballot {
 	return second
 }
 
+// median returns the furthest mark that most of the live readouts which count have reached.
+func median(ballots []*Ballot) *Ballot {
+	live := slices.DeleteFunc(slices.Clone(ballots), func(b *Ballot) bool { return !b.Live || !b.Counts() })
+	if len(live) == 0 {
+		return seconded(ballots)
+	}
+	slices.SortFunc(live, func(a, b *Ballot) int {
+		return cmp.Or(cmp.Compare(a.NextID, b.NextID), cmp.Compare(a.BeamNs, b.BeamNs))
+	})
+	return live[(len(live)-1)/2]
+}
+
 func (b *Ballot) after(o *Ballot) bool {
 	return b.NextID > o.NextID || b.NextID == o.NextID && b.BeamNs > o.BeamNs
 }
@@ -139,7 +172,7 @@ func endOf(ballots []*Ballot) (nextID uint64, beamNs int64) {
 		nextID = b.NextID
 	}
 	for _, b := range ballots {
-		if !b.Outvoted {
+		if b.Counts() {
 			nextID, beamNs = max(nextID, min(b.Filled, b.NextID)), max(beamNs, b.BeamNs)
 		}
 	}
@@ -153,7 +186,7 @@ func (v *Vote) End(ballots []*Ballot) (consistent bool) {
 	last := uint64(beamNs / int64(v.Block))
 	for !v.Ended && uint64(len(v.Boundaries)) <= last {
 		if len(ballots) == 0 {
-			v.begin(0, false)
+			v.begin(0)
 		} else if !v.decide(ballots) {
 			return true
 		}

@@ -34,7 +34,7 @@ func startReadout(p *process) {
 	r.state.Store(new(p.savedState()))
 	r.buffers = watchedBuffers{r.bufferOf, p.checker}
 	r.duty = follower.New(p.wallClock(), follower.Config{
-		Calls: timing.CallsFor(len(p.readouts), readoutBuffer), Buffer: readoutBuffer, Buffers: r.buffers,
+		Self: p.node, Calls: timing.CallsFor(len(p.readouts), readoutBuffer), Buffer: readoutBuffer, Buffers: r.buffers,
 	}, *r.state.Load())
 	p.readout = r
 	startHost(p)

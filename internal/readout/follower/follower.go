@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // StepEvery is how often Step must be called.
@@ -32,6 +33,7 @@ type Buffers interface {
 
 // Config describes a readout and its site.
 type Config struct {
+	Self  site.Node
 	Calls timing.Calls
 	// Buffer is how long the readout's memory lasts.
 	Buffer  time.Duration
@@ -42,10 +44,11 @@ type Config struct {
 type Follower struct {
 	Config
 	state   State
-	edits   uint64 // of state
-	synced  State  // as last written
-	unsaved bool   // the last write failed
-	refused bool   // control's last orders were for an older fill
+	edits   uint64    // of state
+	synced  State     // as last written
+	saving  time.Time // when the write began that is under way, or zero
+	unsaved bool      // the last write failed or hangs
+	refused bool      // control's last orders were for an older fill
 
 	// following is the dispatcher that this readout obeys, and calledAt the time of its last call. left means that it
 	// has hung up or stood down since then.
@@ -82,6 +85,7 @@ func (f *Follower) Obey(orders api.Orders) {
 // Step does all that depends on the readout's own progress.
 func (f *Follower) Step(now time.Time) {
 	f.wake(now)
+	f.noteHungWrite(now)
 	f.noteEnds()
 	f.settleLeftovers()
 }
@@ -138,7 +142,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 	if followed {
 		f.regard = call.Regard
 	}
-	if followed && call.Informed {
+	if followed && call.Informed && !call.Epoch.After(f.state.Orders.Epoch()) {
 		f.absence.calls = max(f.absence.calls-1, 0)
 	}
 	status := wire.Status{Epoch: f.state.Orders.Epoch(), Following: f.following, Quiet: now.Sub(f.calledAt), Left: f.left}

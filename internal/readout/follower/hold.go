@@ -37,11 +37,12 @@ func (f *Follower) holdAt(id wire.FillID, block uint64) {
 // It must be asked before each mark.
 func (f *Follower) StopOf(now time.Time, number uint32, headNs int64) (stopBlock uint64, mayMark bool) {
 	f.wake(now)
-	if fill := f.state.fill(number); fill != nil {
-		stopBlock = fill.StopBlock
-		if held := f.hold.of(fill); stopBlock == 0 && held != 0 && uint64(headNs/int64(fill.Block)) >= held {
-			return 0, false
-		}
+	fill := f.state.fill(number)
+	if fill == nil {
+		return 0, false
 	}
-	return stopBlock, f.absence.over(now)
+	if held := f.hold.of(fill); fill.StopBlock == 0 && held != 0 && uint64(headNs/int64(fill.Block)) >= held {
+		return 0, false
+	}
+	return fill.StopBlock, f.absence.over(now)
 }

@@ -46,11 +46,27 @@ func (f *Follower) owes(fill *Fill) bool {
 		return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: filled})
 	}
 	resending := !own.Ended && fill.End != nil && *fill.End > late.Released && own.NextID <= late.Released // after a restart
-	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || filled <= late.Released) {
+	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || f.maskedAstray(late) || filled <= late.Released) {
 		return false
 	}
 	f.Buffers.Free(fill.Number, ids.Of(ids.Range{First: first, End: late.Released}), nil)
 	return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: own.NextID})
+}
+
+// maskedAstray reports whether the readout is wholly masked, and did not pass the fill's end in step with the others. Its
+// marks have no say, so the IDs that it alone has are then no events.
+func (f *Follower) maskedAstray(late *api.LateFill) bool {
+	own, _ := f.Buffers.Progress(late.Number, late.Blocks, 1)
+	first, reached := own.Boundary(late.Blocks)
+	inStep := reached && first == late.End
+	for _, change := range slices.Backward(late.Masks) {
+		if inStep || !api.AllMasked(f.Self, change.Boards) {
+			break
+		} else if change.Begins() <= late.Released {
+			return true
+		}
+	}
+	return false
 }
 
 // ranAhead reports whether the readout's event counter was past a fill's end before the fill's last block began. The

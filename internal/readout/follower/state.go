@@ -2,9 +2,13 @@ package follower
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
 )
+
+// writeHangsAfter is how long a write of the state may take before the disk counts as hung.
+const writeHangsAfter = 5 * time.Second
 
 // State is what a readout keeps on disk, so that it can go on with control down.
 // It is never changed in place.
@@ -33,8 +37,20 @@ func (s *State) fill(number uint32) *Fill {
 // State is what must be written to disk, and a number that rises when it changes.
 func (f *Follower) State() (state State, edit uint64) { return f.state, f.edits }
 
+// Saving returns the State, whose write begins now.
+func (f *Follower) Saving(now time.Time) State {
+	f.saving = now
+	return f.state
+}
+
+// noteHungWrite counts a write that does not return as failed, so that the fill's end does not wait for this disk.
+func (f *Follower) noteHungWrite(now time.Time) {
+	f.unsaved = f.unsaved || !f.saving.IsZero() && now.Sub(f.saving) > writeHangsAfter
+}
+
 // Saved is called with the outcome of writing a State. A failed write must be tried again.
 func (f *Follower) Saved(state State, err error) {
+	f.saving = time.Time{}
 	if f.unsaved = err != nil; err == nil {
 		f.synced = state
 	}

@@ -1,0 +1,187 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+func (r *rig) maskReadouts(readouts ...int) {
+	var boards []int
+	for _, i := range readouts {
+		boards = append(boards, boardsEach*i, boardsEach*i+1)
+	}
+	r.mask(true, boards...)
+}
+
+func (r *rig) wantNothingLeft() {
+	r.Helper()
+	r.run(2 * time.Second)
+	for i, m := range r.machines[:r.readouts] {
+		if state, _ := m.duty.State(); len(state.Fills) > 0 {
+			r.Errorf("readout %d still holds %+v", i, state.Fills)
+		}
+	}
+}
+
+func TestMaskedReadoutsHaveNoSayInAFillsIDsOrItsEnd(t *testing.T) {
+	for name, spoil := range map[string]func(*machine){
+		"counter far ahead":  func(m *machine) { m.skew = 20e6 },
+		"counter just ahead": func(m *machine) { m.skew = 5 },
+		"counter behind":     func(m *machine) { m.skew -= 700 },
+		"time ahead":         func(m *machine) { m.early = 600 * time.Second },
+	} {
+		for _, site := range []struct {
+			readouts int
+			masked   []int
+		}{{6, []int{0, 1}}, {6, []int{4, 5}}, {3, []int{0, 1}}, {2, []int{0}}, {2, []int{1}}} {
+			t.Run(name, func(t *testing.T) {
+				r := newSite(t, site.readouts, 2)
+				for _, i := range site.masked {
+					spoil(r.machines[i])
+				}
+				r.maskReadouts(site.masked...)
+				r.startRun()
+				if r.run(2500 * ms); r.ids(1, all).Len() < 2400 {
+					t.Errorf("%+v: %v are built after 2.5 s", site, r.ids(1, all))
+				}
+				span := r.finish(1)
+				if r.wantNothingLeft(); span.Len() != 3000 || !slices.Equal(r.ids(1, func(b built) bool { return !b.Dead }), ids.Of(span)) {
+					t.Errorf("%+v: the fill has %v, and %v were built", site, span, r.ids(1, all))
+				}
+			})
+		}
+	}
+}
+
+func TestWhatOnlyAMaskedReadoutMarksIsNoEvent(t *testing.T) {
+	r := newRig(t, 2)
+	r.maskReadouts(1)
+	r.startRun()
+	r.run(1500 * ms)
+	r.machines[0].runs[1].Ended = true
+	r.run(2 * time.Second)
+	if r.wantNothingLeft(); len(r.ledger.Orders().Open) > 0 || !slices.Equal(r.ids(1, all), ids.Set{{First: firstID, End: firstID + 1500}}) {
+		t.Errorf("%v were built, and %v are open", r.ids(1, all), r.ledger.Orders().Open)
+	}
+}
+
+func TestTwoReadoutsWithOneWrongCounterDoNotOutvoteTheRest(t *testing.T) {
+	for _, wrong := range [][]int{{0, 1}, {3, 4}} {
+		for _, from := range []time.Duration{0, 1500 * ms} {
+			r := newSite(t, 5, 2)
+			r.startRun()
+			r.run(from)
+			for _, i := range wrong {
+				if r.machines[i].skew = 20e6; from == 0 {
+					clear(r.machines[i].runs)
+				}
+			}
+			r.run(3500*ms - from)
+			if h := r.machines[r.dispatchers()[0]].Health(r.now); !slices.Equal(h.OutOfStep, wrong) {
+				t.Errorf("with %v wrong from %v, the dispatcher says %+v", wrong, from, h)
+			}
+			if span := r.finish(1); span.Len() != 4000 {
+				t.Errorf("with %v wrong from %v, the fill has %v", wrong, from, span)
+			}
+		}
+	}
+}
+
+func TestAReadoutWhoseMarksAreAheadInTimeDoesNotPutOffAStop(t *testing.T) {
+	for _, readouts := range []int{2, 3} {
+		for _, takeover := range []bool{false, true} {
+			r := newSite(t, readouts, 2)
+			r.machines[0].early = 600 * time.Second
+			r.startRun()
+			r.run(2500 * ms)
+			if r.stopRun(); takeover {
+				r.run(100 * ms)
+				r.kill(r.dispatchers()[0])
+				r.run(2 * time.Second)
+			}
+			if r.run(3 * time.Second); len(r.ledger.Orders().Open) > 0 || r.ledger.Runs()[0].Blocks > 5 {
+				t.Errorf("%d readouts, takeover %v: a fill that was stopped at 2.5 s is %+v", readouts, takeover, r.ledger.Runs()[0])
+			}
+		}
+	}
+}
+
+func TestAFillDoesNotStopUnaskedWhenOneFeederHasEndedAndTheOtherIsLate(t *testing.T) {
+	for name, upset := range map[string]func(r *rig){
+		"cut off before the other's end": func(r *rig) {
+			r.machines[0].stalled = true
+			r.run(2 * time.Second)
+			r.machines[1].runs[1].Ended = true
+		},
+		"held up after the other's end": func(r *rig) {
+			r.machines[1].runs[1].Ended = true
+			r.run(2 * time.Second)
+			r.machines[0].stalled = true
+		},
+		"held up as a masked feeder ends": func(r *rig) {
+			r.maskReadouts(1)
+			r.run(2 * time.Second)
+			r.machines[0].stalled, r.machines[1].runs[1].Ended = true, true
+		},
+	} {
+		r := newSite(t, 2, 2)
+		r.startRun()
+		r.run(1500 * ms)
+		upset(r)
+		if r.run(20 * time.Second); len(r.ledger.Orders().Open) == 0 || r.stopBlock(0) != 0 {
+			t.Errorf("%s: the fill has been stopped", name)
+		}
+	}
+}
+
+func TestAReadoutWhoseDiskHangsIsNamedAndDoesNotKeepAFillFromEnding(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	r.machines[1].diskHangs = true
+	r.stopRun()
+	r.run(4 * time.Second)
+	if r.finish(1); !r.machines[1].duty.Health(r.now).Unsaved {
+		t.Error("the readout does not report its disk")
+	}
+}
+
+func TestASuccessorWithOtherBoundariesGoesOnFromTheLedgers(t *testing.T) {
+	r := newRig(t, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	r.machines[0].skew--
+	r.run(2 * time.Second)
+	r.kill(0)
+	r.maskReadouts(0)
+	r.run(3 * time.Second)
+	r.stopRun()
+	if r.run(3 * time.Second); len(r.ledger.Orders().Open) > 0 || r.ledger.Runs()[0].IDs.Len() != 7000 {
+		t.Errorf("a fill that was stopped at 6.5 s is %+v", r.ledger.Runs()[0])
+	}
+}
+
+func TestTheRateDoesNotCountMarksThatCatchUpAsBeam(t *testing.T) {
+	var m meter
+	start := time.Unix(1, 0)
+	m.observe(start, 4_096_000, int64(4096*time.Second))
+	if m.observe(start.Add(500*ms), 7_500_000, int64(7500*time.Second)); m.perS != 1000 {
+		t.Errorf("a beam of 1,000 events a second is measured as %v", m.perS)
+	}
+}
+
+func TestAMaskedReadoutsFullMemoryCausesNoDeadTime(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.maskReadouts(2)
+	r.machines[2].babbles = true
+	r.builder.cannot = "a"
+	r.startRun()
+	r.run(3 * time.Second)
+	r.builder.cannot = ""
+	if r.finish(1); len(r.ids(1, func(b built) bool { return b.Dead })) > 0 {
+		t.Errorf("%v are dead time", r.ids(1, func(b built) bool { return b.Dead }))
+	}
+}
