@@ -191,7 +191,7 @@ func (t *tracker) observe(now time.Time, readout int, status *wire.Status, brief
 func (t *tracker) inherit() {
 	for i := range t.readouts {
 		for _, missed := range t.readouts[i].missed {
-			reached := t.vote.NextID
+			reached := max(t.vote.NextID, t.released.Span().End)
 			if missed.Menu {
 				reached = uint64(len(t.vote.Boundaries))
 			}

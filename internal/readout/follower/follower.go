@@ -60,6 +60,8 @@ type Follower struct {
 	absence   absence
 	hold      hold
 	told      map[wire.FillID]*toldOfFill // for each open fill
+	// unrecalled has the number of changes of mask in the saved orders of each fill, until recallTold has dealt with it.
+	unrecalled map[wire.FillID]int
 }
 
 // WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
@@ -70,9 +72,13 @@ type WrongHead struct {
 
 // New resumes a readout from the state on its disk, which may be old or empty.
 func New(now time.Time, c Config, state State) *Follower {
+	unrecalled := map[wire.FillID]int{}
+	for _, open := range state.Orders.Open {
+		unrecalled[wire.FillIDOf(&open.Run)] = len(open.Masks)
+	}
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
-		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0),
+		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled,
 	}
 }
 
@@ -154,6 +160,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		if fill := f.state.fill(about.Number); fill == nil || wire.FillIDOf(&fill.Run) != about.FillID {
 			continue
 		}
+		f.recallTold(about.FillID)
 		if followed && about.WrongHead != 0 {
 			f.wrongHead = &WrongHead{Fill: about.Number, NextID: about.WrongHead}
 		}

@@ -49,18 +49,34 @@ func (all toldByKnown) before(change int, tenure uint64) uint64 {
 // toldOfFill gives positions as IDs for the changes of mask, and as blocks for those of menu.
 type toldOfFill struct{ masks, menus toldByKnown }
 
+// recallTold stands in for what an earlier process had told of a fill, once its buffer is open. The releases that it saved
+// were of events that had been built with no more changes of mask than its saved orders had.
+func (f *Follower) recallTold(id wire.FillID) {
+	known, due := f.unrecalled[id]
+	if !due {
+		return
+	}
+	if own, open := f.Buffers.Progress(id.Number, 0, 1); open {
+		delete(f.unrecalled, id)
+		f.toldOf(id).masks.note(known, 0, own.Released.Span().End)
+	}
+}
+
+func (f *Follower) toldOf(id wire.FillID) *toldOfFill {
+	if f.told[id] == nil {
+		maps.DeleteFunc(f.told, func(id wire.FillID, _ *toldOfFill) bool { return f.state.fill(id.Number) == nil })
+		f.told[id] = &toldOfFill{toldByKnown{}, toldByKnown{}}
+	}
+	return f.told[id]
+}
+
 // noteTold records that a caller is told of a fill's progress, and returns the changes that other dispatchers have missed.
 func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) (missed []wire.Missed) {
 	at := slices.IndexFunc(f.state.Orders.Open, func(o api.OpenRun) bool { return o.Number == about.Number })
 	if at < 0 {
 		return nil
 	}
-	open, all := &f.state.Orders.Open[at], f.told[about.FillID]
-	if all == nil {
-		maps.DeleteFunc(f.told, func(id wire.FillID, _ *toldOfFill) bool { return f.state.fill(id.Number) == nil })
-		all = &toldOfFill{toldByKnown{}, toldByKnown{}}
-		f.told[about.FillID] = all
-	}
+	open, all := &f.state.Orders.Open[at], f.toldOf(about.FillID)
 	if standing > wire.Unstaffed { // one without builders gives out nothing, such as that of a readout which is cut off
 		all.masks.note(max(len(open.Masks), about.KnownMasks), about.Tenure, progress.NextID)
 		all.menus.note(max(open.MenuChanges(), about.KnownMenus), about.Tenure, blocksBegun(progress.BeamNs, open.Block))
