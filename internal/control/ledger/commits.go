@@ -56,6 +56,7 @@ type commits struct {
 	lineage mirror.Lineage
 	sender  *mirror.Sender    // nil until the ledger is known to be current
 	records map[string][]byte // the stored records, except the segments', which are too many to keep twice
+	named   uint64            // the serial number after which this leader names segments
 	moved   time.Time         // when the mirrors last advanced, or had all commits
 }
 
@@ -122,9 +123,15 @@ func (cm *commits) beginEra(snapshot func() mirror.Snapshot) {
 	// A leader whose state was lost with control's disks may have had the same term, and named segments with its first
 	// serials. The offset avoids those names.
 	cm.serial += uint64(cm.At.Era) % (1 << (termShift - 2))
-	cm.sender, cm.moved = mirror.NewSender(cm.At, snapshot), cm.now
+	cm.sender, cm.moved, cm.named = mirror.NewSender(cm.At, snapshot), cm.now, cm.serial
 	cm.dirty[lineageKey] = &cm.lineage
 	cm.nextCommit()
+}
+
+// namedHere reports whether a segment's name is known to come from this ledger's past. After a recovery that went on
+// without some commits, that is known only of this leader's own names.
+func (cm *commits) namedHere(name uint64) bool {
+	return name <= cm.serial && (!cm.Lossy || name > cm.named)
 }
 
 // resumeAfter numbers a recovered ledger's commits after the newest one that any store has heard of. tied means that

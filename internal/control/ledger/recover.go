@@ -22,8 +22,10 @@ type recovery struct {
 	staleCheck *staleCheck
 	history    *history
 	orders     *orders
+	mirrors    *mirrors
 
 	config   Config
+	known    knownRuns
 	who      string
 	loseData bool
 	readable map[int]mirrorwire.Position // how far mirrors could really be read, by store
@@ -48,6 +50,9 @@ func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.
 				r.members.byName[name].Silent = true
 				r.history.record(who, "recover", "goes on without a word from "+name)
 			}
+		}
+		if r.commits.current() && !request.NewSite && r.known.beyond(r.fills) != "" {
+			return api.Recovery{Stale: true}, r.catchUp(who, request.LoseData)
 		}
 		done := r.commits.established() || r.commits.current() && racks < r.members.mirrorRacks() // then there is no more to wait for
 		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs)}, nil
@@ -181,7 +186,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			st.live = known && r.members.stores[at].live
 		}
 	}
-	missing := found.staleCheck.unheard(reports)
+	missing, back := found.staleCheck.unheard(reports), r.goesBack(found)
 	switch {
 	case len(missing) > 0 && (!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(missing)
@@ -190,25 +195,35 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 		r.lacking[r.from] = later
 		r.advance()
 		return
+	case back != nil && !r.loseData:
+		r.failure = back
+		return
+	}
+	records, source := r.reader.Records, "the mirror on "+r.from.Node.Name()
+	if len(r.fills.announced()) > len(found.fills.runs) {
+		newest.Term = max(newest.Term, found.head.Term)
+		if found, records, r.failure = r.reopenOwn(); r.failure != nil {
+			return
+		}
+		source = "control's own ledger, which has more runs than " + source
 	}
 	for _, st := range missing {
-		st.Silent = true
-		found.members.save(st.member)
+		if m := found.members.byName[st.Node.Name()]; m != nil {
+			m.Silent = true
+			found.members.save(m)
+		}
 	}
 	found.now = r.now
-	found.history.record(r.who, "recover", fmt.Sprintf("from the mirror on %s, at commit %d; %s", r.from.Node.Name(), found.commits.At.Seq, r.commits.Stale))
-	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0)
+	found.history.record(r.who, "recover", fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
+	found.recovery.passKnownRuns(r.known, newest.Run)
+	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil)
 	puts, deletes := found.Changes()
-	r.records = r.reader.Records
+	r.records = records
 	Batch{puts, deletes}.Apply(r.records)
 }
 
-// goOnAfter moves a recovered ledger past every run number, term and commit that any store has heard of.
+// goOnAfter moves a recovered ledger past every term and commit that any store has heard of.
 func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool) {
-	for uint32(len(r.fills.runs)) < newest.Run {
-		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: "unknown"}, Run: api.Run{Number: r.fills.nextNumber(), Ended: true}}))
-		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", len(r.fills.runs)))
-	}
 	r.commits.resumeAfter(newest, tied, lossy)
 	r.head.Term = max(r.head.Term, newest.Term)
 	r.orders.reissue()

@@ -54,9 +54,9 @@ func (s *Server) Adopt(orders api.Orders) {
 	s.act(func(n *Node, now time.Time) { n.Adopt(now, &orders) })
 }
 
-// Amend adds the dispatcher's estimate of each resource's load to a heartbeat.
+// Amend adds the dispatcher's estimate of each resource's load to a heartbeat, and the epoch of the node's orders.
 func (s *Server) Amend(beat *api.Heartbeat) {
-	s.act(func(n *Node, _ time.Time) { beat.Loads = n.Loads() })
+	s.act(func(n *Node, _ time.Time) { beat.Loads, beat.Knows = n.Loads(), n.Epoch() })
 }
 
 // act calls change on the node, and then does all that has become due.

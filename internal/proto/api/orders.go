@@ -67,7 +67,7 @@ type Orders struct {
 	// Open is the fill that has not ended, if there is one. Orders that an earlier release stored can have two, oldest first.
 	Open []OpenRun `json:"open,omitempty"`
 	Menu string    `json:"menu"` // empty until a menu is put in force
-	// Menus has, by version, the menu in force and those of the open runs.
+	// Menus has, by version, the texts of the first NamedMenus, as far as a MenuBudget admits them.
 	Menus map[string]MenuText `json:"menus,omitempty"`
 	// Masked is the boards that the next run will begin without.
 	Masked parcel.Set `json:"masked,omitempty"`
@@ -98,6 +98,8 @@ type Heartbeat struct {
 	Ready   bool               `json:"ready"`   // a run may start
 	Metrics telemetry.Snapshot `json:"metrics"`
 	Seen    uint64             `json:"seen"` // Version of the last Orders received
+	// Knows is the epoch of the newest orders that a readout or farm node has had, from anyone.
+	Knows Epoch `json:"knows,omitzero"`
 	// Obstacle is why the node is not ready, if it knows.
 	Obstacle *Obstacle `json:"obstacle,omitempty"`
 	// ClockNs is the node's clock, since 1970.

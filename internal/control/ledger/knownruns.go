@@ -1,0 +1,111 @@
+package ledger
+
+// A recovery does not go back behind a run that a store, a readout or the stale ledger itself knows of. If an operator
+// has it go on without such a run, the run's number is still never used again.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// knownRuns has the epoch of each readout's orders, by name. It is not stored.
+type knownRuns map[string]api.Epoch
+
+// Heard records a heartbeat from a node that has joined. It may change the orders.
+func (l *Ledger) Heard(beat *api.Heartbeat, now time.Time) {
+	if beat.Node.Role == site.Readout {
+		l.recovery.known[beat.Node.Name()] = beat.Knows
+	}
+	l.orders.Heard(beat, now)
+}
+
+// beyond returns a readout that knows of a fill which a ledger lacks, or "".
+func (k knownRuns) beyond(fs *fills) (readout string) {
+	newest := api.Epoch{Run: fs.newestNumber()}
+	if newest.Run > 0 {
+		newest.StartNs = fs.newest().Start.UnixNano()
+	}
+	for _, name := range slices.Sorted(maps.Keys(k)) {
+		e := k[name]
+		if e.Ended = 0; e.Run > k[readout].Run && e.Run <= maxRuns && newest.Lacks(e) {
+			readout = name
+		}
+	}
+	return readout
+}
+
+// refuseGoingBack fails if a readout knows of a fill that a ledger lacks.
+func (k knownRuns) refuseGoingBack(fs *fills) error {
+	if readout := k.beyond(fs); readout != "" {
+		return api.ErrConflict.With("%s has taken a run %d of which control has no record; bring back the stores' disks and run `kestrel recover`, "+
+			"or go on without that run with `kestrel recover --lose-data`", readout, k[readout].Run)
+	}
+	return nil
+}
+
+// passKnownRuns uses up the numbers of the fills that only readouts know of, and then those up to the given one.
+func (r *recovery) passKnownRuns(known knownRuns, upTo uint32) {
+	for {
+		readout, number := known.beyond(r.fills), r.fills.nextNumber()
+		if readout == "" && number > upTo {
+			return
+		}
+		lost := api.Run{Number: number, Ended: true}
+		if e := known[readout]; e.Run == number { // readouts take orders only from a ledger that knows their fill
+			lost.Start = time.Unix(0, e.StartNs).UTC()
+		}
+		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: "unknown"}, Run: lost}))
+		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
+	}
+}
+
+// catchUp has a ledger that the stores take for current go on after the fills that only readouts know of.
+func (r *recovery) catchUp(who string, loseData bool) error {
+	if !loseData {
+		return r.known.refuseGoingBack(r.fills)
+	}
+	r.commits.announce(uint64(r.fills.nextNumber()))
+	r.commits.Lossy = true
+	r.history.record(who, "recover", "goes on without the runs that only "+r.known.beyond(r.fills)+" knows of")
+	r.passKnownRuns(r.known, 0)
+	r.orders.reissue()
+	return nil
+}
+
+// refuseForgetting fails if the stale ledger has told users of a run that the ledger found in a mirror lacks. That
+// happens if an earlier release, which keeps no mirror, has gone on from a backup.
+func (r *recovery) refuseForgetting(found *Ledger) error {
+	told := r.fills.announced()
+	if len(told) == 0 {
+		return nil
+	}
+	own, other := told[len(told)-1], found.fills.run(uint32(len(told)))
+	if other != nil && (found.commits.Lossy || other.fill.Start.Equal(own.fill.Start)) {
+		return nil
+	}
+	return api.ErrConflict.With("control's ledger has a run %d that the mirror on %s lacks, and lacks commits that the mirror has; "+
+		"`kestrel recover --lose-data` goes on from the one with more runs, and keeps the other's files on the stores", own.Number, r.from.Node.Name())
+}
+
+// goesBack says why a ledger that was found must not be adopted without an operator's word, or is nil.
+func (r *recovery) goesBack(found *Ledger) error {
+	return cmp.Or(r.refuseForgetting(found), r.known.refuseGoingBack(found.fills))
+}
+
+// reopenOwn opens a copy of the stale ledger, as if it had been found in a mirror.
+func (r *recovery) reopenOwn() (*Ledger, map[string][]byte, error) {
+	records := map[string][]byte{}
+	for next := r.mirrors.snapshot(); next(func(key string, value []byte) { records[key] = value }); {
+	}
+	own, err := Open(r.config, records, r.now)
+	if err == nil {
+		own.commits.Stale = ""
+	}
+	return own, records, err
+}

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror/mirrortest"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// mirrorsNow returns the function that takes every store's mirror and mark back to what they are now.
+func (r *rig) mirrorsNow() (rollBack func()) {
+	var saved []mirrortest.Memory
+	for _, d := range r.disks {
+		saved = append(saved, d.mirror.Clone())
+	}
+	return func() {
+		for i, d := range r.disks {
+			d.mirror = &saved[i]
+			d.restart()
+		}
+	}
+}
+
+// finish takes the open run to its end, with one archived block.
+func (r *rig) finish() {
+	r.park(span(0, blockIDs), 0, 1)
+	r.cut(1, true)
+	r.pass(time.Second)
+	r.drain(0, 1)
+}
+
+func (r *rig) needsLoseData(cause string, hear func()) {
+	r.Helper()
+	hear()
+	if _, err := r.tryRecover(api.Recover{}); !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), cause) {
+		r.Fatalf("a plain recovery gave %v", err)
+	}
+	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+		r.Fatalf("with --lose-data it gave %+v, %v", state, err)
+	}
+	r.pass(time.Second)
+}
+
+func TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain(t *testing.T) {
+	for _, disk := range []string{"empty", "as old as the stores'"} {
+		r := newRig(t, 2)
+		r.finish()
+		backup, rollBack := r.backup(), r.mirrorsNow()
+		r.start("two")
+		beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
+		if rollBack(); disk == "empty" {
+			backup = nil
+		}
+		r.restore(backup)
+		r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
+		if r.Orders().Epoch().Lacks(beat.Knows) {
+			t.Errorf("with a disk that is %s, a readout at %+v refuses orders of %+v", disk, beat.Knows, r.Orders().Epoch())
+		}
+		if run := r.start("three"); run.Number != 3 {
+			t.Errorf("with a disk that is %s, the next run is number %d", disk, run.Number)
+		}
+	}
+}
+
+// A release that keeps no mirror has gone on from a backup, so the stores' mirror and the ledger each have what the other lacks.
+func TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	backup, asAtBackup := r.backup(), r.mirrorsNow()
+	r.elect()
+	r.pass(time.Second)
+	asAfterUpgrade := r.mirrorsNow()
+	asAtBackup()
+	r.restore(backup)
+	two := r.start("two")
+	r.pass(time.Second)
+	backup = r.backup()
+	asAfterUpgrade()
+	r.restore(backup)
+	r.needsLoseData("has a run 2 that the mirror", func() {})
+	if runs := r.Runs(); len(runs) != 2 || !runs[1].Start.Equal(two.Start) {
+		t.Errorf("the runs are %+v", runs)
+	}
+}
+
+// No node that answered knew of a run, so its number was used again.
+func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	r.commits.Lossy = true
+	lost := segment.ID{Kind: segment.Archive, Name: r.next(), Bytes: 1}
+	r.commits.nextCommit()
+	r.elect()
+	r.pass(time.Second)
+	r.write(lost, span(0, blockIDs), 4, 5)
+	r.pass(time.Minute)
+	r.wantOn(lost, 4, 5)
+}
