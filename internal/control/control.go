@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/node"
@@ -27,8 +28,11 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", env.Node.Name(), err)
 	}
-	member := quorum.New(quorum.Config{Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log})
-	s := &server{site: env.Site, node: env.Node, log: env.Log, hint: member.Leader}
+	s := &server{site: env.Site, node: env.Node, log: env.Log}
+	member := quorum.New(quorum.Config{
+		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Confirmed: s.confirmed,
+	})
+	s.hint = member.Leader
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serve(ctx, listener) })
@@ -45,11 +49,20 @@ func Run(ctx context.Context, env node.Env) error {
 			}
 			env.Metrics.Gauge("outside_quorum_s").Set(time.Since(insideAt).Seconds())
 			env.Metrics.Gauge("ledger_bytes").Set(float64(member.DatabaseBytes()))
+			env.Metrics.Gauge("ledger_disk_short").SetFlag(member.DiskIsShort())
 			return inside
 		}, nil)
 		return nil
 	})
 	return group.Wait()
+}
+
+// confirmed reports whether this member leads, with a ledger that the stores have confirmed.
+func (s *server) confirmed() (confirmed bool) {
+	if l := s.leader.Load(); l != nil {
+		l.apply(func(lg *ledger.Ledger, _ time.Time) { confirmed = lg.Confirmed() })
+	}
+	return confirmed
 }
 
 func listen(n site.Node, creds *credentials.Set) (net.Listener, error) {
