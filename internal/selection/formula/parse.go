@@ -28,6 +28,7 @@ type Parser struct {
 	lists       map[string]*Formula // of algorithms
 	expanded    map[expansion]*Formula
 	expanding   []string
+	depth       int                    // of the term that is being translated
 	conditions  map[expansion]*Formula // by their text
 	parts       map[part]*Formula
 }
@@ -133,14 +134,20 @@ func (p *Parser) syntax(text string) (ast.Node, error) {
 	return tree.Node, nil
 }
 
+var errTooManyTerms = fmt.Errorf("it has more than %d terms, with its definitions written out", MaxTerms)
+
 // want translates a node that must be of a kind. scope is the candidate that it is about, or nil.
 func (p *Parser) want(kind Kind, n ast.Node, scope *shape) (*Formula, error) {
+	if p.depth > MaxTerms { // each level is a term, and the stack would overflow long before the last was counted
+		return nil, errTooManyTerms
+	}
+	p.depth++
 	f, err := p.translate(n, scope, kind)
-	switch {
+	switch p.depth--; {
 	case err != nil:
 		return nil, err
 	case f.terms > MaxTerms:
-		return nil, fmt.Errorf("it has more than %d terms, with its definitions written out", MaxTerms)
+		return nil, errTooManyTerms
 	case f.kind != kind:
 		return nil, fmt.Errorf("`%s` is %s, where %s is needed", n, f.kind, kind)
 	}
