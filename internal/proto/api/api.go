@@ -70,8 +70,6 @@ const (
 	UserHeader = "Kestrel-User"
 )
 
-// Limits on the size of a JSON body.
-const (
-	MaxRequestBytes = 32 << 20
-	MaxReplyBytes   = 256 << 20
-)
+// MaxRequestBytes bounds the JSON of a request. A reply is never refused for its size: it comes from control, and some
+// list all that the ledger has.
+const MaxRequestBytes = 32 << 20

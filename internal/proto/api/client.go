@@ -201,7 +201,7 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 		return nil, "", did, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	reply, err = io.ReadAll(io.LimitReader(response.Body, MaxReplyBytes))
+	reply, err = io.ReadAll(response.Body)
 	switch {
 	case err != nil:
 		return nil, "", unknown, err
