@@ -69,4 +69,4 @@ in random order, and killed some again as they started. None of 15,041 commits w
 - A copy takes as long as the ledger is large. That was not measured with a large ledger.
 - A lost disk also forgets votes. The copy marks the vote in the barrier's term as spent, and with three members the barrier
   shows that nobody is in a later one. With five, a candidate in a later term could hold a forgotten vote, if it stayed frozen for
-  the whole rejoin and then collected another delayed one. That case is not closed.
+  the whole rejoin and then collected another delayed one. That case turned out to be closed by the barrier, and [another was not](bugs/a-forgotten-vote.md).

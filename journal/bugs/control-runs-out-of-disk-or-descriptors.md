@@ -1,0 +1,14 @@
+# Control exited when it ran out of disk or descriptors
+
+etcd ends the process when a write or its purge of old files fails, and nothing kept that from happening.
+
+**Found by** the tester of the stores, who filled the leader's disk, and the tester of the API, with 1,100 idle connections.
+
+**Fix.** A member allocates 32 MiB ahead of its database, as etcd does for its log. It leaves the quorum below 72 MiB of room, and returns at 232 MiB. The alarm `control_disk` comes first.
+On every node, handshakes and users' connections get only a share of the descriptors that the site does not need, and the oldest gives way.
+
+**Tests.** `TestAMemberWithAFullDiskStepsAsideUntilItHasRoom`, `TestStrangersAndUsersHoldOnlyTheirShareOfDescriptors`.
+
+**Cost.** Control needs 232 MiB to start. The disk is looked at every 50 ms, so one that fills just before etcd writes a new file can still end the process, as can a file system that copies on write.
+
+**Not done.** Catching etcd's fatal error would leave its goroutines holding the database, so the member could never start again.

@@ -1,0 +1,16 @@
+# A recovery went back behind a known run
+
+`recover` forgot a run that the stale ledger or the readouts knew of, its number was used again, and its archives were deleted as left over.
+
+**Found by** the tester of the operator's tools: once after undoing an upgrade, and once with `--lose-data` beside a store that had missed the run.
+
+**Cause.** The mirror was compared only with the stores' marks. And an archive with no record was deleted once any run of its number had archived the same IDs.
+
+**Fix.** Readouts report the newest fill that they know. A plain `recover` refuses to go behind that, or behind a run that the stale ledger has told, and no run starts meanwhile.
+`--lose-data` goes on from whichever ledger has more runs, and uses up the readouts' numbers, also on a ledger that the stores take for current. A lost run gets the start time that the readouts know, without which they refused all later orders.
+After such a recovery, a result or archive with no record is deleted only if the present leader named it.
+
+**Tests.** `TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain`, `TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas`, `TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber`.
+
+**Cost.** On a site that has had `--lose-data`, the output of tasks that a change of leader cut short stays on the stores.
+If no readout and no answering store knows of a run, its number can still be used again. Segments do not name their run's start, so that run's buffer segments, unlike its archives, would then pass for the new run's.
