@@ -28,6 +28,8 @@ type sweep struct {
 type risk struct {
 	AtRisk  bool  `json:"at_risk,omitempty"` // copies may have been lost since the last all-clear
 	Unswept []int `json:"unswept,omitempty"` // the stores that may have lost them, since the last sweep
+	// Lacking has those of them that are known to have lost some, or are written off.
+	Lacking []lack `json:"lacking,omitempty"`
 }
 
 // allClear tells whether every released event is on two racks.
@@ -86,7 +88,7 @@ func (ac *allClear) sweepAwaits() (awaited []*store) {
 	unswept := slices.DeleteFunc(slices.Clone(ac.members.stores), func(st *store) bool { return !slices.Contains(ac.head.Unswept, st.Node.Index) })
 	for _, st := range unswept {
 		elsewhere := func(o *store) bool { return o.Node.Rack != st.Node.Rack }
-		if !st.live && st.Standing != api.Absent && !st.Emptied && slices.ContainsFunc(unswept, elsewhere) {
+		if !st.offers() && st.Standing != api.Absent && !st.Emptied && slices.ContainsFunc(unswept, elsewhere) {
 			awaited = append(awaited, st)
 		}
 	}
@@ -103,11 +105,11 @@ func (ac *allClear) note() {
 
 func (ac *allClear) advanceSweep() {
 	s := &ac.sweep
-	owes := func(st *store) bool { return st.live && !st.Emptied && st.offered <= s.asked }
+	owes := func(st *store) bool { return st.offers() && !st.Emptied && st.offered <= s.asked }
 	switch {
 	case ac.fills.allClaimed() || s.offered != 0 && ac.unswept() == 0:
-		if *s = (sweep{}); ac.head.Unswept != nil {
-			ac.head.Unswept = nil
+		if *s = (sweep{}); ac.head.Unswept != nil || ac.head.Lacking != nil {
+			ac.head.Unswept, ac.head.Lacking = nil, nil
 			ac.saveHead()
 		}
 	case s.from.IsZero() || ac.now.Before(s.from):
@@ -136,11 +138,15 @@ func (ac *allClear) unswept() (count int) {
 }
 
 // noteEmptied records which retired stores can be switched off. Such a store takes no more writes and has offered all
-// its segments, and each of those is on two racks without it.
+// its segments, and each of those is on two racks without it. For one that is silent or cannot seal, the sweep
+// has found the other copies instead. The ledger knows nothing of what a returning store holds until it has said so.
 func (ac *allClear) noteEmptied() {
 	for _, st := range ac.members.stores {
-		drained := !st.live || st.refusing != 0 && st.offered > st.refusing && st.inventoried
-		if st.Standing == api.Retired && !st.Emptied && drained && st.segments() == 0 && ac.sweep.from.IsZero() && ac.commits.established() && !ac.mirrors.thin() {
+		if st.Standing != api.Retired || st.Emptied || st.segments() > 0 {
+			continue
+		}
+		drained := !st.live || st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried && !ac.claims.deletions.keepsOn(st)
+		if drained && (!st.returning() || st.unsealable) && ac.sweep.from.IsZero() && ac.commits.established() && !ac.mirrors.thin() {
 			st.Emptied = true
 			ac.members.save(st.member)
 		}
@@ -156,6 +162,10 @@ func (ac *allClear) storage() api.Storage {
 	for gone := range ac.segments.gone {
 		if gone.id.Kind == segment.Archive && len(gone.IDs) == 0 {
 			s.GoneBlocks++
+		}
+		mayReturn := func(c replica) bool { return c.usable() || c.awaitsCheck(ac.head.Scrub) }
+		if gone.copier != nil || slices.ContainsFunc(gone.copies, mayReturn) {
+			s.Unchecked++
 		}
 	}
 	if ac.mirrors.thin() && ac.commits.Stale == "" {

@@ -187,9 +187,9 @@ func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
 	}
 }
 
-func TestAResultThatAnIncompleteDecisionDidNotWaitForIsKept(t *testing.T) {
+func TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept(t *testing.T) {
 	r := newRig(t, 2)
-	released := r.withoutStore2(parcel.ProvisionalIncomplete, true)
+	released := r.withoutStore2(parcel.ProvisionalMasked, true)
 	r.drain(1, 3)
 	before := r.blocks(1)[0].Archive.Segment
 	r.stand("store-2", api.Present)

@@ -395,8 +395,9 @@ func TestAnInventoryOutOfOrderIsRefused(t *testing.T) {
 	}
 }
 
-func TestTheLossOfTwoStoresCostsOnlyTheBlocksThatWereOnBoth(t *testing.T) {
-	for _, lost := range [][]int{{0, 1}, {0, 1, 2}, {3, 4, 5}} {
+func TestTheLossOfStoresCostsOnlyTheBlocksThatHadNoOtherCopy(t *testing.T) {
+	for i := range 8 { // one store of each rack
+		lost := []int{i & 1 * 3, 1 + i>>1&1*3, 2 + i>>2*3}
 		r := oldRun(t)
 		var want []api.BlockState
 		for _, b := range r.blocks(1) {

@@ -58,8 +58,10 @@ func (fs *fills) hasBlock(k blockKey) bool {
 
 // allClaimed reports whether every fill has ended and every ID is claimed, so that no segment can win anything.
 func (fs *fills) allClaimed() bool {
-	return !slices.ContainsFunc(fs.list, func(f *fill) bool { return !f.final() || !f.claimed.Covers(f.span()) })
+	return !slices.ContainsFunc(fs.list, func(f *fill) bool { return !f.allClaimed() })
 }
+
+func (f *fill) allClaimed() bool { return f.final() && f.claimed.Covers(f.span()) }
 
 func (fs *fills) volumes() iter.Seq[*volume] {
 	return func(yield func(*volume) bool) {

@@ -185,7 +185,10 @@ func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
 
 func TestALateAttemptAtTheDeadTimeOfAFreedBlockIsDeletedLikeAnyOther(t *testing.T) {
 	r := newRig(t, 2)
-	r.withoutStore2(parcel.ProvisionalDead, true)
+	r.cut(1, true)
+	r.silence(2)
+	r.stand("store-2", api.Absent)
+	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
 	r.drain(1, 3)
 	freed := api.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
 	if !r.tryFree(api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: freed}}, 10*time.Second) {

@@ -36,6 +36,16 @@ func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) 
 	}
 }
 
+// keepsOn reports whether a store holds a kept segment that has no record, and that repair therefore cannot move.
+func (dl *deletions) keepsOn(st *store) bool {
+	for _, k := range dl.kept {
+		if slices.Contains(k.holders, st) {
+			return true
+		}
+	}
+	return false
+}
+
 // reviewKept sends the kept segments that are no longer needed, and the destroyed ones, through the usual checks for deletion.
 func (dl *deletions) reviewKept() {
 	if dl.now.Sub(dl.keptReviewed) < reviewKeptEvery {

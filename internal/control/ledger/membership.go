@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -143,12 +144,20 @@ func (mb *membership) checkStanding(m *member, to api.Standing) error {
 		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
 	case role == site.Store && to == api.Retired && mb.members.racksWithout(m.store) < 2:
 		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)
+	case role == site.Store && to == api.Retired && m.Standing == api.Absent:
+		return api.ErrConflict.With("%s is written off, so nobody knows what it holds; to move its data, first take it back with `kestrel node present %s`", name, name)
+	case role == site.Store && to == api.Retired && m.store.writable() && mb.members.racks(func(st *store) bool { return st != m.store && st.writable() }) < 2:
+		down := slices.DeleteFunc(slices.Clone(mb.members.stores), func(st *store) bool { return st.Standing != api.Present || st.writable() })
+		return api.ErrConflict.With("without %s, nothing could be written on two racks; first bring back, or make room on, %s", name, strings.Join(namesOf(down), ", "))
 	}
 	return nil
 }
 
 // applyStanding updates a store's copies, repairs and mirror after its standing has changed.
 func (mb *membership) applyStanding(st *store) {
+	if st.Standing == api.Absent {
+		mb.allClear.noteLoss(st)
+	}
 	st.Emptied, st.refusing = false, 0
 	mb.members.unsettle(st)
 	mb.allClear.noteRisk(st)
@@ -165,7 +174,7 @@ func (mb *membership) applyStanding(st *store) {
 }
 
 // greet begins a session if the store's process is new to this leader.
-func (mb *membership) greet(st *store, boot uint64) error {
+func (mb *membership) greet(st *store, boot uint64, empty bool) error {
 	if name := st.Node.Name(); st.Standing == api.Absent {
 		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
@@ -173,18 +182,26 @@ func (mb *membership) greet(st *store, boot uint64) error {
 		if st.Boot != boot {
 			st.restarted = mb.next()
 		}
-		mb.noteBoot(st, boot)
+		unproven := st.Boot != boot && !empty && !mb.allClear.dispensable(st)
+		mb.noteBoot(st, boot, empty)
 		mb.commits.dropMirror(st)
 		mb.endSession(st)
-		st.session = session{begun: true, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
+		st.session = session{begun: true, unproven: unproven, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
 		mb.members.askInventory(st)
 	}
 	return nil
 }
 
 // noteBoot records which process of a store has called. A new one may have an empty or old disk.
-func (mb *membership) noteBoot(st *store, boot uint64) {
+func (mb *membership) noteBoot(st *store, boot uint64, empty bool) {
 	if st.Boot != boot {
+		switch {
+		case empty && st.Boot != 0:
+			mb.allClear.noteLoss(st)
+		case slices.ContainsFunc(mb.fills.list, func(f *fill) bool { return f.concerns(st) }): // it may have its real disk again
+			st.Returned = mb.fills.newestNumber()
+			mb.orders.revise()
+		}
 		if st.Boot != 0 || len(mb.fills.list) > 0 {
 			mb.allClear.noteRisk(st)
 		}
@@ -211,7 +228,7 @@ func (mb *membership) endSession(st *store) {
 
 func (mb *membership) hear(st *store) {
 	if st.heard = mb.now; !st.live {
-		st.live = true
+		st.live, st.silentAt = true, time.Time{}
 		mb.members.askInventory(st)
 		mb.reviewAll(st)
 	}
@@ -220,10 +237,14 @@ func (mb *membership) hear(st *store) {
 func (mb *membership) noticeSilence() {
 	for _, st := range mb.members.stores {
 		if st.live && mb.now.Sub(st.heard) > SilentAfter {
-			st.live = false
+			st.live, st.silentAt = false, mb.now
 			mb.commits.dropMirror(st)
 			mb.segments.cancelCopies(st)
 			mb.reviewAll(st)
+			mb.allClear.noteRisk(st)
+		}
+		if !st.unsealable && st.room.Failing && st.offered != st.round && mb.now.Sub(st.asked) > SilentAfter {
+			st.unsealable = true
 			mb.allClear.noteRisk(st)
 		}
 		if mb.commits.established() && st.Silent == st.live {

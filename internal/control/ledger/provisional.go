@@ -1,8 +1,9 @@
 package ledger
 
-// A store that was written off may return with results of released events. So while such a store is away, dead time
-// claims no IDs, and only lets their block close without them. If the store brings back a result, that result wins the
-// IDs and reopens the block. An `incomplete` verdict is different: it is a decision, and so it stands.
+// A store that was written off, or came back without its disk, may return with results of released events. So while such
+// a store is away, dead time claims no IDs, and only lets their block close without them. If the store brings back a
+// result, that result wins the IDs and reopens the block. An `incomplete` verdict is different: it is a decision, and so
+// it stands. It therefore does not count in a block that is in doubt (doubt.go).
 
 import (
 	"slices"
@@ -17,6 +18,7 @@ import (
 type unconfirmed struct {
 	Dead    packedSet `json:"provisional_dead,omitzero"` // IDs of open blocks; a closed block has its own
 	Doubted packedSet `json:"doubted,omitzero"`          // blocks in which `incomplete` won, or a mask that reached back
+	doubt
 }
 
 // unanswered is the IDs of a range that have neither a claim nor provisional dead time.
@@ -99,13 +101,21 @@ func (cl *claims) settleProvisional() {
 			return held
 		})
 	}
+	for _, s := range ready {
+		cl.demoteInDoubt(s.offer)
+	}
 	cl.claim(ready)
 }
 
-// noteProvisional records the IDs that a part wins while a store is written off.
+// mayBeBeaten reports whether a better verdict than a part's may be on a store that has not offered it.
+func (cl *claims) mayBeBeaten(p api.Part) bool {
+	return p.Grade != parcel.Firm && (cl.members.lacksStore(p.Run) || cl.fills.get(p.Run).InDoubt.Has(p.Block))
+}
+
+// noteProvisional records the IDs that a part wins while a store is away.
 // It returns true for dead time, which then leaves those IDs unclaimed.
 func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
-	if p.Grade == parcel.Firm || !cl.members.lacksStore(p.Run) {
+	if !cl.mayBeBeaten(p) {
 		return false
 	}
 	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
@@ -120,13 +130,14 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 	return true
 }
 
-// returning reports whether a store that was written off has yet to offer all the segments that it came back with. It
+// returning reports whether a store that was away has yet to offer all the segments that it came back with. It
 // takes no writes until then, so that a later attempt cannot be mistaken for one of those.
 func (st *store) returning() bool { return st.Returned > 0 }
 
 // endReturns lets a returning store take writes once it has offered all that it holds. Its offers that
 // are not decided by then are kept on record, since a new leader could not tell them from later ones.
 func (cl *claims) endReturns() {
+	cl.endDoubts()
 	for _, st := range cl.members.stores {
 		if !st.returning() && len(st.BroughtBack) == 0 {
 			continue

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -252,4 +253,73 @@ func TestAFullBufferDoesNotStopTheRepairOfArchivesButAFullDiskIsSpared(t *testin
 	r.disks[0].wipe()
 	r.pass(5 * time.Second)
 	r.wantOn(archive, 1, 5)
+}
+
+func (r *rig) emptied(store int) bool { return r.members.stores[store].Emptied }
+
+func TestAStoreThatWasWrittenOffIsRetiredOnlyOnceItHasSaidWhatItHolds(t *testing.T) {
+	r, archive := archived(t)
+	r.disks[1].wipe()
+	r.silence(0)
+	r.stand("store-0", api.Absent)
+	r.pass(5 * time.Second)
+	if err := r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock); !errors.Is(err, api.ErrConflict) {
+		t.Fatalf("retiring a store that is written off gave %v", err)
+	}
+	r.stand("store-0", api.Present)
+	r.stand("store-0", api.Retired)
+	r.pass(5 * time.Second)
+	r.disks[0].silent = false
+	for i := 0; i < 200 && !r.emptied(0); i++ {
+		r.pass(TickPeriod)
+	}
+	delete(r.disks[0].files, archive)
+	if r.wantTwoRacks(archive); !r.emptied(0) {
+		t.Error("the store is never emptied")
+	}
+}
+
+func TestAStoreIsNotRetiredIfThatWouldStopAllWriting(t *testing.T) {
+	for name, disable := range map[string]func(r *rig){
+		"silent": func(r *rig) { r.silence(2, 5) },
+		"full":   func(r *rig) { r.disks[2].next.Room.DiskFull, r.disks[5].next.Room.DiskFull = true, true },
+	} {
+		r := newRig(t, 2)
+		r.stand("store-4", api.Retired)
+		disable(r)
+		r.pass(time.Second)
+		err := r.SetStanding("op", api.SetStanding{Node: "store-1", Standing: api.Retired}, r.clock)
+		if !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), "store-2, store-5") {
+			t.Errorf("with a rack %s, retiring gave %v", name, err)
+		}
+		r.stand("store-2", api.Retired) // it takes no writes anyway
+	}
+}
+
+func TestAStoreThatCannotSealHoldsUpNoScrubAndIsRetired(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	d := r.disks[0]
+	d.unsealed, d.failing, d.next.Room = true, true, api.Room{BufferBytes: 1000, Full: true, DiskFull: true, Failing: true}
+	released := r.park(span(0, 100), 1) // its other copy is in the open file
+	scrub := r.Scrub("op", r.clock)
+	if r.pass(20 * time.Second); !r.Status(r.clock).Storage.AllClear(scrub) {
+		t.Errorf("storage is %+v", r.Status(r.clock).Storage)
+	}
+	r.stand("store-0", api.Retired)
+	if r.pass(20 * time.Second); !r.emptied(0) {
+		t.Error("the store is never emptied")
+	}
+	r.wantTwoRacks(released)
+}
+
+func TestAStoreThatCannotSealIsAwaitedIfItMayHaveALastCopy(t *testing.T) {
+	r := newRig(t, 2)
+	r.disks[0].unsealed, r.disks[0].next.Room.Failing = true, true
+	r.disks[1].wipe()
+	r.stand("store-0", api.Retired)
+	if r.pass(time.Minute); r.emptied(0) {
+		t.Error("the store counts as emptied")
+	}
+	r.wantAwaited("store-0")
 }

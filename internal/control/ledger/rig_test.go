@@ -82,7 +82,7 @@ func (r *rig) read(key string) ([]byte, error) {
 }
 
 func (r *rig) addDisk(node site.Node) {
-	d := &disk{node: node, files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: api.StoreSync{Room: api.Room{BufferBytes: 1000}}}
+	d := &disk{node: node, files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: api.StoreSync{Boot: 1, Room: api.Room{BufferBytes: 1000}}}
 	d.replica, r.disks = d.mirror.Open(), append(r.disks, d)
 }
 

@@ -26,9 +26,12 @@ func (st *store) mayHold(run uint32) bool {
 	return st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= run
 }
 
+// offers reports whether a store can be expected to seal and offer what it holds.
+func (st *store) offers() bool { return st.live && !st.unsealable }
+
 // answers reports whether a store is live, and is not overdue with its round.
 func (st *store) answers(now time.Time) bool {
-	return st.live && (st.offered == st.round || now.Sub(st.asked) < stalledAfter)
+	return st.offers() && (st.offered == st.round || now.Sub(st.asked) < stalledAfter)
 }
 
 // rounds has the stores offer all that they hold, and knows how far they have.

@@ -25,6 +25,8 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  api.Room
+	// silentAt is when this leader noticed the store's silence, or zero while it is live.
+	silentAt time.Time
 	// refusal is set if the last call from its address was refused. It then counts as silent, and gets no writes.
 	refusal *refusal
 	// restarted is the serial at which this leader noticed that the store has a new process, or 0.
@@ -40,6 +42,9 @@ type session struct {
 	// delayed, so it is not believed.
 	fresh bool
 
+	// unproven means that the store has restarted, and its inventory has yet to show whether its disk has lost files.
+	unproven bool
+
 	inventory   uint64 // serial of the newest inventory asked for
 	nextPage    int
 	unrecorded  []segment.ID // the archives in its pages so far that have no record, and may be filed
@@ -49,6 +54,7 @@ type session struct {
 
 	round, offered uint64    // serials of the round last asked for, and of the one last finished
 	asked          time.Time // when the round was asked for
+	unsealable     bool      // its disk refuses writes, so that it cannot finish that round
 
 	damaged  map[segment.ID]bool   // damaged segments with no record that the store has already reported
 	unknown  map[segment.ID]bool   // segments whose contents the store has yet to describe
@@ -65,6 +71,9 @@ func newStore(m *member, now time.Time) *store {
 
 // takesWrites reports whether the store is live and present, so that new copies may be put on it.
 func (st *store) takesWrites() bool { return st.live && st.Standing == api.Present }
+
+// writable reports whether builders can write to the store now.
+func (st *store) writable() bool { return st.takesWrites() && !st.room.DiskFull && !st.returning() }
 
 func (st *store) segments() int { return len(st.held) + st.filed.Count }
 

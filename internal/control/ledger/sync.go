@@ -95,7 +95,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 		}
 		return api.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
-	if err := sy.membership.greet(st, sync.Boot); err != nil {
+	if err := sy.membership.greet(st, sync.Boot, sync.Ledger == ""); err != nil {
 		return api.StoreOrders{}, err
 	}
 	reply := api.StoreOrders{Ledger: sy.head.ID}
@@ -108,7 +108,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 		return api.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
 	if sync.Losses > 0 {
-		sy.allClear.noteRisk(st)
+		sy.allClear.noteLoss(st)
 		sy.members.unsettle(st)
 	}
 	page := sync.Inventory
@@ -153,7 +153,7 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 		st.refusing = sy.rounds.ask()
 	}
 	if sync.Offered == st.round {
-		st.offered = st.round
+		st.offered, st.unsealable = st.round, false
 	}
 	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= sy.head.Scrub && !deferred {
 		st.Scrubbed = sync.Scrubbed
@@ -244,6 +244,10 @@ func (sy *storeSync) finishInventory(st *store) {
 	for _, s := range missing {
 		sy.segments.forgetCopy(s, st)
 	}
+	if len(missing) > 0 && st.unproven {
+		sy.allClear.noteLoss(st)
+	}
+	st.unproven = false
 }
 
 func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
@@ -258,7 +262,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 	case !st.damaged[id] && sy.volumes.mayBeFiled(id): // the store reports the damage again after the volume is unfiled
 		return true
 	case id.Kind == segment.Buffer && !st.damaged[id]:
-		sy.allClear.noteRisk(st)
+		sy.allClear.noteLoss(st)
 	}
 	if st.damaged[id] = true; id.Kind == segment.Buffer {
 		sy.members.unsettle(st)
@@ -279,19 +283,16 @@ func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
 	sy.filing.orderDraft(st, reply)
 	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
-		order := api.CopyOrder{Segment: s.id, Unblocks: s.offer != nil}
-		for _, from := range slices.DeleteFunc(s.bestFirst(), func(from *store) bool { return from == st }) {
-			order.From = append(order.From, from.Node)
-		}
-		reply.Copy = append(reply.Copy, order)
+		reply.Copy = append(reply.Copy, api.CopyOrder{Segment: s.id, From: s.otherHolders(st), Unblocks: s.offer != nil})
 	}
 	sy.freeing.orderReplacements(st, reply)
 	if !st.inventoried {
 		reply.Inventory = st.inventory
 	}
 	// A round is finished before the next is asked for, so that a steady flow of
-	// provisional offers cannot keep it from ever finishing.
-	if st.fresh && st.offered == st.round && st.round < sy.rounds.asked {
+	// provisional offers cannot keep it from ever finishing. It follows the inventory,
+	// which may show that the store has lost segments, or holds some that the ledger has forgotten.
+	if st.inventoried && st.offered == st.round && st.round < sy.rounds.asked {
 		st.round, st.asked = sy.next(), sy.now
 	}
 	if st.offered != st.round {

@@ -1,0 +1,146 @@
+package ledger
+
+// A released result is on two racks, so the ledger can miss one only if stores in two racks have both lost it, or are
+// written off. Those stores may come back with it, or their real disks may. The blocks that they could have taken are
+// then *in doubt*. There, an ID with no whole result ends as provisional dead time, and never as `incomplete`, which is
+// a decision and could not yield. Nor is a block with such dead time freed, since it could then not be reopened.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// doubtMargin is added to the time of a loss, for the beam's position is only estimated.
+const doubtMargin = time.Second
+
+// lack says that a store cannot offer what it took until some time.
+type lack struct {
+	Store int       `json:"store"`
+	Until time.Time `json:"until"`
+	// Away means that it is only written off, so its return settles the matter. Nothing proves that a store which has
+	// lost files has them all again.
+	Away bool `json:"away,omitempty"`
+}
+
+func lackOf(list []lack, st *store) (_ lack, found bool) {
+	if at := slices.IndexFunc(list, func(l lack) bool { return l.Store == st.Node.Index }); at >= 0 {
+		return list[at], true
+	}
+	return lack{}, false
+}
+
+// withLack adds to a list that has one entry for each store.
+func withLack(list []lack, more lack) []lack {
+	at := slices.IndexFunc(list, func(l lack) bool { return l.Store == more.Store })
+	if at < 0 {
+		return append(list, more)
+	}
+	if list[at].Away = list[at].Away && more.Away; more.Until.After(list[at].Until) {
+		list[at].Until = more.Until
+	}
+	return list
+}
+
+// doubt is the part of a fill's record that says which blocks are in doubt, and because of which stores.
+type doubt struct {
+	InDoubt packedSet `json:"in_doubt,omitzero"`
+	Lacks   []lack    `json:"lacks,omitempty"`
+}
+
+func (d *doubt) concerns(st *store) bool {
+	_, lacks := lackOf(d.Lacks, st)
+	return lacks
+}
+
+// dispensable reports whether the other copies of all that a store took have been found since.
+func (ac *allClear) dispensable(st *store) bool {
+	return st.Emptied || !st.live && !slices.Contains(ac.head.Unswept, st.Node.Index)
+}
+
+// noteLoss records that a store has lost files, or is written off. The next sweep finds the other copies, unless a store
+// in another rack is lacking too.
+func (ac *allClear) noteLoss(st *store) {
+	ac.advanceSweep() // one that has just finished settles the earlier losses
+	dispensable := ac.dispensable(st)
+	ac.noteRisk(st)
+	own := lack{Store: st.Node.Index, Until: ac.now.UTC(), Away: st.Standing == api.Absent}
+	if own.Away && !st.silentAt.IsZero() {
+		own.Until = st.silentAt.UTC()
+	}
+	if !dispensable {
+		ac.head.Lacking = withLack(ac.head.Lacking, own)
+		own, _ = lackOf(ac.head.Lacking, st)
+	}
+	for _, f := range ac.fills.list {
+		if f.concerns(st) {
+			f.Lacks = withLack(f.Lacks, own)
+			ac.fills.save(f)
+		}
+		if dispensable || f.allClaimed() {
+			continue
+		}
+		for _, partner := range ac.members.stores {
+			if other, lacks := lackOf(ac.head.Lacking, partner); lacks && partner.Node.Rack != st.Node.Rack {
+				ac.castDoubt(f, own, other)
+			}
+		}
+	}
+}
+
+// castDoubt puts in doubt the open blocks of a fill that two stores could both have taken.
+func (ac *allClear) castDoubt(f *fill, a, b lack) {
+	reached := ac.fills.reached(f) - max(ac.now.Sub(a.Until), ac.now.Sub(b.Until), 0) + doubtMargin
+	if reached <= 0 {
+		return
+	}
+	blocks := ids.Range{First: f.firstOpen, End: uint64(reached/f.Block) + 1}
+	if blocks.Empty() {
+		return
+	}
+	if len(f.InDoubt.Set) == 0 {
+		ac.history.record("ledger", "results in doubt", fmt.Sprintf("store-%d and store-%d may have had the only copies of some results in the fill of run %d; those IDs are dead time unless the results return",
+			a.Store, b.Store, f.Number))
+	}
+	f.InDoubt.Add(blocks)
+	f.Lacks = withLack(withLack(f.Lacks, a), b)
+	ac.fills.save(f)
+}
+
+// stillLacking reports whether the stores that a fill is in doubt for, and that have not come back and offered all,
+// still span two racks.
+func (ms *members) stillLacking(f *fill) bool {
+	return ms.racks(func(st *store) bool {
+		l, lacks := lackOf(f.Lacks, st)
+		return lacks && (!l.Away || st.Standing == api.Absent || st.offered == 0)
+	}) >= 2
+}
+
+// demoteInDoubt makes an offer's `incomplete` verdicts count as dead time, in the blocks that are in doubt.
+func (cl *claims) demoteInDoubt(o *offer) {
+	for i, p := range o.parts {
+		if f := cl.fills.get(p.Run); p.Grade == parcel.ProvisionalIncomplete && f.InDoubt.Has(p.Block) && cl.members.stillLacking(f) {
+			o.parts[i].Grade = parcel.ProvisionalDead
+		}
+	}
+}
+
+// endDoubts ends a fill's doubt once its stores are back, and all that they brought has been decided.
+func (cl *claims) endDoubts() {
+	for _, f := range cl.fills.list {
+		bringing := func(st *store) bool { return f.concerns(st) && (st.returning() || len(st.BroughtBack) > 0) }
+		if len(f.Lacks) > 0 && !cl.members.stillLacking(f) && !slices.ContainsFunc(cl.members.stores, bringing) {
+			f.doubt = doubt{}
+			cl.fills.save(f)
+		}
+	}
+}
+
+// reopenable reports whether a closed block lacks results that would still win if they turned up.
+func (f *fill) reopenable(b *block) bool {
+	return len(b.holes()) > 0 || len(b.Dead.Set) > 0 && b.Freed == nil && f.InDoubt.Has(b.Block)
+}

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// losses are the ways in which a store can lack its files. Each returns the way back.
+var losses = map[string]func(r *rig, store int) (back func()){
+	"written off": func(r *rig, store int) func() {
+		d := r.disks[store]
+		r.silence(store)
+		r.stand(d.node.Name(), api.Absent)
+		return func() { r.stand(d.node.Name(), api.Present); d.restart() }
+	},
+	"not mounted": func(r *rig, store int) func() {
+		d := r.disks[store]
+		files := maps.Clone(d.files)
+		d.wipe()
+		return func() { d.files = files; d.restart() }
+	},
+	"rolled back": func(r *rig, store int) func() {
+		d := r.disks[store]
+		files := maps.Clone(d.files)
+		clear(d.files)
+		d.restart()
+		return func() { maps.Copy(d.files, files); d.restart() }
+	},
+}
+
+// inDoubt closes block 0 without the released result on its first 60 IDs, whose two stores lack it.
+func inDoubt(t *testing.T, loss string, grade parcel.Grade) (r *rig, back func()) {
+	r = newRig(t, 2)
+	r.cut(2, true)
+	r.write(r.park(span(100, 200), 0, 2), span(100, 200), 4)
+	r.pass(TickPeriod)
+	r.park(span(0, 60), 0, 2)
+	r.disks[0].silent, r.disks[2].silent = true, true
+	back0, back2 := losses[loss](r, 0), losses[loss](r, 2)
+	r.park(graded(grade, span(0, 100)), 1, 3)
+	r.drain(1, 3)
+	r.drain(1, 3)
+	return r, func() { back0(); back2() }
+}
+
+func TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt(t *testing.T) {
+	for loss := range losses {
+		for _, grade := range []parcel.Grade{parcel.ProvisionalDead, parcel.ProvisionalIncomplete} {
+			t.Run(fmt.Sprint(loss, ", grade ", grade), func(t *testing.T) {
+				r, back := inDoubt(t, loss, grade)
+				if b := r.blocks(1)[0]; b.State != api.Damaged || b.Counts.DeadTime != 100 {
+					t.Fatalf("without the stores the block is %s, with %+v", b.State, b.Counts)
+				}
+				r.elect()
+				back()
+				r.drain(1, 3)
+				r.drain(1, 3)
+				if counts := r.blocks(1)[0].Counts; counts.Rejected != 60 || counts.DeadTime != 40 {
+					t.Errorf("with them it has %+v", counts)
+				}
+				r.wantInHistory("block reopened", "block 0")
+			})
+		}
+	}
+}
+
+func TestIncompleteStillCountsIfNoWholeResultCanBeMissing(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost  []int
+		block uint64
+	}{"one rack is lost": {[]int{0, 3}, 0}, "the block began after the losses": {[]int{0, 2}, 30}} {
+		r := newRig(t, 2)
+		r.silence(c.lost...)
+		r.pass(time.Minute)
+		for _, i := range c.lost {
+			r.stand(r.disks[i].node.Name(), api.Absent)
+		}
+		r.cut(c.block+1, false)
+		only := r.park(graded(parcel.ProvisionalIncomplete, span(c.block*blockIDs, (c.block+1)*blockIDs)), 1, 5)
+		r.pass(time.Second)
+		t.Run(name, func(t *testing.T) { r.TB = t; r.wantWinners(int(c.block), only) })
+	}
+}
+
+// freeFirstBlock makes one request to free block 0.
+func (r *rig) freeFirstBlock() error {
+	freed := api.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
+	_, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: freed}}, r.clock)
+	return err
+}
+
+func TestABlockIsNotFreedUntilTheResultsThatMayReturnHave(t *testing.T) {
+	r, back := inDoubt(t, "written off", parcel.ProvisionalDead)
+	if err := r.freeFirstBlock(); !errors.Is(err, api.ErrConflict) || r.blocks(1)[0].Final() {
+		t.Fatalf("freeing gave %v", err)
+	}
+	back()
+	for range 30 {
+		if r.pass(TickPeriod); r.blocks(1)[0].Final() {
+			t.Fatal("the block is final before the result has counted")
+		}
+	}
+	r.drain(1, 3)
+	r.drain(1, 3)
+	r.must(r.freeFirstBlock())
+}
