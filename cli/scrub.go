@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,24 +17,14 @@ func newScrubCommand(o *options) *cobra.Command {
 		Use:   "scrub",
 		Short: "Verify every stored byte, and wait for any repair",
 		Long: "Have every live store read and verify all that it holds, and wait until every segment is\n" +
-			"intact on two racks. Fails if some data cannot be read from any store.",
+			"intact on two racks. Fails if some data cannot be read from any store, or if repair cannot go on.",
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			scrub, err := c.Control.Scrub(cmd.Context())
 			if err != nil {
 				return err
 			}
-			var storage api.Storage
-			shown := 0
-			err = pollUntil(cmd.Context(), func() (bool, error) {
-				status, err := c.Control.Status(cmd.Context())
-				storage = status.Storage
-				if left := storage.UnderReplicated; left > 0 && (shown == 0 || left <= shown/2) {
-					shown = left
-					cmd.PrintErrf("waiting for the repair of %d segments\n", left)
-				}
-				return storage.AllClear(scrub), err
-			})
+			storage, err := awaitScrub(cmd, c, scrub)
 			if err != nil {
 				return err
 			}
@@ -42,4 +34,31 @@ func newScrubCommand(o *options) *cobra.Command {
 			return o.say(cmd, storage, "all %d segments are intact on two racks", storage.Segments)
 		}),
 	}
+}
+
+// awaitScrub waits until a scrub and its repairs have ended, or cannot go on.
+func awaitScrub(cmd *cobra.Command, c *connection, scrub uint64) (storage api.Storage, _ error) {
+	shown, wait := 0, newRepairWait()
+	err := pollUntil(cmd.Context(), func() (bool, error) {
+		status, err := c.Control.Status(cmd.Context())
+		if storage = status.Storage; err != nil || storage.AllClear(scrub) {
+			return true, err
+		}
+		if left := storage.UnderReplicated; left > 0 && (shown == 0 || left <= shown/2) {
+			shown = left
+			cmd.PrintErrf("waiting for the repair of %d segments\n", left)
+		}
+		denied := slices.IndexFunc(status.Alarms, func(a api.Alarm) bool { return a.Name == "store_permissions" })
+		switch {
+		case storage.Scrubbed < scrub && denied < 0: // reading a large disk may take hours
+			wait = newRepairWait()
+		case !wait.stuck(storage.UnderReplicated+storage.Unchecked, time.Now()):
+		case denied >= 0:
+			return true, fmt.Errorf("the scrub cannot be finished. %s. %s", status.Alarms[denied].Message, status.Alarms[denied].Action)
+		default:
+			return true, fmt.Errorf("not every segment is on two racks, and repair is not advancing: %s", repairObstacle(status))
+		}
+		return false, nil
+	})
+	return storage, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +73,7 @@ func checkWriteOff(status api.Status, name string) error {
 
 // awaitEmpty waits until a node holds nothing, and can be sent no more.
 func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
-	shown := 0
+	shown, wait := 0, newRepairWait()
 	return pollUntil(cmd.Context(), func() (bool, error) {
 		status, err := c.Control.Status(cmd.Context())
 		at := slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
@@ -85,6 +86,9 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 		if left > 0 && (shown == 0 || left <= shown/2) {
 			shown = left
 			cmd.PrintErrf("%s has %d segments left to move\n", name, left)
+		}
+		if left > 0 && wait.stuck(left+status.Storage.Unchecked, time.Now()) {
+			return true, fmt.Errorf("%s must stay on, since its data is not moving: %s. It stays retired, and this command can be given again", name, repairObstacle(status))
 		}
 		return left == 0, nil
 	})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -31,5 +32,17 @@ func TestAnAwaitedStoreIsNotWrittenOffUnasked(t *testing.T) {
 	}
 	if err := checkWriteOff(status, "store-1"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAWaitForRepairEndsOnlyOnceThatHasStoppedAdvancing(t *testing.T) {
+	wait, now := newRepairWait(), time.Now()
+	for i, left := range []int{1, 900, 800, 700, 700, 700} {
+		if stuck := wait.stuck(left, now.Add(time.Duration(i)*repairPatience*2/5)); stuck {
+			t.Fatalf("the wait ends at step %d", i)
+		}
+	}
+	if !wait.stuck(700, now.Add(3*repairPatience)) {
+		t.Error("the wait goes on")
 	}
 }

@@ -24,9 +24,9 @@ func diskAlarms(o *observation) {
 	const makeRoom = "Free finished runs with `kestrel transfer --free`, or add stores. Never delete segment files by hand."
 	full, _ := o.flagged("disk_full", site.Store)
 	failing, _ := o.flagged("disk_refusing", site.Store)
-	racks := o.racks(func(n api.NodeStatus) bool {
-		return n.Alive && !slices.Contains(full, n.Name) && !slices.Contains(failing, n.Name)
-	})
+	hung, _ := o.flagged("disk_hung", site.Store)
+	unwritable := slices.Concat(full, failing, hung)
+	racks := o.racks(func(n api.NodeStatus) bool { return n.Alive && !slices.Contains(unwritable, n.Name) })
 	severity, effect := api.Warning, ""
 	if racks < 2 {
 		severity, effect = api.Critical, ", so events cannot be stored on two racks"
@@ -36,6 +36,10 @@ func diskAlarms(o *observation) {
 	o.blame(failing, api.Alarm{
 		Name: "store_failing", Severity: severity, Losing: losing, Message: "Disk refusing writes" + effect,
 		Action: "The store's log has the error, and it tries again by itself. If that lasts, `kestrel node retire` it and replace the disk.",
+	})
+	o.blame(hung, api.Alarm{
+		Name: "store_hung", Severity: severity, Losing: losing, Message: "Disk not answering" + effect,
+		Action: "Its data is not written off, and it is used again once it answers. If that lasts, reboot its machine, or `kestrel node retire` it.",
 	})
 
 	filling, pulses := o.flagged("disk_filling", site.Store)

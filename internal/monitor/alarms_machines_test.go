@@ -27,6 +27,7 @@ func TestDiskAlarmsNameTheStore(t *testing.T) {
 		"warning store_full [store-1] Disk full: store-1":                                                            {nil, {"disk_full": 1}, nil},
 		"critical store_full [store-0 store-2] Disk full, so events cannot be stored on two racks: store-0, store-2": {{"disk_full": 1}, nil, {"disk_full": 1}},
 		"warning store_failing [store-2] Disk refusing writes: store-2":                                              {nil, nil, {"disk_refusing": 1}},
+		"warning store_hung [store-2] Disk not answering: store-2":                                                   {nil, nil, {"disk_hung": 1}},
 		"warning store_permissions [store-0] Not permitted to read its own files: store-0":                           {{"disk_denied": 1}, nil, nil},
 		"warning store_damage [store-0] Damaged or unreadable files found: store-0":                                  {{"disk_damage": 1}, nil, nil},
 		"warning store_filling [store-0] Disk filling, with as little as 1.0 GiB left, or 2h0m0s at this pace: store-0": {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -98,5 +99,37 @@ func TestAFileThatMayNotBeReadIsReportedAsThatAndNotAsDamage(t *testing.T) {
 	eventually(t, "the cause ends", func() bool { return c.Metrics(0).Gauge("disk_denied").Value() == 0 })
 	if damaged := c.Metrics(0).Counter("damaged_segments").Value(); damaged != 0 {
 		t.Errorf("%d segments count as damaged", damaged)
+	}
+}
+
+func TestAStoreWhoseDiskHangsSaysSoUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	var disks []*disktest.Memory
+	ledger, thaw := new(fakeLedger), make(chan struct{})
+	c := storetest.Start(t, 2, ledger.join, memoryDisks(&disks))
+	ledger.await(t, 0, "the store knows its ledger", func(r api.StoreSync) bool { return r.Ledger != "" })
+	disks[0].SetHook(func(disktest.Op) error { <-thaw; return nil })
+	ledger.order(0, api.StoreOrders{WriteManifest: &api.Manifest{Name: 1, Text: []byte("text")}})
+	func() {
+		defer close(thaw)
+		eventually(t, "the hang shows", func() bool { return c.Metrics(0).Gauge("disk_hung").Value() == 1 })
+	}()
+	eventually(t, "the hang ends", func() bool { return c.Metrics(0).Gauge("disk_hung").Value() == 0 })
+}
+
+func TestResultsTakeAStoresReserveOnlyIfNoOtherPairHasRoom(t *testing.T) {
+	t.Parallel()
+	var disks []*disktest.Memory
+	c := storetest.Start(t, 3, memoryDisks(&disks))
+	client := c.Client()
+	for full := range 2 {
+		disks[full].SetFree(100 << 20)
+		eventually(t, "the store is full", func() bool { return c.Metrics(full).Gauge("disk_full").Value() == 1 })
+		for name := range uint64(20) {
+			_, stores, err := client.Put(t.Context(), segment.Result, uint64(100*full)+name, parcels(1))
+			if err != nil || !slices.Contains(stores, "store-2") || full == 0 && slices.Contains(stores, "store-0") {
+				t.Fatalf("with %d full stores, a result went to %v: %v", full+1, stores, err)
+			}
+		}
 	}
 }

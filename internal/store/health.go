@@ -2,17 +2,58 @@ package store
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // damageShown is how long a store goes on reporting that it found damage. Repair is often over before a person could
 // read the alarm.
 const damageShown = 15 * time.Second
 
+// hungLooks is how many looks at the disk's health one write must outlast for the disk to count as hung. Looks are
+// counted and not time, so that a process that was paused does not blame its disk.
+const hungLooks = int(api.SilentAfter / chorePeriod)
+
+// writes follows the disk writes that are under way.
+type writes struct {
+	mu    sync.Mutex
+	looks map[*int]struct{} // for each: how many looks it has outlasted
+}
+
+// begin notes a write. Call done when it has ended.
+func (w *writes) begin() (done func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.looks == nil {
+		w.looks = map[*int]struct{}{}
+	}
+	looks := new(int)
+	w.looks[looks] = struct{}{}
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.looks, looks)
+	}
+}
+
+// look reports whether some write hangs.
+func (w *writes) look() (hung bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for looks := range w.looks {
+		*looks++
+		hung = hung || *looks > hungLooks
+	}
+	return hung
+}
+
 // health is what the store last published about its disk.
 type health struct {
 	unwritable atomic.Bool
+	writes     writes
 	damaged    int64
 	damagedAt  time.Time
 }
@@ -24,7 +65,8 @@ func (s *Store) Ready() bool { return !s.health.unwritable.Load() }
 func (s *Store) publishHealth(context.Context) error {
 	now := s.Clock.Now()
 	h := s.files.Health(now)
-	s.health.unwritable.Store(h.Full || h.Failing)
+	hung := s.health.writes.look()
+	s.health.unwritable.Store(h.Full || h.Failing || hung)
 	if damaged := s.Metrics.Counter("damaged_segments").Value(); damaged != s.health.damaged {
 		s.health.damaged, s.health.damagedAt = damaged, now
 	}
@@ -35,6 +77,7 @@ func (s *Store) publishHealth(context.Context) error {
 	s.Metrics.Gauge("disk_filling").SetFlag(h.Filling)
 	s.Metrics.Gauge("disk_full").SetFlag(h.Full)
 	s.Metrics.Gauge("disk_refusing").SetFlag(h.Failing)
+	s.Metrics.Gauge("disk_hung").SetFlag(hung)
 	s.Metrics.Gauge("disk_denied").SetFlag(s.files.Denied())
 	s.Metrics.Gauge("disk_damage").SetFlag(now.Sub(s.health.damagedAt) < damageShown)
 	return nil

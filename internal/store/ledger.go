@@ -59,6 +59,7 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 		return false, err
 	}
 	s.syncState.Apply(request, orders)
+	defer s.health.writes.begin()()
 	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
 }

@@ -29,7 +29,9 @@ func (c *session) append(request storewire.Request) error {
 	if _, room := c.files.Offer(); room < int64(request.Length) || c.syncState.Retired() {
 		return c.refuse(segfiles.ErrFull)
 	}
+	done := c.health.writes.begin()
 	open, err := c.files.Create(request.Segment.Kind, request.Segment.Name, segfiles.Live)
+	done()
 	if err != nil {
 		return c.refuse(err)
 	}
@@ -124,9 +126,12 @@ func (a *appender) syncDue() time.Time {
 }
 
 func (a *appender) sync(now time.Time) error {
+	done := a.health.writes.begin()
 	if err := a.open.Sync(); err != nil {
+		done()
 		return err
 	}
+	done()
 	ended := a.Clock.Now()
 	a.throttle.liveSync(a.idleFrom, now, ended)
 	a.acked, a.syncedAt, a.idleFrom = a.open.Taken(), now, ended
@@ -154,7 +159,7 @@ func (c *session) put(request storewire.Request) error {
 }
 
 func (c *session) receiveWhole(open *segfiles.OpenSegment) error {
-	err := c.reply(storewire.OK, 0)
+	err := c.reply(storewire.OK, c.files.Spare())
 	for err == nil && !open.Ended() {
 		if len(open.Space()) == 0 {
 			err = open.Flush()

@@ -83,7 +83,8 @@ func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add
 	return p.failure
 }
 
-// open asks stores in random order until two in different racks have made a file.
+// open asks stores in random order until two in different racks have made a file. A store that is down to its
+// disk's reserve is used only if there is no other pair, since freeing it needs that room.
 func (p *put) open(ctx context.Context, timeout time.Duration) error {
 	writable, _ := p.client.stores()
 	byName := make(map[string]site.Node, len(writable))
@@ -92,11 +93,15 @@ func (p *put) open(ctx context.Context, timeout time.Duration) error {
 		byName[writable[i].Name()], names = writable[i], append(names, writable[i].Name())
 	}
 	failures := []error{errors.New("no two stores in different racks take writes")}
-	for _, name := range p.client.doubtedLast(names) {
+	names = p.client.doubtedLast(names)
+	for i := 0; i < len(names); i++ {
+		name := names[i]
 		if slices.ContainsFunc(p.stores, func(c *conn) bool { return c.store.Rack == byName[name].Rack }) {
 			continue
 		}
-		if err := p.openOne(ctx, byName[name], timeout); err != nil {
+		if err := p.openOne(ctx, byName[name], timeout, i >= len(writable)); errors.Is(err, errInReserve) {
+			names = append(names, name)
+		} else if err != nil {
 			p.client.doubt(name)
 			failures = append(failures, fmt.Errorf("%s: %w", name, err))
 		}
@@ -107,7 +112,9 @@ func (p *put) open(ctx context.Context, timeout time.Duration) error {
 	return errors.Join(failures[:min(len(failures), 4)]...)
 }
 
-func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration) error {
+var errInReserve = errors.New("the store has only its reserve left")
+
+func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration, useReserve bool) error {
 	dialing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	store, err := p.client.dial(dialing, node)
@@ -117,7 +124,10 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	store.clock.AfterFunc(ctx, store.close)
 	store.allow(timeout)
 	if err = store.SendRequest(storewire.Request{Op: storewire.Put, To: p.client.addressee(node), Segment: p.id}); err == nil {
-		_, err = store.Reply()
+		var reply storewire.Reply
+		if reply, err = store.Reply(); err == nil && reply.Bytes == 0 && !useReserve {
+			err = errInReserve
+		}
 	}
 	if err != nil {
 		store.close()

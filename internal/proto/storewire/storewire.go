@@ -46,7 +46,8 @@ const (
 	// connection ends, or Life after the first byte.
 	Append Op = 1 + iota
 	// Put opens a segment that is kept only if the writer's end mark comes. There
-	// is a reply at once, and one after sealing whose Bytes completes the ID.
+	// is a reply at once, whose Bytes is the disk's room outside its reserve, and
+	// one after sealing, whose Bytes completes the ID.
 	Put
 	// Read asks for Length bytes at Offset of a sealed segment, which follow the
 	// reply. They are as found on disk: the client verifies them.

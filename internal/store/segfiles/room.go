@@ -2,6 +2,7 @@ package segfiles
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -86,8 +87,13 @@ func (r *room) setFailing(cause error, now time.Time) (changed bool) {
 	return changed
 }
 
-// inReserve reports whether the file system has nothing left but its reserve.
-func (r *room) inReserve() bool { return r.space.Bytes > 0 && r.space.FreeBytes <= DiskReserveBytes }
+// spare is the bytes that the file system has left besides its reserve.
+func (r *room) spare() int64 {
+	if r.space.Bytes == 0 { // it cannot be measured
+		return math.MaxInt64
+	}
+	return max(0, r.space.FreeBytes-DiskReserveBytes)
+}
 
 func (r *room) isFailing() bool {
 	r.mu.Lock()
@@ -116,13 +122,20 @@ func (s *Files) Offer() (fill float64, bytes int64) {
 	return s.room.Offer()
 }
 
+// Spare is the bytes that results and archives can take without touching the disk's reserve.
+func (s *Files) Spare() int64 {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	return s.room.spare()
+}
+
 // Room is what the ledger is told.
 func (s *Files) Room() api.Room {
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	room := r.Room()
-	room.Full, room.DiskFull = room.Full || r.failing, r.inReserve() || r.failing
+	room.Full, room.DiskFull = room.Full || r.failing, r.spare() == 0 || r.failing
 	room.Failing = r.failing || s.Clock.Now().Sub(r.refusedAt) < refusalShown
 	return room
 }
