@@ -49,6 +49,7 @@ func describeNode(m Member, p pulse, now, began time.Time) api.NodeStatus {
 	}
 	if p.last.Heartbeat != nil {
 		node.SilentS, node.Version = max(min(now.Sub(p.last.at).Seconds(), node.SilentS), 0), p.last.Program
+		node.Dir = p.last.Dir
 	}
 	if !node.Alive {
 		return node

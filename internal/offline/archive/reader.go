@@ -33,6 +33,8 @@ type Reader struct {
 	Site   *site.Site
 	Ledger Ledger
 	Stores *storeclient.Client
+	// OfCopy means that it reads a transferred run. A block that is open there, or beyond its end, may only be lacking.
+	OfCopy bool
 
 	silent       sync.Map // when each store last timed out
 	detectors    sync.Map // of api.Detector, by run

@@ -106,7 +106,7 @@ func (e *exporter) resume(ctx context.Context, run api.RunInfo) error {
 	e.strangers = slices.Contains(unclaimed, claims[0])
 	var outdated []*exported
 	for i, f := range files {
-		if f.aside || uint64(len(recorded[i])) != f.blocks.Len() || f.blocks.End > run.Blocks || e.there.Overlaps(f.blocks) {
+		if f.aside || uint64(len(recorded[i])) != f.blocks.Len() || f.blocks.End > run.Blocks && !e.Reader.OfCopy || e.there.Overlaps(f.blocks) {
 			outdated = append(outdated, f)
 			continue
 		}
@@ -229,6 +229,7 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 			switch {
 			case destroyed(b) || revision(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
 				e.noteState(b)
+			case b.State == api.Open && e.Reader.OfCopy:
 			case f != nil:
 				outdated = true
 				e.there.Remove(f.blocks)

@@ -195,3 +195,15 @@ func TestASecondWriterOfAFolderIsRefused(t *testing.T) {
 		t.Errorf("afterwards: %+v", r)
 	}
 }
+
+func TestACopyThatLacksBlocksOutdatesNoFile(t *testing.T) {
+	eachLayout(t, func(t *testing.T, c *archivetest.Cluster, cfg export.Config, saved []uint64) {
+		exportAll(t, cfg)
+		c.Reopen(1)
+		c.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return blocks[:2] })
+		c.Reader.OfCopy = true
+		if r, err := export.Run(t.Context(), cfg); err != nil || len(r.Outdated) > 0 || !slices.Equal(eventsIn(t, cfg), saved) {
+			t.Errorf("%+v, %v", r, err)
+		}
+	})
+}

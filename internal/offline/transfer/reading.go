@@ -51,7 +51,9 @@ func Open(ctx context.Context, url string, run uint32) (*Copy, error) {
 			c.Lacking.Add(ids.One(b.Block.Block))
 		}
 	}
-	c.Reader, err = archive.NewReader(ctx, &site.Site{}, l, storeclient.New(storeclient.Config{}))
+	if c.Reader, err = archive.NewReader(ctx, &site.Site{}, l, storeclient.New(storeclient.Config{})); err == nil {
+		c.Reader.OfCopy = true
+	}
 	return c, err
 }
 
