@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func init() { commands = append(commands, newTransferCommand) }
@@ -32,8 +35,11 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 			if c.Run == 0 {
 				return errors.New("runs are numbered from 1")
 			}
-			return o.withReader(cmd, func(r *archive.Reader) error {
-				c.Reader, c.Control, c.NodeDirs = r, conn.Control, []string{r.Site.Dir}
+			return o.withReader(cmd, func(r *archive.Reader) (err error) {
+				if c.NodeDirs, err = nodeDirs(cmd.Context(), conn.Control); err != nil {
+					return err
+				}
+				c.Reader, c.Control = r, conn.Control
 				return runTransfer(cmd, o, c)
 			})
 		}),
@@ -46,6 +52,20 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to copy at a time")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("run"), cmd.MarkFlagRequired("to")))
 	return cmd
+}
+
+// nodeDirs asks where the nodes keep their folders. It waits for a new leader to have heard from one.
+func nodeDirs(ctx context.Context, control *api.Client) (dirs []string, err error) {
+	err = pollUntil(ctx, func() (heard bool, _ error) {
+		status, err := control.Status(ctx)
+		for _, n := range status.Nodes {
+			if heard = heard || n.Version != ""; n.Dir != "" && !slices.Contains(dirs, n.Dir) {
+				dirs = append(dirs, n.Dir)
+			}
+		}
+		return heard, err
+	})
+	return dirs, err
 }
 
 func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {

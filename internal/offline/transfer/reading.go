@@ -52,7 +52,7 @@ func Open(ctx context.Context, url string, run uint32) (*Copy, error) {
 		}
 	}
 	if c.Reader, err = archive.NewReader(ctx, &site.Site{}, l, storeclient.New(storeclient.Config{})); err == nil {
-		c.Reader.OfCopy = true
+		c.OfCopy = true
 	}
 	return c, err
 }
