@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -22,19 +23,26 @@ const (
 
 // Assign appends to orders the slices that can be given out now.
 func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
+	defer d.builders.restore()
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
 		from, r := d.next(now, b)
 		if from == fromAgain { // it has used up some of its time already
-			b = d.builders.quickest(now - d.timing.Patience/2)
+			if quickest := d.builders.quickest(now - d.timing.Patience/2); len(quickest.refused) == 0 {
+				b = quickest
+			}
 		}
 		a, assign := d.cut(now, b, from, r)
-		if a == nil {
+		if a == nil && len(b.refused) > 0 {
+			d.builders.setAside(b)
+			continue
+		} else if a == nil {
 			break
 		}
 		trial := *a
 		orders = append(orders, d.give(now, a, assign))
 		if from == fromFresh && d.spareCopy() {
-			if doubted := d.builders.dueForTrial(now); doubted != nil && assign.Range.Len() <= d.sliceEvents(doubted, a.each) {
+			if doubted := d.builders.dueForTrial(now); doubted != nil && assign.Range.Len() <= d.sliceEvents(doubted, a.each) &&
+				!slices.Contains(doubted.refused, assign.Setting.Menu) {
 				d.copies.budget--
 				trial.builder, trial.from, trial.takenBack, assign.ParkAfter = doubted, fromTrial, true, 0
 				orders = append(orders, d.give(now, &trial, assign))
@@ -50,28 +58,29 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if len(d.dead) > 0 {
 		return fromDead, d.dead[0]
 	}
-	if len(d.again)+len(d.fresh) == 0 {
+	again, fresh := d.queuesFor(b)
+	if len(again)+len(fresh) == 0 {
 		return fromFresh, ids.Range{}
 	}
 	inMemory := d.inMemoryFrom(now)
-	if r := firstFrom(d.again, inMemory); !r.Empty() {
+	if r := firstFrom(again, inMemory); !r.Empty() {
 		return fromAgain, r
 	}
 	if !d.roomInFlight(b) {
 		return fromFresh, ids.Range{}
 	}
-	if r := firstFrom(d.fresh, d.feasibleFrom(now)); !r.Empty() && !d.gathering(now, b, r) {
+	if r := firstFrom(fresh, d.feasibleFrom(now)); !r.Empty() && !d.gathering(now, b, r) {
 		return fromFresh, r
 	}
-	if r := firstFrom(d.fresh, inMemory); !r.Empty() && !d.gathering(now, b, r) {
+	if r := firstFrom(fresh, inMemory); !r.Empty() && !d.gathering(now, b, r) {
 		return fromFresh, r
 	}
 	switch old := (ids.Range{End: inMemory}); {
 	case d.DeferBacklog || d.ladder.at > 0 || b.free() < timing.Depth || !d.roomForBacklog():
-	case len(d.again) > 0:
-		return fromAgain, d.again[0]
-	case len(d.fresh) > 0 && old.Has(d.fresh[0].First):
-		return fromFresh, d.fresh[0]
+	case len(again) > 0:
+		return fromAgain, again[0]
+	case len(fresh) > 0 && old.Has(fresh[0].First):
+		return fromFresh, fresh[0]
 	}
 	return fromFresh, ids.Range{}
 }

@@ -40,6 +40,9 @@ type Builder struct {
 	suspensions int
 	gone        bool
 
+	refused    []string // the menus that it cannot run
+	behindBeam bool     // the live beam has one of them
+
 	pace float64 // what its recent attempts took, in usual ones; 0 while it has to prove itself
 	// weight is its pace, rounded and at least 1. So builders of about the same
 	// speed take turns, which matters because a machine that is never idle slows down.
@@ -99,6 +102,7 @@ type farm struct {
 	ranking   ranking
 	doubted   []*Builder   // those of weight over 1, in the order of their turns for a trial
 	suspended []suspension // oldest first
+	aside     []*Builder   // those that can build nothing that is queued, during Assign
 	lightest  int          // the least weight of those that are present
 }
 
@@ -162,12 +166,12 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Durati
 func (f *farm) survey() (present float64) {
 	f.lightest = math.MaxInt32
 	for _, b := range f.ranking {
-		if !b.silent && b.credit > 0 {
+		if !b.silent && !b.behindBeam && b.credit > 0 {
 			f.lightest = min(f.lightest, b.weight)
 		}
 	}
 	for _, b := range f.ranking {
-		if !b.silent && (b.credit > 0 || b.open > 0) && b.weight <= latestFinish*f.lightest {
+		if !b.silent && !b.behindBeam && (b.credit > 0 || b.open > 0) && b.weight <= latestFinish*f.lightest {
 			present++
 		}
 	}
@@ -220,7 +224,7 @@ func (f *farm) dueForTrial(now time.Duration) *Builder {
 
 // first is the builder that is expected to finish a slice first. It is nil if none has credit, or if waiting for a better one is quicker.
 func (f *farm) first() *Builder {
-	if len(f.ranking) == 0 || f.ranking[0].free() == 0 || f.lightest > 0 && f.ranking[0].finish() > latestFinish*f.lightest {
+	if len(f.ranking) == 0 || f.ranking[0].free() == 0 || f.lightest > 0 && len(f.aside) == 0 && f.ranking[0].finish() > latestFinish*f.lightest {
 		return nil
 	}
 	return f.ranking[0]

@@ -94,6 +94,8 @@ type Dispatcher struct {
 	losses   losses.Book
 	menus    map[string]wire.MenuCosts // by version, as the builders describe them
 
+	menuRanges menuRanges
+
 	// These are as of the last Tick. rate is the beam's, in events a second.
 	ticked           time.Duration
 	rate, sharedBusy float64
@@ -143,7 +145,7 @@ func New(c Config) *Dispatcher {
 		memory:   memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
 		buffer:   buffer{bytes: float64(max(c.BufferBytes, 1))},
 		ladder:   ladder{steps: stepsOf(nil)},
-		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{},
+		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
 	}
 	d.survey(0)
 	return d
