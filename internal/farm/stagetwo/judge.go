@@ -14,12 +14,12 @@ import (
 	"valmont.example/kestrel/internal/util/program"
 )
 
-// crashesError ends a task in which these events crashed a judging process. Another node must confirm the crashes
-// before they count.
+// crashesError ends a task in which these events crashed a judging process, or stand for an algorithm's panics.
+// Another node must confirm them before they count.
 type crashesError []api.EventRef
 
 func (c crashesError) Error() string {
-	return fmt.Sprintf("%d events killed or hung a process of their own, the first being %d of run %d", len(c), c[0].ID, c[0].Run)
+	return fmt.Sprintf("a second node must confirm the failures on %d events, the first being %d of run %d", len(c), c[0].ID, c[0].Run)
 }
 
 // judging is a judge task under way. It keeps verdicts but not events' bytes, so the few events that are saved are read
@@ -33,10 +33,11 @@ type judging struct {
 	boards   map[uint32]int // by run
 	verdicts map[api.EventRef]judge.Judged
 	crashes  crashesError
+	panics   map[*menu.Menu]*panics
 }
 
 func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
-	j := &judging{Runner: r, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
+	j := &judging{Runner: r, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}, panics: map[*menu.Menu]*panics{}}
 	undecided, err := j.open(ctx)
 	if err != nil {
 		return api.Commit{}, err
@@ -47,6 +48,9 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 	r.enter(api.Judging)
 	if err := r.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
 		return api.Commit{}, err
+	}
+	for _, p := range j.panics {
+		j.crashes = append(j.crashes, p.doubted()...)
 	}
 	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, r.Node.Name()) }) {
 		return api.Commit{}, j.crashes
@@ -110,8 +114,12 @@ func (j *judging) produce(ctx context.Context, undecided byRun, add func(judge.C
 }
 
 func (j *judging) consume(judged judge.Judged) {
-	event := api.EventRef{Run: judged.Run, ID: judged.First}
+	event := refOf(judged)
 	j.judged.Add(1)
+	if j.panics[judged.Menu] == nil {
+		j.panics[judged.Menu] = &panics{}
+	}
+	j.panics[judged.Menu].note(judged, j.task)
 	if j.verdicts[event] = judged; judged.Fatal {
 		j.crashes = append(j.crashes, event)
 	}

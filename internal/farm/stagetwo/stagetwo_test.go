@@ -269,6 +269,20 @@ func TestOneCrashElsewhereSendsNothingToDebug(t *testing.T) {
 	n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
 }
 
+func TestAnAlgorithmThatOnlyPanicsNeedsASecondNodesWord(t *testing.T) {
+	n, poison := start(t), toy{Fault: menutest.Panic}
+	do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: wanted}))))
+
+	task := toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: poison, 5: poison})))
+	first, last := api.EventRef{Run: 1, ID: 3}, api.EventRef{Run: 1, ID: 5}
+	task.Crashes = []api.Crash{{EventRef: last, Nodes: []string{"farm-1"}}}
+	if got := do[api.Failure](n, task).Crashes; !slices.Equal(got, []api.EventRef{first, last}) {
+		t.Errorf("it reported %v; want its first panic, and the one that the other node waits for", got)
+	}
+	task.Crashes[0].EventRef = first
+	do[api.Commit](n, task)
+}
+
 func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
 	n := start(t)
 	n.revoke.Store(true)

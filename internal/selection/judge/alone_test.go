@@ -46,7 +46,7 @@ func init() {
 
 func (r *rig) alone(text string) (parcel.Outcome, bool) {
 	r.menu = menutest.Parse(r.t, "name: m\nstreams: {s: {priority: protected}}\n"+text)
-	outcome, fatal, err := judgeAlone(r.t.Context(), r.config, r.load(toy{}))
+	outcome, fatal, err := judgeAlone(r.t.Context(), r.config, r.load(toy{}), new(Runs))
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
 	"os/signal"
@@ -87,6 +88,7 @@ type child struct {
 	arena      Arena
 	event      event.Event
 	evaluators map[evaluatorKey]*evaluator
+	lastUsed   evaluatorKey
 	watch      stopwatch
 	cpu        time.Duration // the time that events have taken, as of the watch's last lap
 	stageBegan time.Duration // by cpu
@@ -212,6 +214,7 @@ func (c *child) work(s *slot) (reply byte) {
 		slog.Error("judging child refused a menu", "error", err)
 		return replyBadMenu
 	}
+	c.lastUsed = evaluatorKey{s.version, s.boards}
 	ev.Fatal, c.slot, c.watch, c.stageBegan = parcel.SetOfBytes(s.fatal[:s.fatalBytes]), s, startStopwatch(), c.cpu
 	// Among others, an event whose formulas take long is set aside like any slow one. Alone, it gets the time.
 	if ev.BeforeFormula = nil; s.alone {
@@ -222,6 +225,7 @@ func (c *child) work(s *slot) (reply byte) {
 		switch s.task {
 		case fingerprint:
 			c.fingerprint(ev, e)
+		case readMenu:
 		case examine:
 			ev.Load(c.view(s, i))
 			c.examine(ev, s.papers[i])
@@ -256,8 +260,8 @@ func (c *child) evaluator(key evaluatorKey, s *slot) (*evaluator, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(c.evaluators) == keptEvaluators {
-		clear(c.evaluators)
+	if len(c.evaluators) == keptEvaluators { // the last one may have events to come
+		maps.DeleteFunc(c.evaluators, func(other evaluatorKey, _ *evaluator) bool { return other != c.lastUsed })
 	}
 	ev := &evaluator{Evaluator: menu.NewEvaluator(m, s.boards), menu: m}
 	ev.Supervisor, c.evaluators[key] = c, ev
@@ -282,6 +286,7 @@ func (c *child) judge(ev *evaluator, s *slot, r *result) (judged *menu.Result) {
 	}
 	judged = ev.StageTwo()
 	c.endStage(r, ev.Work()-work, true, ev.Failures()[len(failures):])
+	r.runs = ev.runs()
 	if judged.Reason == parcel.Saved {
 		ev.notePoints(r)
 	}
@@ -303,6 +308,18 @@ func (c *child) endStage(r *result, work uint64, typical bool, failures []menu.F
 	}
 	r.cpu[r.stages], c.stageBegan = c.cpu-c.stageBegan, c.cpu
 	r.stages++
+}
+
+func (ev *evaluator) runs() (runs Runs) {
+	for algorithm := range ev.Returned {
+		runs.Returned |= 1 << (algorithm % 64)
+	}
+	for _, f := range ev.Failures() {
+		if f.Kind == menu.Panicked {
+			runs.Panicked |= 1 << (f.Algorithm % 64)
+		}
+	}
+	return runs
 }
 
 // notePoints collects the plots' values from the tables that the menu has already filled. It runs no algorithm itself,

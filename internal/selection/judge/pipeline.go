@@ -42,11 +42,16 @@ type Case struct {
 type Judged struct {
 	parcel.Verdict
 	Run   uint32
+	Menu  *menu.Menu
 	Bytes int // of the event
 	// Fatal means that an algorithm killed or hung a child that had done nothing else.
 	// The verdict is the one that holds if that algorithm is to blame.
 	Fatal bool
+	Runs
 }
+
+// Runs says how the algorithms that ran on an event ended. Each has the bit of its index in the menu, modulo 64.
+type Runs struct{ Returned, Panicked uint64 }
 
 // Pipeline judges a stream of stored events in bounded memory. It copies each
 // into a chunk in the arena, and keeps several chunks with the pool at once.
@@ -177,7 +182,7 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 		c.papers = append(c.papers, next.paper)
 	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
-	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Run: next.Run, Bytes: len(next.Data)})
+	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Run: next.Run, Menu: next.Menu, Bytes: len(next.Data)})
 }
 
 func (p *Pipeline) send(ctx context.Context, c *chunk) {
@@ -185,13 +190,14 @@ func (p *Pipeline) send(ctx context.Context, c *chunk) {
 		return
 	}
 	c.done = make(chan error, 1)
+	c.onResult = func(i int, r *result) { c.judged[i].Runs = r.runs }
 	go func() {
 		_, err := p.pool.Judge(ctx, c.Batch, c.out)
 		err = errors.Join(err, ctx.Err())
 		for i := range c.out {
 			j := &c.judged[i]
 			if j.Outcome = c.out[i]; err == nil && j.Reason == parcel.Suspect && p.Isolate {
-				j.Outcome, j.Fatal, err = judgeAlone(ctx, p.pool.config, c.part(i, i+1))
+				j.Outcome, j.Fatal, err = judgeAlone(ctx, p.pool.config, c.part(i, i+1), &j.Runs)
 			}
 		}
 		c.done <- err

@@ -74,11 +74,14 @@ type Batch struct {
 	fatal        parcel.Set // instances that fail without running
 	fingerprints bool       // the IDs name algorithms to take the fingerprints of
 	papers       []int64    // unless empty, the number of a question about each of at most ChunkEvents events
+	reader       *worker    // unless nil, the child that is only to read the menu
 	onResult     func(i int, r *result)
 }
 
 func (b *Batch) task() task {
 	switch {
+	case b.reader != nil:
+		return readMenu
 	case b.fingerprints:
 		return fingerprint
 	case len(b.papers) > 0:
@@ -241,7 +244,7 @@ func (p *Pool) runSlot(ctx context.Context, b Batch, out []parcel.Outcome) (cpu 
 	if p.closed.Err() != nil {
 		return 0, nil, ErrClosed
 	}
-	j := &job{batch: &b, done: make(chan struct{})}
+	j := &job{batch: &b, only: b.reader, done: make(chan struct{})}
 	select {
 	case j.number = <-p.free:
 	case <-ctx.Done():
@@ -296,6 +299,8 @@ func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Durati
 				done = slices.Repeat([]bool{true}, len(b.IDs))
 			}
 			done[i] = false
+			continue
+		case b.reader != nil:
 			continue
 		case e.death != alive:
 			p.measures.recordDeath(&e.result, b)

@@ -21,10 +21,11 @@ type job struct {
 	number  int
 	slot    *slot
 	batch   *Batch
-	wanted  int  // children
-	workers int  // children on it now
-	claimed bool // a child has found every entry claimed
-	left    bool // its caller has returned
+	only    *worker // unless nil, the one child that may take it, which then does not count as busy judging
+	wanted  int     // children
+	workers int     // children on it now
+	claimed bool    // a child has found every entry claimed
+	left    bool    // its caller has returned
 	deaths  int
 	err     error
 	done    chan struct{}
@@ -42,10 +43,11 @@ type queue struct {
 	free     chan<- int
 	watchdog pace.Chore
 
-	mu   sync.Mutex
-	jobs []*job    // oldest first
-	idle []*worker // the last to finish, whose caches are warm, is last
-	busy []*worker
+	mu      sync.Mutex
+	jobs    []*job    // oldest first
+	idle    []*worker // the last to finish, whose caches are warm, is last
+	busy    []*worker
+	reading int // those of busy that only read a menu
 }
 
 func (q *queue) add(j *job) {
@@ -104,7 +106,7 @@ func (q *queue) ready(w *worker, reply byte) {
 func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.idle = without(q.idle, w)
+	q.idle, w.dead = without(q.idle, w), true
 	if j := w.job; j != nil {
 		if !j.left {
 			run = j.slot.run
@@ -123,7 +125,9 @@ func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 
 func (q *queue) release(w *worker) {
 	j := w.job
-	w.job, q.busy = nil, without(q.busy, w)
+	if w.job, q.busy = nil, without(q.busy, w); j.only != nil {
+		q.reading--
+	}
 	switch j.workers--; {
 	case j.workers > 0:
 	case j.left:
@@ -135,15 +139,31 @@ func (q *queue) release(w *worker) {
 
 func (q *queue) assign() {
 	for _, j := range q.jobs {
-		for len(q.idle) > 0 && len(q.busy) < q.limit && j.wantsWorker() {
-			w := q.idle[len(q.idle)-1]
-			q.idle, q.busy = q.idle[:len(q.idle)-1], append(q.busy, w)
-			w.job = j
+		for len(q.idle) > 0 && j.wantsWorker() {
+			w := q.workerFor(j)
+			if w == nil {
+				break
+			}
+			q.idle, q.busy = without(q.idle, w), append(q.busy, w)
+			if w.job = j; j.only != nil {
+				q.reading++
+			}
 			j.workers++
 			w.order(j.number)
 			q.watchdog.Rouse()
 		}
 	}
+}
+
+// workerFor picks one of the idle children, of which there must be some, or nil.
+func (q *queue) workerFor(j *job) *worker {
+	switch {
+	case j.only != nil && slices.Contains(q.idle, j.only):
+		return j.only
+	case j.only != nil && !j.only.dead, len(q.busy)-q.reading >= q.limit:
+		return nil
+	}
+	return q.idle[len(q.idle)-1]
 }
 
 // assignment is a busy child, as the watchdog sees it.

@@ -56,6 +56,7 @@ const (
 	bothStages
 	fingerprint // the entry's ID names an algorithm
 	examine     // answer the question on the entry's paper
+	readMenu    // nothing, once the menu is read
 )
 
 // slot holds one batch. It is not reused while any child works on it, so a
@@ -187,6 +188,7 @@ type result struct {
 	longest     time.Duration    // of either, before any padding
 	fingerprint uint64
 	noSuchEvent bool // to take the fingerprint on
+	runs        Runs // after both stages
 	failures    shortList[failure]
 	points      shortList[point]
 }

@@ -35,6 +35,7 @@ type worker struct {
 	profiler *profiler.Helper
 	exited   chan error
 	job      *job  // guarded by the queue's lock
+	dead     bool  // guarded by the queue's lock
 	stall    stall // belongs to the watchdog
 	// killedAs is the reason for which the watchdog has killed the child, if it has.
 	killedAs atomic.Uint32

@@ -1,18 +1,21 @@
 package menu
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/trigger"
 )
 
 func (p *parser) readFingerprints(n *yaml.Node) {
@@ -35,10 +38,20 @@ func (m *Menu) WithFingerprints(program string, fingerprints map[string]string) 
 	for _, name := range slices.Sorted(maps.Keys(fingerprints)) {
 		algorithms.Content = append(algorithms.Content, scalar(name), quoted(fingerprints[name]))
 	}
+	for i := range m.Algorithms {
+		key, columns := columnsFingerprint(&m.Algorithms[i])
+		algorithms.Content = append(algorithms.Content, scalar(key), quoted(columns))
+	}
 	return m.edited(func(root *yaml.Node) {
 		remove(root, "fingerprints")
 		addSection(root, "fingerprints").Content = []*yaml.Node{scalar("program"), quoted(program), scalar("algorithms"), algorithms}
 	})
+}
+
+// columnsFingerprint is the entry that fixes what an algorithm's columns are called. Its rows do not show that, and two
+// names that change places change what every cut on them means.
+func columnsFingerprint(spec *trigger.Spec) (key, value string) {
+	return spec.Name + " columns", strings.Join(spec.Columns, " ")
 }
 
 // FatalFingerprint is the fingerprint of an algorithm that killed or hung its process on every event tried. It
@@ -70,6 +83,9 @@ func (e ChangedError) Error() string {
 // needs a changed one, since that alone may explain the difference.
 func (m *Menu) Changed(fingerprints map[string]string) (changed []ChangedError) {
 	differs := func(i int) bool {
+		if key, columns := columnsFingerprint(&m.Algorithms[i]); cmp.Or(m.Fingerprints[key], columns) != columns {
+			return true
+		}
 		stored, ok := m.Fingerprints[m.Algorithms[i].Name]
 		return ok && stored != FatalFingerprint && stored != fingerprints[m.Algorithms[i].Name]
 	}

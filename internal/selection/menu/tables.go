@@ -230,6 +230,15 @@ func (ts *tables) Filled(algorithm int) *trigger.Table {
 	return nil
 }
 
+// Returned yields the algorithms that have run on the current event and come back, by their indexes in the menu.
+func (ts *tables) Returned(yield func(algorithm int) bool) {
+	for _, t := range ts.ran {
+		if t.algorithm != nil && !yield(t.index) {
+			return
+		}
+	}
+}
+
 // fill reports whether the table's rows are good. Once the event is known to be
 // needed whole, nothing more is run.
 func (ts *tables) fill(t *table) bool {
