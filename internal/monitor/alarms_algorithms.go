@@ -99,9 +99,21 @@ func unrunnableAlarm(o *observation) {
 		if n.Standing != api.Present {
 			continue
 		}
+		var lacking []string
+		for version, flag := range telemetry.Family(p.last.Metrics.Gauges, api.MenuUnbuildable) {
+			if flag > 0 {
+				lacking = append(lacking, version)
+			}
+		}
 		cannot := func(version string) bool { return p.gauge(telemetry.Labelled(api.MenuRefused, version)) > 0 }
 		if at := slices.IndexFunc(needed, cannot); at >= 0 {
-			nodes, refused[needed[at]] = append(nodes, n.Name), true
+			lacking = append(lacking, needed[at])
+		}
+		for _, version := range lacking {
+			refused[version] = true
+		}
+		if len(lacking) > 0 {
+			nodes = append(nodes, n.Name)
 		} else {
 			able++
 		}

@@ -31,6 +31,7 @@ func TestAlarmsOfJudgingNameThePartyAtFault(t *testing.T) {
 			unrunnableAlarm, api.Backlog{RefusedMenus: []string{"old"}},
 			telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(api.MenuRefused, "old"): 1}}, "menu_unrunnable", node,
 		},
+		{unrunnableAlarm, api.Backlog{}, telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(api.MenuUnbuildable, "old"): 1}}, "menu_unrunnable", node},
 	} {
 		observe := func(backlog api.Backlog, metrics telemetry.Snapshot) []api.Alarm {
 			p := pulse{base: heard{Heartbeat: &api.Heartbeat{}}, last: heard{Heartbeat: &api.Heartbeat{Metrics: metrics}}, measured: true}

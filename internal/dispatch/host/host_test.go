@@ -2,7 +2,6 @@ package host
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -116,36 +115,6 @@ func TestAMenuThatIsHeardOfLateWaitsForTheNextBoundary(t *testing.T) {
 	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "b" }); !slices.Equal(got, ids.Of(ids.Range{First: firstID + 3000, End: span.End})) {
 		t.Errorf("menu b judged %v of %v", got, span)
 	}
-}
-
-func TestSwitchingBackFromAMenuThatNoBuilderCanRunRestartsBuilding(t *testing.T) {
-	r := newRig(t, 2)
-	r.builder.cannot = "b"
-	r.startRun()
-	r.switchMenu("b")
-	r.run(3 * time.Second)
-	r.switchMenu("c")
-	r.run(3 * time.Second)
-	if sent := slices.Collect(maps.Keys(r.builder.setup.Menus)); !slices.Equal(sent, []string{"c"}) {
-		t.Errorf("the builder is still sent menus %v", sent)
-	}
-	r.finish(1)
-	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "b" }); len(got) > 0 {
-		t.Errorf("menu b judged %v", got)
-	}
-}
-
-func TestAFarmOfWhichNoNodeCanRunBothMenusGoesOnWithTheLater(t *testing.T) {
-	r := newRig(t, 2)
-	r.startRun()
-	r.run(500 * ms)
-	r.builder.cannot = "a"
-	old := r.machines[0].Join(r.now, "farm-1", 1<<20)
-	r.machines[0].Hinder(old, wire.Obstacles{Menus: []string{"b"}})
-	r.run(time.Second)
-	r.switchMenu("b")
-	r.run(2 * time.Second)
-	r.finish(1)
 }
 
 func TestAMaskHoldsFromItsRecordedIDAcrossTakeovers(t *testing.T) {

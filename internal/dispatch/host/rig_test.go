@@ -460,7 +460,9 @@ func (r *rig) build() {
 	var obstacles wire.Obstacles
 	report := wire.Report{Credit: 100}
 	if b.setup.Menus[b.cannot] != nil {
-		obstacles.Menus, report.Credit = []string{b.cannot}, 0
+		if obstacles.Menus = []string{b.cannot}; len(b.setup.Menus) == 1 {
+			report.Credit = 0
+		}
 	}
 	for i, other := range r.machines[:r.readouts] {
 		if other.Node == nil || slices.Contains(b.unlinked, i) {
@@ -470,7 +472,7 @@ func (r *rig) build() {
 		}
 	}
 	b.open = slices.DeleteFunc(b.open, func(a wire.Assign) bool {
-		result, over := r.try(a, report.Credit > 0)
+		result, over := r.try(a, report.Credit > 0 && (a.Dead || a.Setting.Menu != b.cannot))
 		if over {
 			report.Results = append(report.Results, result)
 		}

@@ -30,8 +30,6 @@ type session struct {
 	setup      *wire.Setup
 	orders     []dispatch.Order
 	dated      bool // the dispatcher knows when the oldest events in memory came
-	// dropped holds the menus that no builder could run, and that control has since replaced.
-	dropped map[string]bool
 	// unasked holds, for each readout, the first ID that it cannot be asked for.
 	unasked []uint64
 }
@@ -42,7 +40,7 @@ func newSession(l *lead) *session {
 	s := &session{
 		lead: l, number: n.Boot + n.sessions, setup: &wire.Setup{}, unasked: slices.Repeat([]uint64{never}, len(n.Readouts)),
 		obstacles: map[*dispatch.Builder]*wire.Obstacles{}, reaching: make([]int, len(n.Readouts)),
-		dropped: map[string]bool{}, names: map[*dispatch.Builder]string{},
+		names: map[*dispatch.Builder]string{},
 	}
 	config := n.Dispatch
 	config.Stamp = s.stamp

@@ -102,6 +102,7 @@ func (n *Node) Report(now time.Time, b *dispatch.Builder, report wire.Report) {
 func (n *Node) Hinder(b *dispatch.Builder, obstacles wire.Obstacles) {
 	if s := n.sessionOf(b); s != nil {
 		s.setObstacles(b, &obstacles)
+		s.dispatcher.Refuse(b, obstacles.Menus)
 	}
 }
 

@@ -102,7 +102,7 @@ func (st *stamps) followMasks(changes []api.MaskChange) {
 func (s *session) stamp(block, first uint64) dispatch.Stamp {
 	n, st := s.lead.node, s.followed()
 	st.fixedBlock, st.fixedID = uint64(len(s.fill.vote.Boundaries)), s.fill.vote.NextID
-	stamp := dispatch.Stamp{Menu: s.menuOf(block)}
+	stamp := dispatch.Stamp{Menu: st.menus[st.menus.after(block)-1].value}
 	stamp.Masked, stamp.Until = st.masks.at(first)
 	for _, later := range st.masks[st.masks.after(first):] {
 		stamp.Cover = stamp.Cover.Union(later.value)
@@ -162,30 +162,15 @@ func (s *session) notNeeded(readout int) bool {
 	return first >= s.unasked[readout] || until == never && api.AllMasked(s.lead.node.Readouts[readout], masked)
 }
 
-// menuOf is a block's menu. One that no builder could run gives way to the next that was ordered.
-func (s *session) menuOf(block uint64) string {
-	menus := s.followed().menus
-	at := menus.after(block) - 1
-	for at < len(menus)-1 && s.dropped[menus[at].value] {
-		at++
-	}
-	return menus[at].value
-}
-
 // neededMenus returns the menus that a slice may still be stamped with, and the texts of the newest.
 func (s *session) neededMenus() map[string][]byte {
 	boundaries, first := s.fill.vote.Boundaries, s.firstUnreleased()
 	open := uint64(max(sort.Search(len(boundaries), func(i int) bool { return boundaries[i] > first }), 1) - 1)
 	menus, needed := s.followed().menus, map[string][]byte{}
-	last := menus[len(menus)-1].value
-	delete(s.dropped, last)
 	var budget api.MenuBudget
 	for _, step := range slices.Backward(menus[menus.after(open)-1:]) {
 		menu := step.value
-		if menu != last && s.blocksAll(menu, last) {
-			s.dropped[menu] = true
-		}
-		if _, listed := needed[menu]; listed || s.dropped[menu] {
+		if _, listed := needed[menu]; listed {
 			continue
 		}
 		text := s.setup.Menus[menu]
@@ -197,21 +182,4 @@ func (s *session) neededMenus() map[string][]byte {
 		}
 	}
 	return needed
-}
-
-// blocksAll reports whether an earlier menu helps to leave every builder without work. A builder
-// works only if it can run all that are needed.
-func (s *session) blocksAll(menu, last string) (blocks bool) {
-	for _, b := range s.builders {
-		var refused []string
-		if obstacles := s.obstacles[b]; obstacles != nil {
-			refused = obstacles.Menus
-		}
-		if slices.Contains(refused, menu) {
-			blocks = true
-		} else if !slices.Contains(refused, last) {
-			return false
-		}
-	}
-	return blocks
 }

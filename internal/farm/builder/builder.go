@@ -43,7 +43,11 @@ type Builder struct {
 	writer   *storeclient.Writer
 	last     LastSlice
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
-	menus map[string]*menu.Menu
+	menus   atomic.Pointer[map[string]*menu.Menu]
+	reading sync.Mutex // held while menus are read, so that none is read twice
+
+	showing      sync.Mutex
+	shownRefused []string
 
 	locating sync.Mutex
 	located  api.Epoch // of the orders that last said where the stores and readouts are

@@ -26,8 +26,9 @@ type connection struct {
 
 	mu      sync.Mutex
 	session *Session
-	setup   *setup   // nil until there is one that this node can follow
-	refused []string // the menus that keep it from following the last one
+	setup   *setup        // nil until there is one
+	refused []string      // those of its menus that this node cannot run
+	waiting []wire.Assign // for their menus to be read
 	cancels map[uint64]context.CancelFunc
 }
 
@@ -92,7 +93,8 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 }
 
 func (c *connection) able() bool {
-	return c.setup != nil && MayTake(c.orders.Load(), c.Node.Index, c.setup.Run) && c.fetcher.Connected(c.setup.Skipped)
+	return c.setup != nil && (len(c.refused) == 0 || len(c.refused) < len(c.setup.Menus)) &&
+		MayTake(c.orders.Load(), c.Node.Index, c.setup.Run) && c.fetcher.Connected(c.setup.Skipped)
 }
 
 func (c *connection) locked(do func(now time.Duration)) {
@@ -110,13 +112,7 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 		c.out.Post(wire.JSON(wire.KindOrders, c.orders.Load()))
 		return nil
 	case wire.KindSetup:
-		s, refused, err := c.prepare(ctx, body)
-		costs := s.costs()
-		c.locked(func(now time.Duration) {
-			c.setup, c.refused = s, refused
-			c.session.Describe(now, costs)
-		})
-		return err
+		return c.takeSetup(ctx, body, attempts)
 	case wire.KindCancel:
 		var number uint64
 		err := json.Unmarshal(body, &number)
@@ -138,7 +134,11 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 }
 
 func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.Assign, attempts *sync.WaitGroup) {
-	if c.setup == nil || c.setup.menus[assign.Setting.Menu] == nil {
+	if c.setup != nil && c.setup.unread && c.setup.menus[assign.Setting.Menu] == nil {
+		c.waiting = append(c.waiting, assign)
+		return
+	}
+	if c.setup == nil || c.setup.menus[assign.Setting.Menu] == nil && !assign.Dead {
 		c.session.Report(now, wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped})
 		return
 	}

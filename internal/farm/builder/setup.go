@@ -1,23 +1,30 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // setup is a wire.Setup, made ready for use.
 type setup struct {
 	wire.Setup
-	menus    map[string]*menu.Menu
-	readouts []site.Node // with the run's boards
+	menus    map[string]*menu.Menu // those that this node can run
+	unread   bool                  // some of the others have yet to be tried
+	fresh    []*menu.Menu          // those that were read for this setup
+	readouts []site.Node           // with the run's boards
 }
 
 // cabled is the site's readouts with a run's cabling. A run that records none has the site's.
@@ -35,21 +42,49 @@ func cabled(readouts []site.Node, cabling []int) ([]site.Node, error) {
 	return readouts, nil
 }
 
-// prepare reads a setup. It gives nil, and their versions, if this node cannot run some of its menus: the
-// builder then offers no credit, but stays connected for the next.
+// prepare reads a setup and its menus, and lists those that this node cannot run.
 func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refused []string, err error) {
-	s = &setup{menus: map[string]*menu.Menu{}}
-	if err := json.Unmarshal(body, &s.Setup); err != nil {
+	if s, err = c.decode(body); err != nil {
 		return nil, nil, err
 	}
+	return c.readMenus(ctx, s)
+}
+
+// decode gives a setup that has only the menus which this node has read already.
+func (c *connection) decode(body []byte) (s *setup, err error) {
+	s = &setup{menus: map[string]*menu.Menu{}}
+	if err := json.Unmarshal(body, &s.Setup); err != nil {
+		return nil, err
+	}
 	if s.readouts, err = cabled(c.readouts, s.Cabling); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	c.locating.Lock()
 	c.locate(s.Epoch, s.Ledger, s.Stores, s.Moved)
 	c.locating.Unlock()
+	for version := range s.Menus {
+		if m := c.knownMenu(version); m != nil {
+			s.menus[version] = m
+		}
+	}
+	s.unread = len(s.menus) < len(s.Menus)
+	return s, nil
+}
+
+func (b *Builder) knownMenu(version string) *menu.Menu {
+	if known := b.menus.Load(); known != nil {
+		return (*known)[version]
+	}
+	return nil
+}
+
+// readMenus returns a copy of a setup with all the menus that this node can run, and lists the others.
+func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, refused []string, err error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	s = &setup{Setup: partial.Setup, menus: map[string]*menu.Menu{}, readouts: partial.readouts}
 	for version, text := range s.Menus {
-		if m := c.menus[version]; m != nil {
+		if m := cmp.Or(partial.menus[version], c.knownMenu(version)); m != nil {
 			s.menus[version] = m
 			continue
 		}
@@ -65,21 +100,83 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 		if err != nil {
 			c.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
 			refused = append(refused, version)
+		} else {
+			s.menus[version], s.fresh = m, append(s.fresh, m)
 		}
-		s.menus[version] = m
 	}
-	if slices.Sort(refused); len(refused) > 0 {
-		return nil, refused, nil
-	}
-	c.menus = s.menus
-	return s, nil, nil
+	slices.Sort(refused)
+	c.menus.Store(&s.menus)
+	return s, refused, nil
 }
 
-// costs describes the prescale levels of the setup's menus. A nil setup has none.
-func (s *setup) costs() (all []wire.MenuCosts) {
-	if s == nil {
-		return nil
+// takeSetup follows a setup. A wide menu takes longer to read than a builder may be silent, so one that is at work
+// reads it on the side, and goes on with the slices of its other menus.
+func (c *connection) takeSetup(ctx context.Context, body []byte, attempts *sync.WaitGroup) error {
+	var first bool
+	if c.locked(func(time.Duration) { first = c.setup == nil }); first {
+		s, refused, err := c.prepare(ctx, body)
+		if err == nil {
+			c.follow(ctx, nil, s, refused, attempts)
+		}
+		return err
 	}
+	partial, err := c.decode(body)
+	if err != nil {
+		return err
+	}
+	if c.follow(ctx, nil, partial, nil, attempts); partial.unread {
+		attempts.Go(func() {
+			if s, refused, err := c.readMenus(ctx, partial); err == nil {
+				c.follow(ctx, partial, s, refused, attempts)
+			} else if c.out.Close(); ctx.Err() == nil {
+				c.Log.Error("left the dispatcher", "error", err)
+			}
+		})
+	}
+	return nil
+}
+
+// mostPrepared is how many new menus a pool's children read ahead. With more they would only forget the first again.
+const mostPrepared = 2
+
+// follow puts a setup in place, unless it completes an earlier one that has since been replaced.
+func (c *connection) follow(ctx context.Context, completes, s *setup, refused []string, attempts *sync.WaitGroup) {
+	costs := s.costs()
+	c.locked(func(now time.Duration) {
+		if completes != nil && completes != c.setup {
+			return
+		}
+		if s.unread { // what was refused stays so until it has been tried again
+			refused = slices.DeleteFunc(slices.Clone(c.refused), func(version string) bool {
+				_, needed := s.Menus[version]
+				return !needed
+			})
+		}
+		waiting := c.waiting
+		c.setup, c.refused, c.waiting = s, refused, nil
+		c.showRefused(refused)
+		c.session.Describe(now, costs)
+		for _, assign := range waiting {
+			c.begin(ctx, now, assign, attempts)
+		}
+	})
+	for i := 0; i < len(s.fresh) && len(s.fresh) <= mostPrepared; i++ {
+		attempts.Go(func() { _ = c.pool.Prepare(ctx, s.fresh[i], boardsOf(s.readouts)) }) // a slice would meet the same error
+	}
+}
+
+// showRefused tells control of the menus that slices may be waiting for.
+func (b *Builder) showRefused(versions []string) {
+	b.showing.Lock()
+	defer b.showing.Unlock()
+	for _, version := range slices.Concat(b.shownRefused, versions) {
+		b.Metrics.Gauge(telemetry.Labelled(api.MenuUnbuildable, version)).SetFlag(slices.Contains(versions, version))
+	}
+	b.shownRefused = versions
+}
+
+// costs describes the prescale levels of the setup's menus.
+func (s *setup) costs() (all []wire.MenuCosts) {
 	boards := boardsOf(s.readouts)
 	for version, m := range s.menus {
 		costs := wire.MenuCosts{Menu: version}

@@ -16,6 +16,10 @@ const (
 // AlgorithmTrials is the family, by menu version, that counts all events which were judged alone.
 const AlgorithmTrials = "algorithm_trials"
 
+// MenuUnbuildable is a family of gauges, by version. Each is 1 while a farm node's builder cannot run a menu that events
+// in the readouts may have.
+const MenuUnbuildable = "menu_unbuildable"
+
 // FrozenChildren counts the judging processes that a farm node found stopped, and replaced.
 const FrozenChildren = "judge_frozen"
 

@@ -1,0 +1,19 @@
+# Three limits on algorithms that no fix removes
+
+A protected line that hangs often can overload the farm, the 2 s limit depends on the processor, and a fingerprint can miss a change.
+
+**Found by** developers, who had written them into the manual. They stay open, for these reasons.
+
+**A protected line that hangs often.** Until an event has had its 2 s, a hang cannot be told from a slow event that the line will select. So each costs that time, on two nodes, and at some rate that is more than any farm has. The ways to spend less all break a promise:
+
+| Way | Loses |
+|---|---|
+| Switch the line off | Every event that it would have selected. A menu allows that with `switchable: true` |
+| Send an event to `debug` after 100 ms | Slow events, and by the load, so replay would differ |
+| Park all events unjudged | Nothing at first, and the ladder does it. The buffer is finite |
+
+The trials already wait on one core a node, behind the beam. What the beam pays is 100 ms and a new process for each hang. `algorithm_failing` is then critical, and names the line.
+
+**The 2 s limit.** Whether native code will ever return cannot be decided, so some limit must end it. One that is the same on every machine must count steps, and a loop that hangs is just one that does not count them. The processor's instruction counter differs between models and compilers, and many virtual machines hide it. The harm is bounded: the event is saved either way, and the lines that do not need the algorithm judge it as usual. Time in Kestrel's own formulas [no longer counts](an-event-that-is-never-decided.md).
+
+**A fingerprint.** Whether two programs agree on every event cannot be decided either, and any fixed sample misses a change made outside it. A hash of the machine code misses nothing, but refuses every stored menu after any rebuild. Two gaps that could be closed have been: [algorithms that exit on the fixed events](the-fingerprint-fatal.md), and [columns that change places](columns-that-change-places.md). For the rest, each sheet names the programs that judged it, and `replay` shows a change on real events.
