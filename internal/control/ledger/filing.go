@@ -137,7 +137,7 @@ func (fi *filing) beginDraft(waiting []stretch) {
 		if _, rests := fi.resting[keyOf(next.fill.Number, next.First)]; rests {
 			continue
 		}
-		if m := fi.gather(next.fill, next.Range); m != nil {
+		if m := fi.gather(next.fill, next.fill.firstPage(next.Range)); m != nil {
 			fi.draft = &newManifest{Manifest: api.Manifest{Name: fi.next(), Text: m.encode()}, fill: next.fill, content: m, began: fi.now, sent: map[*store]bool{}}
 			return
 		}

@@ -97,7 +97,7 @@ func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 		limit = 1
 	}
 	seq, unsafeFrom := qu.commits.unsafe(f.Number)
-	for number, sources := first, 0; number < blocks.End && len(reply.Blocks) < limit && sources <= maxPageSources; number++ {
+	for number, sources, size := first, 0, 0; number < blocks.End && len(reply.Blocks) < limit && sources <= maxPageSources && size < pageBytes; number++ {
 		b, err := qu.describe(r, number, query.Sources)
 		if seq != 0 && number >= unsafeFrom && (b.State != api.Open || len(b.Sources) > 0) && err == nil {
 			if qu.answers.await(seq, false); qu.commits.stalled(qu.now) {
@@ -109,7 +109,7 @@ func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 		} else if err != nil {
 			break
 		}
-		reply.Blocks, sources = append(reply.Blocks, b), sources+len(b.Sources)
+		reply.Blocks, sources, size = append(reply.Blocks, b), sources+len(b.Sources), size+blockBytes(b.Counts, b.Shares, b.Gone)
 	}
 	return reply, nil
 }
