@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
@@ -167,12 +168,33 @@ func addressFile(s *site.Site, n site.Node) string {
 	return filepath.Join(s.Dir, addressFolder, string(n.Role)+"@"+n.DataAddr())
 }
 
+// recordOwnAddress is recordAddress for a node that is starting. A start that is about to fail, since the address is
+// another machine's or another process's, must not claim a folder for it.
+func recordOwnAddress(s *site.Site, n site.Node) error {
+	if old, _ := os.ReadFile(addressFile(s, n)); n.Role == site.Farm || string(old) == fmt.Sprintln(n.Index) {
+		return nil
+	}
+	listener, err := link.ListenTCP(n.DataAddr())
+	if err != nil {
+		return err
+	}
+	return errors.Join(listener.Close(), recordAddress(s, n))
+}
+
+func formerDir(s *site.Site, n site.Node) string {
+	if n.Role != site.Readout {
+		return ""
+	}
+	d := readDisks(s, n.Role)
+	if last, ran := d.indexAt[n.DataAddr()]; ran && last != n.Index && !d.takenFrom(n, last) {
+		return d.folder(last)
+	}
+	return ""
+}
+
 // recordAddress notes that n runs at its address.
 func recordAddress(s *site.Site, n site.Node) error {
 	path, text := addressFile(s, n), fmt.Sprintln(n.Index)
-	if old, _ := os.ReadFile(path); n.Role == site.Farm || string(old) == text {
-		return nil
-	}
 	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640))
 }
 

@@ -20,9 +20,11 @@ import (
 
 // Env is what a role is given to run with.
 type Env struct {
-	Site        *site.Site
-	Node        site.Node
-	Dir         string // the node's own folder, which exists
+	Site *site.Site
+	Node site.Node
+	Dir  string // the node's own folder, which exists
+	// FormerDir is the folder that a readout at this address had under another number, if no other has taken it.
+	FormerDir   string
 	Credentials *credentials.Set
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
@@ -68,10 +70,11 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 		Renumber: func(int) {},
 		Boot:     uint64(time.Now().UnixMicro()),
 	}
+	e.FormerDir = formerDir(s, n)
 	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
 		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
 	}
-	if err := recordAddress(s, n); err != nil { // a full disk must not keep a store down
+	if err := recordOwnAddress(s, n); err != nil { // a full disk must not keep a store down
 		e.Log.Warn("cannot record which node runs at this address", "error", err)
 	}
 	if e.revoked, err = e.loadRevoked(); err != nil { // a bad sector must not keep a store down

@@ -117,6 +117,7 @@ func (p *boardProgram) obstacle(masked parcel.Set) *api.Obstacle {
 // keep starts the command whenever it is not running, until ctx ends, and then leaves it running. inRun reports whether
 // the readout may still need the events in the program's ring.
 func (p *boardProgram) keep(ctx context.Context, command []string, inRun func() bool) {
+	p.endFormer(ctx, inRun)
 	p.replaceOutdated(ctx, inRun)
 	for pause := programCheck; len(command) > 0 && ctx.Err() == nil; pace.Sleep(ctx, pause) {
 		began := time.Now()

@@ -45,6 +45,31 @@ func (p *boardProgram) replaceOutdated(ctx context.Context, inRun func() bool) {
 	p.note(func() { p.hindrance = nil })
 }
 
+// endFormer ends the board program that this readout started when it had another number, and so another folder.
+func (p *boardProgram) endFormer(ctx context.Context, inRun func() bool) {
+	if p.FormerDir == "" {
+		return
+	}
+	former := &boardProgram{Env: p.Env}
+	former.Dir = p.FormerDir
+	processes, _ := former.outdated() // only now, since another readout of this machine may take that folder later
+	for len(processes) > 0 && inRun() && pace.Sleep(ctx, programCheck) {
+	}
+	for _, process := range processes {
+		if ctx.Err() == nil {
+			_ = process.Signal(syscall.SIGTERM)
+		}
+	}
+	for began := time.Now(); former.locked() && time.Since(began) < programLastPause && pace.Sleep(ctx, programCheck); {
+	}
+	for _, process := range processes {
+		if ctx.Err() == nil {
+			_ = process.Kill() // most likely it has ended
+		}
+		_ = process.Release()
+	}
+}
+
 func (p *boardProgram) locked() bool {
 	folder, err := p.lock()
 	if err == nil {

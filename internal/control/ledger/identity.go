@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -58,6 +60,12 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 			n.Index, unused = unused, unused+1
 		}
 		was := record.Node
+		if n.Role == site.Readout && was.Port != 0 && !was.SameAddress(n) { // its place has gone to another machine
+			record.Standing = api.Present
+		}
+		if record.Boot != 0 && record.RanAt == "" {
+			record.RanAt = was.DataAddr()
+		}
 		if n.Role == site.Store && was.Role != "" {
 			n.Index = was.Index
 		}
@@ -137,20 +145,56 @@ func (ms *members) Occupied(node site.Node) bool {
 	return false
 }
 
+// whereabouts tells a store's disk from a copy that was left behind when it moved.
+type whereabouts struct {
+	RanAt string `json:"ran_at,omitempty"` // the address of its last call that was accepted
+	// MovedAt is the last commit before it first called from there. Only the disk that moved knows of a later one.
+	MovedAt mirrorwire.Position `json:"moved_at,omitzero"`
+}
+
+// checkDisk decides whether a disk may be the store of its number, if that has last run at another address. The machine
+// that a store has left may boot again at any time, so the order of their calls must not decide it.
+func (ms *members) checkDisk(sync api.StoreSync) error {
+	node, m := sync.Node, ms.byName[sync.Node.Name()]
+	if m == nil || m.RanAt == node.DataAddr() || m.RanAt == "" && m.Node.SameAddress(node) {
+		return nil
+	}
+	listed, was := ms.listedAt(node) != nil, cmp.Or(m.RanAt, m.Node.DataAddr())
+	leftBehind := sync.Ledger != "" && m.MovedAt.Era != 0 && mirrorwire.Later(sync.Mirror.Mark, sync.Mirror.Copy).Compare(m.MovedAt) <= 0
+	switch {
+	case m.store.live && m.store.begun:
+		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), was, node.DataAddr())
+	case leftBehind && !listed && m.Standing != api.Absent:
+		return api.ErrConflict.With("%s has moved to %s, and the disk at %s is an older copy; stop that one. If the newer disk is lost, "+
+			"put this address in control's site file, or write %[1]s off and take it back", node.Name(), was, node.DataAddr())
+	case m.store.live && (leftBehind || !listed):
+		return api.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), was)
+	}
+	return nil
+}
+
+// noteRan records the address from which a store's call has been accepted.
+func (mb *membership) noteRan(st *store) {
+	if address := st.Node.DataAddr(); st.RanAt != address {
+		if st.RanAt != "" {
+			st.MovedAt = mb.commits.At
+		}
+		st.RanAt = address
+		mb.members.save(st.member)
+	}
+}
+
 // followDisk records that a store's disk now runs at another address than the ledger had for it.
-func (mb *membership) followDisk(node site.Node) error {
+func (mb *membership) followDisk(node site.Node) {
 	ms := mb.members
 	m := ms.byName[node.Name()]
 	if m != nil && m.Node.SameAddress(node) {
-		return nil
-	}
-	if m != nil && m.store.begun && m.store.live {
-		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), m.Node.DataAddr(), node.DataAddr())
+		return
 	}
 	displaced := ms.listedAt(node)
 	switch {
 	case displaced == nil && m == nil:
-		return nil // it is a store that joins
+		return // it is a store that joins
 	case m == nil:
 		m = ms.add(memberRecord{Node: node, Standing: api.Present})
 	}
@@ -169,7 +213,6 @@ func (mb *membership) followDisk(node site.Node) error {
 		m.listed, node.Rack, displaced.listed = true, displaced.Node.Rack, false
 	}
 	mb.moveStore(m.store, node)
-	return nil
 }
 
 func (mb *membership) moveStore(st *store, to site.Node) {

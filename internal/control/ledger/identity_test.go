@@ -94,3 +94,49 @@ func TestTwoEmptyDisksNeverGetOneNumber(t *testing.T) {
 		t.Errorf("the numbers are %s", got)
 	}
 }
+
+func TestAStoresOldMachineNeverOustsIt(t *testing.T) {
+	r := newRig(t, 1)
+	at := func(hosts string) {
+		r.relist(site.Store, hosts)
+		for i, host := range strings.Fields(hosts) {
+			r.disks[i].node.Host, r.disks[i].node.Port = host, 1
+		}
+		r.pass(time.Second)
+	}
+	at("a b c d e f")
+	old := api.StoreSync{Node: r.disks[0].node, Ledger: "test", Boot: 9, Mirror: r.disks[0].replica.Report()}
+	at("new b c d e f")
+	knock := func(when string) {
+		t.Helper()
+		if _, err := r.StoreSync(old, r.clock); err == nil {
+			t.Fatalf("%s, the old machine is taken for store-0", when)
+		}
+	}
+	r.elect()
+	knock("under a new leader")
+	r.relist(site.Store, "a b c d e f")
+	knock("under a leader with the old site file")
+	r.pass(time.Second)
+	r.silence(0)
+	r.pass(2 * SilentAfter)
+	knock("while the new one is down")
+	r.relist(site.Store, "a b c d e f")
+	r.pass(2 * SilentAfter)
+	if _, err := r.StoreSync(old, r.clock); err != nil {
+		t.Errorf("listed again in place of a silent store, it is told %v", err)
+	}
+}
+
+func TestAReadoutsAbsenceDoesNotPassToTheNextMachine(t *testing.T) {
+	r := newRig(t, 1)
+	r.relist(site.Readout, "a b c")
+	r.pass(time.Second)
+	r.must(r.SetStanding("op", api.SetStanding{Node: "readout-0", Standing: api.Absent}, r.clock))
+	if r.relist(site.Readout, "a b c"); len(r.Orders().Absent) != 1 {
+		t.Errorf("with the same file %v are absent", r.Orders().Absent)
+	}
+	if r.relist(site.Readout, "b c"); len(r.Orders().Absent) != 0 {
+		t.Errorf("without its entry %v are absent", r.Orders().Absent)
+	}
+}

@@ -37,6 +37,7 @@ type memberRecord struct {
 	BroughtBack []segment.ID `json:"brought_back,omitempty"`
 	Silent      bool         `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
 	Emptied     bool         `json:"emptied,omitempty"` // it is retired, and can be switched off
+	whereabouts
 }
 
 // Member is what the ledger knows of a node.

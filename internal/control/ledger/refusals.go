@@ -4,6 +4,8 @@ package ledger
 // its address counts for no copy and is given no order, so its files stay as they are. They can still be read.
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -26,14 +28,14 @@ func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 	if err := mb.checkLedger(node, sync.Ledger); err != nil {
 		return nil, mb.refuse(node, err, true)
 	}
-	err := ms.checkMachine(node)
+	err := cmp.Or(ms.checkMachine(node), ms.checkDisk(sync))
 	if err == nil {
-		err = mb.followDisk(node)
-	}
-	if err == nil {
+		mb.followDisk(node)
 		err = mb.Join(node, mb.now)
 	}
-	if err != nil {
+	if errors.Is(err, api.ErrNotReady) {
+		return nil, err
+	} else if err != nil {
 		return nil, mb.refuse(node, err, false)
 	}
 	st := ms.byName[node.Name()].store
@@ -41,6 +43,7 @@ func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 		return nil, mb.refuse(node, api.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
 			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack), false)
 	}
+	mb.noteRan(st)
 	if delete(ms.strangers, node.DataAddr()); st.refusal != nil {
 		st.refusal = nil
 		mb.orders.revise()
