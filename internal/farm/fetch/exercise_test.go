@@ -58,3 +58,18 @@ func TestALinkCarriesAPieceOfPaddingBeforeItCountsAsUp(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatHasStalledIsUnreachedUntilItCarriesAPieceAgain(t *testing.T) {
+	r := startRig(t, 2, ids.Range{}, nil)
+	r.dropsPieces.Store(true)
+	if r.fetchWhole(t.Context(), r.job(0, 100)) == nil {
+		t.Fatal("a slice was built without its pieces")
+	}
+	padded := r.padded.Load()
+	r.await("a link is tried again", func() bool { return r.padded.Load() > padded || r.Connected(nil) && r.hellos.Load() > 3 })
+	if r.Connected(nil) {
+		t.Error("links that carry no piece count as up")
+	}
+	r.dropsPieces.Store(false)
+	r.recovers()
+}

@@ -72,6 +72,7 @@ func (f *Fetcher) Run(ctx context.Context) {
 			f.windowBytes.Set(float64(f.window.limit()))
 			for _, s := range f.sources {
 				if len(s.granted) > 0 && time.Since(s.owingSince) > stallTimeout {
+					s.stalled = true
 					_ = s.conn.Close()
 				}
 			}

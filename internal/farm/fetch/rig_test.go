@@ -93,6 +93,9 @@ type rig struct {
 	busy ids.Range
 	// padded counts the bytes sent to exercise links.
 	padded atomic.Int64
+	hellos atomic.Int64
+	// While dropsPieces is set, the readouts take connections and grants, and no piece arrives.
+	dropsPieces atomic.Bool
 }
 
 func startRig(t *testing.T, readouts int, busy ids.Range, tamper func(*exchange)) *rig {
@@ -139,7 +142,7 @@ func (r *rig) serve(readout int, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	in := wire.NewReader(conn)
 	_, err := in.Expect(wire.KindHello)
-	for err == nil {
+	for r.hellos.Add(1); err == nil; {
 		e := exchange{readout: readout}
 		var body []byte
 		if body, err = in.Expect(wire.KindGrant); err != nil {
@@ -154,6 +157,9 @@ func (r *rig) serve(readout int, conn net.Conn) {
 			r.padded.Add(int64(e.grant.MaxBytes))
 		} else if r.answer(&e); r.tamper != nil {
 			r.tamper(&e)
+		}
+		if r.dropsPieces.Load() {
+			continue
 		}
 		half := len(e.data) / 2
 		_, _ = conn.Write(append(e.piece.Append(nil), e.data[:half]...))
