@@ -32,7 +32,7 @@ func Run(ctx context.Context, env node.Env) error {
 	member := quorum.New(quorum.Config{
 		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Confirmed: s.confirmed,
 	})
-	s.hint = member.Leader
+	s.hint, s.handovers.to = member.Leader, member.HandOver
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serve(ctx, listener) })
@@ -51,7 +51,7 @@ func Run(ctx context.Context, env node.Env) error {
 			env.Metrics.Gauge("ledger_bytes").Set(float64(member.DatabaseBytes()))
 			env.Metrics.Gauge("ledger_disk_short").SetFlag(member.DiskIsShort())
 			return inside
-		}, nil)
+		}, nil, s.callers.tell)
 		return nil
 	})
 	return group.Wait()

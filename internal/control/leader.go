@@ -33,6 +33,8 @@ type leader struct {
 	monitor    *monitor.Monitor
 	notes      notes
 	algorithms algorithms
+	strays     strays
+	handovers  *handovers
 
 	commitWanted pace.WakeUp
 	tasksWaiting pace.WakeUp // wakes one caller of Lease, which wakes the next
@@ -62,7 +64,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leader{
-		site: s.site, layout: api.LayoutOf(s.site), name: s.node.Name(), log: s.log, ended: ctx.Done(),
+		site: s.site, layout: api.LayoutOf(s.site), name: s.node.Name(), log: s.log, ended: ctx.Done(), handovers: &s.handovers,
 		commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp(),
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(),
 	}

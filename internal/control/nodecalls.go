@@ -8,6 +8,7 @@ import (
 )
 
 func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
+	l.heedStrays(&beat, time.Now())
 	var v verdict
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
 		if v = l.admit(lg, &beat, now); v.refused {

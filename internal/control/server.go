@@ -29,6 +29,9 @@ type server struct {
 	leader atomic.Pointer[leader] // nil unless this member leads
 	// revoked is the list as this member's last term knew it. A ledger that it recovered may lack some of the names.
 	revoked api.Revocations
+
+	callers   callers
+	handovers handovers
 }
 
 // caller is who made a request, as the history records it.
@@ -105,6 +108,9 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 		}
 		l := s.leader.Load()
 		if l == nil {
+			if call.Path == api.CallHeartbeat.Path {
+				s.callers.note(body)
+			}
 			return nil, api.ErrNotLeader
 		}
 		if err := l.checkUser(r.Context(), peer); err != nil {

@@ -123,6 +123,8 @@ type Heartbeat struct {
 	Refused bool `json:"refused,omitempty"`
 	// Loads is the dispatcher's estimate for each resource, the scarcest first. Other nodes leave it empty.
 	Loads []Load `json:"loads,omitempty"`
+	// TurnedAway names the nodes whose heartbeats came to this control node since its last one, although it does not lead.
+	TurnedAway []string `json:"turned_away,omitempty"`
 }
 
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.
