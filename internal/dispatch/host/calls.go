@@ -25,6 +25,8 @@ type contact struct {
 	// epoch is the epoch of the readout's orders, if the readout has answered.
 	epoch    api.Epoch
 	answered bool
+	// lost means that the last attempt to connect to it failed.
+	lost bool
 }
 
 // Callees returns the readouts that the node must call, as a range of indexes.
@@ -57,7 +59,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call wire.Call, next time.Du
 	case n.lead != nil:
 		next = n.lead.call(now, readout, &call)
 	case n.turn.Watches():
-		next = n.untilBeat(now, max(n.calls.Every/2, time.Duration(end)*watchSpacing), readout)
+		next = n.untilBeat(now, n.watchRound(), readout)
 	case n.Self.Role == site.Readout:
 		next = n.untilBeat(now, standbyStepEvery, 0)
 	default:
@@ -105,6 +107,7 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 		n.out.CallAgain = true // with the orders
 	}
 	c.epoch, c.answered = status.Epoch, true
+	n.noteAnswer(readout, true)
 	n.turn.Hear(now, readout, status, now.Sub(c.called))
 	if n.followTurn(now); n.lead != nil {
 		n.lead.hear(now, readout, status)
@@ -114,7 +117,7 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 // Unanswered records a failed attempt to connect to a readout. If its machine answered, only the readout's process is
 // down.
 func (n *Node) Unanswered(readout int, machineAnswered bool) {
-	if n.lead != nil {
+	if n.noteAnswer(readout, false); n.lead != nil {
 		n.lead.peers[readout].halted = machineAnswered
 	}
 }

@@ -76,6 +76,7 @@ func BenchmarkCalls(b *testing.B) {
 		s.Nodes = append(s.Nodes, site.Node{Role: site.Readout, Index: i, Host: self.Host, Port: port, FirstBoard: i, Boards: 1})
 	}
 	server := NewServer(node.Env{Site: s, Node: self, Credentials: &credentials.Set{DataKey: benchKey}, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)}, nil)
+	server.Control = api.NewClient(s, server.Credentials, self)
 	server.reporting.Do(func() {}) // there is no control
 	fill := api.OpenRun{Run: api.Run{Number: 1, Start: start, Block: time.Second}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
 	server.Obey(api.Orders{Version: 1, Run: &fill.Run, Open: []api.OpenRun{fill}, Hosts: []site.Node{self}})

@@ -51,6 +51,9 @@ type Node struct {
 	open     []api.OpenRun // in control's last orders, which may be older
 	readouts []int         // in the order of succession
 	peers    []contact     // by readout
+	// lostReadouts counts the peers that are lost.
+	lostReadouts int
+	lacksControl bool
 
 	lead     *lead // nil unless this node dispatches
 	sessions uint64
@@ -121,6 +124,7 @@ func (n *Node) Step(now time.Time) (next time.Duration) {
 		period = standbyStepEvery
 	}
 	next = n.untilBeat(now, period, 0)
+	n.turn.SetLacks(n.lostReadouts, n.lacksControl, n.watchRound())
 	if heldUp := n.turn.Step(now, next); heldUp > 0 && n.lead != nil { // the others' silence was its own
 		n.lead.watchAnew(now)
 		n.lead.delay.add(now, heldUp)

@@ -95,6 +95,7 @@ func (s *Server) Run(ctx context.Context) {
 	var gauges healthGauges
 	for next := time.Duration(0); pace.System.Wait(ctx, next, s.stepDue); {
 		out := s.act(func(n *Node, now time.Time) {
+			n.ControlSilent(s.Control.Silence())
 			if next = n.Step(now); n.Dispatching() {
 				s.reporting.Do(func() { running.Go(func() { s.reportBlocks(ctx) }) })
 			}

@@ -25,6 +25,7 @@ type session struct {
 	said       int                                   // how many have
 	reaching   []int                                 // by readout: how many of those can reach it
 	names      map[*dispatch.Builder]string
+	spoke      map[*dispatch.Builder]time.Time
 	own        *dispatch.Builder // that of the hosting node itself, or nil
 	spoken     time.Time         // when any other builder last spoke
 	setup      *wire.Setup
@@ -40,7 +41,7 @@ func newSession(l *lead) *session {
 	s := &session{
 		lead: l, number: n.Boot + n.sessions, setup: &wire.Setup{}, unasked: slices.Repeat([]uint64{never}, len(n.Readouts)),
 		obstacles: map[*dispatch.Builder]*wire.Obstacles{}, reaching: make([]int, len(n.Readouts)),
-		names: map[*dispatch.Builder]string{},
+		names: map[*dispatch.Builder]string{}, spoke: map[*dispatch.Builder]time.Time{},
 	}
 	config := n.Dispatch
 	config.Stamp = s.stamp

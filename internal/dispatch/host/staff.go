@@ -32,7 +32,7 @@ func (n *Node) Queued(waited time.Duration) { n.turn.Queued(waited) }
 // heard records that a builder has spoken. The node's own builder is reachable however badly the node is cut off, so it
 // counts only if it is the whole farm.
 func (s *session) heard(now time.Time, b *dispatch.Builder) {
-	if b != s.own || len(s.lead.node.Farm) == 1 {
+	if s.spoke[b] = now; b != s.own || len(s.lead.node.Farm) == 1 {
 		s.spoken = now
 	}
 }
@@ -59,7 +59,8 @@ func (s *session) missing() (farm []site.Node) {
 
 // Join adds a builder. It returns nil unless this node dispatches.
 func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builder {
-	if n.lead == nil {
+	n.turn.Asked(now, name)
+	if n.followTurn(now); n.lead == nil {
 		return nil
 	}
 	s := n.lead.session
@@ -131,6 +132,7 @@ func (n *Node) Leave(now time.Time, b *dispatch.Builder) {
 		s.setObstacles(b, nil)
 		delete(s.obstacles, b)
 		delete(s.names, b)
+		delete(s.spoke, b)
 		if b == s.own {
 			s.own = nil
 		}

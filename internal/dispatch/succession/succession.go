@@ -12,7 +12,8 @@
 //   - A dispatcher yields when the answers name a better one.
 //
 // A dispatcher that works is not replaced by one that is merely earlier in line, since every handover costs
-// residence. The one exception is that a host takes the duty back from a readout.
+// residence. The exceptions are that a host takes the duty back from a readout, and that a watcher takes it from a
+// dispatcher that cannot reach a readout, much of the farm or control, if the watcher can.
 //
 // The package has no I/O and no clock.
 package succession
@@ -43,6 +44,8 @@ type Means struct {
 	Readouts bool
 	// Builders means that builders have lately spoken to it.
 	Builders bool
+	// ShortStaffed is as wire.Lacks.Farm.
+	ShortStaffed bool
 }
 
 // Turn is one node's part in the succession. It is not safe for concurrent use.
@@ -51,6 +54,7 @@ type Turn struct {
 	self  wire.Candidate
 	place int // -1 if the node is not in line
 	lag   lag
+	reach reach
 
 	dispatching bool
 	followed    bool // some readout has said so since the node began to dispatch
@@ -69,7 +73,10 @@ type Turn struct {
 
 // New returns the Turn of a node that is not yet in line, on a site with the given number of readouts.
 func New(now time.Time, self wire.Candidate, readouts int, calls timing.Calls, patience time.Duration) *Turn {
-	return &Turn{calls: calls, self: self, place: -1, satisfiedAt: now, lag: newLag(now, readouts, patience)}
+	return &Turn{
+		calls: calls, self: self, place: -1, satisfiedAt: now, lag: newLag(now, readouts, patience),
+		reach: reach{readoutsLevel: now, controlLevel: now, asked: map[string]time.Time{}},
+	}
 }
 
 // SetPlace sets the node's place in line, or -1 if it has none. A node that has just become first in line starts to
@@ -116,6 +123,10 @@ func (t *Turn) Claim(now time.Time) wire.Claim {
 		claim.Standing = wire.Behind
 	default:
 		claim.Standing = wire.Sound
+	}
+	if claim.Standing >= wire.Behind {
+		claim.Lacks = t.reach.own
+		claim.Lacks.Farm = t.means.ShortStaffed
 	}
 	return claim
 }
@@ -191,8 +202,12 @@ func (t *Turn) satisfied(now time.Time) bool {
 	if t.rival.Standing < wire.Behind {
 		return !t.Watches() && t.rival.Place < t.place
 	}
-	replaceable := t.rival.Standing == wire.Behind || t.self.Farm && !t.rival.Farm
-	return !replaceable || !t.Watches() || !t.lag.ample(now) || now.Sub(t.challengedAt) < t.rest
+	replaceable := t.rival.Standing == wire.Behind || t.self.Farm && !t.rival.Farm || t.reach.wider(now)
+	return !replaceable || !t.mayChallenge(now)
+}
+
+func (t *Turn) mayChallenge(now time.Time) bool {
+	return t.Watches() && t.lag.ample(now) && now.Sub(t.challengedAt) >= t.rest && !t.reach.narrower(t.rival.Lacks)
 }
 
 // patience returns how long the node waits for a satisfactory dispatcher before it takes over. Each node ahead of it in
@@ -212,6 +227,11 @@ func (t *Turn) onTrial(now time.Time) bool { return now.Sub(t.challengedAt) < tr
 
 // decide begins or ends dispatching.
 func (t *Turn) decide(now time.Time) {
+	var lacks wire.Lacks
+	if !t.dispatching && t.Watches() && t.rivalWorks(now) {
+		lacks = t.rival.Lacks
+	}
+	t.reach.compare(now, lacks)
 	switch {
 	case t.place < 0:
 		t.dispatching = false
@@ -223,12 +243,16 @@ func (t *Turn) decide(now time.Time) {
 	case !t.rivalWorks(now):
 		t.begin()
 	case !t.satisfied(now):
-		if now.Sub(t.challengedAt) > 2*longestRest {
-			t.rest = 0
-		}
-		t.challengedAt, t.rest = now, min(max(2*t.rest, firstRest), longestRest)
-		t.begin()
+		t.challenge(now)
 	}
+}
+
+func (t *Turn) challenge(now time.Time) {
+	if now.Sub(t.challengedAt) > 2*longestRest {
+		t.rest = 0
+	}
+	t.challengedAt, t.rest = now, min(max(2*t.rest, firstRest), longestRest)
+	t.begin()
 }
 
 func (t *Turn) begin() {

@@ -48,12 +48,14 @@ type Client struct {
 	user      string
 	addresses addresses
 	tries     *tries
+	answered  atomic.Pointer[time.Time] // by a leader, or when the client was made
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the
 // address of the node from, which is zero for users.
 func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 	c := &Client{members: s.Of(site.Control), leaseWait: LeaseWaitFor(len(s.Nodes)), tries: newTries()}
+	c.answered.Store(new(time.Now()))
 	var protocols []string
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -85,6 +87,9 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 
 // Close drops the connections that no call is using.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Silence is how long no leader has answered this client.
+func (c *Client) Silence() time.Duration { return time.Since(*c.answered.Load()) }
 
 // tell makes a call that has no reply.
 func tell[Request any](ctx context.Context, c *Client, to Call[Request, None], request Request) error {
@@ -139,6 +144,7 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 		effect.note(path, did)
 		var refusal *Error
 		if err == nil || errors.As(err, &refusal) && !errors.Is(err, ErrNotLeader) {
+			c.answered.Store(new(time.Now()))
 			return reply, err
 		}
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -43,11 +44,17 @@ type Claim struct {
 	// Place is its place in the order of succession, from 0.
 	Place    int
 	Standing Standing
+	// Lacks is zero unless it has readouts and builders.
+	Lacks Lacks
 }
 
-// Outranks reports whether a readout that hears both claims follows c: the better standing wins, and then the earlier place.
+// Outranks reports whether a readout that hears both claims follows c: the better standing wins, then the one that lacks
+// less, and then the earlier place. If each has only part of the farm a readout wins, since every builder needs readouts anyway.
 func (c Claim) Outranks(other Claim) bool {
-	return c.Standing > other.Standing || c.Standing == other.Standing && c.Place < other.Place
+	part := func(c Claim) uint64 { return bit(c.Lacks.Farm && c.Farm) }
+	return cmp.Or(
+		cmp.Compare(other.Standing, c.Standing), c.Lacks.Compare(other.Lacks), cmp.Compare(part(c), part(other)), cmp.Compare(c.Place, other.Place),
+	) < 0
 }
 
 // FillID tells a fill from one that got its number from another ledger.
@@ -244,11 +251,12 @@ func (f *fields) progress(p *FillProgress) {
 }
 
 func appendClaim(dst []byte, c Claim) []byte {
-	return appendNumbers(dst, bit(c.Farm), uint64(c.Index), uint64(c.Place), uint64(c.Standing))
+	return appendNumbers(dst, bit(c.Farm), uint64(c.Index), uint64(c.Place), uint64(c.Standing),
+		uint64(c.Lacks.Readouts), bit(c.Lacks.Farm), bit(c.Lacks.Control))
 }
 
 func (f *fields) claim() Claim {
-	return Claim{Candidate{f.flag(), f.count()}, f.count(), Standing(f.UpTo(uint64(Sound)))}
+	return Claim{Candidate{f.flag(), f.count()}, f.count(), Standing(f.UpTo(uint64(Sound))), Lacks{f.count(), f.flag(), f.flag()}}
 }
 
 func (f *fields) fillNumber() uint32 { return uint32(f.UpTo(1<<32 - 1)) }

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	claim   = Claim{Candidate{Farm: true, Index: 1999}, 1, Behind}
+	claim   = Claim{Candidate{Farm: true, Index: 1999}, 1, Behind, Lacks{Readouts: 3, Control: true}}
 	epoch   = api.Epoch{Run: 4, StartNs: 1 << 60, Ended: 3, Version: 1 << 50}
 	fillID  = FillID{Number: 4, StartNs: 1 << 60}
 	aCall   = Call{claim, epoch, &api.Orders{Version: 5, Menu: "a"}, []FillCall{{fillID, 9, ids.Of(slice), ids.Of(ids.One(3)), 77, 2, 8, 6, 1 << 63, 3, 4}}, true, true, Regard{Hurried: true}}
