@@ -38,7 +38,7 @@ var plantedBugs = []plantedBug{
 	{"a store is believed to have its filed copies", "control/ledger/filedcheck.go", "held.Rack = 0; sumOf(own) != held {", "len(own) > held.Count {"},
 	{"a silent store's filed copies are not made again", "control/ledger/filedcheck.go", "ok && (!st.takesWrites() || held.Rack", "ok && (held.Rack"},
 	{"a filed archive is taken for garbage", "control/ledger/filedcheck.go", "if v.Names.Has(id.Name) && (", "if false && ("},
-	{"a restarted readout's loss is not provisional", "farm/builder/slice.go", "s.sheet.Provisional || f.Entry == wire.Lost", "s.sheet.Provisional || false"},
+	{"a lost board is not provisional", "farm/builder/slice.go", "p.Sheet.Provisional || len(v.Boards) > 0", "len(s.Absent) > 0"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 
 	{"the spill is not synced", "readout/buffer/spill.go", "err = s.out.Sync()", ""},
