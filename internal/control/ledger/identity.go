@@ -53,7 +53,7 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 		switch {
 		case matched[i] != nil:
 			record = *matched[i]
-		case left && inPlace.Standing != api.Retired && n.Role == site.Store: // its entry was given another host
+		case left && inPlace.Standing != api.Retired && !inPlace.Unlisted && n.Role == site.Store: // its entry was given another host
 			record = inPlace
 			delete(byName, n.Name())
 		case n.Role == site.Store && slices.ContainsFunc(records, func(r memberRecord) bool { return r.Node.Name() == n.Name() }):
@@ -84,6 +84,17 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 		if _, left := byName[r.Node.Name()]; left && ms.byName[r.Node.Name()] == nil && (r.Node.Role == site.Farm || r.Node.Role == site.Store) {
 			ms.add(r)
 		}
+	}
+	for _, st := range ms.stores {
+		ms.noteListed(st)
+	}
+}
+
+// noteListed records whether the site file has a store.
+func (ms *members) noteListed(st *store) {
+	if st.Unlisted == st.listed {
+		st.Unlisted = !st.listed
+		ms.save(st.member)
 	}
 }
 
@@ -147,7 +158,9 @@ func (ms *members) Occupied(node site.Node) bool {
 
 // whereabouts tells a store's disk from a copy that was left behind when it moved.
 type whereabouts struct {
-	RanAt string `json:"ran_at,omitempty"` // the address of its last call that was accepted
+	// Unlisted means that the site file did not have it, so no entry of a later file at another address stands for it.
+	Unlisted bool   `json:"unlisted,omitempty"`
+	RanAt    string `json:"ran_at,omitempty"` // the address of its last call that was accepted
 	// MovedAt is the last commit before it first called from there. Only the disk that moved knows of a later one.
 	MovedAt mirrorwire.Position `json:"moved_at,omitzero"`
 }
@@ -167,7 +180,7 @@ func (ms *members) checkDisk(sync api.StoreSync) error {
 	case leftBehind && !listed && m.Standing != api.Absent:
 		return api.ErrConflict.With("%s has moved to %s, and the disk at %s is an older copy; stop that one. If the newer disk is lost, "+
 			"put this address in control's site file, or write %[1]s off and take it back", node.Name(), was, node.DataAddr())
-	case m.store.live && (leftBehind || !listed):
+	case m.store.live && (leftBehind || !listed || sync.Ledger == ""):
 		return api.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), was)
 	}
 	return nil
@@ -175,6 +188,7 @@ func (ms *members) checkDisk(sync api.StoreSync) error {
 
 // noteRan records the address from which a store's call has been accepted.
 func (mb *membership) noteRan(st *store) {
+	mb.members.noteListed(st)
 	if address := st.Node.DataAddr(); st.RanAt != address {
 		if st.RanAt != "" {
 			st.MovedAt = mb.commits.At

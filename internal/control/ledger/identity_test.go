@@ -140,3 +140,16 @@ func TestAReadoutsAbsenceDoesNotPassToTheNextMachine(t *testing.T) {
 		t.Errorf("without its entry %v are absent", r.Orders().Absent)
 	}
 }
+
+func TestANewEntryNeverTakesTheNumberOfAStoreThatJoined(t *testing.T) {
+	r := newRig(t, 1)
+	r.relist(site.Store, "a b c d e f")
+	for i, d := range r.disks {
+		d.node.Host, d.node.Port = string(rune('a'+i)), 1
+	}
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "joined", Port: 1})
+	r.pass(time.Second)
+	if got := r.relist(site.Store, "a b c d e f new"); got != "0a 1b 2c 3d 4e 5f 6joined 7new" {
+		t.Errorf("the stores are %s", got)
+	}
+}
