@@ -177,6 +177,9 @@ func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 		return e
 	}
 	e.doubted, e.node = stops.faded, failsAlone(fatal, trials)
+	for stage, family := range api.AlgorithmCrashes { // the others may have been given all the trials
+		e.node = cmp.Or(e.node, failsAlone(m.of(telemetry.Labelled(family, label)), m.of(api.JudgedEvents[stage])))
+	}
 	var worst string
 	if !lone {
 		worst = fatal.worst()

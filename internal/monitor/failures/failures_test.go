@@ -87,3 +87,9 @@ func TestANodeThatFailsAloneIsNamedAndCountsOnlyIfNoOtherCanBeAsked(t *testing.T
 		}
 	}
 }
+
+func TestANodeThatCrashesAloneIsNamedThoughItHoldsNoTrial(t *testing.T) {
+	if first, _, said := watch(t, [3]rates{{trials: 20}, {stops: 20, api.AlgorithmCrashes[1]: 20}, {}}, 3); first != 0 || said.Node != "farm-1" {
+		t.Errorf("the algorithm is failing from %d s, as %+v", first, said)
+	}
+}

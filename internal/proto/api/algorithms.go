@@ -27,6 +27,8 @@ const FrozenChildren = "judge_frozen"
 var (
 	// AlgorithmPanics names the families of counters for an algorithm's panics.
 	AlgorithmPanics = [2]string{"algorithm_stage1_panics", "algorithm_stage2_panics"}
+	// AlgorithmCrashes names the families for those of its stops in which the process ended by itself.
+	AlgorithmCrashes = [2]string{"algorithm_stage1_crashes", "algorithm_stage2_crashes"}
 	// JudgedEvents names the counters of the events that each stage has judged.
 	JudgedEvents = [2]string{"stage1_judged", "stage2_judged"}
 )

@@ -20,13 +20,18 @@ func newMeasures(set *telemetry.Set) measures {
 	}
 }
 
-// record counts an event's result. When stage two runs stage one again it sees only survivors, so that second run is
-// left out: it would skew the times and count failures twice.
-func (m *measures) record(r *result, b *Batch) {
-	first := 0
+// countedStage is the first stage, from 0, that counts for a batch. When stage two runs stage one again it sees only
+// survivors, so that second run is left out: it would skew the times and count failures twice.
+func (b *Batch) countedStage() int {
 	if b.Full {
-		first = 1
+		return 1
 	}
+	return 0
+}
+
+// record counts an event's result.
+func (m *measures) record(r *result, b *Batch) {
+	first := b.countedStage()
 	for stage := first; stage < r.stages; stage++ {
 		m.stageNs[stage].Record(int64(r.cpu[stage]), 1)
 		m.judged[stage].Add(1)
@@ -48,12 +53,16 @@ func (m *measures) record(r *result, b *Batch) {
 // recordDeath counts a child's death against the algorithm that it was in. One on part of an event may be due to a
 // board that was not fetched. That event is built whole, and shows then whether the failure is real.
 func (m *measures) recordDeath(r *result, b *Batch) {
-	switch {
-	case r.culprit == noAlgorithm || b.Partly:
-	case b.alone:
-		m.count(api.AlgorithmFatal, b.Menu, b.Menu.AlgorithmOf(int(r.culprit)))
-	default:
-		m.count(api.AlgorithmStops, b.Menu, b.Menu.AlgorithmOf(int(r.culprit)))
+	if r.culprit == noAlgorithm || b.Partly {
+		return
+	}
+	algorithm := b.Menu.AlgorithmOf(int(r.culprit))
+	if b.alone {
+		m.count(api.AlgorithmFatal, b.Menu, algorithm)
+		return
+	}
+	if m.count(api.AlgorithmStops, b.Menu, algorithm); r.death == crashed {
+		m.count(api.AlgorithmCrashes[b.countedStage()], b.Menu, algorithm)
 	}
 }
 
