@@ -8,9 +8,9 @@
 
 **Fix.** Readouts report the newest fill that they know. A plain `recover` refuses to go behind that, or behind a run that the stale ledger has told, and no run starts meanwhile.
 `--lose-data` goes on from whichever ledger has more runs, and uses up the readouts' numbers, also on a ledger that the stores take for current. A lost run gets the start time that the readouts know, without which they refused all later orders.
-After such a recovery, a result or archive with no record is deleted only if the present leader named it.
+Such a recovery also skips 4,096 terms. A result or archive with no record that was named before it is then never deleted for a run whose number came after it.
 
 **Tests.** `TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain`, `TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas`, `TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber`.
 
-**Cost.** On a site that has had `--lose-data`, the output of tasks that a change of leader cut short stays on the stores.
+**Cost.** A first version kept every unrecorded file of any earlier leader, and the simulation's seed 749 found the garbage.
 If no readout and no answering store knows of a run, its number can still be used again. Segments do not name their run's start, so that run's buffer segments, unlike its archives, would then pass for the new run's.

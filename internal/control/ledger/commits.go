@@ -31,6 +31,14 @@ type mirrorRecord struct {
 	New    bool                `json:"new,omitempty"`   // no commit of this ledger has been safe yet, so no store is tied to it
 	Lossy  bool                `json:"lossy,omitempty"` // a recovery has gone on without some commits
 	Stale  string              `json:"stale,omitempty"` // why the ledger must be recovered
+	Breaks []recoveryBreak     `json:"breaks,omitempty"`
+}
+
+// recoveryBreak is a recovery that went on without some commits. Those may have used the run numbers from Run on, in
+// segments that were named in terms up to Term.
+type recoveryBreak struct {
+	Term uint64 `json:"term"`
+	Run  uint32 `json:"run"`
 }
 
 // unsafeChange is a commit that users may not be shown yet. It changed the decisions of fill Run, from Block on. If Run
@@ -56,7 +64,6 @@ type commits struct {
 	lineage mirror.Lineage
 	sender  *mirror.Sender    // nil until the ledger is known to be current
 	records map[string][]byte // the stored records, except the segments', which are too many to keep twice
-	named   uint64            // the serial number after which this leader names segments
 	moved   time.Time         // when the mirrors last advanced, or had all commits
 }
 
@@ -123,15 +130,15 @@ func (cm *commits) beginEra(snapshot func() mirror.Snapshot) {
 	// A leader whose state was lost with control's disks may have had the same term, and named segments with its first
 	// serials. The offset avoids those names.
 	cm.serial += uint64(cm.At.Era) % (1 << (termShift - 2))
-	cm.sender, cm.moved, cm.named = mirror.NewSender(cm.At, snapshot), cm.now, cm.serial
+	cm.sender, cm.moved = mirror.NewSender(cm.At, snapshot), cm.now
 	cm.dirty[lineageKey] = &cm.lineage
 	cm.nextCommit()
 }
 
-// namedHere reports whether a segment's name is known to come from this ledger's past. After a recovery that went on
-// without some commits, that is known only of this leader's own names.
-func (cm *commits) namedHere(name uint64) bool {
-	return name <= cm.serial && (!cm.Lossy || name > cm.named)
+// mayBeLostRun reports whether a segment may be of a run that a recovery has lost, and not of the one that has its
+// number now.
+func (cm *commits) mayBeLostRun(name uint64, run uint32) bool {
+	return slices.ContainsFunc(cm.Breaks, func(b recoveryBreak) bool { return name>>termShift <= b.Term && run >= b.Run })
 }
 
 // resumeAfter numbers a recovered ledger's commits after the newest one that any store has heard of. tied means that

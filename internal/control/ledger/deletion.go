@@ -132,6 +132,9 @@ func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
 		o.Parts = dl.fills.locate(o.Parts)
 	}
 	for _, p := range o.Parts {
+		if dl.commits.mayBeLostRun(o.Segment.Name, p.Run) {
+			return wanting
+		}
 		if p.Grade != parcel.ProvisionalDead {
 			verdict = max(verdict, dl.archived(keyOf(p.Run, p.Block), p.IDs))
 		}
@@ -167,8 +170,8 @@ func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
 	switch {
 	case dl.leases.byNumber[id.Name] != nil:
 		return false
-	case !dl.commits.namedHere(id.Name):
-		dl.keep(id, func() bool { return true }) // it may belong to commits that this ledger has lost, and to another run of the same number
+	case id.Name > dl.serial || id.Kind == segment.Manifest && !dl.cannotMatter(id):
+		dl.keep(id, func() bool { return true }) // it may belong to commits that this ledger has lost
 		return true
 	case id.Kind == segment.Manifest:
 	case !o.Described:
@@ -191,7 +194,7 @@ func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
 func (dl *deletions) cannotMatter(id segment.ID) bool {
 	switch {
 	case id.Kind == segment.Manifest: // its blocks are in the ledger, or in another manifest
-		return dl.commits.namedHere(id.Name)
+		return id.Name <= dl.serial && (!dl.commits.Lossy || id.Name>>termShift == dl.head.Term)
 	case !dl.fills.allClaimed() || len(dl.segments.gone) > 0 || dl.commits.Lossy || dl.kept[id] != nil:
 		return false
 	}

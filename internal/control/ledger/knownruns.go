@@ -4,7 +4,6 @@ package ledger
 // has it go on without such a run, the run's number is still never used again.
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,37 +64,36 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo uint32) {
 	}
 }
 
-// catchUp has a ledger that the stores take for current go on after the fills that only readouts know of.
-func (r *recovery) catchUp(who string, loseData bool) error {
+// catchUp has a ledger that the stores take for current recovered, so that it goes on after the fills that only
+// readouts know of.
+func (r *recovery) catchUp(loseData bool) error {
 	if !loseData {
 		return r.known.refuseGoingBack(r.fills)
 	}
-	r.commits.announce(uint64(r.fills.nextNumber()))
-	r.commits.Lossy = true
-	r.history.record(who, "recover", "goes on without the runs that only "+r.known.beyond(r.fills)+" knows of")
-	r.passKnownRuns(r.known, 0)
-	r.orders.reissue()
+	readout := r.known.beyond(r.fills)
+	r.commits.markStale(fmt.Sprintf("%s knows of run %d", readout, r.known[readout].Run))
 	return nil
 }
 
-// refuseForgetting fails if the stale ledger has told users of a run that the ledger found in a mirror lacks. That
-// happens if an earlier release, which keeps no mirror, has gone on from a backup.
-func (r *recovery) refuseForgetting(found *Ledger) error {
-	told := r.fills.announced()
-	if len(told) == 0 {
-		return nil
+// firstForgotten is the first run that the stale ledger has told users of and that the ledger found in a mirror lacks,
+// or 0. There is one if an earlier release, which keeps no mirror, has gone on from a backup.
+func (r *recovery) firstForgotten(found *Ledger) uint32 {
+	for _, own := range r.fills.announced() {
+		if other := found.fills.run(own.Number); other == nil || !found.commits.Lossy && !other.fill.Start.Equal(own.fill.Start) {
+			return own.Number
+		}
 	}
-	own, other := told[len(told)-1], found.fills.run(uint32(len(told)))
-	if other != nil && (found.commits.Lossy || other.fill.Start.Equal(own.fill.Start)) {
-		return nil
-	}
-	return api.ErrConflict.With("control's ledger has a run %d that the mirror on %s lacks, and lacks commits that the mirror has; "+
-		"`kestrel recover --lose-data` goes on from the one with more runs, and keeps the other's files on the stores", own.Number, r.from.Node.Name())
+	return 0
 }
 
 // goesBack says why a ledger that was found must not be adopted without an operator's word, or is nil.
 func (r *recovery) goesBack(found *Ledger) error {
-	return cmp.Or(r.refuseForgetting(found), r.known.refuseGoingBack(found.fills))
+	forgotten := r.firstForgotten(found)
+	if forgotten == 0 {
+		return r.known.refuseGoingBack(found.fills)
+	}
+	return api.ErrConflict.With("control's ledger has a run %d that the mirror on %s lacks, and lacks commits that the mirror has; "+
+		"`kestrel recover --lose-data` goes on from the one with more runs, and keeps the other's files on the stores", forgotten, r.from.Node.Name())
 }
 
 // reopenOwn opens a copy of the stale ledger, as if it had been found in a mirror.

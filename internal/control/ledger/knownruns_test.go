@@ -88,16 +88,38 @@ func TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas(t *testing.T) {
 	}
 }
 
-// No node that answered knew of a run, so its number was used again.
+// No node that answers knows of the first run 2, so its number is used again.
 func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) {
 	r := newRig(t, 2)
 	r.finish()
-	r.commits.Lossy = true
-	lost := segment.ID{Kind: segment.Archive, Name: r.next(), Bytes: 1}
-	r.commits.nextCommit()
-	r.elect()
-	r.pass(time.Second)
-	r.write(lost, span(0, blockIDs), 4, 5)
+	lost := segment.ID{Kind: segment.Archive, Name: (r.head.Term + 3) << termShift, Bytes: 1}
+	for _, d := range r.disks {
+		d.silent = d.node.Rack != 0
+	}
+	r.restore(nil)
+	if state, err := r.tryRecover(api.Recover{LoseData: true}); err != nil {
+		t.Fatalf("it gave %+v, %v", state, err)
+	}
+	for _, d := range r.disks {
+		d.silent = false
+	}
+	for range 5 {
+		r.elect()
+		r.pass(time.Second)
+	}
+	r.start("two")
+	parts := span(0, blockIDs)
+	parts[0].Run = 2
+	r.park(parts, 0, 1)
+	for range 2 {
+		_, err := r.ReportBlocks(api.BlockReport{Run: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
+		r.must(err)
+		r.drain(0, 1)
+	}
+	if state := r.blocks(2)[0].State; state != api.Complete {
+		t.Fatalf("the new run's block is %s", state)
+	}
+	r.write(lost, parts, 4, 5)
 	r.pass(time.Minute)
 	r.wantOn(lost, 4, 5)
 }

@@ -12,6 +12,9 @@ import (
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
+// unheardTerms is how many leaders the commits that a recovery goes on without may have had.
+const unheardTerms = 4096
+
 // recovery rebuilds a stale ledger. It reads the newest mirror on the stores, and adopts it if it passes the same check
 // for staleness as any new leader's ledger.
 type recovery struct {
@@ -52,7 +55,7 @@ func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.
 			}
 		}
 		if r.commits.current() && !request.NewSite && r.known.beyond(r.fills) != "" {
-			return api.Recovery{Stale: true}, r.catchUp(who, request.LoseData)
+			return api.Recovery{Stale: true}, r.catchUp(request.LoseData)
 		}
 		done := r.commits.established() || r.commits.current() && racks < r.members.mirrorRacks() // then there is no more to wait for
 		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs)}, nil
@@ -199,7 +202,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 		r.failure = back
 		return
 	}
-	records, source := r.reader.Records, "the mirror on "+r.from.Node.Name()
+	records, source, forgotten := r.reader.Records, "the mirror on "+r.from.Node.Name(), r.firstForgotten(found)
 	if len(r.fills.announced()) > len(found.fills.runs) {
 		newest.Term = max(newest.Term, found.head.Term)
 		if found, records, r.failure = r.reopenOwn(); r.failure != nil {
@@ -216,15 +219,19 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	found.now = r.now
 	found.history.record(r.who, "recover", fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
 	found.recovery.passKnownRuns(r.known, newest.Run)
-	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil)
+	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
 	puts, deletes := found.Changes()
 	r.records = records
 	Batch{puts, deletes}.Apply(r.records)
 }
 
-// goOnAfter moves a recovered ledger past every term and commit that any store has heard of.
-func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool) {
+// goOnAfter moves a recovered ledger past every term and commit that any store has heard of. forgotten is
+// the first run that it and the stale ledger disagree on, or 0.
+func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgotten uint32) {
 	r.commits.resumeAfter(newest, tied, lossy)
-	r.head.Term = max(r.head.Term, newest.Term)
+	if r.head.Term = max(r.head.Term, newest.Term); lossy {
+		r.head.Term += unheardTerms
+		r.commits.Breaks = append(r.commits.Breaks, recoveryBreak{r.head.Term, cmp.Or(forgotten, r.fills.nextNumber())})
+	}
 	r.orders.reissue()
 }
