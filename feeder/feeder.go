@@ -2,7 +2,8 @@
 // marks, connects again after any break, and sends again what a restarted readout lacks.
 //
 // Writing never waits for the readout. An event that has been written stays in the ring until the
-// readout has done with it, and an event that finds the ring full is dropped and counted.
+// readout has done with it, and an event that finds the ring full is dropped and counted. Over TCP, a full ring first
+// gives up the oldest events that the readout has taken, which can then not be sent again.
 //
 // A site's board_program calls [FromEnvironment] and then [Serve]. docs/formats/ring.md and
 // docs/formats/board-protocol.md describe what goes on underneath.
@@ -48,11 +49,12 @@ type Config struct {
 // Dialer returns a connection to the readout's socket for rings, or one that is past the link handshake.
 type Dialer func(ctx context.Context) (net.Conn, error)
 
-// These are how long a board program waits for its readout, between runs and during one.
-const idlePatience, runPatience = 2 * time.Second, 5 * time.Minute
+// These are how long a board program waits for its readout, between runs and during one. The ring ends with the
+// program, so the second is more than half of the longest readout_buffer.
+const idlePatience, runPatience = 2 * time.Second, 31 * time.Minute
 
 // FromEnvironment is the Config of a program that a readout has started as the site's board_program.
-// The program gives up when the readout's folder is deleted, or the readout has been away for 2 s between runs or 5 minutes in one.
+// The program gives up when the readout's folder is deleted, or the readout has been away for 2 s between runs or 31 minutes in one.
 func FromEnvironment() (Config, error) {
 	var missing error
 	number := func(name string) int {
@@ -232,16 +234,29 @@ func (f *feeder) forget(over func(*Run) bool) {
 	})
 }
 
-// free moves the tail of a ring that feeds TCP. Packets are kept to be sent again
-// until they are released, unless the readout has them and room runs low.
+// free moves the tail of a ring that feeds TCP. Packets are kept to be sent again until they are released.
 func (f *feeder) free() {
-	for len(f.kept) > 0 {
-		p := f.kept[0]
-		low := f.ring.Head()-f.ring.Tail() > f.ring.Size()/4*3
-		if st := p.run.status; slices.Contains(f.runs, p.run) && p.End > st.ReleasedBelow && (!low || p.End > st.TakenID && st.Ended == 0) {
-			return
-		}
-		f.ring.Free(p.next)
-		f.kept = f.kept[1:]
+	for len(f.kept) > 0 && (f.kept[0].End <= f.kept[0].run.status.ReleasedBelow || !slices.Contains(f.runs, f.kept[0].run)) {
+		f.freeOldest()
 	}
+}
+
+// makeRoom frees the oldest packet for one that does not fit, if the readout has it, and reports whether it did.
+func (f *feeder) makeRoom() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.kept) == 0 {
+		return false
+	}
+	p := f.kept[0]
+	if st := p.run.status; slices.Contains(f.runs, p.run) && p.End > max(st.TakenID, st.ReleasedBelow) && st.Ended == 0 {
+		return false
+	}
+	f.freeOldest()
+	return true
+}
+
+func (f *feeder) freeOldest() {
+	f.ring.Free(f.kept[0].next)
+	f.kept = f.kept[1:]
 }

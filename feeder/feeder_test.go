@@ -131,6 +131,45 @@ func TestAWelcomeToAnOlderRunDoesNotEndThePresentOne(t *testing.T) {
 	})
 }
 
+func TestOneEventWhoseIDOrTimeJumpsAheadCostsOnlyItself(t *testing.T) {
+	for _, flip := range []mark{{id: 1 << 16}, {ns: 1 << 35}, {ns: 1 << 62}} {
+		withRig(t, func(r *rig) {
+			r.write(100, 104)
+			r.must(r.Event(104^flip.id, 13*ms^flip.ns, payloadOf(104), []byte{}))
+			r.write(105, 108)
+			r.must(r.Mark(25*ms, 108))
+			var came ids.Set
+			for _, p := range r.Got().Packets {
+				came.Add(p.Range)
+			}
+			if !slices.Equal(came, ids.Set{{First: 100, End: 104}, {First: 105, End: 108}}) {
+				t.Errorf("with %+v flipped, %v came", flip, came)
+			}
+		})
+	}
+}
+
+func TestWhatIsTakenAndNotReleasedIsKeptWhileTheRingHasRoom(t *testing.T) {
+	withRingOf(t, 4<<20, func(r *rig) {
+		end := 100 + r.feeder.ring.Size()/100_000*6/7
+		endNs := 3 * int64(end-100) * ms
+		r.write(100, end)
+		r.must(r.Mark(endNs, end))
+		r.Tell(3, board.Status{TakenNs: endNs, TakenID: end})
+		r.must(r.Mark(endNs+1, end))
+		r.HangUp()
+		time.Sleep(time.Second)
+		r.Welcome(r.settings, board.Status{})
+		if packets := r.Got().Packets; len(packets) == 0 || packets[0].First != 100 {
+			t.Error("the first events are not sent again")
+		}
+		r.Tell(3, board.Status{TakenNs: endNs, TakenID: end})
+		if r.write(end, end+20); r.Dropped() != 0 {
+			t.Errorf("%d new events were dropped for the sake of taken ones", r.Dropped())
+		}
+	})
+}
+
 func TestAFullRingDropsEventsUntilOthersAreReleased(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.write(100, 140)

@@ -44,6 +44,7 @@ type Run struct {
 	nextID   uint64   // after the newest event or mark
 	eventNs  int64    // of the newest event
 	dropped  uint64
+	doubted  *doubted // or nil
 	staged   struct { // the events that Event has yet to put into a packet
 		Events
 		ends []uint32
@@ -107,6 +108,7 @@ func (r *Run) write(serving context.Context, take func(context.Context, *Run) er
 	case err != nil && (r.live.Err() == nil || !errors.Is(err, context.Canceled)):
 		return err
 	}
+	r.settle(math.MaxUint64, math.MaxInt64)
 	err = r.Mark(max(r.newest.ns, r.eventNs+1), r.nextID)
 	r.feeder.update(func() { r.written = true })
 	return err
@@ -136,28 +138,37 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 //
 // Event marks every few milliseconds and at each block's boundary. Call Mark when no event has come for as long.
 // After an error the event is left out, and the run can go on. An event that is too large is no error:
-// the readout makes it dead time, and raises an alarm that names the limit.
+// the readout makes it dead time, and raises an alarm that names the limit. An event whose ID or time jumps ahead is
+// written only if the next event or mark follows it, and is otherwise left out with a line in the log.
 func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
-	bytes := 0
-	for _, payload := range payloads {
-		if payload != nil {
-			bytes += event.MinFragmentBytes + (len(payload)+7)&^7
-		}
-	}
 	switch {
 	case len(payloads) != r.feeder.Boards:
 		return fmt.Errorf("feeder: event %d has %d payloads, for %d boards", id, len(payloads), r.feeder.Boards)
 	case id < r.nextID || beamNs < max(r.eventNs, r.newest.ns, 0):
 		return fmt.Errorf("feeder: event %d at %d ns goes back: the run has reached ID %d and %d ns", id, beamNs, r.nextID, max(r.eventNs, r.newest.ns, 0))
 	}
-	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || beamNs >= r.newest.ns+int64(markEvery)) && beamNs > r.newest.ns {
-		if err := r.Mark(beamNs, id); err != nil {
-			return err
+	if r.settle(id, beamNs); r.jumps(id, beamNs) {
+		r.doubt(id, beamNs, payloads)
+	} else {
+		r.event(id, beamNs, payloads)
+	}
+	return nil
+}
+
+// event writes an event that goes back neither in ID nor in time.
+func (r *Run) event(id uint64, beamNs int64, payloads [][]byte) {
+	bytes := 0
+	for _, payload := range payloads {
+		if payload != nil {
+			bytes += event.MinFragmentBytes + (len(payload)+7)&^7
 		}
+	}
+	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || beamNs >= r.newest.ns+int64(markEvery)) && beamNs > r.newest.ns {
+		r.mark(beamNs, id)
 	}
 	if bytes > event.MaxEventBytes {
 		r.tooLarge(id, beamNs, bytes)
-		return nil
+		return
 	}
 	s := &r.staged
 	if id != r.nextID || len(s.data)+bytes > PacketBytes || s.Count == PacketEvents {
@@ -173,7 +184,6 @@ func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
 	}
 	s.Count, s.LastNs, s.ends = s.Count+1, beamNs, append(s.ends, uint32(len(s.data)))
 	r.nextID, r.eventNs = id+1, beamNs
-	return nil
 }
 
 // tooLarge writes zeros in place of an event that is too large, so that the readout sees its size. They take at most half of a large ring.
@@ -199,6 +209,7 @@ func (r *Run) flush() {
 // that writes whole fragments in place, from several goroutines if need be, and has done so before its next Mark.
 // Such a program must itself mark each block's boundary.
 func (r *Run) Reserve(events Events, dataBytes int) (_ Packet, fits bool) {
+	r.settle(events.First, events.FirstNs)
 	r.flush()
 	r.nextID, r.eventNs = events.First+uint64(events.Count), events.LastNs
 	return r.reserve(events, dataBytes)
@@ -206,9 +217,11 @@ func (r *Run) Reserve(events Events, dataBytes int) (_ Packet, fits bool) {
 
 func (r *Run) reserve(events Events, dataBytes int) (p Packet, fits bool) {
 	f, span := r.feeder, ids.Range{First: events.First, End: events.First + uint64(events.Count)}
-	if p.message, r.position = f.ring.Reserve(r.position, board.PacketBytes(events.Count, dataBytes)); p.message == nil {
-		r.dropped += span.Len()
-		return p, false
+	for p.message == nil {
+		if p.message, r.position = f.ring.Reserve(r.position, board.PacketBytes(events.Count, dataBytes)); p.message == nil && !f.makeRoom() {
+			r.dropped += span.Len()
+			return p, false
+		}
 	}
 	p.head = board.PacketHead{Range: span, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: events.FirstNs, LastNs: events.LastNs}
 	if f.Lanes > 0 {
@@ -229,6 +242,12 @@ func (r *Run) Mark(beamNs int64, nextID uint64) error {
 	if beamNs <= r.eventNs || beamNs < r.newest.ns || nextID < r.nextID || beamNs == r.newest.ns && nextID != r.newest.id {
 		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.nextID, r.eventNs, r.newest.ns)
 	}
+	r.settle(nextID, beamNs-1)
+	r.mark(beamNs, nextID)
+	return nil
+}
+
+func (r *Run) mark(beamNs int64, nextID uint64) {
 	r.flush()
 	r.nextID = nextID
 	f := r.feeder
@@ -245,5 +264,4 @@ func (r *Run) Mark(beamNs int64, nextID uint64) error {
 		r.stopIfLongEnough()
 	})
 	r.unmarked = r.unmarked[:0]
-	return nil
 }

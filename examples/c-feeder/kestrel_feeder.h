@@ -29,7 +29,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_MAX_RUNS = 4 };
+enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
 enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
 
 struct kestrel_ring {
@@ -75,6 +75,8 @@ struct kestrel_feeder {
   struct kestrel_packet staged;
   uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
   char *data;
+  // An event whose ID or time jumps ahead waits here for the next event or mark, which shows whether it is right.
+  struct { int64_t start, beam_ns; uint64_t id; struct iovec *payloads; } doubted;
 };
 
 static inline void kestrel_check(bool good, const char *what) {
@@ -158,26 +160,28 @@ static inline void kestrel_send_marks(struct kestrel_feeder *f) {
     }
 }
 
-// kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
-// mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
-static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
-  if (beam_ns <= r->event_ns || beam_ns < r->marked_ns || next_id < r->next_id || (beam_ns == r->marked_ns && next_id != r->marked_id)) return false;
+static inline bool kestrel_mark_follows(const struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  return beam_ns > r->event_ns && beam_ns >= r->marked_ns && next_id >= r->next_id && (beam_ns > r->marked_ns || next_id == r->marked_id);
+}
+
+static inline void kestrel_write_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
   kestrel_flush(f, r);
   for (; (int64_t)r->blocks * r->block_ns <= beam_ns; r->boundaries[r->blocks++] = next_id)
     if (r->blocks % 4096 == 0) kestrel_check((r->boundaries = realloc(r->boundaries, (r->blocks + 4096) * sizeof *r->boundaries)) != NULL, "memory");
   r->marked_ns = beam_ns, r->marked_id = r->next_id = next_id;
   kestrel_send_marks(f);
-  return true;
 }
 
-// kestrel_event writes one collision: a payload for each board, in order. One with a NULL base is a board that has sent nothing.
-// It marks every few milliseconds and at each block's boundary; call kestrel_mark when no event has come for as long.
-// It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
-static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+static inline size_t kestrel_bytes(const struct kestrel_feeder *f, const struct iovec *payloads) {
   size_t bytes = 0;
   for (int b = 0; b < f->boards; b++) bytes += payloads[b].iov_base ? 32 + (payloads[b].iov_len + 7) / 8 * 8 : 0;
-  if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
-  if (beam_ns >= (int64_t)r->blocks * r->block_ns || beam_ns >= r->marked_ns + KESTREL_MARK_NS) kestrel_mark(f, r, beam_ns, id);
+  return bytes;
+}
+
+static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+  size_t bytes = kestrel_bytes(f, payloads);
+  bool due = beam_ns >= (int64_t)r->blocks * r->block_ns || beam_ns >= r->marked_ns + KESTREL_MARK_NS;
+  if (due && kestrel_mark_follows(r, beam_ns, id)) kestrel_write_mark(f, r, beam_ns, id);
   if (id != r->next_id || f->staged_bytes + bytes > KESTREL_PACKET_BYTES || f->staged.events == KESTREL_PACKET_EVENTS) kestrel_flush(f, r);
   if (f->staged.events == 0) f->staged = (struct kestrel_packet){.run = r->number, .start = r->start, .first = id, .first_ns = beam_ns};
   if (bytes > KESTREL_MAX_EVENT_BYTES) { // The readout must see that it is too large, or it would blame the boards for being silent.
@@ -203,6 +207,44 @@ static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r
   return true;
 }
 
+// kestrel_settle writes the doubted event if the given ID and time follow it, and otherwise leaves it out.
+static inline void kestrel_settle(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns) {
+  if (!f->doubted.payloads) return;
+  if (f->doubted.start == r->start && id > f->doubted.id && beam_ns >= f->doubted.beam_ns) kestrel_write_event(f, r, f->doubted.id, f->doubted.beam_ns, f->doubted.payloads);
+  else fprintf(stderr, "event %ju is left out: its ID or time jumped ahead\n", (uintmax_t)f->doubted.id);
+  free(f->doubted.payloads), f->doubted.payloads = NULL;
+}
+
+// kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
+// mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
+static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  if (!kestrel_mark_follows(r, beam_ns, next_id)) return false;
+  kestrel_settle(f, r, next_id, beam_ns - 1);
+  kestrel_write_mark(f, r, beam_ns, next_id);
+  return true;
+}
+
+// kestrel_event writes one collision: a payload for each board, in order. One with a NULL base is a board that has sent nothing.
+// It marks every few milliseconds and at each block's boundary; call kestrel_mark when no event has come for as long.
+// It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
+// An event whose ID or time jumps ahead is written only if the next event or mark follows it.
+static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+  if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
+  kestrel_settle(f, r, id, beam_ns);
+  int64_t near_ns = beam_ns - KESTREL_LEAP_NS;
+  bool follows = id == r->next_id && (near_ns <= r->event_ns || near_ns <= r->marked_ns || near_ns <= kestrel_now(r));
+  if (follows || kestrel_bytes(f, payloads) > KESTREL_MAX_EVENT_BYTES) return kestrel_write_event(f, r, id, beam_ns, payloads);
+  struct iovec *copies = malloc(f->boards * sizeof *copies + kestrel_bytes(f, payloads));
+  kestrel_check(copies != NULL, "memory");
+  char *to = (char *)(copies + f->boards);
+  for (int b = 0; b < f->boards; b++) {
+    copies[b] = (struct iovec){payloads[b].iov_base ? to : NULL, payloads[b].iov_len};
+    if (payloads[b].iov_base) to = mempcpy(to, payloads[b].iov_base, payloads[b].iov_len);
+  }
+  f->doubted.start = r->start, f->doubted.id = id, f->doubted.beam_ns = beam_ns, f->doubted.payloads = copies;
+  return true;
+}
+
 // kestrel_run is the run whose beam is on, or NULL. The pointer is good until the next kestrel_wait.
 static inline struct kestrel_run *kestrel_run(struct kestrel_feeder *f) {
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++)
@@ -224,6 +266,7 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
   struct kestrel_run *r = f->runs;
   for (f->run_count = kept; r < f->runs + kept && (uint64_t)r->start != w->start;) r++;
   if (r == f->runs + kept) {
+    if (kept > 0 && (uint64_t)r[-1].start > w->start) return; // an older run, from a readout with an old disk
     kestrel_check(++f->run_count <= KESTREL_MAX_RUNS, "too many runs");
     *r = (struct kestrel_run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .taken_ns = w->status.taken_ns,
                               .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};

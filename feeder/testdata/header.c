@@ -11,6 +11,12 @@ int main(int argc, char **argv) {
     r->ended = true;
     return !waits || kestrel_wait(f, 0);
   }
+  if (argc > 1 && strcmp(argv[1], "jump") == 0) {
+    uint64_t ids[] = {7, 8, 9 | 1 << 16, 10, 11};
+    bool written = true;
+    for (int i = 0; i < 5; i++) written &= kestrel_event(f, r, ids[i], i, &(struct iovec){"payload", 8});
+    return !written || !kestrel_mark(f, r, 5, 12);
+  }
   bool taken = kestrel_event(f, r, 7, 0, &(struct iovec){calloc(1, 9 << 20), 9 << 20});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
   return taken || f->ring->head <= KESTREL_MAX_EVENT_BYTES || packet->first != 7 || packet->events != 1;
