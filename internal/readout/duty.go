@@ -23,6 +23,7 @@ const saveAgainAfter = 500 * time.Millisecond
 // duty runs a follower.Follower on the clock, the disk and the network.
 type duty struct {
 	node.Env
+	buffers          Buffers
 	strain           strain.Meter
 	state            atomic.Pointer[follower.State]     // a copy that grants can read without the lock
 	reopen           atomic.Pointer[follower.WrongHead] // a request to take a fill afresh, until the intake has done so
@@ -33,12 +34,12 @@ type duty struct {
 	edit     uint64 // of state
 }
 
-func newDuty(env node.Env, buffers follower.Buffers) *duty {
+func newDuty(env node.Env, buffers Buffers) *duty {
 	state, err := LoadState(env.Dir)
 	if err != nil {
 		env.Log.Error("taking the orders from control or the dispatcher", "error", err)
 	}
-	d := &duty{Env: env, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
+	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
 	d.follower = follower.New(time.Now(), follower.Config{
 		Self: env.Node, Calls: timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
 	}, state)
@@ -119,6 +120,9 @@ func (d *duty) save(ctx context.Context) {
 func (d *duty) answer(call *wire.Call) (status wire.Status) {
 	d.act(func(f *follower.Follower, now time.Time) { status = f.Answer(now, call) })
 	for i := range status.Fills {
+		if h := d.buffers(status.Fills[i].Number); h != nil {
+			h.SetClock(status.Fills[i].Clock)
+		}
 		if load := &status.Fills[i].Load; *load != (wire.Load{}) {
 			load.Processor, load.HeldUp = d.strain.Read()
 		}

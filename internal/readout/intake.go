@@ -29,7 +29,8 @@ type intake struct {
 	program *boardProgram
 	swept   uint32 // the files of the runs up to this one have been deleted
 	// cleaning deletes finished runs' files, so that the next run never waits for a disk that hangs.
-	cleaning sync.WaitGroup
+	cleaning  sync.WaitGroup
+	discarded follower.WrongHead // the last for which a run was taken afresh
 
 	taking   atomic.Pointer[[]taking] // oldest first
 	ordered  atomic.Bool              // taking has been set from the orders at least once
@@ -94,6 +95,9 @@ func (in *intake) amend(beat *api.Heartbeat) {
 // take makes exactly these runs open, oldest first. It deletes the files of any run that leaves the list, and begins a
 // run afresh if wrong names its head. Calls must not overlap.
 func (in *intake) take(orders []api.Run, wrong *follower.WrongHead) error {
+	if wrong != nil && *wrong == in.discarded && slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == wrong.Fill && o.StopBlock != 0 }) {
+		wrong = nil // the feeder only repeats its mistake, which must not keep the run from ending
+	}
 	was := slices.DeleteFunc(slices.Clone(*in.taking.Load()), func(t taking) bool { return in.discard(t, wrong) })
 	var open []taking
 	var buffers []*buffer.Buffer
@@ -131,6 +135,7 @@ func (in *intake) discard(t taking, wrong *follower.WrongHead) bool {
 		return false
 	}
 	in.Log.Warn("the marks ran ahead of the other readouts', and have stopped: taking the run afresh", "run", t.Number, "id", wrong.NextID)
+	in.discarded = *wrong
 	_ = t.buffer.Close() // its journal is about to be deleted
 	in.remove(t.Number)
 	return true

@@ -16,6 +16,8 @@ const (
 	// peakMemory is how long the highest rate is remembered. It is short, because a mask that is placed by a high rate
 	// begins late if the rate has fallen.
 	peakMemory = 5 * time.Second
+	// clockSlack is by how much the ledger's beam time may differ from the dispatcher's, whose reports can be slow.
+	clockSlack = 3 * time.Second
 )
 
 // This file estimates where the beam will be when the dispatcher gets an order that is given now.
@@ -31,6 +33,7 @@ type front struct {
 	peakNs        int64
 	measured      bool
 	since         api.Front
+	clock         api.HeardClock
 }
 
 func (f *front) advance(to api.Front, now time.Time) {

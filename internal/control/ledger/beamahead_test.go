@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func TestAMaskDoesNotWaitForTheBeamOfAFillThatIsStopping(t *testing.T) {
@@ -17,4 +19,34 @@ func TestAMaskDoesNotWaitForTheBeamOfAFillThatIsStopping(t *testing.T) {
 	r.pass(TickPeriod)
 	r.elect()
 	r.must(r.AwaitFront(r.clock))
+}
+
+func TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher(t *testing.T) {
+	for _, step := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+		r := newRig(t, 2)
+		r.pass(5 * time.Second)
+		f := r.fills.get(1)
+		start := f.start
+		f.start = start.Add(-step) // as a load dates it after the step
+		for range 2 {
+			r.pass(250 * time.Millisecond)
+			clock := int64(r.clock.Sub(start))
+			_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
+			r.must(err)
+		}
+		if !f.start.Equal(start) {
+			t.Errorf("after a step of %v, its beam time is off by %v", step, start.Sub(f.start))
+		}
+	}
+}
+
+func TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort(t *testing.T) {
+	r := newRig(t, 2)
+	r.fills.get(1).External = true
+	r.pass(time.Minute)
+	_, err := r.StopRun("op", 1, r.clock)
+	r.must(err)
+	r.end(0)
+	r.pass(time.Second)
+	r.wantInHistory("run cut short", "before the stop")
 }

@@ -14,6 +14,9 @@ import (
 // number.
 const maxEmptyBlocks = 1 << 16
 
+// shortEnd is by how much a fill may end before its stop without a word in the history. Clocks differ by less.
+const shortEnd = time.Second
+
 // endings records the blocks that the dispatcher reports, and ends the fills and blocks for which some IDs may never
 // come. Before each such end, the stores must offer all that they hold. IDs that turn up past a fill's end even later
 // get a late run.
@@ -68,6 +71,7 @@ func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, 
 
 // noteFront records the dispatcher's position and the readouts that it skips.
 func (en *endings) noteFront(f *fill, report api.BlockReport) {
+	f.start = f.front.clock.Start(en.now, f.start, time.Duration(report.Front.ClockNs), time.Duration(report.Front.BeamNs), clockSlack)
 	if report.Front.BeamNs >= f.front.BeamNs {
 		f.front.advance(report.Front, en.now)
 	}
@@ -83,6 +87,9 @@ func (en *endings) noteFront(f *fill, report api.BlockReport) {
 func (en *endings) endFill(f *fill, last *api.BlockCut, report api.BlockReport) {
 	f.Ended, f.Last, f.Released = true, last, &report.Front.NextID
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
+	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {
+		en.history.record("readout", "run cut short", fmt.Sprintf("run %d: the feeders' marks ended %v before the stop, and any later events are in no run", f.lastRun().Number, short.Round(100*time.Millisecond)))
+	}
 	f.reopenEnd()
 	en.fills.save(f)
 	en.orders.revise()

@@ -88,6 +88,8 @@ type fillRecord struct {
 	api.Run // its first run
 	origin
 	Schedule api.Schedule `json:"schedule,omitzero"`
+	// StopNs is the beam time by the clock at which the fill was told to stop.
+	StopNs int64 `json:"stop_ns,omitempty"`
 	// BlocksAtStop is as in [api.OpenRun].
 	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
 	moveRecord          // of its first run

@@ -123,7 +123,7 @@ func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run
 		// The stop is recorded even if the run's label is not safe yet, so it never waits for a `run next`.
 		f := r.fill
 		if rc.answers.confirm(); !f.Stop {
-			f.Stop, f.BlocksAtStop = true, f.count()
+			f.Stop, f.BlocksAtStop, f.StopNs = true, f.count(), int64(now.Sub(f.start))
 			rc.fills.save(f)
 			rc.history.record(who, "run stop", fmt.Sprintf("run %d", r.Number))
 			rc.orders.revise()

@@ -61,6 +61,8 @@ type tracker struct {
 	// advanced is when the vote's beam time last moved, and polled means that all readouts have been asked for the first ID.
 	advanced time.Time
 	polled   bool
+	// foundNs is how far the marks were when this dispatcher first heard of them.
+	foundNs  int64
 	readouts []follower
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
@@ -74,6 +76,7 @@ type follower struct {
 	heard           bool
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
+	start           time.Time     // the fill's, by its clock, erring early; zero until it has said
 	hold            uint64        // the block at whose start it waits for the stop, or 0
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
 }
@@ -147,10 +150,11 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 		return
 	}
 	p.answered, p.heard, p.halted = now, now, false
+	called := p.called
 	l.endCall(now, p)
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
-			stop := t.observe(now, readout, status, p.brief)
+			stop := t.observe(now, called, readout, status, p.brief)
 			if !l.mayEnd(now, t, readout) {
 				continue
 			}
@@ -170,10 +174,15 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 
 // observe records what a readout's answer says about the fill. A readout that does not hold a late fill has nothing to
 // add to it.
-func (t *tracker) observe(now time.Time, readout int, status *wire.Status, brief bool) (stopBlock uint64) {
+func (t *tracker) observe(now, called time.Time, readout int, status *wire.Status, brief bool) (stopBlock uint64) {
 	s, f := wire.FillStatus{FillProgress: wire.FillProgress{Ended: t.late != nil}}, &t.readouts[readout]
 	if i := slices.IndexFunc(status.Fills, func(s wire.FillStatus) bool { return s.FillID == t.id }); i >= 0 {
-		s = status.Fills[i]
+		if s = status.Fills[i]; !called.IsZero() {
+			f.start = called.Add(-s.Clock)
+		}
+	}
+	if !f.heard && f.Counts() {
+		t.foundNs = max(t.foundNs, min(s.BeamNs, int64(now.Sub(t.start))))
 	}
 	if s.BeamNs != f.BeamNs {
 		f.moved = now
@@ -229,6 +238,7 @@ func (l *lead) judge(now time.Time) {
 	l.judgePeers(now)
 	l.informed = l.hasHeardAll(now)
 	for _, t := range l.fills {
+		l.setClock(now, t)
 		l.chooseStop(now, t)
 	}
 }
@@ -239,6 +249,9 @@ func (l *lead) advance(now time.Time) {
 	l.advanced = now
 	for _, t := range l.fills {
 		wasNs := t.vote.BeamNs
+		if wasNs+int64(t.vote.Block) < t.foundNs { // a stage of catching up is no mark by which to place a mask
+			t.stamps.marks = nil
+		}
 		if !l.count(now, t) {
 			t.vote, t.report = marks.Vote{Block: t.vote.Block}, reporter{}
 			if n.out.CallAll = true; t == l.session.fill {

@@ -158,6 +158,8 @@ func (l *lead) judgePeers(now time.Time) {
 			p.givenUp = p.givenUp && l.silent(now, i)
 		case !stuck:
 			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || p.answered.IsZero())
+		case p.excused && t.late != nil: // no later mask reaches an ended fill, so only this lets it go on
+			p.givenUp = true
 		case l.session.dispatcher.Carrying(l.session.beamTime(now)): // it is still sending fragments, and only its answers or its newest marks are late
 		case !p.givenUp && !p.excused && len(l.session.builders) > 0:
 			p.givenUp = sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
@@ -231,7 +233,8 @@ func (l *lead) outlasted(readout int) bool {
 	return l.reported.After(l.peers[readout].heard.Add(2 * l.node.calls.Every))
 }
 
-// masked reports whether all of a readout's boards are masked, or soon will be.
+// masked reports whether all of a readout's boards are masked, or soon will be. For a late fill, the site's present mask counts too.
 func (l *lead) masked(t *tracker, readout int) bool {
-	return api.AllMasked(l.node.Readouts[readout], t.ordered.LastMask())
+	boards := l.node.Readouts[readout]
+	return api.AllMasked(boards, t.ordered.LastMask()) || t.late != nil && api.AllMasked(boards, l.node.orders.Masked)
 }

@@ -72,6 +72,7 @@ type machine struct {
 	skew      uint64
 	ordered   bool // marks that go back are refused
 	spillFill float64
+	void      ids.Range
 	babbles   bool // its memory is always full
 	// early is how far its marks' beam time is ahead, and slowed is by how many times it is slower than the clock, less one.
 	early, slowed time.Duration
@@ -234,7 +235,7 @@ func (m *machine) Progress(run uint32, fromBlock uint64, count int) (wire.FillPr
 	p := *m.runs[run]
 	rest := p.Boundaries[min(fromBlock, uint64(len(p.Boundaries))):]
 	p.FromBlock, p.Boundaries, p.Released = fromBlock, slices.Clone(rest[:min(count, len(rest))]), p.Released.Clone()
-	p.Load = wire.Load{Oldest: p.NextID, SpillFill: m.spillFill}
+	p.Load = wire.Load{Oldest: p.NextID, SpillFill: m.spillFill, Void: m.void}
 	if waiting := p.Released.Missing(ids.Range{First: firstID, End: p.NextID}); len(waiting) > 0 { // a spill takes what is older than a second
 		p.Load.Oldest = max(waiting[0].First, p.NextID-1000)
 		p.Load.Age = time.Duration(p.NextID-p.Load.Oldest) * ms

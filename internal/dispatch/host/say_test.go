@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 func (r *rig) maskReadouts(readouts ...int) {
@@ -183,5 +184,85 @@ func TestAMaskedReadoutsFullMemoryCausesNoDeadTime(t *testing.T) {
 	r.builder.cannot = ""
 	if r.finish(1); len(r.ids(1, func(b built) bool { return b.Dead })) > 0 {
 		t.Errorf("%v are dead time", r.ids(1, func(b built) bool { return b.Dead }))
+	}
+}
+
+func TestADispatcherWhoseClockWasSteppedTakesTheBeamTimeFromTheReadouts(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	fill := r.machines[r.dispatchers()[0]].lead.fills[0]
+	fill.start = fill.start.Add(-10 * time.Minute) // as a takeover dates it after the step
+	for _, m := range r.machines[:3] {
+		m.stalled = true
+	}
+	r.stopRun()
+	if r.run(3 * time.Second); r.stopBlock(0) != 2 {
+		t.Errorf("a stop that was asked for at 1.5 s is set at block %d", r.stopBlock(0))
+	}
+}
+
+func TestAReadoutWhoseLastMarkIsFarAheadDoesNotSetTheEnd(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	wrong := r.machines[2].runs[1]
+	wrong.Ended, wrong.NextID, wrong.Filled = true, wrong.NextID+65536, wrong.NextID+65536
+	r.run(2 * time.Second)
+	if span := r.finish(1); span.Len() != 4000 {
+		t.Errorf("a fill that was stopped at 3.5 s has %v", span)
+	}
+}
+
+func TestASuccessorThatCatchesUpInStagesMovesNoMask(t *testing.T) {
+	r := newSite(t, 2, 2)
+	run, err := r.ledger.StartRun("op", api.StartRun{Menu: "a", Block: ms, External: true}, nil, r.now)
+	r.must(err)
+	r.run(run.Start.Sub(r.now) + 4500*ms)
+	from := r.mask(true, 3).FromID
+	r.run(time.Second)
+	for _, m := range r.machines[:2] { // the beam becomes much stronger
+		m.skew = 900
+	}
+	r.run(100 * ms)
+	for _, m := range r.machines[:2] {
+		m.skew = 1e4
+	}
+	r.run(100 * ms)
+	r.kill(r.dispatchers()[0])
+	r.run(2 * time.Second)
+	if masks := r.ledger.Orders().Open[0].Masks; masks[0].Begins() != from {
+		t.Errorf("a mask that began at %d is recorded as %+v", from, masks)
+	}
+}
+
+func TestALateFillDoesNotWaitForAReadoutThatHasSinceDiedAndBeenMasked(t *testing.T) {
+	r := newSite(t, 4, 2)
+	span := r.endWithout(2)
+	r.kill(1)
+	r.maskReadouts(1)
+	r.setStanding("readout-2", api.Present)
+	r.isolate(2, false)
+	r.run(5 * time.Second)
+	r.wantLateIDsBuilt(2, span.End)
+}
+
+func TestIDsOfWhichNoReadoutHasAnythingAreDeadTimeWithoutBeingFetched(t *testing.T) {
+	const jump = 1 << 20
+	void := ids.Range{First: firstID + 1500, End: firstID + 1500 + jump}
+	for lacking, want := range map[int]ids.Set{2: nil, 3: ids.Of(void)} {
+		r := newSite(t, 3, 2)
+		r.startRun()
+		for _, m := range r.machines[:lacking] {
+			m.void = void
+		}
+		r.run(1500 * ms)
+		for _, m := range r.machines[:3] {
+			m.skew = jump
+		}
+		r.run(5 * time.Second)
+		if dead := r.ids(1, func(b built) bool { return b.Dead }); len(dead.Minus(want)) > 0 || dead.Len() < want.Len()*9/10 {
+			t.Errorf("with %d of 3 readouts lacking %v, %v are dead time", lacking, void, dead)
+		}
 	}
 }

@@ -117,7 +117,7 @@ func (s *session) stamp(block, first uint64) dispatch.Stamp {
 			stamp.Until = min(stamp.Until, unasked)
 		}
 	}
-	return stamp
+	return s.skipVoid(stamp, first)
 }
 
 // noteUnasked works out what each readout can be asked for: one that has ended or is

@@ -90,6 +90,8 @@ func (v *Vote) findOutvoted(ballots []*Ballot) {
 	for _, b := range ballots {
 		if first, known := v.boundaryIn(b, v.Wanted()); known && len(t.claims) > 0 {
 			b.Outvoted = first != t.claims[0].first && t.clear()
+		} else if next := b.BeamNs/int64(v.Block) + 1; next > 0 && next < int64(len(v.Boundaries)) && b.NextID > v.Boundaries[next] {
+			b.Outvoted = true // its marks have stopped at an ID that the others reached only later
 		}
 	}
 }

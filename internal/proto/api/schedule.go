@@ -125,4 +125,6 @@ type Front struct {
 	NextID uint64  `json:"next_id"`
 	BeamNs int64   `json:"beam_ns"`
 	Rate   float64 `json:"rate"` // events a second
+	// ClockNs is the beam time by the dispatcher's clock.
+	ClockNs int64 `json:"clock_ns,omitempty"`
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/event"
@@ -50,6 +51,7 @@ type Config struct {
 type Buffer struct {
 	config Config
 	dir    string
+	stepNs atomic.Int64 // what SetClock has added to the clock
 
 	eventsIn, bytesIn *telemetry.Counter
 
@@ -116,7 +118,16 @@ func (buf *Buffer) recover() error {
 }
 
 // nowNs is the clock, as beam time.
-func (buf *Buffer) nowNs() int64 { return int64(buf.config.Clock.Now().Sub(buf.config.Start)) }
+func (buf *Buffer) nowNs() int64 {
+	return int64(buf.config.Clock.Now().Sub(buf.config.Start)) + buf.stepNs.Load()
+}
+
+// SetClock gives the present beam time. It corrects a Start that was dated after a step of the wall clock.
+func (buf *Buffer) SetClock(beamTime time.Duration) {
+	if off := int64(beamTime) - buf.nowNs(); time.Duration(off).Abs() > buf.config.Depth/8 {
+		buf.stepNs.Store(buf.stepNs.Load() + off)
+	}
+}
 
 // Lag is how far the clock is past a beam time.
 func (buf *Buffer) Lag(beamNs int64) time.Duration { return time.Duration(buf.nowNs() - beamNs) }
@@ -324,6 +335,16 @@ func (buf *Buffer) Paced() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	return !buf.files.blocked && buf.index.CatchingUp(buf.nowNs())
+}
+
+// Void is the first range of unreleased IDs that is longer than a slice, and of which nothing has arrived or found room.
+func (buf *Buffer) Void() ids.Range {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if at := slices.IndexFunc(buf.index.Overflow, func(r ids.Range) bool { return r.Len() > wire.MaxSliceEvents }); at >= 0 {
+		return buf.index.Overflow[at]
+	}
+	return ids.Range{}
 }
 
 // OldestAge is the age of the oldest unreleased event in memory, or 0 if there is none.

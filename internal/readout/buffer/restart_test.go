@@ -103,3 +103,13 @@ func TestAFeederThatWaitsForAStalledDiskStillCountsAsCatchingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestEventsAreSpilledByTheirTrueAgeOnceTheClockIsSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 4<<20, func(c *Config) { c.Start = c.Start.Add(10 * time.Minute) })
+		r.SetClock(0)
+		if r.beam(1500 * time.Millisecond); r.count("spilled_events") < 300 || r.count("spilled_events") > 500 {
+			t.Errorf("%d events are spilled, and 400 are due", r.count("spilled_events"))
+		}
+	})
+}

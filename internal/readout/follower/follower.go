@@ -62,6 +62,7 @@ type Follower struct {
 	told      map[wire.FillID]*toldOfFill // for each open fill
 	// unrecalled has the number of changes of mask in the saved orders of each fill, until recallTold has dealt with it.
 	unrecalled map[wire.FillID]int
+	clocks     map[wire.FillID]*beamClock
 }
 
 // WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
@@ -78,7 +79,7 @@ func New(now time.Time, c Config, state State) *Follower {
 	}
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
-		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled,
+		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled, clocks: map[wire.FillID]*beamClock{},
 	}
 }
 
@@ -173,17 +174,18 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		}
 		f.holdAt(about.FillID, about.HoldBlock)
 		f.stopAt(about.Number, about.StopBlock)
-		status.Fills = append(status.Fills, f.statusOf(about, call))
+		status.Fills = append(status.Fills, f.statusOf(now, about, call))
 	}
 	return status
 }
 
-func (f *Follower) statusOf(about *wire.FillCall, call *wire.Call) wire.FillStatus {
+func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call) wire.FillStatus {
 	fill, synced := f.state.fill(about.Number), f.synced.fill(about.Number)
 	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock, HoldBlock: f.hold.of(fill)}
 	if s.FillProgress, _ = f.Buffers.Progress(about.Number, about.FromBlock, about.Count); call.Brief {
 		s.Released = nil
 	}
+	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
