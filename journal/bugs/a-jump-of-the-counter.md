@@ -1,0 +1,13 @@
+# A jump of the trigger's counter kept the farm busy for hours
+
+The skipped IDs were fetched and built one by one, so the fill could not end, and the next could not start.
+
+**Found by** the tester of other systems' failures, with bit 30 flipped. Since `run next` stays within the fill, the next run was no longer lost, but a stop still waited.
+
+**Cause.** Only IDs that were given up took the cheap path to dead time.
+
+**Fix.** A readout reports a long range of which it has nothing. A slice that all needed readouts report so asks none of them.
+
+**Test.** `TestIDsOfWhichNoReadoutHasAnythingAreDeadTimeWithoutBeingFetched`.
+
+**Cost.** Each skipped ID still gets a verdict, so a jump of 2^30 takes minutes.

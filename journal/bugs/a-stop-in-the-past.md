@@ -1,0 +1,13 @@
+# A stop ended a fed run in the past
+
+`run stop` went by the readouts' marks, so feeders that were behind lost the events from before the command, with every block `complete`.
+
+**Found by** the testers of feeders, of clients' records and of other systems' failures: up to 4,072 events were in no run. The work on commands had since made the stop wait 2 s for such marks, which only moved the edge.
+
+**Cause.** The dispatcher took marks that stood still for a feeder that replays a file slowly.
+
+**Fix.** The stop lies after the request. The one exception is for marks that move steadily, do not gain on the clock, are not held back by the site, and would need over 30 s. If a fill's marks end more than a second before its stop, for that reason or because the feeders never came back, the history says `run cut short`.
+
+**Test.** `TestAStopIsNeverSetBeforeItsRequestHoweverLongTheMarksStandStill`, `TestAStopWaitsForSlowFeedersOnlyIfTheyWillSoonGetThere` and `TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort`. The first replaces a test that demanded the stop in the past.
+
+**Cost.** A feeder that lags by a steady few seconds takes as much longer to stop. A feeder that is not connected still has only 5 s after the stop.
