@@ -24,6 +24,14 @@ func (l *Ledger) Heard(beat *api.Heartbeat, now time.Time) {
 	l.orders.Heard(beat, now)
 }
 
+// StartRun starts a run as runControl does, but no fill under a number that a readout knows for another.
+func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now time.Time) (api.Run, error) {
+	if err := l.recovery.known.refuseGoingBack(l.fills); err != nil && l.commits.current() {
+		notReady = err
+	}
+	return l.runControl.StartRun(who, request, notReady, now)
+}
+
 // beyond returns a readout that knows of a fill which a ledger lacks, or "".
 func (k knownRuns) beyond(fs *fills) (readout string) {
 	newest := api.Epoch{Run: fs.newestNumber()}

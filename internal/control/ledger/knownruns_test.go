@@ -57,7 +57,12 @@ func TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain(t *testing.T) {
 			backup = nil
 		}
 		r.restore(backup)
-		r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
+		r.needsLoseData("readout-0 has taken a run 2", func() {
+			r.Heard(&beat, r.clock)
+			if run, err := r.StartRun("op", api.StartRun{Block: time.Second}, nil, r.clock); err == nil {
+				t.Fatalf("with a disk that is %s, run %d starts again", disk, run.Number)
+			}
+		})
 		if r.Orders().Epoch().Lacks(beat.Knows) {
 			t.Errorf("with a disk that is %s, a readout at %+v refuses orders of %+v", disk, beat.Knows, r.Orders().Epoch())
 		}
