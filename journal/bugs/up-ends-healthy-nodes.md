@@ -8,6 +8,6 @@
 
 **Fix.** A store that is alive counts as up, and `up` uses the nodes' certificate. If a node of a site or of a used cluster does not start or get ready, `up` says so and keeps the others running. It still fails if none runs, or if the cluster is new.
 
-**Tests.** `TestAStoreWithAFullDiskIsUp`, and the end of `TestOneUserIsRevokedWhileTheSiteRuns`.
+**Tests.** `TestAStoreWithAFullDiskIsUp`, `TestUpKeepsItsOtherNodesWhenOneDoesNotStart`, and the end of `TestOneUserIsRevokedWhileTheSiteRuns`.
 
 **Cost.** The history has `node` for the menu that `up` offers a new cluster.
