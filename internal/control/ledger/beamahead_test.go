@@ -28,7 +28,7 @@ func TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher(t *testing
 		f := r.fills.get(1)
 		start := f.start
 		f.start = start.Add(-step) // as a load dates it after the step
-		for range 2 {
+		for range 3 {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
 			_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
@@ -49,4 +49,17 @@ func TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort(t *testing.T) {
 	r.end(0)
 	r.pass(time.Second)
 	r.wantInHistory("run cut short", "before the stop")
+}
+
+func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(time.Minute)
+	start := r.fills.get(1).start
+	for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
+		r.must(err)
+	}
+	if off := r.fills.get(1).start.Sub(start); off != 0 {
+		t.Errorf("its beam time is off by %v", off)
+	}
 }

@@ -13,19 +13,21 @@ func ClockIsTruer(other, own, marks, slack time.Duration) bool {
 
 // HeardClock follows the readings that a dispatcher sends. Its zero value has heard none.
 type HeardClock struct {
-	start time.Time // the fill's, by the last reading
+	// start is the fill's start by the readings since the one in since.
+	start time.Time
+	since time.Duration
 }
 
-// Start takes a reading, and returns the fill's start: by that reading if it is truer, and otherwise own. Two readings
-// in a row must agree, since one may have been held up on its way. A reading of 0 is none.
+// Start takes a reading, and returns the fill's start: by that reading if it is truer, and otherwise own. Readings must
+// have kept pace with this process's clock for a while, which those that were held up or repeated do not. A reading of 0 is none.
 func (h *HeardClock) Start(now, own time.Time, reading, marks, slack time.Duration) time.Time {
-	const agreement = 250 * time.Millisecond
-	if reading == 0 {
-		return own
-	}
-	before := h.start
-	if h.start = now.Add(-reading); h.start.Sub(before).Abs() <= agreement && ClockIsTruer(reading, now.Sub(own), marks, slack) {
-		return h.start
+	const agreement, watched = 200 * time.Millisecond, 450 * time.Millisecond
+	switch start := now.Add(-reading); {
+	case reading == 0:
+	case start.Sub(h.start).Abs() > agreement:
+		h.start, h.since = start, reading
+	case reading-h.since >= watched && ClockIsTruer(reading, now.Sub(own), marks, slack):
+		return start
 	}
 	return own
 }
