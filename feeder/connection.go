@@ -86,9 +86,9 @@ func (c *connection) serve(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	group.Go(c.listen)
 	group.Go(func() error {
-		h := board.Hello{FirstBoard: uint16(c.FirstBoard), Boards: uint16(c.Boards), Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1))}
+		h := board.Hello{FirstBoard: uint16(c.FirstBoard), Boards: uint16(c.Boards), Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1)), Flags: board.Notices}
 		if c.Synthetic {
-			h.Flags = board.Synthetic
+			h.Flags |= board.Synthetic
 		}
 		hello := board.Encode(board.KindHello, []byte(board.Magic), uint32(board.Version), h)
 		var err error

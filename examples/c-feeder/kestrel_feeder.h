@@ -31,6 +31,7 @@
 
 enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
 enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
+enum { KESTREL_WANTS_NOTICES = 2 };
 
 struct kestrel_ring {
   char magic[4];
@@ -290,7 +291,7 @@ static inline bool kestrel_receive(struct kestrel_feeder *f) {
 // kestrel_attach returns a connection on which the ring has been handed over, or -1.
 static inline int kestrel_attach(struct kestrel_feeder *f) {
   struct { struct kestrel_header header; char magic[4]; uint32_t version; uint16_t first_board, boards, lane, lanes; uint64_t flags; }
-      hello = {{KESTREL_HELLO, 24}, {'K', 'B', 'R', 'D'}, 2, f->first_board, f->boards, 0, 1, 0};
+      hello = {{KESTREL_HELLO, 24}, {'K', 'B', 'R', 'D'}, 2, f->first_board, f->boards, 0, 1, KESTREL_WANTS_NOTICES};
   union { struct cmsghdr header; char room[CMSG_SPACE(sizeof f->file)]; } rights = {
       {.cmsg_len = CMSG_LEN(sizeof f->file), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS}};
   memcpy(CMSG_DATA(&rights.header), &f->file, sizeof f->file);

@@ -49,8 +49,11 @@ type Hello struct {
 // MaxLanes bounds the connections that share one board's events.
 const MaxLanes = 64
 
-// Synthetic is the flag of a feeder that serves the runs which are not external.
-const Synthetic = 1
+// The flags of a hello.
+const (
+	Synthetic = 1 // the feeder serves the runs which are not external
+	Notices   = 2 // it knows KindNotice
+)
 
 // Mark is a feeder's statement that the events of a run before the beam time BeamNs are exactly those with IDs below
 // NextID. Version 1 of the protocol has no Run.

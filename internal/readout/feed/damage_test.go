@@ -236,12 +236,13 @@ func TestAnEventThatIsTooLargeIsDeadTimeAndCostsNoOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFed(t)
 			c := send(f)
-			for c.notices == "" || c.status.TakenID < 3 {
+			asked := !strings.HasSuffix(name, "version 1") // which has no way to ask for notices
+			for asked && c.notices == "" || c.status.TakenID < 3 {
 				if r := c.receive(); r != nil {
 					t.Fatal(r)
 				}
 			}
-			if !strings.Contains(c.notices, "event 1 ") || !strings.Contains(c.notices, "8 MiB") {
+			if told := strings.Contains(c.notices, "event 1 ") && strings.Contains(c.notices, "8 MiB"); told != asked {
 				t.Errorf("the feeder is told %q", c.notices)
 			}
 			f.wantGivenUp(ids.Of(ids.One(1)))

@@ -71,5 +71,8 @@ func (f *session) notice() []byte {
 	why := f.untold.Swap(nil)
 	f.noticed = time.Now()
 	slog.Warn("passed over a feeder's mistake", "first_board", f.hello.FirstBoard, "boards", f.hello.Boards, "error", why)
+	if !f.hearsNotices {
+		return nil
+	}
 	return board.Encode(board.KindNotice, why.Code, []byte(why.Text))
 }

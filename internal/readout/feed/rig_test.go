@@ -103,7 +103,7 @@ func (f *fed) read(first, end uint64, each func(id uint64, record []byte)) (over
 }
 
 func hello2(firstBoard, boards, lane, lanes uint16) []byte {
-	return board.Encode(board.KindHello, []byte(board.Magic), uint32(2), board.Hello{FirstBoard: firstBoard, Boards: boards, Lane: lane, Lanes: lanes})
+	return board.Encode(board.KindHello, []byte(board.Magic), uint32(2), board.Hello{FirstBoard: firstBoard, Boards: boards, Lane: lane, Lanes: lanes, Flags: board.Notices})
 }
 
 func mark2(run uint64, beamNs int64, id uint64) []byte {

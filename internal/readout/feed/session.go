@@ -33,8 +33,9 @@ type session struct {
 	hello    board.Hello
 	ring     *sharedRing // nil on TCP
 	// untold is a mistake that has not been reported to the feeder yet. It is sent noticePeriod after the last notice.
-	untold  atomic.Pointer[board.Refusal]
-	noticed time.Time
+	untold       atomic.Pointer[board.Refusal]
+	noticed      time.Time
+	hearsNotices bool // a feeder that has not asked for them may take one for a status
 
 	// mu is held while a message is taken, and while the ring is read.
 	mu      sync.Mutex
@@ -96,6 +97,7 @@ func (f *session) greet() error {
 	if err := f.readHello(start, rawio.Reader(f.conn), file != nil); err != nil {
 		return err
 	}
+	f.hearsNotices, h.Flags = h.Flags&board.Notices != 0, h.Flags&^board.Notices
 	if h.Boards == 0 {
 		h.FirstBoard, h.Boards = uint16(f.FirstBoard), uint16(f.Boards)
 	}
