@@ -43,10 +43,16 @@ func storageAlarms(o *observation) {
 	o.raiseIf(o.Storage.Gone > 0, api.Critical, "data_destroyed",
 		o.Storage.Loss(),
 		"Keep the stores' disks as they are. `kestrel history` names the segments and their blocks.")
-	if o.waking && o.ledger.Unchecked == "" { // the ledger takes control's own absence for the stores' silence, until they call again
-		return
+	// The ledger takes control's own absence for the stores' silence, until they call again, so no alarm begins
+	// meanwhile. One that was raised must go on, since its end tells the crew that another rack may be taken down.
+	credible := func(name string) bool {
+		if !o.waking || o.ledger.Unchecked != "" {
+			return true
+		}
+		raised, _ := o.logbook.Raised(name)
+		return raised
 	}
-	o.raiseIf(o.Storage.Unreachable > 0, api.Critical, "data_unreachable",
+	o.raiseIf(o.Storage.Unreachable > 0 && credible("data_unreachable"), api.Critical, "data_unreachable",
 		fmt.Sprintf("%d segments have no intact copy on a store that answers", o.Storage.Unreachable),
 		"Bring the silent stores back. Only if their disks are destroyed, write them off with `kestrel node absent`.", silentStores...)
 	message := "The only result on some events may be on a store that is silent or full, and their blocks wait for it: " + someOf(o.Backlog.Awaited)
@@ -54,8 +60,8 @@ func storageAlarms(o *observation) {
 	if o.ledger.Unchecked != "" {
 		message, action = "Nothing can be read or started: "+o.ledger.Unchecked, o.ledger.UncheckedAction
 	}
-	o.raiseIf(len(o.Backlog.Awaited) > 0, api.Critical, "store_awaited", message, action, api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
-	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil, api.Warning, "under_replicated",
+	o.raiseIf(len(o.Backlog.Awaited) > 0 && credible("store_awaited"), api.Critical, "store_awaited", message, action, api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
+	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), api.Warning, "under_replicated",
 		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated),
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
 }

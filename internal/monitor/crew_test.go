@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -287,4 +288,18 @@ func TestAnAlgorithmThatIsOnlySlowHasNotFailed(t *testing.T) {
 	r.ledger.Failing = []Failing{slow}
 	r.pass(1, nil)
 	r.shows(takingData, view.Warning, "algorithm_slow")
+}
+
+func TestControlsAbsenceIsNoAllClear(t *testing.T) {
+	for name, returns := range map[string]func(*rig){"paused": func(*rig) {}, "killed": (*rig).elect} {
+		r := newRig(t)
+		r.ledger.Status.Storage.UnderReplicated = 5
+		r.pass(5, nil)
+		r.now = r.now.Add(16 * time.Second)
+		returns(r)
+		r.lookNow()
+		if !slices.ContainsFunc(r.last.Alarms, func(a api.Alarm) bool { return a.Name == "under_replicated" }) {
+			t.Errorf("%s: copies are still missing, and the alarms are %+v", name, r.last.Alarms)
+		}
+	}
 }

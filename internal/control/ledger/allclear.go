@@ -48,7 +48,8 @@ type allClear struct {
 	claims      *claims
 	mirrors     *mirrors
 
-	sweep sweep
+	sweep  sweep
+	riskAt time.Time // when this leader last withdrew the all-clear
 }
 
 // Scrub asks every store to verify all its segments, and returns the number of this scrub.
@@ -78,7 +79,7 @@ func (ac *allClear) noteRisk(st *store) {
 	if ac.beginSweep(); !ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
 	}
-	ac.head.AtRisk = true
+	ac.head.AtRisk, ac.riskAt = true, ac.now
 	ac.saveHead()
 }
 
@@ -198,6 +199,10 @@ func (ac *allClear) storage() api.Storage {
 	ac.volumes.countFiled(&s)
 	unknown := ac.unswept()
 	if !ac.members.allInventoried() {
+		unknown = max(unknown, 1)
+	}
+	// What befell one store may have befallen its whole rack, and the others count as live for some seconds yet.
+	if slices.ContainsFunc(ac.members.stores, func(st *store) bool { return st.live && st.heard.Before(ac.riskAt) }) {
 		unknown = max(unknown, 1)
 	}
 	if s.Unchecked += unknown; ac.head.AtRisk && s.Unchecked > 0 {

@@ -323,3 +323,31 @@ func TestAStoreThatCannotSealIsAwaitedIfItMayHaveALastCopy(t *testing.T) {
 	}
 	r.wantAwaited("store-0")
 }
+
+func TestAResultWhoseStoreHasFallenSilentBeforeItsCommitIsMadeAgain(t *testing.T) {
+	r, task := leased(t, 2)
+	commit, _ := r.perform(task, 2, 3)
+	r.disks[2].silent = true
+	for progress := range uint64(10) {
+		r.pass(time.Second)
+		r.must(r.Renew(api.Renewal{Lease: task.Lease, Progress: progress}, r.clock))
+	}
+	if storage := r.Status(r.clock).Storage; !storage.AllClear(0) {
+		t.Fatalf("storage is %+v", storage)
+	}
+	if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrLeaseLost) {
+		t.Fatalf("after the all-clear, a commit of one copy gave %v", err)
+	}
+}
+
+func TestTheAllClearWaitsForTheRestOfALostRack(t *testing.T) {
+	r, archive := archived(t)
+	r.pass(5 * time.Second)
+	r.disks[3].wipe()
+	r.disks[0].silent = true // wiped too, and slower to start
+	for range 100 {
+		if r.pass(TickPeriod); r.Status(r.clock).Storage.UnderReplicated == 0 && len(r.holders(archive)) < 3 {
+			t.Fatalf("the all-clear is given with the archive on stores %v", r.holders(archive))
+		}
+	}
+}

@@ -36,14 +36,14 @@ func (re *results) Commit(commit api.Commit, now time.Time) error {
 	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.current() {
 		return api.ErrLeaseLost
 	}
-	// A store that has restarted since the lease began may have lost its copy of the output. The inputs must not be
-	// deleted while the output has only one copy.
+	// A store that has restarted or fallen silent since the lease began may have lost its copy of the output, and the
+	// all-clear may have been given since. The inputs must not be deleted while the output has only one copy.
 	unsure := func(name string) bool {
 		m := re.members.byName[name]
-		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease)
+		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease || m.store.silentAt.After(held.began))
 	}
 	if held.seg == nil && !re.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
-		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted or retired"}, now)
+		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted, fallen silent or retired"}, now)
 		return api.ErrLeaseLost
 	}
 	written := byBlock{}
