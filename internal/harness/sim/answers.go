@@ -44,7 +44,7 @@ func (c *checker) shown(sources []api.Source, pastEnd bool) {
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
 	switch {
-	case lossOf(v) > e.worst:
+	case lossOf(v) > c.mayLose(e):
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
@@ -211,7 +211,7 @@ func (c *checker) finish(s survey) {
 			}
 		}
 		for id := range end {
-			if e := c.event(run.Number, id); !e.decided && (e.released && e.worst < allLost || !c.mayEndShort(run.Number, id)) {
+			if e := c.event(run.Number, id); !e.decided && (e.released && c.mayLose(e) < allLost || !c.mayEndShort(run.Number, id)) {
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			}
 			c.maskRecorded(run, id)

@@ -104,6 +104,15 @@ type history struct {
 	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
 }
 
+// mayLose is the greatest loss with which a released event may end. Once stores in two racks have lost their disks, the
+// ledger may be unable to rule out that they had an event whole, and an incomplete one is then dead time.
+func (c *checker) mayLose(e *history) loss {
+	if e.worst == fragmentsLost && c.w.twoRacksLost {
+		return allLost
+	}
+	return e.worst
+}
+
 func newChecker(w *world) *checker {
 	return &checker{
 		changes: map[uint32]int{}, sessions: map[uint32][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
@@ -222,7 +231,7 @@ func (c *checker) deleted(id segment.ID) {
 		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
 			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held && !e.transferred
 			keeps := func(s *segmentHistory) bool { return s.judged[run].Has(id) && (!saved || s.content.holds(run, id)) }
-			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {
+			if v.Reason != parcel.DeadTime && (saved || e.released && c.mayLose(e) < allLost) && !slices.ContainsFunc(left, keeps) {
 				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, run, saved)
 			}
 		})
