@@ -47,7 +47,7 @@ func (mr *mirrors) checkCurrent() {
 	if mr.commits.current() || mr.commits.Stale != "" {
 		return
 	}
-	if missing := mr.staleCheck.unheard(mr.staleCheck.reports); len(missing) > 0 {
+	if missing := mr.staleCheck.unheard(mr.staleCheck.reports, false); len(missing) > 0 {
 		if slices.ContainsFunc(missing, func(st *store) bool { return st.live }) {
 			mr.commits.keepWaiting() // some of them have not yet had time to call
 		}

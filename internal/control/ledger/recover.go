@@ -189,7 +189,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			st.live = known && r.members.stores[at].live
 		}
 	}
-	missing, back := found.staleCheck.unheard(reports), r.goesBack(found)
+	missing, back := found.staleCheck.unheard(reports, true), r.goesBack(found)
 	switch {
 	case len(missing) > 0 && (!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(missing)

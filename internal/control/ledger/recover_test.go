@@ -542,3 +542,28 @@ func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldMirrorDoesNotExcuseTheStoresThatItHasAsSilent(t *testing.T) {
+	r := newRig(t, 2)
+	silence := func(racks ...int) {
+		for _, d := range r.disks {
+			d.silent = slices.Contains(racks, d.node.Rack)
+		}
+		r.pass(2 * SilentAfter)
+	}
+	silence(1)
+	silence(2)
+	r.PutMenu("op", api.Menu{Version: "late"}, r.clock)
+	r.pass(time.Second)
+	for _, d := range r.disks {
+		d.silent = d.node.Rack != 2
+	}
+	r.restore(nil)
+	if state, _ := r.tryRecover(api.Recover{}); state.Done || len(state.Awaited) != 4 {
+		t.Fatalf("with two racks silent the recovery is at %+v", state)
+	}
+	silence(0)
+	if r.recover(); len(r.Menus()) != 2 {
+		t.Errorf("the menus are %+v", r.Menus())
+	}
+}

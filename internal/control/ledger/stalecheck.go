@@ -42,7 +42,9 @@ func (sc *staleCheck) hasMark(word storeReport) bool {
 // has recorded as silent is still given time to call, since it may have returned after the backup that this ledger came
 // from. If a store has restarted, it may have an old disk, so all the others are given time to answer. On a new site
 // all stores must answer, because a new site looks just like a used one whose only mirror is silent.
-func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
+//
+// A mirror may be of any age, so for a ledger that comes from one, no record of silence excuses a store.
+func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (missing []*store) {
 	doubtful, restarted := map[int]bool{}, false
 	for _, st := range sc.members.stores {
 		switch word, answered := reports[st.Node.Index]; {
@@ -54,7 +56,7 @@ func (sc *staleCheck) unheard(reports map[int]storeReport) (missing []*store) {
 			if word.Mark.Era == 0 && word.Copy.Era == 0 && (sc.commits.At.Era != 0 || sc.commits.New) {
 				doubtful[st.Node.Rack] = true
 			}
-		case !st.Silent || st.live:
+		case !st.Silent || st.live || fromMirror:
 			missing, doubtful[st.Node.Rack] = append(missing, st), true
 		}
 	}
@@ -69,7 +71,7 @@ func (sc *staleCheck) unchecked() []string {
 	if sc.commits.current() || sc.commits.Stale != "" || !sc.commits.stalled(sc.now) {
 		return nil
 	}
-	return namesOf(sc.unheard(sc.reports))
+	return namesOf(sc.unheard(sc.reports, false))
 }
 
 // note takes a store's report.

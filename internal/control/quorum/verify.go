@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -47,6 +48,9 @@ func (d disk) verify(path string) (members map[string]uint64, err error) {
 	defer func() { _ = db.Close() }() // only read
 	members = map[string]uint64{}
 	return members, db.View(func(tx *bolt.Tx) error {
+		if err := verifyBuckets(tx); err != nil {
+			return err
+		}
 		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
 			if err := d.verifyRecords(revisions); err != nil {
 				return err
@@ -58,6 +62,16 @@ func (d disk) verify(path string) (members map[string]uint64, err error) {
 			members[member.Name] = uint64(member.ID)
 			return err
 		})
+	})
+}
+
+// verifyBuckets finds a damaged name, under which etcd would go on with an empty bucket.
+func verifyBuckets(tx *bolt.Tx) error {
+	return tx.ForEach(func(name []byte, _ *bolt.Bucket) error {
+		if !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return bytes.Equal(b.Name(), name) }) {
+			return fmt.Errorf("%q is the name of no bucket", name)
+		}
+		return nil
 	})
 }
 
@@ -97,6 +111,12 @@ func (d disk) verifyRecords(revisions *bolt.Bucket) error {
 	}
 	if err != nil {
 		return err
+	}
+	newest, _ := revisions.Cursor().Last() // with a sum, the newest revision is never compacted away
+	for _, key := range [][]byte{schema.ScheduledCompactKeyName, schema.FinishedCompactKeyName} {
+		if sum != nil && bytes.Compare(revisions.Tx().Bucket(schema.Meta.Name()).Get(key), newest) > 0 {
+			return fmt.Errorf("%s is past the newest revision", key)
+		}
 	}
 	return records.matches(sum)
 }

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// flip changes one bit of some text, wherever a member's database has it. The member may be running.
+// flip changes one bit in or after some text, wherever a member's database has it. The member may be running.
 func flip(t *testing.T, m *Member, text string, at int) {
 	t.Helper()
 	if server := m.running(); server != nil {
@@ -34,7 +34,7 @@ func flip(t *testing.T, m *Member, text string, at int) {
 	}
 	for offset := range file {
 		if bytes.HasPrefix(file[offset:], []byte(text)) {
-			_, err := f.WriteAt([]byte{text[at] ^ 1}, int64(offset+at))
+			_, err := f.WriteAt([]byte{file[offset+at] ^ 1}, int64(offset+at))
 			must(t, err)
 		}
 	}
@@ -173,5 +173,26 @@ func TestRaftSendsOnlyASoundDatabase(t *testing.T) {
 				c.await("a sound copy", func() bool { return holds(m) })
 			}
 		})
+	}
+}
+
+func TestDamageToEtcdsOwnRecordsIsFound(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	m := newLoneMember(t, s.Site)
+	terms(t, m, func(ctx context.Context, store Store) {
+		must(t, store.Commit(ctx, precious, nil))
+		_, err := m.running().Compact(ctx, &pb.CompactionRequest{Revision: m.running().KV().Rev(), Physical: true})
+		must(t, err)
+	})
+	stopped := newLoneMember(t, s.Site)
+	for text, at := range map[string]int{"members_removed": 3, "finishedCompactRev": len("finishedCompactRev") + 2} {
+		file, err := os.ReadFile(filepath.Join(m.config.Dir, "etcd/member/snap/db"))
+		must(t, err)
+		flip(t, stopped, text, at)
+		if _, err := stopped.openDisk(); !errors.Is(err, errDamaged) {
+			t.Errorf("a bit in %s gave %v", text, err)
+		}
+		must(t, os.WriteFile(filepath.Join(m.config.Dir, "etcd/member/snap/db"), file, 0o600))
 	}
 }

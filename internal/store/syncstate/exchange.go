@@ -190,7 +190,7 @@ func (a *State) advanceRound() {
 		return
 	}
 	maps.DeleteFunc(r.open, func(file string, _ bool) bool { return !a.open[file] })
-	if len(r.open) > 0 {
+	if len(r.open) > 0 || a.inventory.due { // the replies to an inventory show which accepted segments the ledger has forgotten
 		return
 	}
 	owed := func(id segment.ID) bool { return a.is(id, listed, undescribed, unsettled, damaged) }

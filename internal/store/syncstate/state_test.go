@@ -165,3 +165,20 @@ func TestAReplySaysNothingOfACopyThatWasSealedSinceItsRequest(t *testing.T) {
 	same(t, "to delete", a.ToDelete(), nil)
 	same(t, "offers", len(a.Request().Offers), 2)
 }
+
+// A recovered ledger may have forgotten segments that an earlier one accepted.
+func TestRoundWaitsForTheLastPageOfAnInventory(t *testing.T) {
+	a, orders := New(), api.StoreOrders{Inventory: 1, Round: 4}
+	for name := range uint64(api.MaxInventoryPage + 1) {
+		a.Found(segment.ID{Name: name})
+		orders.Accepted = append(orders.Accepted, segment.ID{Name: name})
+	}
+	call(a, api.StoreOrders{Accepted: orders.Accepted})
+	orders.Accepted = orders.Accepted[:api.MaxInventoryPage]
+	for range 5 {
+		same(t, "before the forgotten one is offered", call(a, orders).Offered, 0)
+	}
+	a.Described(segment.ID{Name: api.MaxInventoryPage}, parts)
+	call(a, orders)
+	same(t, "after", a.Request().Offered, 4)
+}
