@@ -440,6 +440,10 @@ func TestARecoveryWaitsForAStoreThatFellSilentWithALaterMirror(t *testing.T) {
 	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
 		t.Fatalf("the recovery gives %+v, %v", state, err)
 	}
+	r.disks[2].silent, r.disks[5].silent = false, false // their rack could have taken commits beside the wiped one
+	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
+		t.Fatalf("with only store-4 silent the recovery gives %+v, %v", state, err)
+	}
 	r.disks[4].silent = false
 	if r.recover(); len(r.Menus()) != 2 {
 		t.Errorf("the menus are %+v", r.Menus())

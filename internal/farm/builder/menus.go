@@ -25,10 +25,10 @@ func (b *Builder) fetchMenu(ctx context.Context, version string) ([]byte, error)
 		}
 	}
 	stored, err := b.Control.Menu(ctx, version)
-	if err != nil {
-		return nil, fmt.Errorf("the backlog needs menu %s, which the readouts lack and control does not give: %w", version, err)
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("the backlog needs menu %s, which the readouts lack and control does not give: %w", version, err)
 	}
-	return stored.Text, nil
+	return stored.Text, err
 }
 
 func (b *Builder) askForMenu(ctx context.Context, readout site.Node, version string) ([]byte, error) {
