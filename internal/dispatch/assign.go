@@ -163,7 +163,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 	assign := wire.Assign{Range: r, Block: block, Skip: stamp.Skip, Age: max(0, now-a.collided), HoldSpill: d.spills.held}
 	assign.Dead = from == fromDead || len(assign.Skip) > 0 && len(assign.Skip) == d.config.Readouts
 	assign.Setting.Menu, assign.Setting.Masked, assign.Cover = stamp.Menu, stamp.Masked, stamp.Cover
-	size := uint64(wire.MaxSliceEvents)
+	size := uint64(wire.MaxDeadEvents)
 	if !assign.Dead {
 		d.follow(d.menus[stamp.Menu])
 		a.step, a.backlog = d.step(), r.First < d.inMemoryFrom(now)

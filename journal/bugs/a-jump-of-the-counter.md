@@ -6,8 +6,10 @@ The skipped IDs were fetched and built one by one, so the fill could not end, an
 
 **Cause.** Only IDs that were given up took the cheap path to dead time.
 
-**Fix.** A readout reports a long range of which it has nothing. A slice that all needed readouts report so asks none of them.
+**Fix.** A readout reports a long range of which it has nothing. A slice that all needed readouts report so asks none of them, and may have 2^24 IDs.
 
 **Test.** `TestIDsOfWhichNoReadoutHasAnythingAreDeadTimeWithoutBeingFetched`.
 
-**Cost.** Each skipped ID still gets a verdict, so a jump of 2^30 takes minutes.
+**Cost.** Calls carry one more range.
+
+**What did not work.** With slices of the usual 16,384 IDs, a jump of 2^30 would still have taken ten minutes. The fill now ends 2 s after its stop.

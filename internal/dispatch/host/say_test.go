@@ -264,5 +264,8 @@ func TestIDsOfWhichNoReadoutHasAnythingAreDeadTimeWithoutBeingFetched(t *testing
 		if dead := r.ids(1, func(b built) bool { return b.Dead }); len(dead.Minus(want)) > 0 || dead.Len() < want.Len()*9/10 {
 			t.Errorf("with %d of 3 readouts lacking %v, %v are dead time", lacking, void, dead)
 		}
+		if long := r.ids(1, func(b built) bool { return b.Range.Len() > jump/2 }); len(long) != len(want) {
+			t.Errorf("with %d of 3 readouts lacking %v, %v are in one slice", lacking, void, long)
+		}
 	}
 }

@@ -46,10 +46,10 @@ func (f *fields) duration() time.Duration { return time.Duration(f.UpTo(1<<63 - 
 
 func (f *fields) text() string { return string(f.Bytes()) }
 
-// slice reads a range of at most MaxSliceEvents IDs.
+// slice reads a range of at most MaxDeadEvents IDs.
 func (f *fields) slice() ids.Range {
 	first := f.Number()
-	r := ids.Range{First: first, End: first + f.UpTo(MaxSliceEvents)}
+	r := ids.Range{First: first, End: first + f.UpTo(MaxDeadEvents)}
 	f.Bad = f.Bad || r.End < first
 	return r
 }

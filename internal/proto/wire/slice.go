@@ -31,6 +31,9 @@ type Assign struct {
 	Release   Release
 }
 
+// MaxDeadEvents is the most IDs in a slice that is Dead, which costs the same however long it is.
+const MaxDeadEvents = 1 << 24
+
 // Append frames the assignment onto dst.
 func (a *Assign) Append(dst []byte) []byte {
 	return appendFrame(dst, KindAssign, func(b []byte) []byte {
@@ -57,6 +60,6 @@ func DecodeAssign(body []byte) (Assign, error) {
 		a.Skip = append(a.Skip, f.count())
 	}
 	a.Release = f.release()
-	f.Bad = f.Bad || a.Range.Empty()
+	f.Bad = f.Bad || a.Range.Empty() || !a.Dead && a.Range.Len() > MaxSliceEvents
 	return a, f.err()
 }
