@@ -54,7 +54,10 @@ func newBlockCommand(o *options) *cobra.Command {
 		Short: "End an open block as damaged, without the results that no store has",
 		Long: `End an open block whose missing results are gone for good. The stores are first asked for all
 that they hold, and the IDs that are still missing become dead time. A result that turns
-up later opens the block again. Once a run has ended, its blocks close so by themselves.`,
+up later opens the block again. Once a run has ended, its blocks close so by themselves.
+
+For a closed block with dead time, it says that no lost store will bring results back, so that
+the block can be freed.`,
 		Example: "  kestrel block close --run 7 1204",
 		Args:    cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) (err error) {

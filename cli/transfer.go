@@ -89,7 +89,7 @@ func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {
 		notice(cmd, "DESTROYED, and so not copied: blocks %s. No store has a copy.", archive.RangesText(result.Destroyed))
 	}
 	if len(result.Kept) > 0 {
-		notice(cmd, "Copied but not freed: blocks %s lack results, which may yet turn up.", archive.RangesText(result.Kept))
+		notice(cmd, "Copied but not freed: blocks %s lack results, which may yet turn up. If theirs is only dead time, `kestrel block close` lets them be freed.", archive.RangesText(result.Kept))
 	}
 	return o.say(cmd, result, "run %d is in %s: %d blocks copied (%.1f MB, %.0f MB/s), %d there already, %d freed",
 		result.Run, result.URL, result.Copied, float64(result.Bytes)/1e6, float64(result.Bytes)/1e6/result.Seconds, result.Resumed, result.Freed)

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 )
 
 // losses are the ways in which a store can lack its files. Each returns the way back.
@@ -110,4 +111,26 @@ func TestABlockIsNotFreedUntilTheResultsThatMayReturnHave(t *testing.T) {
 	r.drain(1, 3)
 	r.drain(1, 3)
 	r.must(r.freeFirstBlock())
+}
+
+func TestABlockInDoubtIsFreedOnTheOperatorsWord(t *testing.T) {
+	r, _ := inDoubt(t, "not mounted", parcel.ProvisionalDead)
+	if err := r.freeFirstBlock(); !errors.Is(err, api.ErrConflict) {
+		t.Fatalf("freeing gave %v", err)
+	}
+	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.pass(time.Second)
+	r.must(r.freeFirstBlock())
+}
+
+func TestAStoreThatNeverLearntItsLedgerDoesNotCountAsEmptied(t *testing.T) {
+	r := newRig(t, 2)
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "new", Rack: 1})
+	r.call(r.disks[6]) // the reply is lost
+	r.disks[6].restart()
+	r.disks[0].wipe()
+	r.cut(1, false)
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 5)
+	r.pass(2 * time.Second)
+	r.wantWinners(0, only)
 }

@@ -95,7 +95,8 @@ func (en *endings) endFill(f *fill, last *api.BlockCut, report api.BlockReport) 
 	en.orders.revise()
 }
 
-// CloseBlock lets an open block end without the IDs that no store offers.
+// CloseBlock lets an open block end without the IDs that no store offers. For a closed block that is in doubt, it is the
+// operator's word that no result will return.
 func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time) error {
 	en.now = now
 	r, err := en.answers.findRun(request.Run)
@@ -110,6 +111,10 @@ func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time)
 	case f.takes(number) && !f.GivenUp.Has(number):
 		en.blocks.giveUp(f, number)
 		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d", r.Number, request.Block))
+	case !f.takes(number) && f.InDoubt.Has(number):
+		f.InDoubt.Remove(ids.One(number))
+		en.fills.save(f)
+		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d, whose dead time may now be freed", r.Number, request.Block))
 	}
 	en.answers.confirm()
 	return nil

@@ -174,7 +174,7 @@ func (mb *membership) applyStanding(st *store) {
 }
 
 // greet begins a session if the store's process is new to this leader.
-func (mb *membership) greet(st *store, boot uint64, empty bool) error {
+func (mb *membership) greet(st *store, boot uint64, tied bool) error {
 	if name := st.Node.Name(); st.Standing == api.Absent {
 		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
@@ -182,6 +182,7 @@ func (mb *membership) greet(st *store, boot uint64, empty bool) error {
 		if st.Boot != boot {
 			st.restarted = mb.next()
 		}
+		empty := !tied && !st.untied && st.Boot != 0
 		unproven := st.Boot != boot && !empty && !mb.allClear.dispensable(st)
 		mb.noteBoot(st, boot, empty)
 		mb.commits.dropMirror(st)
@@ -189,6 +190,7 @@ func (mb *membership) greet(st *store, boot uint64, empty bool) error {
 		st.session = session{begun: true, unproven: unproven, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
 		mb.members.askInventory(st)
 	}
+	st.untied = !tied
 	return nil
 }
 
@@ -196,7 +198,7 @@ func (mb *membership) greet(st *store, boot uint64, empty bool) error {
 func (mb *membership) noteBoot(st *store, boot uint64, empty bool) {
 	if st.Boot != boot {
 		switch {
-		case empty && st.Boot != 0:
+		case empty:
 			mb.allClear.noteLoss(st)
 		case slices.ContainsFunc(mb.fills.list, func(f *fill) bool { return f.concerns(st) }): // it may have its real disk again
 			st.Returned = mb.fills.newestNumber()

@@ -25,6 +25,8 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  api.Room
+	// untied means that its last call lacked the ledger's ID, so another such call does not show that its disk was emptied.
+	untied bool
 	// silentAt is when this leader noticed the store's silence, or zero while it is live.
 	silentAt time.Time
 	// refusal is set if the last call from its address was refused. It then counts as silent, and gets no writes.

@@ -95,7 +95,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 		}
 		return api.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
-	if err := sy.membership.greet(st, sync.Boot, sync.Ledger == ""); err != nil {
+	if err := sy.membership.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return api.StoreOrders{}, err
 	}
 	reply := api.StoreOrders{Ledger: sy.head.ID}
