@@ -60,7 +60,7 @@ var plantedBugs = []plantedBug{
 	{"a segment is deleted before its replacement is mirrored", "control/ledger/stores.go", "ordered && after <= safe", "ordered && after+safe >= 0"},
 	{"one mirror is enough", "control/ledger/members.go", "min(ms.racksWithout(nil), 2)", "1"},
 	{"a freed archive is replaced on one rack", "control/ledger/freeing.go", "if !s.onTwoRacks(replica.lasting) {", "if len(s.copies) == 0 {"},
-	{"a run ends where the readouts remember", "control/ledger/ending.go", "cut.End = max(cut.First, cut.End, f.reach[cut.Block])", "cut.End = max(cut.First, cut.End)"},
+	{"a run ends where the readouts remember", "control/ledger/blocks.go", "f.reach[number] = end", "f.reach[number] = 0"},
 	{"an all-clear ignores what is unclaimed", "control/ledger/allclear.go", "unknown := ac.unswept()", "unknown := 0"},
 	{"a mask begins before its ID", "dispatch/host/stamp.go", "max(earliest, floor, change.Begins())", "max(earliest, floor, max(change.Begins(), 8)-8)"},
 	{"a menu changes in an open block", "dispatch/host/stamp.go", "st.menus.splice(st.fixedBlock, menus)", "menus.splice(0, menus)"},
