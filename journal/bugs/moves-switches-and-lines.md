@@ -24,3 +24,5 @@ One end for each moved menu is enough, since every move covers all of the run's 
 **Cost.** One more stored menu for each switch of lines during a move.
 
 **On the way.** The tester's scripts no longer reached their trigger, because the move's trial refused the calibration itself: it raised a yield from 0 to 100. The trial now refuses only what would discard parked events, and warns of the rest.
+
+A later rerun showed that the trial could also refuse a move under beam with "no such segment": stage two had decided the sampled events, and deleted their segment, between two reads. The sample, and that of `menu try`, now follows the block to its new segments (`TestASampleFollowsASegmentThatIsReplacedUnderIt`).

@@ -94,7 +94,7 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run uint32
 			for _, share := range c.Shares {
 				chosen := s.choose(share.Menu, &share.Sheet, share.Sheet.IDs())
 				reading.Go(func() error {
-					return s.read(ctx, share.Menu, &share.Sheet, detector.Boards, chosen, reader.Scan(ctx, c, chosen))
+					return s.read(ctx, share.Menu, &share.Sheet, detector.Boards, chosen, following(ctx, reader, c, choice, chosen))
 				})
 			}
 			if s.left == 0 {
@@ -106,6 +106,31 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run uint32
 		err = nil
 	}
 	return cmp.Or(reading.Wait(), err)
+}
+
+// following scans the wanted events of a block that stage two may be working on. If their segment is replaced
+// meanwhile, it goes on with those of them that are still of the choice.
+func following(ctx context.Context, reader *archive.Reader, c *archive.Contents, choice archive.Choice, wanted ids.Set) parcel.Events {
+	return func(take func(parcel.Stored) error) error {
+		left := wanted.Clone()
+		var refusal error
+		err := reader.Scan(ctx, c, wanted)(func(e parcel.Stored) error {
+			left.Remove(ids.One(e.ID))
+			refusal = take(e)
+			return refusal
+		})
+		for b := c.Block; err != nil && refusal == nil; {
+			var moved bool
+			if b, moved = reader.Moved(ctx, b); !moved {
+				break
+			}
+			var now *archive.Contents
+			if now, err = reader.Read(ctx, b, choice); err == nil {
+				return following(ctx, reader, now, choice, left)(take)
+			}
+		}
+		return err
+	}
 }
 
 func (s *sample) readFiles(ctx context.Context, paths []string) error {
