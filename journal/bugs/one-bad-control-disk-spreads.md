@@ -9,8 +9,9 @@ A restarting member replaced its own database with an unchecked copy, so all mem
 **Fix.** Each commit also stores the number of records and the sum of their hashes. A database is verified at a member's start, before it leads, and before it replaces another. That includes the one that raft itself sends to a slow follower.
 A member whose copy is refused verifies itself, leaves the quorum and copies a sound one. It is told only once the caller is back, since the quorum may need it until then.
 A database of an earlier release has no sum until its first commit. Until then its records' checksums and its keys are checked.
+A tester of the fix then flipped a bit in etcd's own entry for the cluster's version, which spread as before. Those few entries are now checked for their form.
 
-**Tests.** `TestADamagedDatabaseIsNotUsedOrCopied`, `TestADatabaseWithNoSumIsCheckedRecordByRecord`, `TestAMemberWhoseCopyIsRefusedMendsItself`, `TestRaftSendsOnlyASoundDatabase`.
+**Tests.** `TestDamageToEtcdsOwnRecordsIsFound`, `TestADamagedDatabaseIsNotUsedOrCopied`, `TestADatabaseWithNoSumIsCheckedRecordByRecord`, `TestAMemberWhoseCopyIsRefusedMendsItself`, `TestRaftSendsOnlyASoundDatabase`.
 The last two were flaky at first: one read from a server that was closing, and the other probably flipped a page that etcd was rewriting.
 
 **Cost.** One more key in each commit, a pass over the database at each start and copy, and a hash of each record in the leader's memory. Damage on a follower is found only when its database is next used.

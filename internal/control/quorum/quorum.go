@@ -106,7 +106,7 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 	}
 	defer stopServing()
 	for {
-		m.awaitRoom(ctx)
+		m.awaitRoom(ctx, d)
 		if err := m.rejoin(ctx, d); err != nil || ctx.Err() != nil {
 			return err
 		}
@@ -149,7 +149,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
-	group.Go(func() error { return m.keepRoom(ctx, server) })
+	group.Go(func() error { return m.keepRoom(ctx, d) })
 	group.Go(func() error { return m.awaitDamage(ctx, d, server) })
 	group.Go(func() error { return m.serve(ctx, server, lead) })
 	return group.Wait()

@@ -7,9 +7,10 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/util/pace"
@@ -19,34 +20,55 @@ const (
 	roomPause = 50 * time.Millisecond
 	// aheadBytes is how far the database may grow between two looks at the disk.
 	aheadBytes = 32 << 20
-	// A member stops when the disk has no room for the log's next file, and starts only if it has room for two more.
-	stopBelowBytes, startAboveBytes = 72 << 20, 232 << 20
+	// A member stops, and starts again, with so much room beside what it allocates ahead. Both are small, since stores
+	// on the same disk can be emptied only while control runs.
+	stopBelowBytes, startAboveBytes = 4 << 20, 16 << 20
+	// advisedBytes is room for a second set of the log's files, which copying a quorum's state takes, and to spare.
+	advisedBytes = 192 << 20
 )
 
 var errNoRoom = errors.New("the disk is full")
 
-// DiskIsShort reports whether the disk has too little room for this member to restart, or soon will have.
-func (m *Member) DiskIsShort() bool { return m.freeBytes() < startAboveBytes+2*m.DatabaseBytes() }
+// DiskIsShort reports whether the disk has too little room for this member to copy a quorum's state, or soon will have.
+func (m *Member) DiskIsShort() bool { return m.freeBytes() < advisedBytes+2*m.DatabaseBytes() }
+
+// room is what the disk would have left once the log's next file and the database's growth were allocated.
+func (m *Member) room(d disk) int64 {
+	next := wal.SegmentSizeBytes
+	spares, _ := filepath.Glob(filepath.Join(d.config.WALDir(), "*.tmp"))
+	for _, spare := range spares {
+		_, allocated := sizeOf(spare)
+		next -= allocated
+	}
+	size, allocated := sizeOf(d.config.BackendPath())
+	return m.freeBytes() - max(next, 0) - max(size+aheadBytes-allocated, 0)
+}
+
+// sizeOf is a file's length and the bytes that are allocated to it, or zero if there is no such file.
+func sizeOf(path string) (size, allocated int64) {
+	var file unix.Stat_t
+	_ = unix.Stat(path, &file)
+	return file.Size, file.Blocks * 512
+}
 
 // awaitRoom returns once the member can start, or ctx has ended.
-func (m *Member) awaitRoom(ctx context.Context) {
-	if m.freeBytes() < startAboveBytes {
-		m.config.Log.Error("this member takes no part until its disk has room", "dir", m.config.Dir, "bytes_needed", startAboveBytes)
+func (m *Member) awaitRoom(ctx context.Context, d disk) {
+	if room := m.room(d); room < startAboveBytes {
+		m.config.Log.Error("this member takes no part until its disk has more room", "dir", m.config.Dir, "bytes_lacking", startAboveBytes-room)
 	}
-	for m.freeBytes() < startAboveBytes && pace.Sleep(ctx, watchPause) {
+	for m.room(d) < startAboveBytes && pace.Sleep(ctx, watchPause) {
 	}
 }
 
 // keepRoom returns errNoRoom when the server must stop, and nil when ctx ends.
-func (m *Member) keepRoom(ctx context.Context, server *etcdserver.EtcdServer) error {
+func (m *Member) keepRoom(ctx context.Context, d disk) error {
 	var allocatedFor int64
 	for ok := true; ok; ok = pace.Sleep(ctx, roomPause) {
-		if size := server.Backend().Size(); size != allocatedFor {
-			if allocatedFor = size; errors.Is(allocate(server.Cfg.BackendPath(), size+aheadBytes), unix.ENOSPC) {
-				return errNoRoom
-			}
+		if size, _ := sizeOf(d.config.BackendPath()); size != allocatedFor {
+			allocatedFor = size
+			_ = allocate(d.config.BackendPath(), size+aheadBytes) // room counts what is not allocated
 		}
-		if m.freeBytes() < stopBelowBytes {
+		if m.room(d) < stopBelowBytes {
 			return errNoRoom
 		}
 	}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -28,4 +29,17 @@ func TestAMemberWithAFullDiskStepsAsideUntilItHasRoom(t *testing.T) {
 	}
 	full.Store(nil)
 	c.await("the member to return", func() bool { return holds(first.leader) })
+}
+
+// Stores on the same disk keep 256 MiB free at best, and can be emptied only through control.
+func TestAMemberRestartsOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	m := newLoneMember(t, s.Site)
+	terms(t, m, func(ctx context.Context, store Store) { must(t, store.Commit(ctx, precious, nil)) })
+	m.freeBytes = func() int64 { return 120 << 20 }
+	d, err := m.openDisk()
+	if must(t, err); m.room(d) < startAboveBytes {
+		t.Errorf("it lacks %d bytes", startAboveBytes-m.room(d))
+	}
 }

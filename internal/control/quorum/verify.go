@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +20,6 @@ import (
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -46,33 +43,16 @@ func (d disk) verify(path string) (members map[string]uint64, err error) {
 		return nil, err
 	}
 	defer func() { _ = db.Close() }() // only read
-	members = map[string]uint64{}
-	return members, db.View(func(tx *bolt.Tx) error {
-		if err := verifyBuckets(tx); err != nil {
-			return err
-		}
+	err = db.View(func(tx *bolt.Tx) (err error) {
 		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
-			if err := d.verifyRecords(revisions); err != nil {
-				return err
-			}
+			err = d.verifyRecords(revisions)
 		}
-		return tx.Bucket(schema.Members.Name()).ForEach(func(_, record []byte) error {
-			var member membership.Member
-			err := json.Unmarshal(record, &member)
-			members[member.Name] = uint64(member.ID)
-			return err
-		})
-	})
-}
-
-// verifyBuckets finds a damaged name, under which etcd would go on with an empty bucket.
-func verifyBuckets(tx *bolt.Tx) error {
-	return tx.ForEach(func(name []byte, _ *bolt.Bucket) error {
-		if !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return bytes.Equal(b.Name(), name) }) {
-			return fmt.Errorf("%q is the name of no bucket", name)
+		if err == nil {
+			members, err = verifyBookkeeping(tx)
 		}
-		return nil
+		return err
 	})
+	return members, err
 }
 
 // verifyRecords replays etcd's revisions, as its start does, and compares the outcome with the stored sum.

@@ -182,11 +182,17 @@ func TestDamageToEtcdsOwnRecordsIsFound(t *testing.T) {
 	m := newLoneMember(t, s.Site)
 	terms(t, m, func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, precious, nil))
+		for m.running().ClusterVersion() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
 		_, err := m.running().Compact(ctx, &pb.CompactionRequest{Revision: m.running().KV().Rev(), Physical: true})
 		must(t, err)
 	})
 	stopped := newLoneMember(t, s.Site)
-	for text, at := range map[string]int{"members_removed": 3, "finishedCompactRev": len("finishedCompactRev") + 2} {
+	for text, at := range map[string]int{
+		"members_removed": 3, "finishedCompactRev": len("finishedCompactRev") + 2, "clusterVersion3.": len("clusterVersion3"), "consistent_index": 0,
+		`"name":"control-0"`: 9, `{"id":`: 8,
+	} {
 		file, err := os.ReadFile(filepath.Join(m.config.Dir, "etcd/member/snap/db"))
 		must(t, err)
 		flip(t, stopped, text, at)
