@@ -11,3 +11,5 @@ After the clocks were set, a new leader or dispatcher put commands that far ahea
 **Test.** `TestADispatcherWhoseClockWasSteppedTakesTheBeamTimeFromTheReadouts`, `TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher` and `TestEventsAreSpilledByTheirTrueAgeOnceTheClockIsSet`.
 
 **Cost.** Calls and reports have one more number. A step of under 3 s can still delay a command by as much. If the dispatcher and most readouts all restart after a step, nobody knows the old time.
+
+**What did not work.** I first let two readings that agreed set the clock. In the simulation, reports that had been held up alike set the leader's clock back, and commands began in the past. It now takes five in quick succession.

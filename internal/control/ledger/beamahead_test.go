@@ -28,7 +28,7 @@ func TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher(t *testing
 		f := r.fills.get(1)
 		start := f.start
 		f.start = start.Add(-step) // as a load dates it after the step
-		for range 3 {
+		for range 5 {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
 			_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
@@ -56,6 +56,12 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 	r.pass(time.Minute)
 	start := r.fills.get(1).start
 	for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
+		r.must(err)
+	}
+	for range 6 { // two dispatchers take turns, and each report takes 4 s
+		r.pass(2 * time.Second)
+		clock := int64(r.clock.Sub(start) - 4*time.Second)
 		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
 		r.must(err)
 	}

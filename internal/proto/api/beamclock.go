@@ -13,20 +13,27 @@ func ClockIsTruer(other, own, marks, slack time.Duration) bool {
 
 // HeardClock follows the readings that a dispatcher sends. Its zero value has heard none.
 type HeardClock struct {
-	// start is the fill's start by the readings since the one in since.
-	start time.Time
-	since time.Duration
+	// The last readings agree that the fill began at start. They went from since to last.
+	start       time.Time
+	since, last time.Duration
+	readings    int
 }
 
-// Start takes a reading, and returns the fill's start: by that reading if it is truer, and otherwise own. Readings must
-// have kept pace with this process's clock for a while, which those that were held up or repeated do not. A reading of 0 is none.
+// Start takes a reading, and returns the fill's start: by that reading if it is truer, and otherwise own. A reading of 0 is none.
+//
+// Several readings in quick succession must have kept pace with this process's clock. Those that were held up cannot,
+// since a dispatcher sends the next only when the last has arrived, and few dispatchers run at once.
 func (h *HeardClock) Start(now, own time.Time, reading, marks, slack time.Duration) time.Time {
-	const agreement, watched = 200 * time.Millisecond, 450 * time.Millisecond
-	switch start := now.Add(-reading); {
-	case reading == 0:
-	case start.Sub(h.start).Abs() > agreement:
-		h.start, h.since = start, reading
-	case reading-h.since >= watched && ClockIsTruer(reading, now.Sub(own), marks, slack):
+	const agreement, watched, longestGap, leastReadings = 200 * time.Millisecond, 450 * time.Millisecond, time.Second, 5
+	start := now.Add(-reading)
+	switch {
+	case reading == 0 || reading == h.last:
+		return own
+	case start.Sub(h.start).Abs() > agreement || reading-h.last > longestGap:
+		*h = HeardClock{start: start, since: reading}
+	}
+	h.last, h.readings = reading, h.readings+1
+	if h.readings >= leastReadings && reading-h.since >= watched && ClockIsTruer(reading, now.Sub(own), marks, slack) {
 		return start
 	}
 	return own
