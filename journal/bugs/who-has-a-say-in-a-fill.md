@@ -6,7 +6,7 @@ Two masked readouts invented 20 million IDs, one put off a stop by ten minutes o
 
 **Cause.** Each part of the dispatcher had its own list of readouts to leave out, and most had none. The vote took the first pair that agreed. A fill counted as abandoned once half of all feeders had ended, wherever the rest stood.
 
-**Fix.** One rule, `Ballot.Counts`: a readout that is wholly masked, absent or outvoted has no say in the IDs, the ladder, the stop or the end. The first ID, a leap and a disputed boundary need the majority, and in a tie the readout whose marks are ahead of the clock loses. A last mark beyond a later boundary is outvoted too. With no stop, a fill ends without a feeder only if that stands within 0.1 s of the others' end.
+**Fix.** One rule, `Ballot.Counts`: a readout that is wholly masked, absent or outvoted has no say in the IDs, the ladder, the stop or the end. A masked one also goes last in the order of succession. The first ID, a leap and a disputed boundary need the majority, and in a tie the readout whose marks are ahead of the clock loses. A last mark beyond a later boundary is outvoted too. With no stop, a fill ends without a feeder only if that stands within 0.1 s of the others' end.
 
 **Test.** `say_test.go` in `internal/dispatch/host`. `TestWhatOnlyAMaskedReadoutMarksIsNoEvent` replaces a test that demanded dead time for such IDs.
 

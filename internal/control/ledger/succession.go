@@ -134,11 +134,14 @@ func (ms *members) presentFarmNode(index int) *site.Node {
 }
 
 // succession is the order in which the present readouts take over as dispatcher. Those that the site file names come first.
-// The racks then take turns, so that the loss of one leaves a readout near the front.
+// The racks then take turns, so that the loss of one leaves a readout near the front. Those whose boards are all masked
+// may well be switched off, and go last.
 func (ms *members) succession() []int {
 	line, turn, inRack := ms.indexes(site.Readout, true), map[int]int{}, map[int]int{}
 	for _, i := range line {
-		if node := ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node; !node.Dispatcher {
+		if node := ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node; api.AllMasked(node, ms.head.Masked) {
+			turn[i] = len(line) + 1
+		} else if !node.Dispatcher {
 			inRack[node.Rack]++
 			turn[i] = inRack[node.Rack]
 		}

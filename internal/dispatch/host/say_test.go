@@ -269,3 +269,11 @@ func TestIDsOfWhichNoReadoutHasAnythingAreDeadTimeWithoutBeingFetched(t *testing
 		}
 	}
 }
+
+func TestMaskedReadoutsGoLastInLine(t *testing.T) {
+	r := newRig(t, 4)
+	r.maskReadouts(0, 1)
+	if r.run(time.Second); !slices.Equal(r.ledger.Orders().Succession, []int{2, 3, 0, 1}) {
+		t.Errorf("the line is %v", r.ledger.Orders().Succession)
+	}
+}
