@@ -34,7 +34,7 @@ func (b Buffers) Progress(run uint32, fromBlock uint64, count int) (p wire.FillP
 	}
 	p.Boundaries, p.Released = h.Boundaries(fromBlock), h.Released()
 	p.Boundaries = p.Boundaries[:min(count, len(p.Boundaries))]
-	p.Load = wire.Load{SpillFill: h.SpillFill(), Void: h.Void()}
+	p.Load = wire.Load{SpillFill: h.SpillFill(), Void: h.Void(), Recalled: h.Recalled()}
 	p.Load.Oldest, p.Load.Age, p.Load.MemoryFill = h.Oldest()
 	if h.Paced() {
 		p.Load.MemoryFill = 0

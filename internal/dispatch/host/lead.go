@@ -196,7 +196,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 }
 
 // inherit adopts the readouts' reports of changes that reached other dispatchers late. It ignores a report that goes
-// beyond the vote, so that a wrong mark cannot postpone a change.
+// beyond the vote and that no other readout bears out, so that a wrong mark cannot postpone a change.
 func (t *tracker) inherit() {
 	for i := range t.readouts {
 		for _, missed := range t.readouts[i].missed {
@@ -204,11 +204,25 @@ func (t *tracker) inherit() {
 			if missed.Menu {
 				reached = uint64(len(t.vote.Boundaries))
 			}
-			if !t.readouts[i].Outvoted && missed.Until <= reached {
+			if missed.Until > reached {
+				missed.Until = t.seconded(i, missed)
+			}
+			if !t.readouts[i].Outvoted && missed.Until > 0 {
 				t.stamps.inherit(missed)
 			}
 		}
 	}
+}
+
+// seconded is how much of one readout's report the next that has such a report bears out, or 0.
+func (t *tracker) seconded(readout int, missed wire.Missed) uint64 {
+	for step := 1; step < len(t.readouts); step++ {
+		f := &t.readouts[(readout+step)%len(t.readouts)]
+		if at := slices.IndexFunc(f.missed, func(m wire.Missed) bool { return m.Menu == missed.Menu && m.Change == missed.Change }); at >= 0 && !f.Outvoted {
+			return min(missed.Until, f.missed[at].Until)
+		}
+	}
+	return 0
 }
 
 func (l *lead) step(now time.Time) {

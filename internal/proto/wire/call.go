@@ -179,6 +179,8 @@ type Load struct {
 	HeldUp bool
 	// Void is a long range of unreleased IDs of which the readout has nothing, or is empty.
 	Void ids.Range
+	// Recalled is the ID of the newest mark that an earlier process had saved.
+	Recalled uint64
 }
 
 // Append appends the call as a frame.

@@ -142,6 +142,13 @@ func (buf *Buffer) Resumed() (resumed, ended bool) {
 	return buf.index.Recalled().Started, buf.index.Recalled().Ended
 }
 
+// Recalled is the ID of the newest mark in an earlier process's journal, or 0.
+func (buf *Buffer) Recalled() uint64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Recalled().NextID
+}
+
 // Head returns the newest mark, and a channel that closes at the next one, or
 // when the run ends or the buffer is closed.
 func (buf *Buffer) Head() (Head, <-chan struct{}) {

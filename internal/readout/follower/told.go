@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -47,7 +48,11 @@ func (all toldByKnown) before(change int, tenure uint64) uint64 {
 }
 
 // toldOfFill gives positions as IDs for the changes of mask, and as blocks for those of menu.
-type toldOfFill struct{ masks, menus toldByKnown }
+type toldOfFill struct {
+	masks, menus toldByKnown
+	// unsure is from an earlier process's last saved release to its last saved mark.
+	unsure ids.Range
+}
 
 // recallTold stands in for what an earlier process had told of a fill, once its buffer is open. The releases that it saved
 // were of events that had been built with no more changes of mask than its saved orders had.
@@ -58,14 +63,16 @@ func (f *Follower) recallTold(id wire.FillID) {
 	}
 	if own, open := f.Buffers.Progress(id.Number, 0, 1); open {
 		delete(f.unrecalled, id)
-		f.toldOf(id).masks.note(known, 0, own.Released.Span().End)
+		all := f.toldOf(id)
+		all.unsure = ids.Range{First: own.Released.Span().End, End: own.Load.Recalled}
+		all.masks.note(known, 0, all.unsure.First)
 	}
 }
 
 func (f *Follower) toldOf(id wire.FillID) *toldOfFill {
 	if f.told[id] == nil {
 		maps.DeleteFunc(f.told, func(id wire.FillID, _ *toldOfFill) bool { return f.state.fill(id.Number) == nil })
-		f.told[id] = &toldOfFill{toldByKnown{}, toldByKnown{}}
+		f.told[id] = &toldOfFill{masks: toldByKnown{}, menus: toldByKnown{}}
 	}
 	return f.told[id]
 }
@@ -83,6 +90,9 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 	}
 	for i, change := range open.Masks {
 		if id := all.masks.before(i+1, about.Tenure); id > change.Begins() {
+			if id == all.unsure.First { // it was late then, so releases that were not saved lacked it too
+				id = max(id, all.unsure.End)
+			}
 			missed = append(missed, wire.Missed{Change: i + 1, Until: id})
 		}
 	}
