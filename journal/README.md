@@ -104,3 +104,88 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [offline-runs.md](offline-runs.md): The speed of readers, transfers and algorithms, and the mass peaks.
 - [sites-at-once.md](sites-at-once.md): Why the tests start few sites at a time.
 - [checking-from-outside.md](checking-from-outside.md): What the checker found.
+
+## Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix and its test.
+
+- [promises-since-the-third-release.md](promises-since-the-third-release.md): What the documents promise beyond the third release, and what they dropped.
+- [a-backlog-that-could-have-waited.md](bugs/a-backlog-that-could-have-waited.md): A TCP feeder's events were dropped while there was room.
+- [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
+- [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
+- [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.
+- [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
+- [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
+- [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
+- [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
+- [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
+- [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
+- [a-jump-of-the-counter.md](bugs/a-jump-of-the-counter.md): A jump of the trigger's counter kept the farm busy for hours.
+- [a-lane-outlives-its-connection.md](bugs/a-lane-outlives-its-connection.md): A lane's state outlived its connection.
+- [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
+- [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
+- [a-late-try-stops-the-next-run.md](bugs/a-late-try-stops-the-next-run.md): A late try of `run stop` stopped the next run.
+- [a-leader-that-nodes-could-not-reach-led-for-ever.md](bugs/a-leader-that-nodes-could-not-reach-led-for-ever.md): A leader that nodes could not reach led for ever.
+- [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
+- [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
+- [a-mask-far-ahead.md](bugs/a-mask-far-ahead.md): A mask began far ahead after a takeover.
+- [a-masked-board-in-the-first-step.md](bugs/a-masked-board-in-the-first-step.md): Building in two steps judged on a masked board's hits.
+- [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
+- [a-notice-kills-an-old-feeder.md](bugs/a-notice-kills-an-old-feeder.md): A notice ended feeders that did not know it.
+- [a-readouts-disk-hangs.md](bugs/a-readouts-disk-hangs.md): A readout waited on its disk.
+- [a-replaced-machine-ousts-the-spare.md](bugs/a-replaced-machine-ousts-the-spare.md): A replaced readout machine ousted its spare.
+- [a-round-ends-before-the-inventory.md](bugs/a-round-ends-before-the-inventory.md): A store's round ended before its inventory.
+- [a-short-farm-calls-lines-dead.md](bugs/a-short-farm-calls-lines-dead.md): A short farm calls healthy lines dead.
+- [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
+- [a-sound-line-switched-off.md](bugs/a-sound-line-switched-off.md): A sound line was switched off for the whole site.
+- [a-stepped-clock.md](bugs/a-stepped-clock.md): A stepped clock moved a fill's beam time at the next restart.
+- [a-stop-in-the-past.md](bugs/a-stop-in-the-past.md): A stop ended a fed run in the past.
+- [a-store-is-not-who-it-is-taken-for.md](bugs/a-store-is-not-who-it-is-taken-for.md): A store was not the one it was taken for.
+- [a-stores-old-machine-ousts-it.md](bugs/a-stores-old-machine-ousts-it.md): A store's old machine ousted it.
+- [a-successors-other-boundary.md](bugs/a-successors-other-boundary.md): A successor's boundary differed from the ledger's, and no block closed again.
+- [a-switch-reaches-into-the-spill.md](bugs/a-switch-reaches-into-the-spill.md): A menu switch reached back into the spill.
+- [a-welcome-to-an-old-run.md](bugs/a-welcome-to-an-old-run.md): A welcome to an old run ended the present one.
+- [a-wide-menu-holds-up-the-beam.md](bugs/a-wide-menu-holds-up-the-beam.md): A switch to a wide menu held up the beam.
+- [an-event-that-is-never-decided.md](bugs/an-event-that-is-never-decided.md): An event was never decided.
+- [an-incomplete-verdict-beats-a-whole-one.md](bugs/an-incomplete-verdict-beats-a-whole-one.md): An `incomplete` verdict beat a released, whole result.
+- [an-old-mirror-excuses-silent-stores.md](bugs/an-old-mirror-excuses-silent-stores.md): An old mirror excused the stores that could know more.
+- [c-header-loses-events.md](bugs/c-header-loses-events.md): The C header gives up its ring, and hides an oversized event.
+- [columns-that-change-places.md](bugs/columns-that-change-places.md): Swapping two columns' names changed a stored menu's meaning.
+- [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
+- [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
+- [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
+- [freed-after-the-transfer-ended.md](bugs/freed-after-the-transfer-ended.md): Blocks were freed after `transfer --free` had ended.
+- [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
+- [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
+- [leftovers-of-a-renumbered-node.md](bugs/leftovers-of-a-renumbered-node.md): What a change of numbers left behind.
+- [many-menus-spoil-the-mirror.md](bugs/many-menus-spoil-the-mirror.md): Many menus spoiled every mirror.
+- [menus-outgrow-a-frame.md](bugs/menus-outgrow-a-frame.md): Changes of menu outgrew a frame.
+- [misspelt-key-does-the-opposite.md](bugs/misspelt-key-does-the-opposite.md): A misspelt key does the opposite.
+- [moved-stores-start-empty.md](bugs/moved-stores-start-empty.md): Stores with new addresses start empty beside their data.
+- [moves-switches-and-lines.md](bugs/moves-switches-and-lines.md): A move outlived a switch, and did not outlive a line going off.
+- [names-that-clash-in-an-export.md](bugs/names-that-clash-in-an-export.md): Control took names that clash in an export.
+- [new-entries-oust-joined-stores.md](bugs/new-entries-oust-joined-stores.md): New entries of the site file ousted stores that had joined.
+- [older-copy-withdraws-export.md](bugs/older-copy-withdraws-export.md): An unfinished copy withdraws an export's files.
+- [one-bad-control-disk-spreads.md](bugs/one-bad-control-disk-spreads.md): One flipped bit on one control disk spread to the others.
+- [one-bad-word-from-a-feeder.md](bugs/one-bad-word-from-a-feeder.md): One bad word from a feeder cost far more than itself.
+- [overlapping-spill-records.md](bugs/overlapping-spill-records.md): A second restart dropped spilled events.
+- [own-folder-skips-the-guards.md](bugs/own-folder-skips-the-guards.md): A user's own folder skips the transfer's guards.
+- [raw-names-collide.md](bugs/raw-names-collide.md): A second setting's raw file has another stream's name.
+- [readers-pass-destroyed-blocks.md](bugs/readers-pass-destroyed-blocks.md): `events` and `replay` pass over destroyed blocks.
+- [recalibration-marks-wrong-candidates.md](bugs/recalibration-marks-wrong-candidates.md): A recalibration marks the wrong candidates.
+- [recovery-goes-back.md](bugs/recovery-goes-back.md): A recovery went back behind a known run.
+- [repair-and-the-buffers-room.md](bugs/repair-and-the-buffers-room.md): Repair misjudged the buffer's room.
+- [results-on-two-lost-stores.md](bugs/results-on-two-lost-stores.md): Results that two lost stores brought back were thrown away.
+- [retiring-a-store-at-the-wrong-time.md](bugs/retiring-a-store-at-the-wrong-time.md): `node retire` lost last copies, or stopped all writing.
+- [revoked-users-return-with-an-empty-ledger.md](bugs/revoked-users-return-with-an-empty-ledger.md): Revoked users came back with an empty ledger.
+- [run-start-gives-up-early.md](bugs/run-start-gives-up-early.md): `run start --wait` gives up early.
+- [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
+- [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
+- [the-export-ran-algorithms-unguarded.md](bugs/the-export-ran-algorithms-unguarded.md): The export ran users' algorithms unguarded.
+- [the-fingerprint-fatal.md](bugs/the-fingerprint-fatal.md): An algorithm that exits on the toy's events could change under its version.
+- [transfer-trusts-its-manifest.md](bugs/transfer-trusts-its-manifest.md): A transfer trusts its earlier work.
+- [two-nodes-share-a-number.md](bugs/two-nodes-share-a-number.md): Two nodes shared a number.
+- [up-ends-healthy-nodes.md](bugs/up-ends-healthy-nodes.md): `up` ended healthy nodes.
+- [what-a-time-limit-cannot-tell.md](bugs/what-a-time-limit-cannot-tell.md): Three limits on algorithms that no fix removes.
+- [who-has-a-say-in-a-fill.md](bugs/who-has-a-say-in-a-fill.md): Masked, outvoted and late readouts decided for the whole site.
+- [wide-menus-outgrow-commits-and-requests.md](bugs/wide-menus-outgrow-commits-and-requests.md): Wide menus outgrew commits and requests.

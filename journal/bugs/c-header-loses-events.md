@@ -2,7 +2,7 @@
 
 A driver on `kestrel_feeder.h` lost a whole outage of 13 s under a `readout_buffer` of 60 s, and an event of 9 MiB was filed as `incomplete` in a complete block.
 
-**Found by** the second tester of the clients: `c_feeder_gives_up_early.py` and `c_feeder_hides_oversize.py` in `faults/found/clients/`.
+**Found by** the second tester of the clients, with two scripts that were not kept. They were not rerun after the fix.
 
 **Causes.** The header ended its program after 10 s without a readout, in a run too, and the ring ended with it. For an oversized event it wrote nothing, which reads as silent boards.
 

@@ -2,7 +2,7 @@
 
 Once the site file had been shortened or reordered, a store that got a new address ignored its folder. Control took it for wiped, and closed a waiting backlog as dead time.
 
-**Found by** the second tester of the operator's tools: `moved_stores_start_empty.py` and `reordered_and_moved_stores_lose_backlog.py` in `faults/found/operator2/`.
+**Found by** the second tester of the operator's tools, with two scripts that passed after the fix and were not kept.
 
 **Cause.** A machine's record of addresses kept the old one. So the folder seemed to belong to another store, and the store fell back on its place in the file.
 

@@ -2,7 +2,7 @@
 
 `export --from` an unfinished transfer renamed the sound files of every block that the copy lacked to `*.outdated`.
 
-**Found by** the second tester of the clients: `faults/found/clients/older_copy_withdraws_export.py`.
+**Found by** the second tester of the clients. The script was not kept, and was not rerun after the fix.
 
 **Cause.** A copy shows a block that it lacks as open, and the export took that for a block that a late result had opened again.
 

@@ -2,7 +2,7 @@
 
 With `stage2_calibration`, `ALGORITHM_fired_LINE` marked a candidate that failed the line, in 92 of 446 events, and the export exited 0.
 
-**Found by** the second tester of the clients, with an algorithm that sorts its rows by a calibrated value: `faults/found/clients/recalibration_marks_wrong_candidates.py`.
+**Found by** the second tester of the clients, with an algorithm that sorts its rows by a calibrated value. The script was not kept, and was not rerun after the fix.
 
 **Cause.** Stage one's row numbers were taken for stage two's whenever both tables had the same length. With other lengths the marks were dropped unflagged.
 
