@@ -69,4 +69,6 @@ func TestAFarmOfWhichNoNodeCanRunBothMenusSharesThemOut(t *testing.T) {
 	if !slices.Equal(slices.Compact(menus), []string{"a"}) || len(r.ids(1, under("b"))) == 0 {
 		t.Errorf("the builder that lacks menu b got slices of %v, and the other has built %v under it", menus, r.ids(1, under("b")))
 	}
+	r.builder.cannot = ""
+	r.finish(1)
 }

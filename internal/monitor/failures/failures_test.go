@@ -16,6 +16,19 @@ type rates = map[string]float64
 // watch runs three nodes, which each judge 3,000 events a second and 100 in stage two, and stop failing after 300 s.
 // It returns the first and the last second with a failure that is confirmed, and what was said in the 200th.
 func watch(t *testing.T, farm [3]rates, witnesses int) (first, last int, said Failing) {
+	follow(t, farm, witnesses, func(s int, f Failing) {
+		if !f.Unconfirmed {
+			first, last = cmp.Or(first, s), s
+		}
+		if s == 200 {
+			said = f
+		}
+	})
+	return first, last, said
+}
+
+// follow is watch, but passes on all that is said in each second.
+func follow(t *testing.T, farm [3]rates, witnesses int, each func(second int, f Failing)) {
 	var m Meter
 	for s := range 400 {
 		m.Tick(time.Unix(1e9+int64(s), 0))
@@ -34,15 +47,9 @@ func watch(t *testing.T, farm [3]rates, witnesses int) (first, last int, said Fa
 			if f.Menu != "v" || f.Algorithm != "a" {
 				t.Errorf("named %+v", f)
 			}
-			if !f.Unconfirmed {
-				first, last = cmp.Or(first, s), s
-			}
-			if s == 200 {
-				said = f
-			}
+			each(s, f)
 		}
 	}
-	return first, last, said
 }
 
 const stops, fatal, trials = api.AlgorithmStops, api.AlgorithmFatal, api.AlgorithmTrials
@@ -52,22 +59,27 @@ var panics, latePanics = api.AlgorithmPanics[0], api.AlgorithmPanics[1]
 func TestOnlyAnAlgorithmThatKeepsCrashingOrHangingIsFailing(t *testing.T) {
 	for name, c := range map[string]struct {
 		perS   rates // on each node
-		within int   // seconds; 0 for never
-		slow   bool
+		within int   // seconds until it is named; 0 for never
+		proved int   // seconds until it is confirmed; 0 for never
 	}{
-		"panics on half the beam":           {rates{panics: 1500}, 1, false},
-		"panics in stage two":               {rates{latePanics: 2}, 2, false},
-		"panics rarely":                     {rates{panics: 3}, 0, false},
-		"hangs":                             {rates{stops: 7, fatal: 0.5, trials: 0.5}, 2, false},
-		"hangs more than can be proved":     {rates{stops: 0.334, fatal: 0.334, trials: 0.334}, 14, false},
-		"hangs rarely":                      {rates{stops: 0.03, fatal: 0.06, trials: 0.06}, 0, false},
-		"is only slow":                      {rates{stops: 7, trials: 7}, 0, true},
-		"is slow, and crashes now and then": {rates{stops: 7, fatal: 0.06, trials: 7}, 0, true},
-		"runs out of steps":                 {rates{api.AlgorithmExhausted: 1500}, 0, false},
+		"panics on half the beam":           {rates{panics: 1500}, 1, 1},
+		"panics in stage two":               {rates{latePanics: 2}, 2, 2},
+		"panics rarely":                     {rates{panics: 3}, 0, 0},
+		"hangs":                             {rates{stops: 7, fatal: 0.5, trials: 0.5}, 1, 2},
+		"hangs more than can be proved":     {rates{stops: 0.334, fatal: 0.334, trials: 0.334}, 14, 14},
+		"hangs rarely":                      {rates{stops: 0.03, fatal: 0.06, trials: 0.06}, 0, 0},
+		"is only slow":                      {rates{stops: 7, trials: 7}, 1, 0},
+		"is slow, and crashes now and then": {rates{stops: 7, fatal: 0.06, trials: 7}, 1, 0},
+		"runs out of steps":                 {rates{api.AlgorithmExhausted: 1500}, 0, 0},
 	} {
-		first, last, said := watch(t, [3]rates{c.perS, c.perS, c.perS}, 3)
-		if first != c.within || first > 0 && last != 304 || said.Unconfirmed != c.slow || said.Node != "" {
-			t.Errorf("one that %s is failing from %d s to %d s, as %+v; want from %d s", name, first, last, said, c.within)
+		first, last := 0, 0
+		follow(t, [3]rates{c.perS, c.perS, c.perS}, 3, func(s int, f Failing) {
+			if first, last = cmp.Or(first, s), s; f.Unconfirmed != (c.proved == 0 || s < c.proved) || f.Node != "" {
+				t.Errorf("one that %s is named at %d s as %+v", name, s, f)
+			}
+		})
+		if first != c.within || first > 0 && last != 304 {
+			t.Errorf("one that %s is failing from %d s to %d s, want from %d s", name, first, last, c.within)
 		}
 	}
 }

@@ -218,6 +218,10 @@ func TestAnEventThatIsTooLargeIsDeadTimeAndCostsNoOther(t *testing.T) {
 		"in a packet larger than memory": func(f *fed) *feeder {
 			return f.dial(hello2(0, 0, 0, 1), mark2(3, 0, 0), f.sized(0, 40, 3*large, 40), mark2(3, 5, 3))
 		},
+		"with no wish for notices": func(f *fed) *feeder {
+			plain := board.Encode(board.KindHello, []byte(board.Magic), uint32(2), board.Hello{Lanes: 1})
+			return f.dial(plain, mark2(3, 0, 0), f.sized(0, 40, 3*large, 40), mark2(3, 5, 3))
+		},
 		"from two feeders": func(f *fed) *feeder {
 			f.dial(hello2(4, 1, 0, 1), mark2(3, 0, 0), f.sized(0, 24, large-40, 24), mark2(3, 5, 3))
 			return f.dial(hello2(5, 1, 0, 1), mark2(3, 0, 0), f.sized(0, 16, 40, 16), mark2(3, 5, 3))
@@ -236,13 +240,13 @@ func TestAnEventThatIsTooLargeIsDeadTimeAndCostsNoOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFed(t)
 			c := send(f)
-			asked := !strings.HasSuffix(name, "version 1") // which has no way to ask for notices
+			asked := !strings.HasSuffix(name, "version 1") && name != "with no wish for notices" // version 1 has no way to ask
 			for asked && c.notices == "" || c.status.TakenID < 3 {
 				if r := c.receive(); r != nil {
 					t.Fatal(r)
 				}
 			}
-			if told := strings.Contains(c.notices, "event 1 ") && strings.Contains(c.notices, "8 MiB"); told != asked {
+			if told := strings.Contains(c.notices, "event 1 ") && strings.Contains(c.notices, "8 MiB"); told != asked || !asked && c.notices != "" {
 				t.Errorf("the feeder is told %q", c.notices)
 			}
 			f.wantGivenUp(ids.Of(ids.One(1)))
