@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -40,8 +41,7 @@ type scriptStep struct {
 	nodes     []string
 }
 
-// scriptSeeds is how many seeds each script is played with.
-const scriptSeeds = 40
+var scriptSeeds = flag.Uint64("script-seeds", 40, "how many seeds each script is played with")
 
 // nodeVerbs are done to each node that a step names.
 var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
@@ -225,10 +225,15 @@ func TestScripts(t *testing.T) {
 				return
 			}
 			missed := slices.Clone(s.expected)
-			for seed := range shortened(scriptSeeds) {
-				outcome, err := play(seed+1, nil, s.begin)
+			var failed int64
+			for n := range shortened(*scriptSeeds) {
+				seed := *firstSeed + n
+				outcome, err := play(seed, nil, s.begin)
 				if err != nil {
-					t.Fatalf("%v\nreplay: go test ./internal/harness/sim -run '%s$' -v -seed %d", err, t.Name(), seed+1)
+					t.Errorf("%v\nreplay: go test ./internal/harness/sim -run '%s$' -v -seed %d", err, t.Name(), seed)
+					if failed++; failed >= *failures {
+						return
+					}
 				}
 				missed = slices.DeleteFunc(missed, func(path string) bool { return outcome.Seen[path] > 0 })
 			}
