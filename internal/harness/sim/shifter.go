@@ -117,12 +117,22 @@ func (w *world) orderMove(run uint32, from string) {
 	})
 }
 
+func menuSchedules(l *ledger.Ledger) (changes []api.MenuChange) {
+	for _, fill := range l.Orders().Open {
+		changes = append(changes, fill.Menus...)
+	}
+	return changes
+}
+
 func (w *world) menuCommand(who, version string) command {
 	return func(l *ledger.Ledger, now time.Time) error {
 		before := l.HistoryLen()
 		inForce := slices.ContainsFunc(l.Menus(), func(m api.Menu) bool { return m.InForce && m.Version == version })
+		was := menuSchedules(l)
 		_, err := l.SwitchMenu(who, version, now)
-		if l.HistoryLen() > before && !inForce { // a switch to the menu in force can only end a move
+		if inForce && !slices.Equal(was, menuSchedules(l)) { // such a switch can only end a move
+			w.failf("a switch to menu %s, which is in force, turned the schedule %v into %v", version, was, menuSchedules(l))
+		} else if !inForce && l.HistoryLen() > before {
 			w.checker.menuOrdered(l.Orders())
 		}
 		return err
