@@ -145,7 +145,7 @@ func (in *intake) open(t *taking) (err error) {
 	in.Log.Info("taking a run", "run", t.Number)
 	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.runDir(t.Number))}, Run: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
-		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Metrics: in.Metrics,
+		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
 	})
 	return err
 }

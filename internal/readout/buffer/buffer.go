@@ -42,8 +42,10 @@ type Config struct {
 	// Block is the beam time in a block. Depth is how long memory is meant to last.
 	Block, Depth time.Duration
 	SpillBytes   int64
-	Metrics      *telemetry.Set
-	Clock        pace.Clock // by default the system's
+	// Spare, if set, measures how many more bytes the disk has for this spill.
+	Spare   func() int64
+	Metrics *telemetry.Set
+	Clock   pace.Clock // by default the system's
 }
 
 // Buffer is one run's fragments in one readout. It is safe for concurrent use.
@@ -84,6 +86,7 @@ func Open(c Config) (*Buffer, error) {
 		dir:         fmt.Sprintf("run-%d-%d", c.Run, c.Start.UnixMilli()),
 		eventsIn:    c.Metrics.Counter("events_in"),
 		bytesIn:     c.Metrics.Counter("bytes_in"),
+		files:       spillFiles{limit: c.SpillBytes},
 		wakeSpill:   pace.NewWakeUp(),
 		wakeJournal: pace.NewWakeUp(),
 	}
@@ -360,7 +363,7 @@ func (buf *Buffer) OldestAge() time.Duration {
 	return age
 }
 
-// SpillFill is the share of SpillBytes in use, from 0 to 1. It is 1 while the
+// SpillFill is the share in use of SpillBytes, or of the less that the disk has room for, from 0 to 1. It is 1 while the
 // disk refuses what needs to be spilled, and 0 until a write has shown that the disk works.
 func (buf *Buffer) SpillFill() float64 {
 	buf.mu.Lock()
@@ -371,7 +374,7 @@ func (buf *Buffer) SpillFill() float64 {
 	if !buf.files.proven {
 		return 0
 	}
-	return min(float64(buf.files.bytes)/float64(max(buf.config.SpillBytes, 1)), 1)
+	return min(float64(buf.files.bytes)/float64(max(buf.files.limit, 1)), 1)
 }
 
 // Abandon gives back the memory of a run that is over, without waiting for the disk. Close must follow.

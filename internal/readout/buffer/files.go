@@ -15,8 +15,9 @@ type spillFiles struct {
 	last     uint64 // the highest number used
 	writing  uint64 // the file being written, or 0
 	bytes    int64
-	blocked  bool // events are due to be spilled, and the disk is full or has failed
-	proven   bool // some batch has reached the disk
+	limit    int64 // of bytes, by the last look at the disk
+	blocked  bool  // events are due to be spilled, and the disk is full or has failed
+	proven   bool  // some batch has reached the disk
 }
 
 type spillFile struct {

@@ -88,6 +88,7 @@ func (s *spiller) spillGroup() (more bool, err error) {
 	s.noteSpilling(s.config.Clock.Now())
 	defer s.noteSpilling(time.Time{})
 	s.closeSpent()
+	s.measureDisk()
 	due, more, err := s.takeDue()
 	if len(due) == 0 {
 		return false, err
@@ -111,6 +112,17 @@ func (s *spiller) spillGroup() (more bool, err error) {
 	}
 	s.config.Metrics.Counter("spilled_events").Add(int64(events))
 	return more, nil
+}
+
+// measureDisk shrinks the spill to what the disk can spare.
+func (s *spiller) measureDisk() {
+	if s.config.Spare == nil {
+		return
+	}
+	spare := min(s.config.Spare(), s.config.SpillBytes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files.limit = min(s.config.SpillBytes, s.files.bytes+spare)
 }
 
 func (s *spiller) noteSpilling(since time.Time) {
@@ -141,7 +153,7 @@ func (s *spiller) takeDue() (due []eventindex.Batch, more bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	held := s.spillHeld()
-	room := int(min(s.config.SpillBytes-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
+	room := int(min(s.files.limit-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
 	beforeNs := s.nowNs() - int64(timing.SpillAge(s.config.Depth))
 	due = s.index.Due(beforeNs, func(b *eventindex.Batch) bool {
 		if held {

@@ -90,6 +90,30 @@ func TestAFailingDiskEndsInOverflowAndRecovers(t *testing.T) {
 	})
 }
 
+func TestTheSpillTakesOnlyWhatTheDiskCanSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spare = 2 << 20
+		dir := t.TempDir()
+		used := func() (bytes int64) {
+			files, _ := filepath.Glob(filepath.Join(dir, "*", "*.spill"))
+			for _, file := range files {
+				if info, err := os.Stat(file); err == nil {
+					bytes += info.Size()
+				}
+			}
+			return bytes
+		}
+		r := newRig(t, 256<<10, func(c *Config) { c.Disk, c.Spare = disk.Folder(dir), func() int64 { return max(0, spare-used()) } })
+		if r.beam(time.Second); r.SpillFill() < 0.25 {
+			t.Errorf("with %d of %d bytes used, the fill is %v", used(), spare, r.SpillFill())
+		}
+		if r.beam(5 * time.Second); used() < spare/2 || used() > spare+disk.BlockBytes || r.SpillFill() != 1 {
+			t.Errorf("the spill has %d bytes, and a fill of %v", used(), r.SpillFill())
+		}
+		must(t, r.Close())
+	})
+}
+
 func TestARestartTakesAgainWhatTheSpillFailedToSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		broken := disktest.New()
