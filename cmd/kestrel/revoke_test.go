@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"net"
 	"os"
 	"strings"
 	"syscall"
@@ -43,9 +44,18 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 	s.signal(up, syscall.SIGTERM)
 	s.finish(up, 0)
 	alone := s.start("store --index 0 --dir data")
-	s.eventually("the store by itself", func() bool { return s.storeAnswers("kestrel-bob")() })
+	s.eventually("the store by itself", func() bool { return s.dialStore("kestrel-bob") != nil })
 	if s.storeAnswers("kestrel-ada")() {
 		t.Error("restarted without control, the store takes her")
+	}
+	s.signal(alone, syscall.SIGTERM)
+	s.finish(alone, 0)
+
+	s.write("data/store-0/revoked", `{"version": 2}`) // as before she was revoked
+	alone = s.start("store --index 0 --dir data")
+	s.eventually("the store by itself", func() bool { return s.dialStore("kestrel-bob") != nil })
+	if s.storeAnswers("kestrel-ada")() {
+		t.Error("restarted without control on an old disk, the store takes her")
 	}
 	s.signal(alone, syscall.SIGTERM)
 	s.finish(alone, 0)
@@ -53,6 +63,10 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 	up = s.start("up --dir data")
 	s.await(up, "ready: ")
 	s.run("status --dir kestrel-ada", 1)
+	s.eventually("the store serve the other user", func() bool { return s.storeAnswers("kestrel-bob")() })
+	if s.storeAnswers("kestrel-ada")() {
+		t.Error("the store with the old disk takes her")
+	}
 	s.signal(up, syscall.SIGTERM)
 	s.finish(up, 0)
 
@@ -82,8 +96,8 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 	s.finish(up, 0)
 }
 
-// storeAnswers connects to a store as a user. Each call of the result asks it for a segment.
-func (s scratch) storeAnswers(folder string) func() bool {
+// dialStore connects to a store as a user, or returns nil.
+func (s scratch) dialStore(folder string) net.Conn {
 	layout, err := sitefile.Load(s.path(folder + "/" + site.FileName))
 	if err != nil {
 		s.Fatal(err)
@@ -94,9 +108,18 @@ func (s scratch) storeAnswers(folder string) func() bool {
 	}
 	socket, err := link.DialTLS(s.Context(), site.Node{}, layout.Of(site.Store)[0].TLSAddr(), creds.ClientTLS())
 	if err != nil {
-		return func() bool { return false }
+		return nil
 	}
 	s.Cleanup(func() { _ = socket.Close() })
+	return socket
+}
+
+// storeAnswers connects to a store as a user. Each call of the result asks it for a segment.
+func (s scratch) storeAnswers(folder string) func() bool {
+	socket := s.dialStore(folder)
+	if socket == nil {
+		return func() bool { return false }
+	}
 	conn := storewire.Conn{Stream: socket}
 	return func() bool {
 		err := errors.Join(socket.SetDeadline(time.Now().Add(time.Minute)), conn.SendRequest(storewire.Request{Op: storewire.Read, Segment: segment.ID{Name: 1}}))

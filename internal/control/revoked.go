@@ -18,6 +18,15 @@ func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ api.Revocation
 	return list, checked || now.Sub(l.roster.began) > l.roster.lateAfter
 }
 
+func (l *leader) revoked(c caller, _ api.None) (*api.Revocations, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (*api.Revocations, error) {
+		if list, sure := l.revocations(lg, now); sure {
+			return &list, nil
+		}
+		return nil, nil
+	})
+}
+
 // checkUser refuses a revoked user. It waits until the leader can tell.
 func (l *leader) checkUser(ctx context.Context, peer credentials.Identity) error {
 	const poll = 10 * time.Millisecond

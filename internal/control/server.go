@@ -52,6 +52,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallCommit, (*leader).commit)
 	route(mux, s, api.CallFail, (*leader).fail)
 	route(mux, s, api.CallTryMenus, (*leader).tryMenus)
+	route(mux, s, api.CallRevoked, (*leader).revoked)
 
 	route(mux, s, api.CallStatus, (*leader).status)
 	route(mux, s, api.CallPast, (*leader).past)

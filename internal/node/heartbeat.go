@@ -25,7 +25,7 @@ func HeartbeatPeriod(nodes int) time.Duration {
 // down is not an error: the node carries on under its last orders. Each amend adds a role's own news to a heartbeat.
 func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(api.Orders), amend ...func(*api.Heartbeat)) {
 	period := HeartbeatPeriod(len(e.Site.Nodes))
-	layout, revoked := api.LayoutOf(e.Site), e.revoked
+	layout, revoked := api.LayoutOf(e.Site), revokedList{Env: e, ask: e.Control.Revoked, own: e.revoked}
 	_, listed := e.Site.At(e.Node)
 	dir, _ := filepath.Abs(e.Site.Dir) // empty if the working folder is gone
 	var seen uint64
@@ -34,7 +34,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 	for {
 		beat := api.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
-			Layout: layout, Revocations: revoked, Refused: refused, Spare: !listed, Dir: dir,
+			Layout: layout, Revocations: revoked.own, Refused: refused, Spare: !listed, Dir: dir,
 		}
 		beat.ClockNs = time.Now().UnixNano()
 		for _, add := range amend {
@@ -55,11 +55,14 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 		if err == nil && orders != nil && orders.Renumber != nil {
 			e.Renumber(*orders.Renumber)
 		} else if err == nil && orders != nil {
-			if revoked = e.followRevoked(revoked, orders.Revocations); orders.Version != 0 {
+			if revoked.own = e.followRevoked(revoked.own, orders.Revocations); orders.Version != 0 {
 				if seen = orders.Version; onOrders != nil {
 					onOrders(*orders)
 				}
 			}
+		}
+		if !errors.Is(err, api.ErrUnavailable) {
+			revoked.confirm(ctx, err != nil)
 		}
 		// The jitter spreads out nodes that a power cut or an election lined up.
 		if !pace.Sleep(ctx, period*3/4+rand.N(period/4)) {

@@ -2,18 +2,21 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
-// revokedFile has the list of revoked users, so that a node which starts while control is down still refuses them.
+// revokedFile has the list of revoked users, so that it outlasts the loss of control's disks.
 // Version 2 is JSON, and version 1 has a name on each line.
 const revokedFile = "revoked"
 
@@ -22,11 +25,21 @@ type revokedRecord struct {
 	api.Revocations
 }
 
-// loadRevoked applies and returns the stored list. A node that has none serves no user until control has sent one.
+const (
+	// A store asks a leader for the list every confirmEvery, and serves users for trustFor after the last answer. That
+	// bounds how long one that is cut off from control serves a user who has been revoked meanwhile.
+	confirmEvery, trustFor = 5 * time.Second, 30 * time.Second
+	// A control room has nothing new to show without a leader, and must still say that there is none.
+	trustForGood = 100 * 365 * 24 * time.Hour
+)
+
+// loadRevoked applies and returns the stored list. The disk may be old, so the node serves no user until a leader has
+// confirmed it.
 func (e Env) loadRevoked() (*api.Revocations, error) {
 	if !api.ServesUsers(e.Node) {
 		return nil, nil
 	}
+	e.Credentials.AwaitRevoked()
 	var record revokedRecord
 	text, err := os.ReadFile(filepath.Join(e.Dir, revokedFile))
 	if !bytes.HasPrefix(text, []byte("{")) {
@@ -35,7 +48,7 @@ func (e Env) loadRevoked() (*api.Revocations, error) {
 		err = json.Unmarshal(text, &record)
 	}
 	if err != nil {
-		if e.Credentials.AwaitRevoked(); errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
 		return nil, err
@@ -64,4 +77,44 @@ func (e Env) followRevoked(own *api.Revocations, told api.Revocations) *api.Revo
 		}
 	}
 	return &told
+}
+
+// revokedList is a running node's list of revoked users.
+type revokedList struct {
+	Env
+	ask func(context.Context) (*api.Revocations, error)
+
+	own         *api.Revocations // as on the disk, or nil
+	confirmedAt time.Time
+}
+
+// confirm asks for the list when that is due. Call it whenever a leader has answered a heartbeat.
+//
+// A node that control has turned down gets no orders, so it asks each time. Its disk may be another site's, so it
+// refuses the users of both lists, and does not keep the leader's.
+func (r *revokedList) confirm(ctx context.Context, turnedDown bool) {
+	asked := time.Now()
+	if !api.ServesUsers(r.Node) || !turnedDown && asked.Sub(r.confirmedAt) < confirmEvery {
+		return
+	}
+	told, err := r.ask(ctx)
+	if err != nil || told == nil {
+		return
+	}
+	var both api.Revocations
+	if !turnedDown {
+		r.own = r.followRevoked(r.own, *told)
+	}
+	if r.own != nil {
+		both.Revoked = r.own.Revoked
+	}
+	if turnedDown {
+		both = both.Merge(api.Revocations{Revoked: told.Revoked})
+	}
+	r.Credentials.Revoke(both.Revoked)
+	if r.confirmedAt = asked; r.Node.Role == site.Store {
+		r.Credentials.TrustRevoked(asked.Add(trustFor))
+	} else {
+		r.Credentials.TrustRevoked(asked.Add(trustForGood))
+	}
 }

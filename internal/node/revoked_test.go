@@ -1,11 +1,14 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
@@ -31,5 +34,51 @@ func TestOnlyALaterListLetsAUserBackIn(t *testing.T) {
 		if e.followRevoked(own, step.told); err != nil || !slices.Equal(e.Credentials.Revoked(), step.want) {
 			t.Errorf("told %+v, it refuses %v: %v", step.told, e.Credentials.Revoked(), err)
 		}
+	}
+}
+
+// startStore starts a store whose disk has a list, beside a leader that has another.
+func startStore(t *testing.T, onDisk api.Revocations, leaders **api.Revocations) *revokedList {
+	t.Helper()
+	e := Env{Node: site.Node{Role: site.Store}, Dir: t.TempDir(), Log: slog.Default(), Credentials: new(credentials.Set)}
+	e.followRevoked(nil, onDisk)
+	e.Credentials = new(credentials.Set)
+	own, err := e.loadRevoked()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &revokedList{Env: e, own: own, ask: func(context.Context) (*api.Revocations, error) { return *leaders, nil }}
+}
+
+func TestAStoreServesUsersOnlyWhileALeaderConfirmsItsList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var leaders *api.Revocations
+		r := startStore(t, api.Revocations{RevokedAt: 1}, &leaders)
+		if r.confirm(t.Context(), false); r.Credentials.KnowsRevoked() {
+			t.Error("it trusts its old disk")
+		}
+		leaders = &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 2}
+		for range 100 {
+			r.confirm(t.Context(), false)
+			if time.Sleep(time.Second); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), leaders.Revoked) {
+				t.Fatalf("it serves users: %v, and refuses %v", r.Credentials.KnowsRevoked(), r.Credentials.Revoked())
+			}
+		}
+		if time.Sleep(trustFor); r.Credentials.KnowsRevoked() {
+			t.Error("cut off from control, it goes on serving users")
+		}
+	})
+}
+
+func TestAStoreThatControlRefusesFollowsRevocationsAndKeepsItsOwn(t *testing.T) {
+	leaders := &api.Revocations{RevokedAt: 2}
+	r := startStore(t, api.Revocations{Revoked: []string{"bob"}, RevokedAt: 1}, &leaders)
+	r.confirm(t.Context(), true)
+	leaders = &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 3}
+	if r.confirm(t.Context(), true); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), []string{"bob", "ada"}) {
+		t.Errorf("it serves users: %v, and refuses %v", r.Credentials.KnowsRevoked(), r.Credentials.Revoked())
+	}
+	if kept, err := r.loadRevoked(); err != nil || kept.RevokedAt != 1 {
+		t.Errorf("its disk has %+v: %v", kept, err)
 	}
 }

@@ -74,7 +74,10 @@ func guard(next http.Handler) http.Handler {
 
 func (r *room) forMembers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if r.identify(request).Role == "" {
+		if role := r.identify(request).Role; role == "" && request.TLS != nil && !r.Credentials.KnowsRevoked() {
+			http.Error(w, "No control leader has answered since this node started, so it cannot tell who is revoked.", http.StatusServiceUnavailable)
+			return
+		} else if role == "" {
 			http.Error(w, "This needs a certificate that is not revoked, or the whole address that `kestrel room` printed.", http.StatusForbidden)
 			return
 		}

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/storeclient"
 )
 
 var everyBlock = archive.Query{Run: archivetest.Number, Blocks: archive.AllBlocks, Sources: true}
@@ -129,6 +130,30 @@ func TestReadFollowsABlockThatCloses(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+type absentLedger struct{ archive.Ledger }
+
+func (absentLedger) Blocks(context.Context, api.BlockQuery) (api.BlockPage, error) {
+	return api.BlockPage{}, api.ErrUnavailable
+}
+
+func TestStoresThatWaitForControlCountAsItsOutage(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	readOnSecondTry := func() error {
+		err := storeclient.ErrUnanswered
+		return archive.MapBlocks(t.Context(), c.Reader, []api.Block{c.Block(0)}, 1, func(context.Context, api.Block) (int, error) {
+			defer func() { err = nil }()
+			return 0, err
+		}, func(int) error { return nil })
+	}
+	if err := readOnSecondTry(); err != nil {
+		t.Errorf("with control back: %v", err)
+	}
+	c.Reader.Ledger = absentLedger{c}
+	if err := readOnSecondTry(); !errors.Is(err, api.ErrUnavailable) {
+		t.Errorf("with control down: %v", err)
 	}
 }
 

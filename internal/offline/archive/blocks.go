@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -13,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/storeclient"
 )
 
 // AllBlocks is the range of every block number.
@@ -135,28 +137,44 @@ func mapEach[T any](ctx context.Context, r *Reader, each func(context.Context, f
 
 // readCurrent repeats a failed read for as long as the ledger's record of the
 // block has changed meanwhile: stage two, archiving and repair all move data.
+//
+// Stores stop serving users during a long outage of control. So a read that they did not answer is tried once more when
+// control answers, and fails as an outage of control when it does not.
 func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(context.Context, api.Block) (T, error)) (T, error) {
-	for {
+	for retried := false; ; {
 		value, err := read(ctx, b)
 		if err == nil {
 			return value, nil
 		}
-		now, moved := r.Moved(ctx, b)
-		if !moved {
+		now, moved, away := r.moved(ctx, b)
+		unanswered := errors.Is(err, storeclient.ErrUnanswered)
+		switch {
+		case moved:
+			b = now
+		case unanswered && errors.Is(away, api.ErrUnavailable):
+			return value, fmt.Errorf("run %d, block %d: %w, and %w", b.Run, b.Block, err, away)
+		case unanswered && away == nil && !retried:
+			retried = true
+		default:
 			return value, fmt.Errorf("run %d, block %d: %w", b.Run, b.Block, err)
 		}
-		b = now
 	}
 }
 
 // Moved reports whether the ledger now names other segments, stores or another destination for the block, and returns
 // its present record.
 func (r *Reader) Moved(ctx context.Context, b api.Block) (api.Block, bool) {
+	b, moved, _ := r.moved(ctx, b)
+	return b, moved
+}
+
+func (r *Reader) moved(ctx context.Context, b api.Block) (api.Block, bool, error) {
 	page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: b.Run, From: b.Block, Limit: 1, Sources: true})
 	if err != nil || len(page.Blocks) == 0 || reflect.DeepEqual(places(page.Blocks[0]), places(b)) {
-		return b, false
+		return b, false, err
 	}
-	return page.Blocks[0], r.findStores(ctx) == nil
+	err = r.findStores(ctx)
+	return page.Blocks[0], err == nil, err
 }
 
 // sources lists the segments that hold the block's verdicts.

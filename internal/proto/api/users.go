@@ -10,6 +10,14 @@ import (
 // CallRevoke is described at Client.Revoke.
 var CallRevoke = Call[Revocation, []string]{"/v1/users/revoke", ForOperators}
 
+// CallRevoked is described at Client.Revoked.
+var CallRevoked = Call[None, *Revocations]{"/v1/users/revoked", ForNodes}
+
+// Revoked returns the list, or nil while the leader is not yet sure of it. It answers a node that control refuses too.
+func (c *Client) Revoked(ctx context.Context) (*Revocations, error) {
+	return call(ctx, c, CallRevoked, None{}, 0)
+}
+
 // Revocation shuts a user out, or lets one back in.
 type Revocation struct {
 	User    string `json:"user"`

@@ -62,12 +62,12 @@ type Set struct {
 	// for operators and readers.
 	DataKey, BoardKey []byte
 
-	dir           string
-	certificate   tls.Certificate
-	authority     *x509.CertPool
-	watched       sync.Map // certificates by name
-	revoked       atomic.Pointer[[]string]
-	awaitsRevoked bool
+	dir          string
+	certificate  tls.Certificate
+	authority    *x509.CertPool
+	watched      sync.Map // certificates by name
+	revoked      atomic.Pointer[[]string]
+	trustedUntil atomic.Pointer[time.Time] // nil if the list needs no confirming
 }
 
 // Load reads the credentials of a role from dir. It refuses secrets that every

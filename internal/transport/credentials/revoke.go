@@ -31,14 +31,22 @@ func (s *Set) Revoked() []string {
 	return nil
 }
 
-// AwaitRevoked has the holder serve no user until Revoke is called. Call it before the Set is shared.
-func (s *Set) AwaitRevoked() { s.awaitsRevoked = true }
+// AwaitRevoked has the holder serve no user until TrustRevoked is called.
+func (s *Set) AwaitRevoked() { s.trustedUntil.Store(new(time.Time)) }
 
-// knowsRevoked reports whether the holder has its list. It waits a little, since a node that has just started is
-// about to get one.
-func (s *Set) knowsRevoked() bool {
+// TrustRevoked says that the list is current, and until when users may be served by it.
+func (s *Set) TrustRevoked(until time.Time) { s.trustedUntil.Store(&until) }
+
+// KnowsRevoked reports whether the holder may serve users by its list.
+func (s *Set) KnowsRevoked() bool {
+	until := s.trustedUntil.Load()
+	return until == nil || time.Now().Before(*until)
+}
+
+// learnsRevoked is KnowsRevoked after a short wait, since a node that has just started or woken is about to hear.
+func (s *Set) learnsRevoked() bool {
 	const patience, poll = 2 * time.Second, 20 * time.Millisecond
-	for waited := time.Duration(0); s.awaitsRevoked && s.revoked.Load() == nil; waited += poll {
+	for waited := time.Duration(0); !s.KnowsRevoked(); waited += poll {
 		if waited >= patience {
 			return false
 		}
@@ -50,7 +58,7 @@ func (s *Set) knowsRevoked() bool {
 // Caller is like Peer, but returns the zero Identity for a user who is revoked, or may be.
 func (s *Set) Caller(state *tls.ConnectionState) Identity {
 	peer := Peer(state)
-	if peer.Role != Node && !s.knowsRevoked() || slices.Contains(s.Revoked(), peer.Name) {
+	if peer.Role != Node && !s.learnsRevoked() || slices.Contains(s.Revoked(), peer.Name) {
 		return Identity{}
 	}
 	return peer
