@@ -1,9 +1,11 @@
 package ledger
 
 // A recovery does not go back behind a run that a store, a readout or the stale ledger itself knows of. If an operator
-// has it go on without such a run, the run's number is still never used again.
+// has it go on without such a run, the run's number is still never used again. A run that no answering node knows of
+// can lose its number to a new one, but its segments never count for that run.
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -70,6 +72,31 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo uint32) {
 		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: "unknown"}, Run: lost}))
 		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
 	}
+}
+
+// goOnWithout records that a silent store may hold runs under numbers that are about to be used.
+func (r *recovery) goOnWithout(name string) {
+	if m := r.members.byName[name]; !m.Emptied {
+		m.LostFrom = cmp.Or(m.LostFrom, r.fills.nextNumber())
+		r.members.save(m)
+		r.orders.revise()
+	}
+}
+
+// keepIfOfLostRun reports whether a buffer segment is of a run that a recovery has lost, and keeps it if so. That goes
+// on record, since nothing in the segment tells it from those of another run of that number.
+func (dl *deletions) keepIfOfLostRun(st *store, o api.Offer) bool {
+	lost := func(p api.Part) bool {
+		return st.LostFrom > 0 && p.Run >= st.LostFrom || dl.commits.Lossy && dl.fills.get(p.Run) == nil
+	}
+	if !dl.ofLostRuns[o.Segment] {
+		if !slices.ContainsFunc(o.Parts, lost) {
+			return false
+		}
+		dl.ofLostRuns[o.Segment], dl.dirty[lostPrefix+o.Segment.String()] = true, o.Segment
+	}
+	dl.keep(o.Segment, func() bool { return true }, st)
+	return true
 }
 
 // catchUp has a ledger that the stores take for current recovered, so that it goes on after the fills that only

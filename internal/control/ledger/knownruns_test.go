@@ -128,3 +128,50 @@ func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) 
 	r.pass(time.Minute)
 	r.wantOn(lost, 4, 5)
 }
+
+// The stores that have the first run 2's parcels are silent during the recovery, or answer but have not heard of that run.
+func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
+	for _, away := range []bool{true, false} {
+		r := newRig(t, 2)
+		r.finish()
+		parts := span(0, blockIDs)
+		parts[0].Run = 2
+		lost, holders := segment.ID{Kind: segment.Buffer, Name: 1 << 50, Bytes: 1}, []int{1, 3}
+		for _, d := range r.disks {
+			d.silent = d.node.Rack == 2 || d.node.Index%2 == 1 && away || d.node.Index == 3
+		}
+		if !away {
+			holders = []int{1}
+		}
+		r.restore(nil)
+		r.write(lost, parts, holders...)
+		if state, err := r.tryRecover(api.Recover{LoseData: true}); err != nil {
+			t.Fatalf("it gave %+v, %v", state, err)
+		}
+		r.pass(time.Second)
+		r.start("two")
+		for _, d := range r.disks {
+			d.silent = false
+		}
+		for range 2 {
+			r.pass(time.Minute)
+			if claimed := r.fills.get(2).claimed; len(claimed) > 0 {
+				t.Fatalf("away %v: the lost run's parcels have won %v", away, claimed)
+			}
+			r.elect()
+		}
+		if r.pass(time.Second); len(r.Orders().Stores) != len(r.disks) {
+			t.Errorf("away %v: only %v take writes", away, r.Orders().Stores)
+		}
+		r.park(parts, 1, 3)
+		for range 2 {
+			_, err := r.ReportBlocks(api.BlockReport{Run: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
+			r.must(err)
+			r.drain(0, 1)
+		}
+		if r.pass(time.Minute); r.blocks(2)[0].State != api.Complete {
+			t.Errorf("away %v: the new run's block is %s", away, r.blocks(2)[0].State)
+		}
+		r.wantOn(lost, holders...)
+	}
+}

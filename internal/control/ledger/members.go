@@ -35,8 +35,11 @@ type memberRecord struct {
 	// store has offered all that it holds, and BroughtBack then lists those of its offers that are still undecided.
 	Returned    uint32       `json:"returned,omitempty"`
 	BroughtBack []segment.ID `json:"brought_back,omitempty"`
-	Silent      bool         `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
-	Emptied     bool         `json:"emptied,omitempty"` // it is retired, and can be switched off
+	// LostFrom is the first run number that was free when a recovery went on without a word from the store. What it
+	// returns with under such a number is of a lost run. It is cleared like Returned.
+	LostFrom uint32 `json:"lost_from,omitempty"`
+	Silent   bool   `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
+	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
 	whereabouts
 }
 

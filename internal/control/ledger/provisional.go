@@ -132,7 +132,7 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 
 // returning reports whether a store that was away has yet to offer all the segments that it came back with. It
 // takes no writes until then, so that a later attempt cannot be mistaken for one of those.
-func (st *store) returning() bool { return st.Returned > 0 }
+func (st *store) returning() bool { return st.Returned > 0 || st.LostFrom > 0 }
 
 // endReturns lets a returning store take writes once it has offered all that it holds. Its offers that
 // are not decided by then are kept on record, since a new leader could not tell them from later ones.
@@ -154,7 +154,7 @@ func (cl *claims) endReturns() {
 			}
 		}
 		if st.returning() || len(undecided) == 0 {
-			st.Returned, st.BroughtBack = 0, undecided
+			st.Returned, st.LostFrom, st.BroughtBack = 0, 0, undecided
 			cl.members.save(st.member)
 			cl.orders.revise()
 		}

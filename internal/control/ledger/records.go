@@ -66,6 +66,7 @@ const (
 	segmentPrefix = "segment/"
 	reachPrefix   = "reach/"
 	volumePrefix  = "volume/"
+	lostPrefix    = "lost/"
 	mirrorKey     = "mirror"
 	lineageKey    = "lineage"
 	replacingKey  = "replacing"

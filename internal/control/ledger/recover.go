@@ -50,7 +50,9 @@ func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.
 		racks := r.members.racks((*store).takesWrites)
 		if request.LoseData || request.NewSite && r.commits.New && racks >= 2 { // the operator vouches that the ledger is current
 			for _, name := range r.staleCheck.unchecked() {
-				r.members.byName[name].Silent = true
+				if r.members.byName[name].Silent = true; request.LoseData {
+					r.goOnWithout(name)
+				}
 				r.history.record(who, "recover", "goes on without a word from "+name)
 			}
 		}
@@ -219,6 +221,11 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	found.now = r.now
 	found.history.record(r.who, "recover", fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
 	found.recovery.passKnownRuns(r.known, newest.Run)
+	for _, st := range found.members.stores {
+		if _, heard := reports[st.Node.Index]; !heard && len(missing) > 0 {
+			found.recovery.goOnWithout(st.Node.Name())
+		}
+	}
 	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
 	puts, deletes := found.Changes()
 	r.records = records

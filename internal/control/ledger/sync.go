@@ -173,6 +173,8 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 		return false // the store will offer it again
 	case o.Segment.Kind != segment.Buffer:
 		return sy.deletions.takeOrphan(st, o)
+	case sy.deletions.keepIfOfLostRun(st, o):
+		return true
 	default:
 		if s = sy.claims.openOffer(o); s == nil {
 			return false
