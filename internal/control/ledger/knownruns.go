@@ -69,10 +69,19 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo uint32) {
 		if e := known[readout]; e.Run == number { // readouts take orders only from a ledger that knows their fill
 			lost.Start = time.Unix(0, e.StartNs).UTC()
 		}
-		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: "unknown"}, Run: lost}))
-		r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
+		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: startedByUnknown}, Run: lost}))
+		if other := known[readout].Run; other < number && number > upTo { // it obeys only a later fill
+			r.history.record("ledger", "run skipped", fmt.Sprintf("no run has the number %d: %s had taken another run %d, whose segments stay on the stores", number, readout, other))
+		} else {
+			r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
+		}
 	}
 }
+
+const startedByUnknown = "unknown"
+
+// lost reports whether a fill only uses up a number. It has no menu, detector or length of block, so no ID can be decided in it.
+func (f *fill) lost() bool { return f.StartedBy == startedByUnknown && f.Block == 0 }
 
 // goOnWithout records that a silent store may hold runs under numbers that are about to be used.
 func (r *recovery) goOnWithout(name string) {
@@ -87,7 +96,8 @@ func (r *recovery) goOnWithout(name string) {
 // on record, since nothing in the segment tells it from those of another run of that number.
 func (dl *deletions) keepIfOfLostRun(st *store, o api.Offer) bool {
 	lost := func(p api.Part) bool {
-		return st.LostFrom > 0 && p.Run >= st.LostFrom || dl.commits.Lossy && dl.fills.get(p.Run) == nil
+		f := dl.fills.get(p.Run)
+		return st.LostFrom > 0 && p.Run >= st.LostFrom || f == nil && dl.commits.Lossy || f != nil && f.lost()
 	}
 	if !dl.ofLostRuns[o.Segment] {
 		if !slices.ContainsFunc(o.Parts, lost) {

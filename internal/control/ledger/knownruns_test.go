@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -174,4 +175,27 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 		}
 		r.wantOn(lost, holders...)
 	}
+}
+
+func TestWhatIsLeftOfALostRunIsKeptAndMakesNoLateRun(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	rollBack := r.mirrorsNow()
+	r.start("two")
+	beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
+	rollBack()
+	r.restore(nil)
+	r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
+	beat.Leftovers = []uint32{2}
+	if r.Heard(&beat, r.clock); len(r.Orders().Late) > 0 || !slices.Equal(r.Orders().Lost, beat.Leftovers) {
+		t.Errorf("the late fills are %+v, and the lost ones %v", r.Orders().Late, r.Orders().Lost)
+	}
+	parts := span(0, blockIDs)
+	parts[0].Run = 2
+	parked := segment.ID{Kind: segment.Buffer, Name: 1 << 50, Bytes: 1}
+	r.write(parked, parts, 0, 1)
+	if r.pass(time.Minute); len(r.Runs()) != 2 {
+		t.Errorf("the runs are %+v", r.Runs())
+	}
+	r.wantOn(parked, 0, 1)
 }

@@ -60,7 +60,6 @@ func (od *orders) revise() {
 		Protocol:    api.Protocol,
 		Menu:        od.head.Menu,
 		Masked:      od.head.Masked,
-		Late:        od.late(),
 		Hosts:       od.hosts(),
 		Succession:  od.members.succession(),
 		Moved:       od.head.Moved,
@@ -68,6 +67,7 @@ func (od *orders) revise() {
 		Absent:      od.members.indexes(site.Readout, false),
 		Retired:     od.members.indexes(site.Farm, false),
 	}
+	orders.Late, orders.Lost = od.late()
 	if od.commits.current() || !od.commits.New {
 		orders.Ledger = od.head.ID
 	}

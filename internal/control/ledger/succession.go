@@ -150,13 +150,16 @@ func (ms *members) succession() []int {
 	return line
 }
 
-// late lists the ended fills of which some readout still holds events.
-func (od *orders) late() (late []api.LateFill) {
+// late lists the ended fills of which some readout still holds events, and apart from them those that are lost.
+func (od *orders) late() (late []api.LateFill, lost []uint32) {
 	numbers := slices.Concat(slices.Collect(maps.Values(od.beats.leftovers))...)
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
 		f := od.fills.get(number)
 		if f == nil || !f.Ended {
+			continue
+		} else if f.lost() {
+			lost = append(lost, number)
 			continue
 		}
 		last := f.runs[0]
@@ -170,5 +173,5 @@ func (od *orders) late() (late []api.LateFill) {
 		l.Released = min(l.End, *cmp.Or(f.Released, &l.End))
 		late = append(late, l)
 	}
-	return late
+	return late, lost
 }

@@ -73,6 +73,8 @@ type Orders struct {
 	Masked parcel.Set `json:"masked,omitempty"`
 	// Late is the fills that have ended and that some readout still holds, oldest first.
 	Late []LateFill `json:"late,omitempty"`
+	// Lost is the fills that some readout still holds, and that a recovery has gone on without. Nothing of them is built.
+	Lost []uint32 `json:"lost,omitempty"`
 	// Hosts is the farm nodes that host the dispatcher. They precede the readouts in the order of succession.
 	Hosts []site.Node `json:"hosts,omitempty"`
 	// Succession is the order in which the readouts take over as dispatcher.

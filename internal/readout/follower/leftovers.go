@@ -34,6 +34,9 @@ func (f *Follower) settleLeftovers() {
 
 // owes reports whether a leftover fill may have IDs without a result. It frees the IDs that control says have one.
 func (f *Follower) owes(fill *Fill) bool {
+	if slices.Contains(f.state.Orders.Lost, fill.Number) {
+		return false
+	}
 	own, open := f.Buffers.Progress(fill.Number, 0, 1)
 	first, marked := own.Boundary(0)
 	if !open || !marked {
