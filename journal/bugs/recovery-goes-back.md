@@ -13,4 +13,4 @@ Such a recovery also skips 4,096 terms. A result or archive with no record that 
 **Tests.** `TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain`, `TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas`, `TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber`.
 
 **Cost.** A first version kept every unrecorded file of any earlier leader, and the simulation's seed 749 found the garbage.
-If no readout and no answering store knows of a run, its number can still be used again. Segments do not name their run's start, so that run's buffer segments, unlike its archives, would then pass for the new run's.
+If no readout and no answering store knows of a run, its number can still be used again. [Its segments are then kept apart](a-lost-run-comes-back.md).

@@ -13,4 +13,4 @@ A new leader serves users only once its ledger is known to be current, or the no
 
 **Cost.** The nodes' file `revoked` is at version 2, and version 1 is read. After an election with stores down, users wait about a second. A store or control node with an empty disk refuses users until a leader has answered it.
 
-**What is left.** A node whose disk is older than a revocation serves that user until its first heartbeat to a leader that knows of it. If every node that has the list is away, nobody can know.
+**What is left.** If every node that has the list is away, nobody can know. [Nodes with an old list](a-store-with-an-old-list-of-users.md) were a bug of their own.
