@@ -246,6 +246,17 @@ func TestAnEventThatIsTooLargeIsDeadTimeAndCostsNoOther(t *testing.T) {
 					t.Fatal(r)
 				}
 			}
+			if !asked { // a notice follows its status, so it would come before the next
+				later := mark2(3, 6, 3)
+				if c.welcome.Version == 1 {
+					later = markAt(6, 3)
+				}
+				for c.send(later); c.status.TakenNs < 6; {
+					if r := c.receive(); r != nil {
+						t.Fatal(r)
+					}
+				}
+			}
 			if told := strings.Contains(c.notices, "event 1 ") && strings.Contains(c.notices, "8 MiB"); told != asked || !asked && c.notices != "" {
 				t.Errorf("the feeder is told %q", c.notices)
 			}
