@@ -104,7 +104,8 @@ func (s *strays) hear(beat *api.Heartbeat, now time.Time) (names []string) {
 	return names
 }
 
-// needed reports whether some sorted names include a readout, or half of the farm or of the stores.
+// needed reports whether some sorted names include a readout, a store or half of the farm. Any store may be
+// the last of a second rack, or have a result that a block waits for.
 func needed(names []string, members []ledger.Member) bool {
 	present, named := map[site.Role]int{}, map[site.Role]int{}
 	for _, m := range members {
@@ -116,8 +117,7 @@ func needed(names []string, members []ledger.Member) bool {
 			named[m.Node.Role]++
 		}
 	}
-	half := func(role site.Role) bool { return named[role] > 0 && 2*named[role] >= present[role] }
-	return named[site.Readout] > 0 || half(site.Farm) || half(site.Store)
+	return named[site.Readout] > 0 || named[site.Store] > 0 || named[site.Farm] > 0 && 2*named[site.Farm] >= present[site.Farm]
 }
 
 // handovers spaces out a member's handovers, over all of its terms.

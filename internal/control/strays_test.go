@@ -29,6 +29,7 @@ func TestALeaderHandsOverOnlyToAFollowerThatNeededNodesReachInsteadOfIt(t *testi
 	}{
 		"the stores":          {s.Of(site.Store), 10, false, 1},
 		"most of the farm":    {s.Of(site.Farm)[1:], 10, false, 1},
+		"one store":           {s.Of(site.Store)[2:], 10, false, 1},
 		"one readout":         {s.Of(site.Readout)[2:], 10, false, 1},
 		"a cut that lasts":    {s.Of(site.Store), 120, false, 3},
 		"one farm node":       {s.Of(site.Farm)[2:], 60, false, 0},

@@ -21,6 +21,7 @@ type mark struct {
 type beam struct {
 	boundaries []uint64 // the first ID of each block
 	marks      []mark
+	heard      time.Duration // when the last mark came, by the dispatcher's clock
 	ended      bool
 }
 
@@ -65,12 +66,13 @@ func (b *beam) markAt(at time.Duration) mark {
 // since is how many events have come since a time.
 func (b *beam) since(at time.Duration) uint64 { return b.head() - b.idAt(at) }
 
-// rate is the events a second in a window of time. Marks come late, so the window ends at the last one, if that is recent.
+// rate is the events a second in a window of time. Marks come late, and the clocks may differ, so the window ends
+// at the last mark, if that came recently.
 func (b *beam) rate(now, window time.Duration) float64 {
 	if len(b.marks) == 0 {
 		return 0
 	}
-	end := max(b.marks[len(b.marks)-1].at, now-window/2)
+	end := b.marks[len(b.marks)-1].at + max(0, now-b.heard-window/2)
 	from := b.markAt(end - window)
 	return float64(b.head()-from.nextID) / max(end-from.at, window).Seconds()
 }
@@ -105,7 +107,9 @@ func (d *Dispatcher) Mark(at time.Duration, nextID uint64, boundaries []uint64, 
 	if len(b.marks) == 0 {
 		b.marks = append(b.marks, mark{nextID: b.boundaries[0]})
 	}
-	b.ended = ended
+	if b.ended = ended; at > b.marks[len(b.marks)-1].at {
+		b.heard = max(at, d.ticked)
+	}
 	if nextID > b.head() {
 		for _, r := range d.released.Missing(ids.Range{First: b.head(), End: nextID}) {
 			d.fresh.AddSet(d.givenUp.Missing(r))

@@ -355,3 +355,19 @@ func TestSlicesInTwoStepsFitTheirBuildersWhateverTheProtectedLinesFetch(t *testi
 		}
 	})
 }
+
+func TestTheBeamsRateIsSeenThoughItsMarksAreBehindTheClock(t *testing.T) {
+	const behind, step, window = 1500 * ms, 10 * ms, s / 2
+	b := newBench(0)
+	for at := 0 * ms; at <= 3*s; at += step {
+		b.now = at + behind
+		b.Tick(b.now, nil)
+		b.Mark(at, uint64(at/ms), []uint64{0}[b.Blocks():], false)
+	}
+	if got := b.Dispatcher.beam.rate(b.now, window); math.Abs(got-1000) > 1 {
+		t.Errorf("a beam of 1000 events/s reads as %.0f", got)
+	}
+	if got := b.Dispatcher.beam.rate(b.now+2*window, window); got != 0 {
+		t.Errorf("a beam whose marks have stopped reads as %.0f", got)
+	}
+}

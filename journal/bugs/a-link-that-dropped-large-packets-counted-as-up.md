@@ -12,4 +12,7 @@ A readout whose large packets were dropped stopped all building, and the farm wa
 
 **Test.** `TestALinkThatHasStalledIsUnreachedUntilItCarriesAPieceAgain`.
 
-**Cost.** Up to 128 KiB of padding for each link that has stalled for 3 s.
+**What went wrong.** At first the padding was of a piece's size, and waited in the window beside stage two's reads. The tester of clients' records showed that four such links of ten,
+even once masked, then kept stage two from reading anything (`stalled_links_starve_stage_two.py`). It is now three packets, outside the window, and the same test checks that.
+
+**Cost.** Three packets of padding for each link that has stalled for 3 s.

@@ -14,12 +14,24 @@ const exerciseEvents = 256
 // exercise has a new link carry padding of a piece's size, within the window. A network's
 // first large packets are its slowest, and no event should wait for them.
 func (r *receiver) exercise(ctx context.Context) error {
-	grant := wire.Grant{MaxBytes: min(int(exerciseEvents*r.source.eventBytes), r.PieceBytes(), wire.MaxExerciseBytes)}
-	done, err := r.Admit(ctx, grant.MaxBytes)
+	bytes := min(int(exerciseEvents*r.source.eventBytes), r.PieceBytes())
+	done, err := r.Admit(ctx, min(bytes, wire.MaxExerciseBytes))
 	if err != nil {
 		return err
 	}
 	defer done()
+	return r.carry(bytes)
+}
+
+// retry has a link that has stalled carry a few full packets. They take no room in the window, since they may never
+// come, and stage two's reads would wait behind them.
+func (r *receiver) retry(segmentBytes int) error {
+	const packets = 3
+	return r.carry(packets * max(segmentBytes, ethernetSegment))
+}
+
+func (r *receiver) carry(padding int) error {
+	grant := wire.Grant{MaxBytes: min(padding, wire.MaxExerciseBytes)}
 	if err := errors.Join(wire.Send(r.socket, grant.Append(nil), stallTimeout), r.socket.SetReadDeadline(time.Now().Add(stallTimeout))); err != nil {
 		return err
 	}

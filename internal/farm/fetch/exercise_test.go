@@ -70,6 +70,10 @@ func TestALinkThatHasStalledIsUnreachedUntilItCarriesAPieceAgain(t *testing.T) {
 	if r.Connected(nil) {
 		t.Error("links that carry no piece count as up")
 	}
+	var reading int
+	if r.change(func() { reading = r.reading }); reading > 0 {
+		t.Errorf("their trials hold %d bytes of the window that stage two reads through", reading)
+	}
 	r.dropsPieces.Store(false)
 	r.recovers()
 }

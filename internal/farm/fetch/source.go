@@ -27,7 +27,7 @@ type source struct {
 	conn       *link.Socket // nil while there is none
 	granted    []Request    // in the order of their answers
 	owingSince time.Time
-	stalled    bool // its last connection was closed for that, and none has passed the exercise since
+	stalled    bool // its last connection was closed for that, and none has carried padding since
 	unsent     []byte
 	eventBytes float64        // the mean record
 	saved      float64        // the share of the records' bytes that packing can be expected to save
@@ -141,12 +141,13 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	segmentBytes := conn.Path().SegmentBytes
 	var stalled bool
 	f.change(func() { f.window.linked(segmentBytes); stalled = s.stalled })
-	if !s.exercised || stalled {
-		// At first it is tried only once. A readout that is too busy to answer a whole farm in time would otherwise be asked
-		// by all of it again. A link that has stalled may pass small packets and no others, so it must pass to count as up.
+	if !s.exercised {
+		// It is tried only once. A readout that is too busy to answer a whole farm in time would otherwise be asked by all of it again.
 		if s.exercised = true; r.exercise(ctx) != nil {
 			return false
 		}
+	} else if stalled && r.retry(segmentBytes) != nil { // it may pass small packets and no others
+		return false
 	}
 	f.change(func() {
 		if s.conn, s.told, s.stalled = conn, (wire.ReleaseID{}), false; s.address != address {
