@@ -84,9 +84,7 @@ func Start(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *Machine,
 
 func (m *Machine) startNode(n site.Node) error {
 	dir := m.Layout.NodeDir(n)
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return err
-	}
+	_ = os.MkdirAll(dir, 0o750) // for the log; the node itself says so if it cannot have its folder
 	program, err := os.Executable()
 	if err != nil {
 		return err

@@ -68,6 +68,9 @@ func (f *fill) unfinished(ctx context.Context, status api.Status) (run api.Run, 
 }
 
 func (f *fill) startRun(ctx context.Context, status api.Status, request api.StartRun) (api.Run, error) {
+	if err := checkUnused(status); err != nil && f.Site != nil {
+		return api.Run{}, err
+	}
 	if !f.asked {
 		if err := f.tidy(ctx, status); err != nil {
 			return api.Run{}, err
@@ -86,6 +89,18 @@ func (f *fill) startRun(ctx context.Context, status api.Status, request api.Star
 	run, err := f.Control.StartRun(ctx, request)
 	f.asked = errors.Is(err, api.ErrUnavailable)
 	return run, err
+}
+
+// checkUnused refuses a site whose last run is no fill's, and is still taking beam or has a backlog that is held.
+func checkUnused(status api.Status) error {
+	switch last := status.Run; {
+	case last == nil || last.Drained || !last.External && len(last.Beam) > 0:
+	case !last.Ended && !last.Stop:
+		return api.ErrConflict.With("the site is taking run %d, which no fill began; end it with `kestrel run stop` first", last.Number)
+	case status.Backlog.Held:
+		return api.ErrConflict.With("stage two is held with a backlog of run %d, which no fill began; give `kestrel stage2 resume` first", last.Number)
+	}
+	return nil
 }
 
 // tidy undoes what an earlier fill left in force, and is ErrNotReady until that

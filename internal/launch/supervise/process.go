@@ -62,13 +62,14 @@ func Start(config Config) (*Process, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("adopt orphaned processes: %w", err)
 	}
-	log, err := os.OpenFile(config.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return nil, errors.Join(err, log.Close())
+	log, err := os.OpenFile(config.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil { // one node's disk must not keep the others from starting
+		_, _ = fmt.Fprintf(os.Stderr, "%v, so that log follows here\n", err)
+		log = os.Stderr
 	}
 	p := &Process{config: config, output: writer, logged: make(chan struct{}), closing: make(chan struct{}), ended: make(chan struct{})}
 	p.changed.L = &p.mu
@@ -82,7 +83,9 @@ func Start(config Config) (*Process, error) {
 func (p *Process) copyLog(log, pipe *os.File) {
 	defer close(p.logged)
 	_, _ = io.Copy(lossy{log}, pipe)
-	_, _ = log.Close(), pipe.Close()
+	if _ = pipe.Close(); log != os.Stderr {
+		_ = log.Close()
+	}
 }
 
 type lossy struct{ io.Writer }

@@ -114,3 +114,14 @@ func TestFillDiskFailsWritesAndKeepsTheLog(t *testing.T) {
 	undo()
 	eventually(t, "a write after a refused one", logged(log, "refused\nwrote", 1))
 }
+
+func TestAProcessRunsThoughItsLogCannotBeOpened(t *testing.T) {
+	dir := t.TempDir()
+	ran := filepath.Join(dir, "ran")
+	p, err := Start(Config{Path: "/bin/sh", Args: []string{"sh", "-c", "echo yes > " + ran + "; sleep 60"}, Env: os.Environ(), Log: dir})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close(100 * time.Millisecond)
+	eventually(t, "its start", logged(ran, "yes", 1))
+}

@@ -2,8 +2,10 @@
 package sitefile
 
 import (
+	"bytes"
 	_ "embed" // for Example
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -26,6 +28,7 @@ type File struct {
 	Scenario scenario.Scenario
 	// GivesScenario is false if the file has no such key, and so has not asked for the toy detector's menu.
 	GivesScenario bool
+	given         scenario.Scenario // with boards of its own: the scenario before it was made to agree with them
 	stated        stated
 	cabling       []cable // by readout; nil if the file states none
 	racks         int     // that stores take in turn, if any do
@@ -98,8 +101,12 @@ func Parse(path string, text []byte) (*File, error) {
 	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {
 		return nil, err
 	}
+	given := s.Scenario
 	if err := s.layOut(&f, lines); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !s.Synthetic() {
+		s.given = given
 	}
 	s.ScenarioText, s.GivesScenario = s.Scenario.Text(), !f.Scenario.IsZero()
 	return s, nil
@@ -142,11 +149,12 @@ func (s *File) Save(path string) error {
 	}
 	f := document{stated: s.stated, Racks: s.racks, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
 	if s.Synthetic() {
-		if err := f.Scenario.Encode(s.Scenario); err != nil {
-			return err
-		}
-	} else {
-		f.stated = s.stateAll()
+		err = f.Scenario.Encode(s.Scenario)
+	} else if f.stated = s.stateAll(); s.GivesScenario { // the first releases cabled by it
+		err = f.Scenario.Encode(s.given)
+	}
+	if err != nil {
+		return err
 	}
 	groups := f.groups()
 	for _, n := range s.Nodes {
@@ -162,6 +170,9 @@ func (s *File) Save(path string) error {
 	text, err := yaml.Marshal(&f)
 	if err != nil {
 		return err
+	}
+	if old, _ := os.ReadFile(path); bytes.Equal(old, text) { // so that a machine with a full disk still starts
+		return nil
 	}
 	if err := durable.MakeDir(base, 0o755); err != nil {
 		return err

@@ -234,3 +234,38 @@ func TestWarnings(t *testing.T) {
 		t.Errorf("with two racks: %q", got)
 	}
 }
+
+func TestASavedSiteKeepsTheCablingOfItsScenario(t *testing.T) {
+	s := parse(t, `
+board_program: none
+scenario: {detector: {boards: 48, event_bytes: 24000, hot_boards: {fraction: 0.03, factor: 30}}}
+readout: ["ro[0-3]"]
+farm: [farm]
+store: [a, b]
+control: [a]
+`)
+	path := filepath.Join(t.TempDir(), site.FileName)
+	if err := s.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if again, err := Load(path); err != nil || !slices.Equal(again.ScenarioCabling, s.ScenarioCabling) {
+		t.Errorf("%v became %+v: %v", s.ScenarioCabling, again.ScenarioCabling, err)
+	}
+}
+
+func TestSavingAnUnchangedSiteNeedsNoRoom(t *testing.T) {
+	s, path := parse(t, large), filepath.Join(t.TempDir(), site.FileName)
+	var saved [2]os.FileInfo
+	for i := range saved {
+		err := s.Save(path)
+		if err == nil {
+			saved[i], err = os.Stat(path)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !os.SameFile(saved[0], saved[1]) {
+		t.Error("it was written again")
+	}
+}
