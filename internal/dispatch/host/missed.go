@@ -9,17 +9,25 @@ type missedChange struct {
 	// begins is the position from which this dispatcher stamps the change, if placed is set.
 	begins uint64
 	placed bool
+	order  changeOrder // that was placed
+}
+
+// changeOrder is what stays the same in a change when control records it as late. It tells a change from another that has
+// taken its number.
+type changeOrder struct {
+	menu   string
+	fromID uint64
 }
 
 // place returns where a change is to begin: at earliest, or past all that others may have given out without it.
 // The stamps before the position fixed no longer change.
-func (all missedChanges) place(change int, earliest, fixed uint64) uint64 {
+func (all missedChanges) place(change int, order changeOrder, earliest, fixed uint64) uint64 {
 	c := all[change]
-	if c.placed && c.begins < fixed { // to move it now would lift it from the events in between
-		return max(earliest, min(c.until, c.begins))
+	if c.placed && c.order == order && c.begins < fixed { // to move it now would lift it from the events in between
+		return min(max(earliest, c.until), c.begins)
 	}
 	earliest = max(earliest, c.until)
-	all[change] = missedChange{c.until, max(earliest, fixed), true}
+	all[change] = missedChange{c.until, max(earliest, fixed), true, order}
 	return earliest
 }
 

@@ -69,7 +69,7 @@ func (st *stamps) followMenus(ordered *api.Schedule) {
 	var earliest uint64
 	st.missedMenus.forgetAfter(ordered.MenuChanges())
 	for _, change := range ordered.Menus {
-		earliest = st.missedMenus.place(change.Number, max(earliest, change.FromBlock), st.fixedBlock)
+		earliest = max(earliest, st.missedMenus.place(change.Number, changeOrder{menu: change.Menu}, max(earliest, change.FromBlock), st.fixedBlock))
 		due, menus = append(due, step[string]{change.FromBlock, change.Menu}), append(menus, step[string]{earliest, change.Menu})
 	}
 	menus[0].from = 0 // control drops the changes whose blocks are all closed
@@ -91,7 +91,7 @@ func (st *stamps) followMasks(changes []api.MaskChange) {
 		} else if st.lagging = st.lagging || !reached; !st.lagging {
 			st.floors = append(st.floors, floor)
 		}
-		earliest = st.missedMasks.place(i+1, max(earliest, floor, change.Begins()), st.fixedID)
+		earliest = max(earliest, st.missedMasks.place(i+1, changeOrder{fromID: change.FromID}, max(earliest, floor, change.Begins()), st.fixedID))
 		due, masks = append(due, step[parcel.Set]{change.Begins(), change.Boards}), append(masks, step[parcel.Set]{earliest, change.Boards})
 	}
 	st.masks = st.masks.splice(st.fixedID, masks)

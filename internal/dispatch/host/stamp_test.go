@@ -33,6 +33,22 @@ func TestAnOrderThatComesLateBeginsAtTheHeadAndIsReported(t *testing.T) {
 	check(api.Late{KnownMasks: 3})
 }
 
+func TestAChangeThatHasBegunStaysWhenAnotherDispatcherHasItRecordedAsLate(t *testing.T) {
+	one := parcel.SetOf(1)
+	ordered := api.Schedule{
+		Menus: []api.MenuChange{{Menu: "a"}, {FromBlock: 3, Menu: "b", Number: 1}},
+		Masks: []api.MaskChange{{FromID: 100, Boards: one}},
+	}
+	st := newStamps()
+	st.follow(&ordered)
+	st.fixedBlock, st.fixedID = 4, 110
+	ordered.Menus[1].FromBlock, ordered.Masks[0].BeganID = 5, 120
+	st.follow(&ordered)
+	if !slices.Equal(st.menus, steps[string]{{0, "a"}, {3, "b"}}) || !slices.Equal(st.masks, steps[parcel.Set]{{100, one}}) {
+		t.Errorf("it follows %v and %v", st.menus, st.masks)
+	}
+}
+
 func TestAMaskWaitsForTheMarksToReachItsCommand(t *testing.T) {
 	ordered := api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}, Masks: []api.MaskChange{{FromID: 100, GivenNs: 3e9, Boards: parcel.SetOf(1)}}}
 	st := newStamps()
