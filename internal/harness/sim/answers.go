@@ -22,19 +22,16 @@ func (c *checker) counted(sources []api.Source) {
 	}
 }
 
-// shown records segments whose verdicts a reader has been given. Beyond the readouts' end, dead time may still be
-// replaced by a real verdict.
-func (c *checker) shown(sources []api.Source, pastEnd bool) {
+// shown records segments whose verdicts a reader has been given.
+func (c *checker) shown(sources []api.Source) {
 	c.counted(sources)
 	for _, source := range sources {
 		if s := c.segments[source.Segment]; c.w.failure == nil && !s.shown {
 			s.shown = true
 			for i, sheet := range source.Counting(s.content.sheets()) {
 				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-					if !pastEnd || v.Reason != parcel.DeadTime {
-						c.verdict(&sheet, id, v, e)
-						c.kept(s.content[i], id, v)
-					}
+					c.verdict(&sheet, id, v, e)
+					c.kept(s.content[i], id, v)
 				})
 			}
 		}
@@ -43,8 +40,10 @@ func (c *checker) shown(sources []api.Source, pastEnd bool) {
 
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
+	// An ID that no readout remembers is dead time, unless a verdict on it was stored.
+	forgotten := v.Reason == parcel.DeadTime && !e.durable && c.mayEndShort(s.Run, id)
 	switch {
-	case lossOf(v) > c.mayLose(e):
+	case lossOf(v) > c.mayLose(e) && !forgotten:
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
@@ -85,7 +84,7 @@ func (c *checker) surveyed(s survey) {
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open && (!c.mayEndShort(b.Run, marked.First) || before.State == api.Complete || reflect.DeepEqual(b.Archive, before.Archive)):
+		case known && before.State != api.Open:
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -96,7 +95,7 @@ func (c *checker) surveyed(s survey) {
 		case b.Range() != marked && (!c.mayEndShort(b.Run, marked.First) || !b.Range().Empty() && b.End > marked.End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), marked)
 		case !b.Range().Empty():
-			if c.shown(b.Sources, false); b.State != api.Open {
+			if c.shown(b.Sources); b.State != api.Open {
 				c.closed(b)
 			}
 		}
@@ -120,7 +119,7 @@ func (c *checker) closed(b api.Block) {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
-	if c.shown([]api.Source{*b.Archive}, c.mayEndShort(b.Run, c.rangeOf(c.markedAs(b.Run, b.Block)).First)); c.w.failure != nil {
+	if c.shown([]api.Source{*b.Archive}); c.w.failure != nil {
 		return
 	}
 	var (
@@ -211,7 +210,7 @@ func (c *checker) finish(s survey) {
 			}
 		}
 		for id := range end {
-			if e := c.event(run.Number, id); !e.decided && (e.released && c.mayLose(e) < allLost || !c.mayEndShort(run.Number, id)) {
+			if !c.event(run.Number, id).decided {
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			}
 			c.maskRecorded(run, id)
@@ -220,8 +219,8 @@ func (c *checker) finish(s survey) {
 	}
 }
 
-// mayEndShort reports whether the readouts may end a run without a verdict on an ID: if it is past their stop,
-// the boards stayed off, or they went on without each other. What was released must be decided all the same.
+// mayEndShort reports whether the readouts may end a run before an ID: if it is past their stop, the boards stayed off,
+// or they went on without each other. Every ID of the run must be decided all the same.
 func (c *checker) mayEndShort(run uint32, id uint64) bool {
 	stop, ended := c.stops[run]
 	if first, known := c.firstStops[run]; known {

@@ -35,6 +35,7 @@ type checker struct {
 	stopAsked  map[uint32]time.Time   // by run
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
 	told       []api.RunInfo          // the runs, as a reader was last told
+	blankRacks rackSet                // those in which a store has restarted without the ledger's ID
 	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
 
@@ -105,9 +106,14 @@ type history struct {
 }
 
 // mayLose is the greatest loss with which a released event may end. Once stores in two racks have lost their disks, the
-// ledger may be unable to rule out that they had an event whole, and an incomplete one is then dead time.
+// ledger may be unable to rule out that they had an event whole, and an incomplete one is then dead time. A new leader
+// cannot tell a store that never got the ledger's ID from one that has lost its disk.
 func (c *checker) mayLose(e *history) loss {
-	if e.worst == fragmentsLost && c.w.twoRacksLost {
+	lost := c.blankRacks
+	if c.w.lostAt > 0 {
+		lost |= 1 << c.w.lostRack
+	}
+	if e.worst == fragmentsLost && (c.w.twoRacksLost || lost.two()) {
 		return allLost
 	}
 	return e.worst

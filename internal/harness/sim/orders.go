@@ -54,8 +54,7 @@ func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
 }
 
 // ended is called when a readout ends a run. The readout may drop no collision from before the order to stop. A readout
-// that ends before another drops fragments that the other keeps, and only a fault among the readouts or the
-// dispatcher's hosts excuses that.
+// that ends before another drops fragments that the other keeps, and only a readout that was out of reach excuses that.
 func (c *checker) ended(run api.Run, stop uint64) {
 	const clocks = time.Second / 2
 	asked, known := c.stopAsked[run.Number]
@@ -66,9 +65,16 @@ func (c *checker) ended(run api.Run, stop uint64) {
 		if c.firstStops[run.Number] = stop; c.w.seen["readout skipped"] > 0 || c.w.skipsAReadout() {
 			c.w.seen["stop after a readout was skipped"]++
 		}
-	} else if first != stop && !slices.ContainsFunc(slices.Concat(c.w.readouts, c.w.farm), func(m *machine) bool { return m.troubledSince(asked) }) {
+	} else if first != stop && !slices.ContainsFunc(c.w.readouts, func(m *machine) bool { return m.outOfReachSince(asked) }) {
 		c.w.failf("two stops: run %d ends at block %d, and at block %d", run.Number, first, stop)
 	}
+}
+
+// outOfReachSince reports whether a machine has been troubled since then, or another's messages to it were held up.
+func (m *machine) outOfReachSince(then time.Time) bool {
+	return m.troubledSince(then) || slices.ContainsFunc(m.machines, func(other *machine) bool {
+		return epoch.Add(other.cutUntil[m.number]).After(then.Add(-time.Second))
+	})
 }
 
 // troubledSince reports whether a machine has been down, paused, slowed or cut off since then.
