@@ -42,6 +42,14 @@ func (b Buffers) Progress(run uint32, fromBlock uint64, count int) (p wire.FillP
 	return p, true
 }
 
+// RecalledNs is part of follower.Buffers.
+func (b Buffers) RecalledNs(run uint32) int64 {
+	if h := b(run); h != nil {
+		return h.RecalledNs()
+	}
+	return 0
+}
+
 // Free is part of follower.Buffers.
 func (b Buffers) Free(run uint32, released, givenUp ids.Set) {
 	if h := b(run); h != nil {

@@ -196,13 +196,13 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 }
 
 // inherit adopts the readouts' reports of changes that reached other dispatchers late. It ignores a report that goes
-// beyond the vote and that no other readout bears out, so that a wrong mark cannot postpone a change.
-func (t *tracker) inherit() {
+// beyond the vote and the clock, and that no other readout bears out, so that a wrong mark cannot postpone a change.
+func (t *tracker) inherit(now time.Time) {
 	for i := range t.readouts {
 		for _, missed := range t.readouts[i].missed {
 			reached := max(t.vote.NextID, t.released.Span().End)
 			if missed.Menu {
-				reached = uint64(len(t.vote.Boundaries))
+				reached = uint64(max(len(t.vote.Boundaries), int(now.Sub(t.start)/t.vote.Block)+1))
 			}
 			if missed.Until > reached {
 				missed.Until = t.seconded(i, missed)
@@ -275,7 +275,7 @@ func (l *lead) advance(now time.Time) {
 		if t.vote.BeamNs != wasNs {
 			t.advanced = now
 		}
-		t.inherit()
+		t.inherit(now)
 		t.rate.observe(now, t.vote.NextID, t.vote.BeamNs)
 	}
 	due := l.due()

@@ -570,3 +570,5 @@ func (r *rig) wantAllWhole(run uint32) {
 		r.Errorf("%v were built without a readout", partial)
 	}
 }
+
+func (m *machine) RecalledNs(uint32) int64 { return 0 }

@@ -82,6 +82,7 @@ var plantedBugs = []plantedBug{
 	{"a stop does not wait for a readout that is cut off", "dispatch/host/stop.go", "l.abandoned(now, t) || l.allWillHear(now, t)", "true"},
 	{"a successor forgets where a late menu began", "readout/follower/told.go", "block > change.FromBlock", "block > change.FromBlock+1e6"},
 	{"a late mask is forgotten in a power cut", "control/ledger/results.go", "share.Counts.DeadTime < share.Counts.Events()", "false"},
+	{"a late menu returns after a power cut", "readout/follower/told.go", "all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)", ""},
 	{"a finished run grows", "control/ledger/late.go", "r := bl.fills.beginRun(f.furtherRun())", "r := f.lastRun()"},
 	{"the next run begins in the past", "control/ledger/runcontrol.go", "beamTime := rc.fills.reached(f)", "beamTime := time.Duration(0)"},
 

@@ -122,3 +122,10 @@ func (j *journal) close() {
 		j.out = nil
 	}
 }
+
+// RecalledNs is the beam time of the newest mark in an earlier process's journal, or 0.
+func (buf *Buffer) RecalledNs() int64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Recalled().BeamNs
+}

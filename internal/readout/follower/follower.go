@@ -27,6 +27,8 @@ type Buffers interface {
 	// Progress reports how far the fill has got on this readout, and whether its buffer is open. It lists at most count
 	// block boundaries, starting at fromBlock. With a count of 0 it gives only the newest mark.
 	Progress(fill uint32, fromBlock uint64, count int) (p wire.FillProgress, open bool)
+	// RecalledNs is the beam time of the newest mark that an earlier process had saved, or 0.
+	RecalledNs(fill uint32) int64
 	// Free takes the IDs that are released, and those that are given up as dead time.
 	Free(fill uint32, released, givenUp ids.Set)
 }
@@ -60,8 +62,8 @@ type Follower struct {
 	absence   absence
 	hold      hold
 	told      map[wire.FillID]*toldOfFill // for each open fill
-	// unrecalled has the number of changes of mask in the saved orders of each fill, until recallTold has dealt with it.
-	unrecalled map[wire.FillID]int
+	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
+	unrecalled map[wire.FillID]api.OpenRun
 	clocks     map[wire.FillID]*beamClock
 }
 
@@ -73,9 +75,9 @@ type WrongHead struct {
 
 // New resumes a readout from the state on its disk, which may be old or empty.
 func New(now time.Time, c Config, state State) *Follower {
-	unrecalled := map[wire.FillID]int{}
+	unrecalled := map[wire.FillID]api.OpenRun{}
 	for _, open := range state.Orders.Open {
-		unrecalled[wire.FillIDOf(&open.Run)] = len(open.Masks)
+		unrecalled[wire.FillIDOf(&open.Run)] = open
 	}
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},

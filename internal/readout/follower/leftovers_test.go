@@ -13,6 +13,7 @@ import (
 type unreleased struct{}
 
 func (unreleased) Free(uint32, ids.Set, ids.Set) {}
+func (unreleased) RecalledNs(uint32) int64       { return 0 }
 func (unreleased) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}}, true
 }

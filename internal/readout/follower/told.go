@@ -2,6 +2,7 @@ package follower
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -50,22 +51,35 @@ func (all toldByKnown) before(change int, tenure uint64) uint64 {
 // toldOfFill gives positions as IDs for the changes of mask, and as blocks for those of menu.
 type toldOfFill struct {
 	masks, menus toldByKnown
-	// unsure is from an earlier process's last saved release to its last saved mark.
-	unsure ids.Range
+	// unsureIDs is from an earlier process's last saved release to its last saved mark. unsureBlocks is the same in blocks,
+	// and includes the block that the mark is in or begins.
+	unsureIDs, unsureBlocks ids.Range
+}
+
+// lateUntil is how far a change came late, given how far dispatchers were told without it. If it was late for the
+// releases that an earlier process saved, those that it did not save lacked it too.
+func lateUntil(told uint64, unsure ids.Range) uint64 {
+	if told == unsure.First {
+		return max(told, unsure.End)
+	}
+	return told
 }
 
 // recallTold stands in for what an earlier process had told of a fill, once its buffer is open. The releases that it saved
-// were of events that had been built with no more changes of mask than its saved orders had.
+// were of events that had been built with no more changes than its saved orders had.
 func (f *Follower) recallTold(id wire.FillID) {
-	known, due := f.unrecalled[id]
+	saved, due := f.unrecalled[id]
 	if !due {
 		return
 	}
-	if own, open := f.Buffers.Progress(id.Number, 0, 1); open {
+	if own, open := f.Buffers.Progress(id.Number, 0, math.MaxInt); open {
 		delete(f.unrecalled, id)
 		all := f.toldOf(id)
-		all.unsure = ids.Range{First: own.Released.Span().End, End: own.Load.Recalled}
-		all.masks.note(known, 0, all.unsure.First)
+		all.unsureIDs = ids.Range{First: own.Released.Span().End, End: own.Load.Recalled}
+		blocks, _ := slices.BinarySearch(own.Boundaries, all.unsureIDs.First)
+		all.unsureBlocks = ids.Range{First: uint64(blocks), End: blocksBegun(f.Buffers.RecalledNs(id.Number)+1, saved.Block)}
+		all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)
+		all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)
 	}
 }
 
@@ -90,15 +104,12 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 	}
 	for i, change := range open.Masks {
 		if id := all.masks.before(i+1, about.Tenure); id > change.Begins() {
-			if id == all.unsure.First { // it was late then, so releases that were not saved lacked it too
-				id = max(id, all.unsure.End)
-			}
-			missed = append(missed, wire.Missed{Change: i + 1, Until: id})
+			missed = append(missed, wire.Missed{Change: i + 1, Until: lateUntil(id, all.unsureIDs)})
 		}
 	}
 	for _, change := range open.Menus {
 		if block := all.menus.before(change.Number, about.Tenure); block > change.FromBlock {
-			missed = append(missed, wire.Missed{Menu: true, Change: change.Number, Until: block})
+			missed = append(missed, wire.Missed{Menu: true, Change: change.Number, Until: lateUntil(block, all.unsureBlocks)})
 		}
 	}
 	return missed
