@@ -61,7 +61,7 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 	}
 	events := float64(o.Run.IDs.Len())
 	if o.running() { // the ledger knows only the blocks whose beam time is over
-		events += o.Rates.Input * max(o.Time.Sub(o.Run.Start)-time.Duration(o.Run.Blocks)*o.Run.Block, 0).Seconds()
+		events += o.Rates.Input * max(o.Time.Sub(o.Run.Began())-time.Duration(o.Run.Blocks)*o.Run.Block, 0).Seconds()
 	}
 	o.LiveTime.Now = (1 - share(o.Rates.DeadTime, o.Rates.Input)) * (1 - o.incompleteShare())
 	if len(o.overflows) > 0 {

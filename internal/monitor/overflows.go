@@ -52,7 +52,7 @@ func (v *overflows) follow(o *observation, s *site.Site) (full []overflow) {
 		}
 		missed, known := before[n.Name]
 		if !known {
-			missed = perS * max(min(n.SilentS, o.Time.Sub(o.Run.Start).Seconds()), 0)
+			missed = perS * max(min(n.SilentS, o.Time.Sub(o.Run.Began()).Seconds()), 0)
 		} else if !o.Run.Stop { // what comes after a stop is no part of the run
 			missed += perS * elapsed.Seconds()
 		}

@@ -81,7 +81,7 @@ func (o *observation) beamDue() bool {
 	if !o.running() || o.Run.Stop {
 		return false
 	}
-	elapsed := o.Time.Sub(o.Run.Start)
+	elapsed := o.Time.Sub(o.Run.Began())
 	return elapsed > beamPatience && (len(o.Run.Beam) == 0 || elapsed+time.Duration(o.Run.OffsetNs) < profile.Length(o.Run.Beam))
 }
 

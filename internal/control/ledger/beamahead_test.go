@@ -69,3 +69,14 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 		t.Errorf("its beam time is off by %v", off)
 	}
 }
+
+func TestAStatusTimesTheRunByTheClockAsItIsNowSet(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(5 * time.Second)
+	f := r.fills.get(1)
+	f.Start = f.Start.Add(-10 * time.Minute) // as it seems once the clock has been set forward
+	r.cut(1, false)
+	if s := r.Status(r.clock); !s.Run.Began().Equal(f.start) || s.Backlog.OldestOpenS == 0 || s.Backlog.OldestOpenS > 5 {
+		t.Errorf("the run is %v old, and its oldest open block %.0f s", r.clock.Sub(s.Run.Began()), s.Backlog.OldestOpenS)
+	}
+}

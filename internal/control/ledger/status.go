@@ -16,17 +16,23 @@ func (qu *queries) Status(now time.Time) api.Status {
 	}
 	status.Buffer = qu.buffer()
 	if r := currentOf(qu.fills.announced()); r != nil {
-		status.Run = new(qu.info(r))
+		status.Run = new(qu.timedInfo(r, now))
 		status.DeadTimeEvents = r.Totals.DeadTime
 	}
 	return status
+}
+
+func (qu *queries) timedInfo(r *run, now time.Time) api.RunInfo {
+	info := qu.info(r)
+	info.Step = now.Sub(r.fill.Start) - now.Sub(r.fill.start)
+	return info
 }
 
 // RunsBefore describes those of the numbered runs that are older than newest.
 func (qu *queries) RunsBefore(newest uint32, numbers []uint32) (list []api.RunInfo) {
 	for _, r := range qu.fills.announced() {
 		if r.Number < newest && slices.Contains(numbers, r.Number) {
-			list = append(list, qu.info(r))
+			list = append(list, qu.timedInfo(r, qu.now))
 		}
 	}
 	return list
@@ -60,7 +66,7 @@ func (qu *queries) backlog(now time.Time) api.Backlog {
 	}
 	for _, f := range qu.fills.list {
 		if f.firstOpen < f.count() {
-			ended := f.Start.Add(time.Duration(f.marked(f.firstOpen)+1) * f.Block)
+			ended := f.start.Add(time.Duration(f.marked(f.firstOpen)+1) * f.Block)
 			b.OldestOpenS = max(b.OldestOpenS, now.Sub(ended).Seconds())
 		}
 	}

@@ -159,7 +159,7 @@ func (a *Account) Update(now, closedUntil time.Time, runs []api.RunInfo, reports
 // update applies the nodes' reports, whose block numbers count from the run's start, and the ledger's totals.
 func (r *Run) update(info api.RunInfo, closedUntil time.Time, reports []api.BlockLoss, changes map[Cause]Change) {
 	length := max(info.Block, 1)
-	closed := min(info.Complete+info.Damaged, uint64(max(closedUntil.Sub(info.Start), 0)/length))
+	closed := min(info.Complete+info.Damaged, uint64(max(closedUntil.Sub(info.Began()), 0)/length))
 	if r.Counted == nil {
 		r.Counted = counts{}
 	}
@@ -177,7 +177,7 @@ func (r *Run) update(info api.RunInfo, closedUntil time.Time, reports []api.Bloc
 				r.Counted.add(cause, stream, events)
 				c.Reported += events
 			}
-			if from := info.Start.Add(time.Duration(block) * length); c.From.IsZero() || from.Before(c.From) {
+			if from := info.Began().Add(time.Duration(block) * length); c.From.IsZero() || from.Before(c.From) {
 				c.From = from
 			}
 			changes[cause] = c

@@ -111,7 +111,12 @@ type RunInfo struct {
 	Totals     Totals       `json:"totals"`           // over the blocks that are not open
 	Absent     []int        `json:"absent,omitempty"` // readouts that some of the run was built without
 	Masks      []MaskChange `json:"masks,omitempty"`
+	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.
+	Step time.Duration `json:"-"`
 }
+
+// Began is the run's start by the leader's clock as it is now set.
+func (r *RunInfo) Began() time.Time { return r.Start.Add(r.Step) }
 
 // Totals are counts over blocks whose menus may differ, so streams go by name.
 type Totals struct {
