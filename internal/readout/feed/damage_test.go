@@ -28,6 +28,7 @@ type directDriver struct {
 func (p *piped) drive(firstBoard, boards uint16, ringBytes int) *directDriver {
 	d := &directDriver{driver: driver{feeder: &feeder{TB: p}, ring: ring.OnHeap(ringBytes)}}
 	d.session = &session{
+		mu:     make(waitingLock, 1),
 		Server: p.server, ctx: p.Context(), hello: board.Hello{FirstBoard: firstBoard, Boards: boards, Lanes: 1},
 		ring: &sharedRing{window: window{Reader: ring.NewReader(d.ring, new(atomic.Bool))}},
 	}

@@ -38,14 +38,21 @@ type session struct {
 	hearsNotices bool // a feeder that has not asked for them may take one for a status
 
 	// mu is held while a message is taken, and while the ring is read.
-	mu      sync.Mutex
+	mu      waitingLock
 	streams []*stream // of the runs that the feeder has been welcomed to
 }
+
+// waitingLock is a lock whose holder may sleep, as one does that waits for room in the inbox. Under synctest, time
+// stands still while any goroutine waits for a sync.Mutex, so that holder would never wake.
+type waitingLock chan struct{}
+
+func (l waitingLock) Lock()   { l <- struct{}{} }
+func (l waitingLock) Unlock() { <-l }
 
 func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(serving, func() { _ = conn.Close() })()
-	f := &session{Server: s, conn: conn, serial: serial}
+	f := &session{Server: s, conn: conn, serial: serial, mu: make(waitingLock, 1)}
 	f.ctx, f.cancel = context.WithCancelCause(serving)
 	greeted := f.limit(helloTimeout, conn.SetReadDeadline)
 	err := f.greet()
