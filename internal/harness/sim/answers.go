@@ -42,8 +42,12 @@ func (c *checker) shown(sources []api.Source) {
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
 	// An ID that no readout remembers is dead time, unless a verdict on it was stored.
 	forgotten := v.Reason == parcel.DeadTime && !e.durable && c.mayEndShort(s.Run, id)
+	if e.forgotten && v.Reason != parcel.DeadTime {
+		e.decided = false
+	}
+	e.forgotten = forgotten || e.forgotten && e.decided
 	switch {
-	case lossOf(v) > c.mayLose(e) && !forgotten:
+	case lossOf(v) > c.mayLose(e) && !e.forgotten:
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
@@ -84,7 +88,7 @@ func (c *checker) surveyed(s survey) {
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open:
+		case known && before.State != api.Open && (!c.remembered(before) || reflect.DeepEqual(b.Archive, before.Archive)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -100,6 +104,17 @@ func (c *checker) surveyed(s survey) {
 			}
 		}
 	}
+}
+
+// remembered reports whether a verdict has since been stored on an ID that a block had as forgotten. A readout that was
+// cut off has then returned with the event, and the dead time yields.
+func (c *checker) remembered(b api.Block) bool {
+	for id := b.First; id < b.End; id++ {
+		if e := c.event(b.Run, id); e.forgotten && e.durable {
+			return true
+		}
+	}
+	return false
 }
 
 // wherever returns a closed block's record without its list of stores, which is the only part that may change. A freed
@@ -210,7 +225,7 @@ func (c *checker) finish(s survey) {
 			}
 		}
 		for id := range end {
-			if !c.event(run.Number, id).decided {
+			if e := c.event(run.Number, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			}
 			c.maskRecorded(run, id)

@@ -95,6 +95,7 @@ type history struct {
 	// have a greater one.
 	worst       loss
 	decided     bool
+	forgotten   bool           // it was shown as dead time past the readouts' end, when no verdict on it was stored
 	transferred bool           // it is at the destination of a `transfer --free`, so the stores need keep only its verdict
 	outcome     parcel.Outcome // that a reader was given
 	setting     parcel.Setting // likewise
