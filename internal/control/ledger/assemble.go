@@ -68,6 +68,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.filing = &filing{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, segments: l.segments, volumes: l.volumes, blocks: l.blocks,
 		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks), resting: map[blockKey]time.Time{},
+		deletions: l.deletions, standIns: map[segment.ID]standIn{},
 	}
 	l.repairs = &repairs{
 		txn: l.txn, members: l.members, repairQueue: l.repairQueue, segments: l.segments, deletions: l.deletions,

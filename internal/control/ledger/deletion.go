@@ -129,6 +129,9 @@ func (dl *deletions) recordArchived(s *seg) (verdict proof) {
 
 // offerArchived says the same of a segment that the ledger knows only from a store's description.
 func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
+	if o.Segment.Kind == segment.Manifest {
+		return dl.superseded(o.Segment)
+	}
 	if o.Segment.Kind == segment.Result {
 		o.Parts = dl.fills.locate(o.Parts)
 	}
@@ -171,7 +174,7 @@ func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
 	switch {
 	case dl.leases.byNumber[id.Name] != nil:
 		return false
-	case id.Name > dl.serial || id.Kind == segment.Manifest && !dl.cannotMatter(id):
+	case id.Name > dl.serial || id.Kind == segment.Manifest && dl.mayBeOfLostCommits(id):
 		dl.keep(id, func() bool { return true }) // it may belong to commits that this ledger has lost
 		return true
 	case id.Kind == segment.Manifest:
@@ -191,11 +194,31 @@ func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
 	return verdict == wanting
 }
 
+// mayBeOfLostCommits reports whether a manifest with no record may list blocks that this ledger does not know.
+func (dl *deletions) mayBeOfLostCommits(id segment.ID) bool {
+	return id.Name > dl.serial || dl.commits.Lossy && id.Name>>termShift != dl.head.Term
+}
+
+// superseded says whether the blocks of a manifest with no record are durably listed elsewhere. They are in the ledger,
+// or in one of the later manifests.
+func (dl *deletions) superseded(id segment.ID) (verdict proof) {
+	for v := range dl.fills.volumes() {
+		switch s := dl.segments.byID[v.Manifest]; {
+		case s.id.Name < id.Name:
+		case s.Gone:
+			return wanting
+		case !s.onTwoRacks(func(c replica) bool { return c.usable() && c.store.inventoried }):
+			verdict = notYet
+		}
+	}
+	return verdict
+}
+
 // cannotMatter reports whether a segment with no record can be deleted without knowing what it holds.
 func (dl *deletions) cannotMatter(id segment.ID) bool {
 	switch {
-	case id.Kind == segment.Manifest: // its blocks are in the ledger, or in another manifest
-		return id.Name <= dl.serial && (!dl.commits.Lossy || id.Name>>termShift == dl.head.Term)
+	case id.Kind == segment.Manifest:
+		return !dl.mayBeOfLostCommits(id) && dl.superseded(id) == proven
 	case !dl.fills.allClaimed() || len(dl.segments.gone) > 0 || dl.commits.Lossy || dl.kept[id] != nil:
 		return false
 	}

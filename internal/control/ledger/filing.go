@@ -24,6 +24,9 @@ const (
 	// maxUnfiled is how many volumes' worth of blocks may be waiting to be filed. Beyond it no more volumes are unfiled
 	// for repair, so the loss of a store does not load every run at once.
 	maxUnfiled = 8
+	// maxHeldBack is how many volumes' worth of blocks may stay unfiled for want of a lasting disk (see hangsOnOldDisks).
+	// It is room for the manifests in memory and a day's backlog. Beyond it the oldest are filed all the same.
+	maxHeldBack = 3 * keptManifests
 	// filingPause is the number of pending changes at which filing waits for a commit.
 	filingPause = 16_384
 	// filingRest is how long a volume stays unfiled, so that the stores have time to repeat the report that made the
@@ -40,7 +43,8 @@ type newManifest struct {
 	content *manifest
 	began   time.Time
 	sent    map[*store]bool
-	written *seg // with the copies offered so far
+	written *seg   // with the copies offered so far
+	elder   *store // a store that must have a copy, if any; see hangsOnOldDisks
 }
 
 // stretch is a range of consecutive blocks of one run.
@@ -52,16 +56,19 @@ type stretch struct {
 // filing moves closed blocks into volumes, and back.
 type filing struct {
 	*txn
-	commits  *commits
-	fills    *fills
-	members  *members
-	segments *segments
-	volumes  *volumes
-	blocks   *blocks
+	commits   *commits
+	fills     *fills
+	members   *members
+	segments  *segments
+	volumes   *volumes
+	blocks    *blocks
+	deletions *deletions
 
 	volumeBlocks int
 	draft        *newManifest
 	resting      map[blockKey]time.Time // by first block: the time before which a volume is not filed again
+	standIns     map[segment.ID]standIn
+	reading      *fetch // of a stand-in
 }
 
 // step does one tick's share of filing and unfiling.
@@ -69,12 +76,18 @@ func (fi *filing) step() {
 	if len(fi.dirty) >= filingPause {
 		return
 	}
-	waiting, blocks := fi.nextVolumes()
+	waiting, blocks := fi.holdBack(fi.nextVolumes()), uint64(0)
+	for _, next := range waiting {
+		blocks += next.Len()
+	}
 	mayUnfile := func(v *volume) bool {
 		return (v.isUrgent || blocks < uint64(maxUnfiled*fi.volumeBlocks)) && (v.manifest != nil || fi.volumes.canFetch(v))
 	}
 	if at := slices.IndexFunc(fi.volumes.due, mayUnfile); at >= 0 && fi.volumes.manifestOf(fi.volumes.due[at]) != nil {
 		fi.unfile(fi.volumes.due[at])
+	}
+	if blocks < uint64(maxUnfiled*fi.volumeBlocks) {
+		fi.tryStandIns()
 	}
 	maps.DeleteFunc(fi.resting, func(_ blockKey, until time.Time) bool { return fi.now.After(until) })
 	switch {
@@ -85,8 +98,8 @@ func (fi *filing) step() {
 	}
 }
 
-// nextVolumes lists the stretches of closed blocks that are to be filed, and counts their blocks.
-func (fi *filing) nextVolumes() (stretches []stretch, blocks uint64) {
+// nextVolumes lists the stretches of closed blocks that are to be filed, oldest first.
+func (fi *filing) nextVolumes() (stretches []stretch) {
 	for _, f := range fi.fills.list {
 		if len(f.blocks) == 0 {
 			continue
@@ -100,13 +113,53 @@ func (fi *filing) nextVolumes() (stretches []stretch, blocks uint64) {
 				r := f.runOfBlock(gap.First)
 				next := gap.Clip(r.blocks()).Clip(ids.Range{End: gap.First + size})
 				if gap.End < r.blocks().End || r.drained() || next.End <= f.firstOpen && next.Len() == size {
-					stretches, blocks = append(stretches, stretch{f, next}), blocks+next.Len()
+					stretches = append(stretches, stretch{f, next})
 				}
 				gap.First = next.End
 			}
 		}
 	}
-	return stretches, blocks
+	return stretches
+}
+
+// hangsOnOldDisks reports whether a stretch lacks something that a disk could bring back. Its manifest must then be
+// there on that day. A store that has changed its disk since the fill began may be writing on a bare mount point, and
+// all that it writes there vanishes when its real disk returns. So the manifest needs a copy on an *elder*, a store that
+// has kept its disk.
+func (fi *filing) hangsOnOldDisks(s stretch) bool {
+	for number := s.First; number < s.End; number++ {
+		b := s.fill.blocks[number]
+		if len(b.Gone.Set) > 0 || b.Archive != nil && !slices.ContainsFunc(fi.segments.byID[*b.Archive].copies, replica.usable) {
+			return true
+		}
+	}
+	return false
+}
+
+func (st *store) isElder(f *fill) bool {
+	return st.takesWrites() && st.inventoried && !st.room.DiskFull && !st.room.Failing && st.Changed < f.Number
+}
+
+// elderFor returns an elder for a stretch, and whether the stretch needs one.
+func (fi *filing) elderFor(s stretch) (elder *store, needed bool) {
+	if !slices.ContainsFunc(fi.members.stores, func(st *store) bool { return st.Changed >= s.fill.Number }) || !fi.hangsOnOldDisks(s) {
+		return nil, false
+	}
+	if at := slices.IndexFunc(fi.members.stores, func(st *store) bool { return st.isElder(s.fill) }); at >= 0 {
+		elder = fi.members.stores[at]
+	}
+	return elder, true
+}
+
+// holdBack leaves out the stretches that need an elder and have none.
+func (fi *filing) holdBack(stretches []stretch) []stretch {
+	room := uint64(maxHeldBack * defaultVolumeBlocks)
+	for i, s := range slices.Backward(stretches) {
+		if elder, needed := fi.elderFor(s); needed && elder == nil && s.Len() <= room {
+			stretches, room = slices.Delete(stretches, i, i+1), room-s.Len()
+		}
+	}
+	return stretches
 }
 
 // gather makes the manifest of a range of closed blocks. It returns nil if one of their archives needs repair.
@@ -139,14 +192,15 @@ func (fi *filing) beginDraft(waiting []stretch) {
 		}
 		if m := fi.gather(next.fill, next.fill.firstPage(next.Range)); m != nil {
 			fi.draft = &newManifest{Manifest: api.Manifest{Name: fi.next(), Text: m.encode()}, fill: next.fill, content: m, began: fi.now, sent: map[*store]bool{}}
+			fi.draft.elder, _ = fi.elderFor(next)
 			return
 		}
 	}
 }
 
-// orderDraft tells a store that keeps a mirror to write the manifest that is being filed.
+// orderDraft tells a store that keeps a mirror, or the elder, to write the manifest that is being filed.
 func (fi *filing) orderDraft(st *store, reply *api.StoreOrders) {
-	if d := fi.draft; d != nil && reply.Mirror.Feed != 0 && !d.sent[st] {
+	if d := fi.draft; d != nil && (reply.Mirror.Feed != 0 || st == d.elder) && !d.sent[st] {
 		reply.WriteManifest, d.sent[st] = &d.Manifest, true
 	}
 }
@@ -179,7 +233,9 @@ func (fi *filing) abandonDraftOn(st *store) {
 func (fi *filing) finishDraft() {
 	d := fi.draft
 	waited := fi.now.Sub(d.began)
-	if s := d.written; s == nil || !s.onTwoRacks(replica.lasting) || len(s.copies) < len(d.sent) && waited < manifestPatience || !fi.members.allInventoried() {
+	s := d.written
+	durable := s != nil && s.onTwoRacks(replica.lasting) && (d.elder == nil || s.replicaOn(d.elder) != nil)
+	if !durable || len(s.copies) < len(d.sent) && waited < manifestPatience || !fi.members.allInventoried() {
 		if waited > SilentAfter {
 			fi.draft, fi.resting[keyOf(d.fill.Number, d.content.Blocks[0].Block)] = nil, fi.now.Add(SilentAfter)
 		}
@@ -194,6 +250,7 @@ func (fi *filing) finishDraft() {
 	fi.segments.adopt(d.written)
 	v := &volume{fill: d.fill, volumeRecord: volumeRecord{
 		Manifest: d.written.id, Blocks: numbers, IDs: ids.Range{First: blocks[0].First, End: blocks[len(blocks)-1].End}, Holdings: map[int]holding{},
+		Sum: d.content.sum(),
 	}}
 	for i := range blocks {
 		fi.fileBlock(v, &blocks[i])
@@ -238,7 +295,7 @@ func (fi *filing) unfile(v *volume) {
 	for _, b := range blocks {
 		f.blocks[b.Block] = &b.block
 		fi.fills.saveBlock(f, &b.block)
-		if len(b.Stores) > 0 {
+		if b.Archive != nil && fi.segments.byID[*b.Archive] == nil {
 			fi.unfileArchive(v, b)
 		}
 	}
@@ -250,7 +307,11 @@ func (fi *filing) unfile(v *volume) {
 func (fi *filing) unfileArchive(v *volume, b filedBlock) {
 	s := &seg{id: *b.Archive, segRecord: segRecord{Order: b.Archive.Name, Blocks: []blockKey{keyOf(v.fill.Number, b.Block)}}}
 	for _, index := range b.Stores {
-		st := fi.members.storeAt(index)
+		at, listed := fi.members.storeIndex(index)
+		if !listed { // a stand-in can name a store that has left since
+			continue
+		}
+		st := fi.members.stores[at]
 		if _, doubted := v.doubts[st]; !doubted && st.Standing != api.Absent {
 			if c, _ := s.attach(st); !st.inventoried {
 				c.seen = 0 // the inventory under way has yet to show it

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"hash/crc64"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
@@ -39,6 +40,15 @@ func (m *manifest) encode() []byte {
 	return text.Bytes()
 }
 
+// sum is a checksum of the blocks, which does not depend on where their archives are.
+func (m *manifest) sum() uint64 {
+	sum := uint64(m.Run.Start.UnixNano())
+	for i := range m.Blocks {
+		sum = crc64.Update(sum, sumTable, mustJSON(&m.Blocks[i].block))
+	}
+	return sum
+}
+
 func decodeManifest(text []byte) (*manifest, error) {
 	m := &manifest{}
 	zip, err := gzip.NewReader(bytes.NewReader(text))
@@ -59,6 +69,7 @@ type volumeRecord struct {
 	IDs      ids.Range  `json:"ids"`
 	Damaged  packedSet  `json:"damaged,omitzero"` // block numbers
 	Gone     packedSet  `json:"gone,omitzero"`    // IDs
+	Sum      uint64     `json:"sum,omitempty"`    // see manifest.sum; earlier releases recorded none
 	closedSum
 	// Names spans the names of the volume's archives, and Holdings sums those archives up for each store.
 	Names       ids.Range       `json:"names"`

@@ -28,6 +28,8 @@ type memberRecord struct {
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
 	Boot      uint64 `json:"boot,omitempty"`
 	Unsettled uint32 `json:"unsettled,omitempty"`
+	// Changed is the fill that was newest when the store last started with an empty or old disk.
+	Changed uint32 `json:"changed,omitempty"`
 	// Overruled is the fill that was newest when an operator last wrote the store off while verdicts were waiting for
 	// it.
 	Overruled uint32 `json:"overruled,omitempty"`
@@ -160,6 +162,12 @@ func (ms *members) unsettle(st *store) {
 		st.Unsettled = newest
 		ms.save(st.member)
 	}
+}
+
+// noteChangedDisk records that a store has started without files that it had.
+func (ms *members) noteChangedDisk(st *store) {
+	st.Changed = ms.fills.newestNumber()
+	ms.save(st.member)
 }
 
 // ReadoutAt returns a readout's address: that of the spare to which it has moved, or else the one in the site file.

@@ -199,6 +199,7 @@ func (mb *membership) noteBoot(st *store, boot uint64, empty bool) {
 	if st.Boot != boot {
 		switch {
 		case empty:
+			mb.members.noteChangedDisk(st)
 			mb.allClear.noteLoss(st)
 		case slices.ContainsFunc(mb.fills.list, func(f *fill) bool { return f.concerns(st) }): // it may have its real disk again
 			st.Returned = mb.fills.newestNumber()

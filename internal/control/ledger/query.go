@@ -62,14 +62,18 @@ func (qu *queries) info(r *run) api.RunInfo {
 	info.Totals.Merge(r.Totals) // Merge makes a deep copy
 	for s := range qu.segments.gone {
 		k := s.Blocks[0]
-		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && k.fill() == f.Number && r.blocks().Has(k.block()) && f.closedWhole(k.block()) {
-			info.Complete--
-			info.Damaged++
+		if k.fill() != f.Number || !r.blocks().Has(k.block()) {
+			continue
 		}
-		if v := f.volumeOf(k.block()); v != nil && v.Manifest == s.id && r.blocks().Has(k.block()) {
-			hidden := min(v.Blocks.Len()-v.Damaged.Len(), info.Complete)
-			info.Complete, info.Damaged = info.Complete-hidden, info.Damaged+hidden
+		var lost uint64
+		switch v := f.volumeOf(k.block()); {
+		case v != nil && v.Manifest == s.id:
+			lost = v.Blocks.Len() - v.Damaged.Len()
+		case v != nil && qu.segments.byID[v.Manifest].Gone: // the block is counted with its manifest
+		case s.id.Kind == segment.Archive && len(s.IDs) == 0 && f.closedWhole(k.block()):
+			lost = 1
 		}
+		info.Complete, info.Damaged = info.Complete-lost, info.Damaged+lost
 	}
 	return info
 }

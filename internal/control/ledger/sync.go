@@ -247,6 +247,7 @@ func (sy *storeSync) finishInventory(st *store) {
 		sy.segments.forgetCopy(s, st)
 	}
 	if len(missing) > 0 && st.unproven {
+		sy.members.noteChangedDisk(st)
 		sy.allClear.noteLoss(st)
 	}
 	st.unproven = false

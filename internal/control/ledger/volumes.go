@@ -23,11 +23,14 @@ type volume struct {
 	failure  error // why its manifest cannot be read
 }
 
-// fetch is a pending request for a volume's manifest.
+// fetch is a pending request for a manifest.
 type fetch struct {
-	*volume
-	asked time.Time
-	got   []byte // the pieces so far
+	id      segment.ID
+	volume  *volume // nil for a stand-in, which has holders and gets content instead
+	holders []*store
+	content *manifest
+	asked   time.Time
+	got     []byte // the pieces so far
 }
 
 func volumeKey(v *volume) string { return runRecordKey(volumePrefix, v.fill.Number, v.Blocks.First) }
@@ -57,6 +60,7 @@ func (vs *volumes) add(v *volume) {
 func (vs *volumes) remove(v *volume) {
 	isIt := func(o *volume) bool { return o == v }
 	vs.due, vs.kept, v.fill.volumes = slices.DeleteFunc(vs.due, isIt), slices.DeleteFunc(vs.kept, isIt), slices.DeleteFunc(v.fill.volumes, isIt)
+	vs.fetches = slices.DeleteFunc(vs.fetches, func(o *fetch) bool { return o.volume == v })
 	vs.countHoldings(v, -1)
 }
 
@@ -104,7 +108,7 @@ func (vs *volumes) manifestOf(v *volume) *manifest {
 	if v.manifest != nil {
 		vs.keep(v, v.manifest)
 	} else if !slices.ContainsFunc(vs.fetches, func(o *fetch) bool { return o.volume == v }) {
-		vs.fetches = append(vs.fetches, &fetch{volume: v})
+		vs.fetches = append(vs.fetches, &fetch{id: v.Manifest, volume: v})
 	}
 	return v.manifest
 }
@@ -112,29 +116,39 @@ func (vs *volumes) manifestOf(v *volume) *manifest {
 // orderFetches asks the first store that calls, and has a copy, for each manifest that is wanted.
 func (vs *volumes) orderFetches(st *store, reply *api.StoreOrders) {
 	for _, wanted := range vs.fetches {
-		c := vs.segments.byID[wanted.Manifest].replicaOn(st)
-		if c != nil && c.usable() && vs.now.Sub(wanted.asked) > manifestPatience && len(reply.ReadManifests) < api.MaxManifests {
-			reply.ReadManifests, wanted.asked = append(reply.ReadManifests, wanted.Manifest), vs.now
+		has := slices.Contains(wanted.holders, st)
+		if s := vs.segments.byID[wanted.id]; s != nil {
+			has = s.replicaOn(st) != nil && s.replicaOn(st).usable()
+		}
+		if has && vs.now.Sub(wanted.asked) > manifestPatience && len(reply.ReadManifests) < api.MaxManifests {
+			reply.ReadManifests, wanted.asked = append(reply.ReadManifests, wanted.id), vs.now
 			if reply.ReadFrom == nil {
 				reply.ReadFrom = map[uint64]int{}
 			}
-			reply.ReadFrom[wanted.Manifest.Name] = len(wanted.got)
+			reply.ReadFrom[wanted.id.Name] = len(wanted.got)
 		}
 	}
 }
 
 func (vs *volumes) takeManifest(sent api.Manifest) {
-	at := slices.IndexFunc(vs.fetches, func(o *fetch) bool { return o.Manifest.Name == sent.Name })
+	at := slices.IndexFunc(vs.fetches, func(o *fetch) bool { return o.id.Name == sent.Name })
 	if at < 0 || sent.Offset != len(vs.fetches[at].got) {
 		return
 	}
-	v, text := vs.fetches[at].volume, append(vs.fetches[at].got, sent.Text...)
+	wanted := vs.fetches[at]
+	v, text := wanted.volume, append(wanted.got, sent.Text...)
 	if sent.More {
-		*vs.fetches[at] = fetch{volume: v, got: text} // the next piece is asked for at once
+		wanted.got, wanted.asked = text, time.Time{} // the next piece is asked for at once
 		return
 	}
 	vs.fetches = slices.Delete(vs.fetches, at, at+1)
 	m, err := decodeManifest(text)
+	if v == nil {
+		if err == nil {
+			wanted.content = m
+		}
+		return
+	}
 	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Run.Number != v.fill.Number || m.Blocks[0].Block != v.Blocks.First) {
 		err = errOutOfPlace
 	}
