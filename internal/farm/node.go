@@ -60,7 +60,7 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, b.Ready, func(orders api.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend)
+		env.Heartbeats(ctx, b.Ready, func(orders api.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend)
 		return nil
 	})
 	return group.Wait()

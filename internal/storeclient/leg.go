@@ -61,6 +61,9 @@ func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request sto
 			return
 		}
 		w.report(func(now time.Duration) {
+			if reply.Bytes > 0 {
+				w.wroteTo[node.Index] = now
+			}
 			w.machine.Acked(now, l.id, reply.Bytes, placement.Room{Fill: float64(reply.Fill), Bytes: reply.Room})
 		})
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient/placement"
 	"valmont.example/kestrel/internal/util/pace"
@@ -42,6 +44,7 @@ type Writer struct {
 	machine       *placement.Machine
 	storesVersion int
 	stores        map[int]site.Node
+	wroteTo       map[int]time.Duration // by store: when it last synced a parcel, if that was after the last call of WroteTo
 	legs          map[placement.Leg]*leg
 	queued        map[uint64]queued
 	queuedBytes   map[bool]int // by whether the parcels park events
@@ -66,6 +69,7 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 		rewritten: c.config.Metrics.Counter("store_rewritten_bytes"),
 		confirmUs: c.config.Metrics.Histogram("store_confirm_us"),
 		machine:   placement.New(sealAfter, seed),
+		wroteTo:   make(map[int]time.Duration),
 		legs:      make(map[placement.Leg]*leg),
 		queued:    make(map[uint64]queued), queuedBytes: make(map[bool]int),
 	}
@@ -107,6 +111,22 @@ func (w *Writer) Fill() float64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.machine.Fill()
+}
+
+// WroteTo lists the stores that have synced a parcel since the last call. It leaves out old news, by which control
+// could take a store that has died since for one that it merely cannot hear.
+func (w *Writer) WroteTo() (stores []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.client.config.Clock.Now().Sub(w.start)
+	for store, at := range w.wroteTo {
+		if now-at < api.SilentAfter/2 {
+			stores = append(stores, store)
+		}
+	}
+	clear(w.wroteTo)
+	slices.Sort(stores)
+	return stores
 }
 
 // Close fails the parcels that are unconfirmed, and lets the stores seal.

@@ -83,6 +83,32 @@ func (ac *allClear) noteRisk(st *store) {
 	ac.saveHead()
 }
 
+// unheardFor is how long a silent store counts as written to after a farm node last said so. A small farm does not use
+// every store at all times.
+const unheardFor = 15 * time.Second
+
+// unheard reports whether a store is silent and yet takes parcels, of which the ledger learns only from their other copies.
+func (ac *allClear) unheard(st *store) bool {
+	return !st.live && st.Standing != api.Absent && st.writtenAt.After(st.silentAt) && ac.now.Sub(st.writtenAt) < unheardFor
+}
+
+// noteWrites takes a farm node's word on the stores that it writes to. No sweep settles one that is silent, since
+// parcels keep arriving there.
+func (ac *allClear) noteWrites(stores []int) {
+	for _, index := range stores {
+		at, known := ac.members.storeIndex(index)
+		if !known || ac.members.stores[at].live {
+			continue
+		}
+		st := ac.members.stores[at]
+		if st.writtenAt = ac.now; ac.unheard(st) && !slices.Contains(ac.head.Unswept, index) && ac.commits.current() && !ac.fills.allClaimed() {
+			st.Emptied = false
+			ac.members.save(st.member)
+			ac.noteRisk(st)
+		}
+	}
+}
+
 // sweepAwaits lists the silent stores that may have the last copy of a parcel, because a store
 // in another rack may have lost the other.
 func (ac *allClear) sweepAwaits() (awaited []*store) {
@@ -107,12 +133,20 @@ func (ac *allClear) note() {
 func (ac *allClear) advanceSweep() {
 	s := &ac.sweep
 	owes := func(st *store) bool { return st.offers() && !st.Emptied && st.offered <= s.asked }
+	var unheard []int
+	for _, st := range ac.members.stores {
+		if ac.unheard(st) && !ac.fills.allClaimed() {
+			unheard = append(unheard, st.Node.Index)
+		}
+	}
 	switch {
 	case ac.fills.allClaimed() || s.offered != 0 && ac.unswept() == 0:
-		if *s = (sweep{}); ac.head.Unswept != nil || ac.head.Lacking != nil {
-			ac.head.Unswept, ac.head.Lacking = nil, nil
+		if *s = (sweep{}); !slices.Equal(ac.head.Unswept, unheard) || ac.head.Lacking != nil {
+			ac.head.Unswept, ac.head.Lacking = unheard, nil
 			ac.saveHead()
 		}
+	case s.from.IsZero() && len(ac.head.Unswept) > len(unheard): // a store is heard again, or no longer written to
+		ac.beginSweep()
 	case s.from.IsZero() || ac.now.Before(s.from):
 	case s.asked == 0:
 		s.asked = ac.rounds.ask()
@@ -147,7 +181,8 @@ func (ac *allClear) noteEmptied() {
 			continue
 		}
 		drained := !st.live || st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried && !ac.claims.deletions.keepsOn(st)
-		if drained && (!st.returning() || st.unsealable) && ac.sweep.from.IsZero() && ac.commits.established() && !ac.mirrors.thin() {
+		swept := ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index)
+		if drained && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
 			st.Emptied = true
 			ac.members.save(st.member)
 		}

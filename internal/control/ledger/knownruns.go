@@ -24,6 +24,7 @@ func (l *Ledger) Heard(beat *api.Heartbeat, now time.Time) {
 		l.recovery.known[beat.Node.Name()] = beat.Knows
 	}
 	l.orders.Heard(beat, now)
+	l.allClear.noteWrites(beat.WroteTo)
 }
 
 // StartRun starts a run as runControl does, but no fill under a number that a readout knows for another.

@@ -203,9 +203,20 @@ func (rp *repairs) target(s *seg) *store {
 
 // trim deletes surplus copies. It keeps copies in different racks, or all of a manifest, but only ones that
 // their stores have listed to this leader since they last started.
+//
+// Of a buffer segment it keeps the copies on the emptiest stores. A write needs room in two racks, so room that repair
+// took while a store was away must go back to the stores that gave it.
 func (rp *repairs) trim(s *seg) {
+	copies := slices.Clone(s.copies)
+	if s.id.Kind == segment.Buffer {
+		if slices.ContainsFunc(copies, func(c replica) bool { return c.lasting() && !c.store.inventoried }) {
+			rp.postpone(s, rp.now.Add(repairPause))
+			return
+		}
+		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(b.store.freeBytes(), a.store.freeBytes()) })
+	}
 	var keep []*store
-	for _, c := range s.copies {
+	for _, c := range copies {
 		sameRack := func(st *store) bool { return st.Node.Rack == c.store.Node.Rack && s.id.Kind != segment.Manifest }
 		if c.lasting() && c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
 			keep = append(keep, c.store)
@@ -215,7 +226,7 @@ func (rp *repairs) trim(s *seg) {
 		rp.postpone(s, rp.now.Add(repairPause))
 		return
 	}
-	for _, c := range slices.Clone(s.copies) {
+	for _, c := range copies {
 		if slices.Contains(keep, c.store) {
 			continue
 		}

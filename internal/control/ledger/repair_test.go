@@ -351,3 +351,34 @@ func TestTheAllClearWaitsForTheRestOfALostRack(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatReturnsGivesTheOthersTheirRoomBack(t *testing.T) {
+	r := newRig(t, 1)
+	r.silence(3, 4, 5)
+	r.cut(6, true)
+	for i := range 60 {
+		r.park(span(uint64(i)*10, uint64(i+1)*10), i%3, (i+1)%3)
+	}
+	pass := func(d time.Duration) {
+		for range d / TickPeriod {
+			for _, disk := range r.disks {
+				disk.next.Room.UsedBytes = int64(len(disk.files))
+			}
+			r.pass(TickPeriod)
+		}
+	}
+	pass(3 * time.Second)
+	r.disks[0].silent = true
+	pass(20 * time.Second)
+	if len(r.disks[1].files) != 60 {
+		t.Fatalf("repair has brought store-1 to %d segments", len(r.disks[1].files))
+	}
+	r.pageSegments = 5
+	r.disks[0].restart()
+	pass(10 * time.Second)
+	for _, disk := range r.disks[:3] {
+		if held := len(disk.files); held < 38 || held > 42 {
+			t.Errorf("%s has %d of the 120 copies", disk.node.Name(), held)
+		}
+	}
+}

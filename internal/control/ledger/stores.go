@@ -29,6 +29,8 @@ type store struct {
 	untied bool
 	// silentAt is when this leader noticed the store's silence, or zero while it is live.
 	silentAt time.Time
+	// writtenAt is when a farm node last said that the store takes its parcels, although it is silent.
+	writtenAt time.Time
 	// refusal is set if the last call from its address was refused. It then counts as silent, and gets no writes.
 	refusal *refusal
 	// restarted is the serial at which this leader noticed that the store has a new process, or 0.
@@ -63,6 +65,8 @@ type session struct {
 	toDelete map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
 	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
 	copying  []*seg
+
+	doomedBytes int64 // of the buffer segments in toDelete
 }
 
 // newStore counts a store as live at first, so that a new leader repairs nothing
@@ -88,8 +92,21 @@ func (st *store) orderDelete(id segment.ID, after uint64) {
 	if st.begun && !st.isToDelete(id) { // before a session has begun, the inventory will list the segment again
 		st.toDelete[id] = after
 		st.deletes = append(st.deletes, id)
+		if id.Kind == segment.Buffer {
+			st.doomedBytes += id.Bytes
+		}
 	}
 }
+
+func (st *store) confirmDelete(id segment.ID) {
+	if st.isToDelete(id) && id.Kind == segment.Buffer {
+		st.doomedBytes -= id.Bytes
+	}
+	delete(st.toDelete, id)
+}
+
+// freeBytes is the room in the store's buffer once it has made the deletions that it owes.
+func (st *store) freeBytes() int64 { return st.room.BufferBytes - st.room.UsedBytes + st.doomedBytes }
 
 // nextDeletes returns the oldest deletions that are still owed, and are safe to make.
 func (st *store) nextDeletes(safe uint64) []segment.ID {

@@ -126,7 +126,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 // takeReport applies a store's report, and returns the segments that the store may stop offering.
 func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.InventoryPage) (accepted []segment.ID) {
 	for _, id := range sync.Deleted {
-		delete(st.toDelete, id)
+		st.confirmDelete(id)
 		delete(st.unknown, id)
 		delete(st.damaged, id)
 	}

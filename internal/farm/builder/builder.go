@@ -111,6 +111,9 @@ func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
 // BufferFill is that of the fuller of the stores in use, from 0 to 1.
 func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
+// Amend adds to a heartbeat the stores that take the builder's parcels.
+func (b *Builder) Amend(beat *api.Heartbeat) { beat.WroteTo = b.writer.WroteTo() }
+
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.
 func (b *Builder) Obey(orders api.Orders) {
 	b.orders.Store(&orders)

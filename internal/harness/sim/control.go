@@ -170,6 +170,9 @@ func (p *process) heartbeat(seen uint64, obey func(*api.Orders)) {
 	if p.readout != nil {
 		beat.Leftovers = p.readout.state.Load().Leftovers()
 	}
+	if p.builder != nil {
+		beat.WroteTo = p.builder.writer.WroteTo()
+	}
 	ask(p, func(l *ledger.Ledger, now time.Time) (*api.Orders, error) {
 		l.Heard(&beat, now)
 		return l.OrdersFor(seen), nil
