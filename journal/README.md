@@ -110,13 +110,16 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 One file for each bug: who found it, how it showed, its cause, its fix and its test.
 
 - [promises-since-the-third-release.md](promises-since-the-third-release.md): What the documents promise beyond the third release, and what they dropped.
+- [review-of-changed-tests.md](review-of-changed-tests.md): Whether each test that a fix changed is as strict as before.
 - [a-backlog-that-could-have-waited.md](bugs/a-backlog-that-could-have-waited.md): A TCP feeder's events were dropped while there was room.
+- [a-change-that-had-begun-was-lifted.md](bugs/a-change-that-had-begun-was-lifted.md): A mask or menu that had begun was lifted again.
 - [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
 - [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.
 - [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
+- [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
 - [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
@@ -125,9 +128,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
 - [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
 - [a-late-try-stops-the-next-run.md](bugs/a-late-try-stops-the-next-run.md): A late try of `run stop` stopped the next run.
+- [a-leader-cut-from-one-store.md](bugs/a-leader-cut-from-one-store.md): A leader that was cut from a rack's only store led for ever.
 - [a-leader-that-nodes-could-not-reach-led-for-ever.md](bugs/a-leader-that-nodes-could-not-reach-led-for-ever.md): A leader that nodes could not reach led for ever.
 - [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
+- [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
 - [a-mask-far-ahead.md](bugs/a-mask-far-ahead.md): A mask began far ahead after a takeover.
 - [a-masked-board-in-the-first-step.md](bugs/a-masked-board-in-the-first-step.md): Building in two steps judged on a masked board's hits.
 - [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
@@ -138,12 +143,16 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-short-farm-calls-lines-dead.md](bugs/a-short-farm-calls-lines-dead.md): A short farm calls healthy lines dead.
 - [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
 - [a-sound-line-switched-off.md](bugs/a-sound-line-switched-off.md): A sound line was switched off for the whole site.
+- [a-spill-fills-controls-disk.md](bugs/a-spill-fills-controls-disk.md): A spill filled control's disk.
+- [a-stepped-clock-in-the-status.md](bugs/a-stepped-clock-in-the-status.md): A stepped clock falsified the run's live time.
 - [a-stepped-clock.md](bugs/a-stepped-clock.md): A stepped clock moved a fill's beam time at the next restart.
 - [a-stop-in-the-past.md](bugs/a-stop-in-the-past.md): A stop ended a fed run in the past.
 - [a-store-is-not-who-it-is-taken-for.md](bugs/a-store-is-not-who-it-is-taken-for.md): A store was not the one it was taken for.
+- [a-store-with-an-old-list-of-users.md](bugs/a-store-with-an-old-list-of-users.md): A store with an old list served a revoked user.
 - [a-stores-old-machine-ousts-it.md](bugs/a-stores-old-machine-ousts-it.md): A store's old machine ousted it.
 - [a-successors-other-boundary.md](bugs/a-successors-other-boundary.md): A successor's boundary differed from the ledger's, and no block closed again.
 - [a-switch-reaches-into-the-spill.md](bugs/a-switch-reaches-into-the-spill.md): A menu switch reached back into the spill.
+- [a-test-of-the-way-in-hung.md](bugs/a-test-of-the-way-in-hung.md): A test of the way in hung now and then.
 - [a-welcome-to-an-old-run.md](bugs/a-welcome-to-an-old-run.md): A welcome to an old run ended the present one.
 - [a-wide-menu-holds-up-the-beam.md](bugs/a-wide-menu-holds-up-the-beam.md): A switch to a wide menu held up the beam.
 - [an-event-that-is-never-decided.md](bugs/an-event-that-is-never-decided.md): An event was never decided.
@@ -157,6 +166,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [freed-after-the-transfer-ended.md](bugs/freed-after-the-transfer-ended.md): Blocks were freed after `transfer --free` had ended.
 - [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
 - [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
+- [late-marks-blind-the-ladder.md](bugs/late-marks-blind-the-ladder.md): Marks that lagged the clock made the beam's rate read as zero.
 - [leftovers-of-a-renumbered-node.md](bugs/leftovers-of-a-renumbered-node.md): What a change of numbers left behind.
 - [many-menus-spoil-the-mirror.md](bugs/many-menus-spoil-the-mirror.md): Many menus spoiled every mirror.
 - [menus-outgrow-a-frame.md](bugs/menus-outgrow-a-frame.md): Changes of menu outgrew a frame.
@@ -186,6 +196,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [transfer-trusts-its-manifest.md](bugs/transfer-trusts-its-manifest.md): A transfer trusts its earlier work.
 - [two-nodes-share-a-number.md](bugs/two-nodes-share-a-number.md): Two nodes shared a number.
 - [up-ends-healthy-nodes.md](bugs/up-ends-healthy-nodes.md): `up` ended healthy nodes.
+- [up-forgets-the-old-cabling.md](bugs/up-forgets-the-old-cabling.md): Under `up`, the guard against recabling used the default scenario.
+- [up-stops-at-one-bad-disk.md](bugs/up-stops-at-one-bad-disk.md): `up` started no node if one disk was read-only or full.
 - [what-a-time-limit-cannot-tell.md](bugs/what-a-time-limit-cannot-tell.md): Three limits on algorithms that no fix removes.
 - [who-has-a-say-in-a-fill.md](bugs/who-has-a-say-in-a-fill.md): Masked, outvoted and late readouts decided for the whole site.
 - [wide-menus-outgrow-commits-and-requests.md](bugs/wide-menus-outgrow-commits-and-requests.md): Wide menus outgrew commits and requests.
