@@ -40,8 +40,8 @@ func (c *checker) shown(sources []api.Source) {
 
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
-	// An ID that no readout remembers is dead time, unless a verdict on it was stored.
-	forgotten := v.Reason == parcel.DeadTime && !e.durable && c.mayEndShort(s.Run, id)
+	// An ID past the readouts' end is dead time if no verdict on it was stored by then. It yields to one that is stored later.
+	forgotten := v.Reason == parcel.DeadTime && (!e.durable || e.belated) && c.mayEndShort(s.Run, id)
 	if e.forgotten && v.Reason != parcel.DeadTime {
 		e.decided = false
 	}
@@ -227,6 +227,8 @@ func (c *checker) finish(s survey) {
 		for id := range end {
 			if e := c.event(run.Number, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
+			} else if e.forgotten && e.released && c.mayLose(e) < allLost {
+				c.w.failf("lost after release: event %d of run %d stays dead time, though a better verdict (%d) was released", id, run.Number, e.worst)
 			}
 			c.maskRecorded(run, id)
 		}

@@ -130,7 +130,8 @@ func (w *world) menuCommand(who, version string) command {
 		inForce := slices.ContainsFunc(l.Menus(), func(m api.Menu) bool { return m.InForce && m.Version == version })
 		was := menuSchedules(l)
 		_, err := l.SwitchMenu(who, version, now)
-		if inForce && !slices.Equal(was, menuSchedules(l)) { // such a switch can only end a move
+		withheld := len(was) > 0 && was[len(was)-1].Menu != version       // the earlier switch was not yet safe on the stores
+		if inForce && !withheld && !slices.Equal(was, menuSchedules(l)) { // such a switch can only end a move
 			w.failf("a switch to menu %s, which is in force, turned the schedule %v into %v", version, was, menuSchedules(l))
 		} else if !inForce && l.HistoryLen() > before {
 			w.checker.menuOrdered(l.Orders())
