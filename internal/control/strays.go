@@ -104,20 +104,23 @@ func (s *strays) hear(beat *api.Heartbeat, now time.Time) (names []string) {
 	return names
 }
 
-// needed reports whether some sorted names include a readout, a store or half of the farm. Any store may be
-// the last of a second rack, or have a result that a block waits for.
-func needed(names []string, members []ledger.Member) bool {
-	present, named := map[site.Role]int{}, map[site.Role]int{}
-	for _, m := range members {
+// needed reports whether some sorted names include a readout, a store or half of the farm nodes that are alive.
+// Any store may be the last of a second rack, or have a result that a block waits for.
+func needed(names []string, members []ledger.Member, pulses []pulse, now time.Time) bool {
+	alive, named := map[site.Role]int{}, map[site.Role]int{}
+	for i, m := range members {
 		if m.Standing != api.Present {
 			continue
 		}
-		present[m.Node.Role]++
-		if _, found := slices.BinarySearch(names, m.Node.Name()); found {
+		_, found := slices.BinarySearch(names, m.Node.Name())
+		if found {
 			named[m.Node.Role]++
 		}
+		if found || pulses[i].alive(now) {
+			alive[m.Node.Role]++
+		}
 	}
-	return named[site.Readout] > 0 || named[site.Store] > 0 || named[site.Farm] > 0 && 2*named[site.Farm] >= present[site.Farm]
+	return named[site.Readout] > 0 || named[site.Store] > 0 || named[site.Farm] > 0 && 2*named[site.Farm] >= alive[site.Farm]
 }
 
 // handovers spaces out a member's handovers, over all of its terms.
@@ -150,8 +153,11 @@ func (l *leader) heedStrays(beat *api.Heartbeat, now time.Time) {
 		return
 	}
 	var members []ledger.Member
-	l.apply(func(lg *ledger.Ledger, _ time.Time) { members = lg.Members() })
-	if !needed(names, members) || !l.handovers.due(now) {
+	l.apply(func(lg *ledger.Ledger, _ time.Time) {
+		masked := lg.Masked()
+		members = slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, masked) })
+	})
+	if !needed(names, members, l.roster.pulses(members), now) || !l.handovers.due(now) {
 		return
 	}
 	l.log.Warn("handing over to a member that nodes can reach", "to", follower, "nodes", view.SomeOf(names))

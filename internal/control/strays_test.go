@@ -26,24 +26,41 @@ func TestALeaderHandsOverOnlyToAFollowerThatNeededNodesReachInsteadOfIt(t *testi
 		seconds   int
 		heard     bool // by the leader too
 		handovers int
+		masked    bool // the last readout
+		farmDead  bool // but for the callers
 	}{
-		"the stores":          {s.Of(site.Store), 10, false, 1},
-		"most of the farm":    {s.Of(site.Farm)[1:], 10, false, 1},
-		"one store":           {s.Of(site.Store)[2:], 10, false, 1},
-		"one readout":         {s.Of(site.Readout)[2:], 10, false, 1},
-		"a cut that lasts":    {s.Of(site.Store), 120, false, 3},
-		"one farm node":       {s.Of(site.Farm)[2:], 60, false, 0},
-		"an election":         {s.Nodes, 4, false, 0},
-		"a leader that lags":  {s.Nodes, 60, true, 0},
-		"nodes that are down": {nil, 60, false, 0},
+		"the stores":          {s.Of(site.Store), 10, false, 1, false, false},
+		"most of the farm":    {s.Of(site.Farm)[1:], 10, false, 1, false, false},
+		"one store":           {s.Of(site.Store)[2:], 10, false, 1, false, false},
+		"one readout":         {s.Of(site.Readout)[2:], 10, false, 1, false, false},
+		"a cut that lasts":    {s.Of(site.Store), 120, false, 3, false, false},
+		"one farm node":       {s.Of(site.Farm)[2:], 60, false, 0, false, false},
+		"the last farm node":  {s.Of(site.Farm)[2:], 10, false, 1, false, true},
+		"a masked readout":    {s.Of(site.Readout)[2:], 60, false, 0, true, false},
+		"an election":         {s.Nodes, 4, false, 0, false, false},
+		"a leader that lags":  {s.Nodes, 60, true, 0, false, false},
+		"nodes that are down": {nil, 60, false, 0, false, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			heirs := make(chan string, 100)
 			l := &leader{name: "control-0", log: slog.New(slog.DiscardHandler), commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp()}
 			l.handovers = &handovers{to: func(_ context.Context, member string) error { heirs <- member; return nil }}
 			l.term.Ledger = must(ledger.Open(ledger.Config{Nodes: s.Nodes, NewID: "id"}, nil, time.Now()))
+			l.roster = newRoster(len(s.Nodes), time.Now())
+			if last := s.Of(site.Readout)[2]; c.masked {
+				mask := api.MaskBoards{Masked: true}
+				for board := range last.Boards {
+					mask.Boards = append(mask.Boards, last.FirstBoard+board)
+				}
+				must(l.term.Ledger.MaskBoards("op", mask, last.FirstBoard+last.Boards, time.Now()))
+			}
 			var turnedAway callers
 			for range c.seconds {
+				for _, node := range s.Of(site.Farm) {
+					if !c.farmDead && !slices.Contains(c.callers, node) {
+						l.roster.hear(api.Heartbeat{Node: node}, time.Now())
+					}
+				}
 				for _, node := range c.callers {
 					if turnedAway.note(must(json.Marshal(api.Heartbeat{Node: node}))); c.heard {
 						l.heedStrays(&api.Heartbeat{Node: node}, time.Now())

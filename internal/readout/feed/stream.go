@@ -122,7 +122,7 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 		}
 	}
 	if st.checker.filled < below {
-		f.ring.starve(st.run.Start.Add(time.Duration(beamNs)), st.run.buffer.Depth()/2)
+		f.ring.starve(time.Now().Add(-st.run.buffer.Lag(beamNs)), st.run.buffer.Depth()/2)
 	}
 }
 

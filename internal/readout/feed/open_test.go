@@ -1,0 +1,35 @@
+package feed
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/harness/openbug"
+)
+
+func TestAStopWaitsForAFeederThatIsNotConnected(t *testing.T) {
+	f := startFed(t)
+	c := f.dial(hello, markAt(0, 0), whole(0), markAt(10, 1))
+	c.await(board.Status{NextBlock: 1, TakenNs: 10, TakenID: 1})
+	c.send(hello)
+	c.awaitRefusal(board.CodeMalformed, "kind 1")
+	f.stopAt(7)
+	f.server.tick(0)
+	f.server.tick(2 * absentPatience)
+	head, _ := f.Head()
+	openbug.Expect(t, head.Ended, "the run ends before its stop, and what the feeder still holds is in no run")
+}
+
+func TestEventsAreTakenOnceACounterThatJumpedAheadIsCorrected(t *testing.T) {
+	const jump = 1 << 20
+	var taken bool
+	withPiped(t, func(p *piped) {
+		p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(jump, jump+1, 4, 5), mark2(3, 10, jump+1), mark2(3, 20, jump+1))
+		p.runFor(2 * doubtPeriod)
+		p.wantHead(jump + 1)
+		p.connect(hello2(0, 0, 0, 1), append(p.packet(1, 3, 4, 5), mark2(3, 30, 3)...))
+		p.runFor(2 * doubtPeriod)
+		taken = p.boardsIn(1, 3) == wholeEvents(2)
+	})
+	openbug.Expect(t, !taken, "nothing is taken until the counter has passed its wrong value")
+}
