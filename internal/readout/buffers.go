@@ -42,12 +42,12 @@ func (b Buffers) Progress(run uint32, fromBlock uint64, count int) (p wire.FillP
 	return p, true
 }
 
-// RecalledNs is part of follower.Buffers.
-func (b Buffers) RecalledNs(run uint32) int64 {
+// RecalledBoundaries is part of follower.Buffers.
+func (b Buffers) RecalledBoundaries(run uint32) []uint64 {
 	if h := b(run); h != nil {
-		return h.RecalledNs()
+		return h.RecalledBoundaries()
 	}
-	return 0
+	return nil
 }
 
 // Free is part of follower.Buffers.

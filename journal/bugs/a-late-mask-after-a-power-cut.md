@@ -20,3 +20,6 @@ Counting the mask as late until the marks were a second further on was tried. Ea
 **Fix.** The readout recalls menus too, up to the block of its last saved mark. Boundaries are saved at once, so that leaves no gap of half a second. A dispatcher believes a sole readout's report up to the block that the clock has reached.
 
 **Test.** The script `a-late-menu-returns-after-a-power-cut`. It and its variants with three readouts, and with `kill`, pass 400 seeds each.
+
+**Still open.** Seeds 1059 and 1384 of that script fail, 2 of a further 500. The new dispatcher gets the change from control and gives out slices before a readout has answered with its report.
+A fix would have a new dispatcher wait for answers under its own orders.

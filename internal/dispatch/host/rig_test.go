@@ -571,4 +571,4 @@ func (r *rig) wantAllWhole(run uint32) {
 	}
 }
 
-func (m *machine) RecalledNs(uint32) int64 { return 0 }
+func (m *machine) RecalledBoundaries(uint32) []uint64 { return nil }

@@ -123,9 +123,9 @@ func (j *journal) close() {
 	}
 }
 
-// RecalledNs is the beam time of the newest mark in an earlier process's journal, or 0.
-func (buf *Buffer) RecalledNs() int64 {
+// RecalledBoundaries is the first ID of each block in an earlier process's journal.
+func (buf *Buffer) RecalledBoundaries() []uint64 {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	return buf.index.Recalled().BeamNs
+	return slices.Clone(buf.index.RecalledBoundaries())
 }

@@ -27,8 +27,8 @@ type Buffers interface {
 	// Progress reports how far the fill has got on this readout, and whether its buffer is open. It lists at most count
 	// block boundaries, starting at fromBlock. With a count of 0 it gives only the newest mark.
 	Progress(fill uint32, fromBlock uint64, count int) (p wire.FillProgress, open bool)
-	// RecalledNs is the beam time of the newest mark that an earlier process had saved, or 0.
-	RecalledNs(fill uint32) int64
+	// RecalledBoundaries is the first ID of each block whose boundary an earlier process had saved.
+	RecalledBoundaries(fill uint32) []uint64
 	// Free takes the IDs that are released, and those that are given up as dead time.
 	Free(fill uint32, released, givenUp ids.Set)
 }

@@ -12,8 +12,8 @@ import (
 // unreleased is a buffer with a hundred events that have no result.
 type unreleased struct{}
 
-func (unreleased) Free(uint32, ids.Set, ids.Set) {}
-func (unreleased) RecalledNs(uint32) int64       { return 0 }
+func (unreleased) Free(uint32, ids.Set, ids.Set)      {}
+func (unreleased) RecalledBoundaries(uint32) []uint64 { return nil }
 func (unreleased) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}}, true
 }

@@ -2,7 +2,6 @@ package follower
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -72,12 +71,13 @@ func (f *Follower) recallTold(id wire.FillID) {
 	if !due {
 		return
 	}
-	if own, open := f.Buffers.Progress(id.Number, 0, math.MaxInt); open {
+	if own, open := f.Buffers.Progress(id.Number, 0, 1); open {
 		delete(f.unrecalled, id)
 		all := f.toldOf(id)
 		all.unsureIDs = ids.Range{First: own.Released.Span().End, End: own.Load.Recalled}
-		blocks, _ := slices.BinarySearch(own.Boundaries, all.unsureIDs.First)
-		all.unsureBlocks = ids.Range{First: uint64(blocks), End: blocksBegun(f.Buffers.RecalledNs(id.Number)+1, saved.Block)}
+		boundaries := f.Buffers.RecalledBoundaries(id.Number)
+		blocks, _ := slices.BinarySearch(boundaries, all.unsureIDs.First)
+		all.unsureBlocks = ids.Range{First: uint64(blocks), End: uint64(len(boundaries))}
 		all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)
 		all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)
 	}

@@ -18,6 +18,9 @@ func (ix *Index) Rewind() {
 // Recalled is the head from which Rewind went back.
 func (ix *Index) Recalled() Head { return ix.recalled.Head }
 
+// RecalledBoundaries is the boundaries up to that head.
+func (ix *Index) RecalledBoundaries() []uint64 { return ix.recalled.Boundaries }
+
 // Furthest returns the marks to save in the journal. Those are the marks that a restart found, for as long as they are
 // ahead of the head.
 func (ix *Index) Furthest() Marks {
