@@ -1,6 +1,11 @@
 package host
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
 
 const (
 	// controlLostAfter outlasts an election, and the longest time between heartbeats.
@@ -20,6 +25,16 @@ func (n *Node) noteAnswer(readout int, answered bool) {
 	case !answered && !c.lost:
 		c.lost, n.lostReadouts = true, n.lostReadouts+1
 	}
+}
+
+// lackedReadouts counts the lost readouts that the site needs. To reach one that is masked or absent is no claim to the duty.
+func (n *Node) lackedReadouts() (count int) {
+	for i := 0; n.lostReadouts > 0 && i < len(n.peers); i++ {
+		if n.peers[i].lost && !slices.Contains(n.orders.Absent, i) && !api.AllMasked(n.Readouts[i], n.orders.Masked) {
+			count++
+		}
+	}
+	return count
 }
 
 // watchRound is the time between a watcher's calls to one readout.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -27,6 +28,26 @@ func TestADispatcherThatLacksOneReadoutGivesWayToOneThatHasIt(t *testing.T) {
 			}
 			r.finish(1)
 			r.wantAllWhole(1)
+		})
+	}
+}
+
+func TestAReadoutThatNobodyCanCallLosesTheDutyOnceItIsNotNeeded(t *testing.T) {
+	for name, excuse := range map[string]func(*rig){
+		"masked": func(r *rig) { r.maskReadouts(0) },
+		"absent": func(r *rig) { r.setStanding("readout-0", api.Absent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newHostedRig(t)
+			for caller := 1; caller < len(r.machines); caller++ {
+				r.cut[[2]int{caller, 0}] = true
+			}
+			r.run(10 * time.Second)
+			r.wantDispatchers(0) // it alone reaches itself
+			excuse(r)
+			r.run(20 * time.Second)
+			r.wantDispatchers(firstHost)
+			r.finish(1)
 		})
 	}
 }

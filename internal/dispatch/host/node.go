@@ -124,7 +124,7 @@ func (n *Node) Step(now time.Time) (next time.Duration) {
 		period = standbyStepEvery
 	}
 	next = n.untilBeat(now, period, 0)
-	n.turn.SetLacks(n.lostReadouts, n.lacksControl, n.watchRound())
+	n.turn.SetLacks(n.lackedReadouts(), n.lacksControl, n.watchRound())
 	if heldUp := n.turn.Step(now, next); heldUp > 0 && n.lead != nil { // the others' silence was its own
 		n.lead.watchAnew(now)
 		n.lead.delay.add(now, heldUp)
