@@ -163,6 +163,31 @@ func TestUnmendableOnlyWhenEveryCopyAnswered(t *testing.T) {
 	}
 }
 
+func TestAnUnmendableSegmentNamesItsSpoiledEvents(t *testing.T) {
+	for _, kind := range []segment.Kind{segment.Buffer, segment.Archive} {
+		t.Run(kind.String(), func(t *testing.T) {
+			c, ledger, id, file := twoCopies(t, kind)
+			first := segmenttest.Parcel(0, 3, eventBytes)
+			for store := range 2 {
+				flip(t, c.Path(store, id), segment.HeaderBytes+segment.HeadBytes+1)
+			}
+			flip(t, c.Path(0, id), id.Bytes/2) // the other copy has this record
+			ledger.order(0, copyOrder(id, c.Nodes[1]))
+			found := ledger.await(t, 0, "the copy fails", failure).Failed[0].Salvage
+			if found == nil || len(found.Spoiled) != 1 || !slices.Equal(found.Spoiled[0].IDs, ids.Of(ids.One(first.Events[0].ID))) || found.Spoiled[0].Run != first.Sheet.Run {
+				t.Fatalf("it can salvage %+v", found)
+			}
+			for store := range 2 {
+				flip(t, c.Path(store, id), int64(len(file))-1)
+			}
+			ledger.order(2, copyOrder(id, c.Nodes[:2]...))
+			if f := ledger.await(t, 2, "the copy fails", failure).Failed[0]; !f.Unmendable || f.Salvage != nil {
+				t.Errorf("with no index it reports %+v", f)
+			}
+		})
+	}
+}
+
 // A builder's death leaves two lone segments. If both are damaged, neither can mend the other.
 func TestIntactParcelsOfAnUnclaimedDamagedSegmentAreOffered(t *testing.T) {
 	c, ledger, id, _ := twoCopies(t, segment.Buffer)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
@@ -25,7 +27,11 @@ func (s *Store) copyOrdered(ctx context.Context) error {
 			break
 		}
 		if err := s.obtain(ctx, order); err != nil {
-			s.syncState.CopyEnded(order.Segment, &api.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)})
+			failure := &api.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)}
+			if found, ok := errors.AsType[salvageable](err); ok {
+				failure.Salvage = found.Salvage
+			}
+			s.syncState.CopyEnded(order.Segment, failure)
 			return fmt.Errorf("copying %v: %w", order.Segment, err)
 		}
 		s.syncState.CopyEnded(order.Segment, nil)
@@ -34,6 +40,38 @@ func (s *Store) copyOrdered(ctx context.Context) error {
 }
 
 var errUnmendable = errors.New("no intact copy can be put together")
+
+// salvageable is the error for an unmendable segment of which most can be read.
+type salvageable struct{ *api.Salvage }
+
+func (salvageable) Error() string { return "its other events can be read" }
+
+// survey adds to the error for an unmendable segment what can be salvaged of it. If a copy does not answer, it returns
+// that error instead, so that the segment is not written off for it.
+func survey(r *segment.Reader, unmendable error) error {
+	spoiled, err := r.Spoiled(api.MaxSpoiled)
+	var parts []api.Part
+	if err == nil {
+		parts, err = segfiles.Parts(r)
+	}
+	if errors.Is(err, segment.ErrDamaged) {
+		return unmendable
+	} else if err != nil {
+		return err
+	}
+	if r.ID.Kind != segment.Buffer {
+		for _, run := range slices.Sorted(maps.Keys(spoiled)) {
+			parts = append(parts, api.Part{Run: run, IDs: spoiled[run]})
+		}
+	}
+	found := salvageable{&api.Salvage{}}
+	for _, p := range parts {
+		if p.IDs = p.IDs.Intersect(spoiled[p.Run]); len(p.IDs) > 0 {
+			found.Spoiled = append(found.Spoiled, p)
+		}
+	}
+	return fmt.Errorf("%w; %w", unmendable, found)
+}
 
 // obtain makes sure that the store has an intact copy of a segment, which the sync state then offers.
 func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
@@ -88,7 +126,9 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 		return err
 	}
 	if err := s.copyRecords(ctx, r, open); err != nil {
-		open.Discard()
+		if open.Discard(); errors.Is(err, errUnmendable) {
+			return survey(r, err)
+		}
 		return err
 	}
 	defer s.throttle.worked(s.Clock.Now(), 0) // the sync is most of what a copy costs this disk

@@ -75,7 +75,7 @@ func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sou
 		}
 		source := s.source()
 		if reopened && len(s.IDs) > 0 {
-			own := s.IDs[slices.Index(s.Blocks, k)]
+			own := s.readable(slices.Index(s.Blocks, k))
 			if twice := own.Intersect(given); len(twice) > 0 {
 				twice.AddSet(source.Lost[k.fill()])
 				source.Lost = map[uint32]ids.Set{k.fill(): twice}
@@ -120,7 +120,7 @@ func (f *fill) archivable(number uint64) (gone ids.Set, ok bool) {
 		if s.awaitsJudging() {
 			return nil, false
 		}
-		destroyed = destroyed || s.Gone
+		destroyed = destroyed || s.Gone || s.Salvage != nil
 	}
 	return w.covered.Missing(span), destroyed
 }

@@ -93,7 +93,7 @@ func (bl *blocks) makeWay(k blockKey, won ids.Set) {
 	}
 	b := f.blocks[number]
 	if b.closed() {
-		bl.reopen(f, b)
+		bl.reopen(f, b, resultsReturned)
 	}
 	if number+1 == f.count() && end > b.End && f.Settling && f.Last == nil && !f.runOfBlock(number).ended() {
 		b.End, f.ids.End = end, end
@@ -101,8 +101,10 @@ func (bl *blocks) makeWay(k blockKey, won ids.Set) {
 	}
 }
 
+const resultsReturned = "a store has brought back results that it lacked"
+
 // reopen undoes the closing of a block. Its archive becomes one of its results.
-func (bl *blocks) reopen(f *fill, b *block) {
+func (bl *blocks) reopen(f *fill, b *block, why string) {
 	archive, decided := b.Archive, b.decided()
 	f.Dead.AddSet(b.Dead.Set)
 	*b = block{BlockCut: b.BlockCut, Dead: b.Dead}
@@ -111,7 +113,7 @@ func (bl *blocks) reopen(f *fill, b *block) {
 	bl.giveUp(f, b.Block)
 	bl.commits.noteDecision(keyOf(f.Number, b.Block))
 	run, number := f.place(b.Block)
-	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: a store has brought back results that it lacked", run, number))
+	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: %s", run, number, why))
 	if archive != nil {
 		s := bl.segments.byID[*archive]
 		s.IDs, s.Lost = []ids.Set{decided}, map[uint32]packedSet{f.Number: {decided.Missing(b.Range())}}
@@ -138,7 +140,7 @@ func (bl *blocks) revive() {
 		for _, k := range s.Blocks {
 			f := bl.fills.get(k.fill())
 			if b := f.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.holes()) > 0 {
-				bl.reopen(f, b)
+				bl.reopen(f, b, resultsReturned)
 			}
 			f.recountDue = true
 			bl.commits.noteDecision(k)

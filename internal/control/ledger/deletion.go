@@ -149,11 +149,14 @@ func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
 // dropIfSpent deletes a result, or the old archive of a reopened block, once its blocks' archives hold all its
 // verdicts. One that was destroyed is forgotten on the same proof, since nothing was lost with it.
 func (dl *deletions) dropIfSpent(s *seg) {
-	if len(s.IDs) == 0 || slices.ContainsFunc(s.Blocks, func(k blockKey) bool { return dl.fills.get(k.fill()).takes(k.block()) }) {
+	if len(s.IDs) == 0 || dl.fills.takesAny(s.Blocks) {
 		return
 	}
 	switch verdict := dl.recordArchived(s); {
 	case s.Gone && verdict != proven:
+		return
+	case s.Salvage != nil && verdict == wanting:
+		dl.segments.writeOff(s)
 		return
 	case verdict == wanting:
 		dl.keep(s.id, func() bool { return dl.recordArchived(s) != proven })

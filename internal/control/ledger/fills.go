@@ -114,9 +114,7 @@ func (fs *fills) joinWork(s *seg) {
 			}
 		}
 		w.segments = slices.Insert(w.segments, at, s)
-		if len(s.IDs) > 0 && !s.Gone {
-			w.covered.AddSet(s.IDs[i])
-		}
+		w.covered.AddSet(s.readable(i))
 	}
 }
 

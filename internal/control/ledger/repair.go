@@ -87,6 +87,7 @@ type repairs struct {
 	repairQueue *repairQueue
 	segments    *segments
 	deletions   *deletions
+	blocks      *blocks
 
 	later     timers[*seg]
 	underBeam bool
@@ -249,9 +250,12 @@ func (rp *repairs) takeCopyFailure(st *store, failure api.CopyFailure) {
 	s.cancelCopy()
 	s.refuser = st
 	hopeless := !slices.ContainsFunc(s.copies, func(c replica) bool { return !c.damaged || !c.store.live })
-	if failure.Unmendable && hopeless && s.offer == nil && !s.Gone {
-		rp.segments.writeOff(s)
-	} else {
+	switch {
+	case !failure.Unmendable || !hopeless || s.offer != nil || s.Gone:
 		rp.postpone(s, rp.now.Add(repairPause))
+	case rp.blocks.salvage(s, failure.Salvage):
+		rp.postpone(s, rp.now.Add(salvageRecheck))
+	default:
+		rp.segments.writeOff(s)
 	}
 }

@@ -53,6 +53,11 @@ func (re *results) Commit(commit api.Commit, now time.Time) error {
 		return err
 	}
 	re.leases.end(held)
+	if held.seg != nil && held.seg.Salvage != nil { // it may have been read before some of the damage
+		for i, p := range held.seg.Salvage.Spoiled {
+			held.seg.Salvage.Spoiled[i].IDs = p.IDs.Minus(written[keyOf(p.Run, p.Block)])
+		}
+	}
 	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
 	for _, k := range s.Blocks {
 		re.commits.noteDecision(k)
@@ -99,7 +104,14 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 	for _, p := range commit.Parts {
 		written.add(keyOf(p.Run, p.Block), p.IDs)
 	}
-	if len(written) == 0 || written.sum() != want {
+	accounted := written
+	if held.seg != nil && held.seg.Salvage != nil {
+		accounted = held.seg.spoiledWon()
+		for k, set := range written {
+			accounted.add(k, set)
+		}
+	}
+	if len(written) == 0 || accounted.sum() != want {
 		return nil, api.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
 	}
 	for _, p := range commit.Suspects {
@@ -133,9 +145,12 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 	}
 	re.segments.admit(result)
 	re.segments.save(result)
-	if input.id.Kind == segment.Buffer {
+	switch {
+	case input.id.Kind == segment.Buffer && len(input.spoiledWon()) > 0:
+		re.segments.writeOffRest(input, written)
+	case input.id.Kind == segment.Buffer:
 		re.segments.discard(input)
-	} else {
+	default:
 		input.WonSum, input.Crashes, input.Avoid = 0, nil, ""
 		re.segments.save(input)
 		re.fills.eachWork(input, func(f *fill, _ *work, i int) { re.tasks.considerArchive(f, input.Blocks[i].block()) })

@@ -54,7 +54,8 @@ type file struct {
 	text               []byte // of a manifest
 	described          bool
 	unsettled, damaged bool
-	rotten             bool // damaged, and the store does not know yet
+	rotten             bool    // damaged, and the store does not know yet
+	spoiled            ids.Set // if it is rotten only in the records of these events of run 1
 }
 
 // newRig has six stores, store n in rack n mod 3, and a run under way. It files all it can.
@@ -260,7 +261,12 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 		case from.silent || f == nil:
 			failure.Unmendable = failure.Unmendable && from == d
 		case f.rotten:
-			f.damaged = true
+			if f.damaged = true; f.spoiled != nil {
+				failure.Salvage = &api.Salvage{}
+				for _, r := range f.spoiled {
+					failure.Salvage.Spoiled = append(failure.Salvage.Spoiled, span(r.First, r.End)...)
+				}
+			}
 		default:
 			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true}
 			return
@@ -345,10 +351,14 @@ func (r *rig) cut(blocks uint64, ended bool) {
 	r.must(err)
 }
 
+func (f *file) yields(source api.Source) bool {
+	return !f.rotten || f.spoiled != nil && len(f.spoiled.Minus(source.Lost[1])) == 0
+}
+
 // counted reads from the stores the IDs that count in a source.
 func (r *rig) counted(source api.Source) (parts []api.Part, ok bool) {
 	for _, d := range r.disks {
-		if f := d.files[source.Segment]; f != nil && !f.rotten && !d.silent && slices.Contains(source.Stores, d.node.Name()) {
+		if f := d.files[source.Segment]; f != nil && f.yields(source) && !d.silent && slices.Contains(source.Stores, d.node.Name()) {
 			for _, p := range f.parts {
 				parts = append(parts, api.Part{Run: p.Run, Block: p.Block, IDs: p.IDs.Minus(source.Lost[p.Run])})
 			}

@@ -46,8 +46,9 @@ type segRecord struct {
 type segRareFields struct {
 	Lost    map[uint32]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
 	Crashes []api.Crash          `json:"strikes,omitempty"`
-	Avoid   string               `json:"avoid,omitempty"` // the node of the last crash
-	Gone    bool                 `json:"gone,omitempty"`  // no copy can be read
+	Avoid   string               `json:"avoid,omitempty"`   // the node of the last crash
+	Gone    bool                 `json:"gone,omitempty"`    // no copy can be read
+	Salvage *api.Salvage         `json:"salvage,omitempty"` // set while it is being salvaged
 }
 
 // replica is one store's copy of a segment.
@@ -121,6 +122,15 @@ func (s *seg) source() api.Source {
 		source.Lost = map[uint32]ids.Set{}
 		for run, lost := range s.Lost {
 			source.Lost[run] = lost.Set
+		}
+	}
+	for _, k := range s.Blocks {
+		if spoiled := s.spoiledIn(k.fill()); len(spoiled) > 0 {
+			if source.Lost == nil {
+				source.Lost = map[uint32]ids.Set{}
+			}
+			spoiled.AddSet(source.Lost[k.fill()])
+			source.Lost[k.fill()] = spoiled
 		}
 	}
 	return source

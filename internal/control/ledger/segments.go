@@ -71,7 +71,9 @@ func (sg *segments) save(s *seg) {
 // setCopy records what a store says of its copy.
 func (sg *segments) setCopy(s *seg, st *store, damaged bool) {
 	if c, isNew := s.attach(st); isNew || c.damaged != damaged {
-		c.damaged = damaged
+		if c.damaged = damaged; !damaged && s.Salvage != nil {
+			sg.setSalvage(s, nil)
+		}
 		sg.save(s)
 		sg.repairQueue.review(s)
 	}
@@ -134,7 +136,7 @@ func (sg *segments) forget(s *seg) {
 // writeOff records that no copy of a segment can be read, so that its blocks end
 // as damaged instead of waiting forever. Whatever is left of it is never deleted.
 func (sg *segments) writeOff(s *seg) {
-	s.Gone = true
+	s.Gone, s.Salvage = true, nil
 	sg.gone[s] = struct{}{}
 	sg.save(s)
 	sg.repairQueue.review(s)

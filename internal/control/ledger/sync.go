@@ -33,6 +33,11 @@ func checkSync(sync api.StoreSync) error {
 			return err
 		}
 	}
+	for _, f := range sync.Failed {
+		if f.Salvage != nil && checkParts(f.Salvage.Spoiled) != nil {
+			return checkParts(f.Salvage.Spoiled)
+		}
+	}
 	return nil
 }
 

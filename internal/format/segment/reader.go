@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -176,6 +177,31 @@ func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) 
 		}
 	}
 	return nil
+}
+
+// Spoiled returns, by run, the events whose records are bad in every copy. It fails if there are more than most, or if
+// the verdicts or the index cannot be read.
+func (r *Reader) Spoiled(most int) (map[uint32]ids.Set, error) {
+	if _, err := r.Cursors(Everything); err != nil {
+		return nil, err
+	}
+	places, err := r.places(nil)
+	if err != nil {
+		return nil, err
+	}
+	spoiled := map[uint32]ids.Set{}
+	for _, p := range places {
+		_, err := r.record(p.offset, eventRecord, p.length, p.offset+windowBytes)
+		if err == nil {
+			continue
+		} else if most--; most < 0 || !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+		set := spoiled[p.run]
+		set.Add(ids.One(p.id))
+		spoiled[p.run] = set
+	}
+	return spoiled, nil
 }
 
 // runEnd returns the offset at which a single read should end, if it starts with the first of the places.

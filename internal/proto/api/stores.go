@@ -135,7 +135,18 @@ type CopyFailure struct {
 	// damaged or missing on all of them. It ends blocks as damaged, so never set it
 	// for a timeout or a full disk.
 	Unmendable bool `json:"unmendable,omitempty"`
+	// Salvage is set if the segment is unmendable, but its verdicts and its index can be read.
+	Salvage *Salvage `json:"salvage,omitempty"`
 }
+
+// Salvage says that all of a segment's events can be read but some.
+type Salvage struct {
+	// Spoiled is those events, at most MaxSpoiled. Only the parts of a buffer segment name their blocks.
+	Spoiled []Part `json:"spoiled,omitempty"`
+}
+
+// MaxSpoiled bounds a Salvage. A segment with more damage counts as destroyed.
+const MaxSpoiled = 1024
 
 // StoreOrders is the reply to StoreSync.
 type StoreOrders struct {
