@@ -14,5 +14,5 @@ A tester of the fix then flipped a bit in etcd's own entry for the cluster's ver
 **Tests.** `TestDamageToEtcdsOwnRecordsIsFound`, `TestADamagedDatabaseIsNotUsedOrCopied`, `TestADatabaseWithNoSumIsCheckedRecordByRecord`, `TestAMemberWhoseCopyIsRefusedMendsItself`, `TestRaftSendsOnlyASoundDatabase`.
 The last two were flaky at first: one read from a server that was closing, and the other probably flipped a page that etcd was rewriting.
 
-**Cost.** One more key in each commit, a pass over the database at each start and copy, and a hash of each record in the leader's memory. Damage on a follower is found only when its database is next used.
+**Cost.** One more key in each commit, a pass over the database at each start and copy, and a hash of each record in the leader's memory. Damage on a follower is found [within about an hour](one-bit-in-the-applied-index.md).
 The ledger still takes a claimed ID as proof that its winner is on record; the sum is what guards that.

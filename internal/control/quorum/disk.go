@@ -39,6 +39,7 @@ type logInfo struct {
 	committed uint64
 	cluster   uint64
 	start     *walpb.Snapshot
+	entries   []*raftpb.Entry // after start
 }
 
 // openDisk inspects the member's folder, and sets what peers are told about it.
@@ -69,6 +70,9 @@ func (m *Member) inspect(d disk) (report, error) {
 	if err == nil && log.end != (position{}) {
 		own.Identity = &identity{Cluster: log.cluster}
 		if own.Identity.Members, err = d.verify(d.config.BackendPath()); err == nil {
+			err = d.verifyApplied(log)
+		}
+		if err == nil {
 			return own, own.Identity.fits(m.members)
 		}
 	}
@@ -114,6 +118,7 @@ func (d disk) read() (info logInfo, err error) {
 		return info, err
 	}
 	info = logInfo{end: position{start.GetTerm(), start.GetIndex()}, term: hard.GetTerm(), vote: hard.GetVote(), committed: hard.GetCommit(), cluster: owner.GetClusterID(), start: start}
+	info.entries = entries
 	if n := len(entries); n > 0 {
 		info.end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
 	}

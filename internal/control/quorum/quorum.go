@@ -51,11 +51,12 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
-	// Tests replace these four fields.
+	// Tests replace these five fields.
 	listen        func(addr string, config *tls.Config) (net.Listener, error)
 	freeBytes     func() int64 // on the member's disk
 	shrinkAbove   int64
 	keepRevisions time.Duration
+	verifyEvery   time.Duration
 
 	patience      time.Duration // see awaitStale
 	databaseBytes atomic.Int64
@@ -78,7 +79,7 @@ func New(c Config) *Member {
 	return &Member{
 		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
 		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, keepRevisions: keepRevisions, patience: firstPatience,
-		doubted: pace.NewWakeUp(),
+		doubted: pace.NewWakeUp(), verifyEvery: verifyEvery,
 		freeBytes: func() int64 {
 			if space, err := folders.Folder(c.Dir).Space(); err == nil && space.Bytes > 0 {
 				return space.FreeBytes
@@ -148,6 +149,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.tendFile(ctx, server); return nil })
 	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
+	group.Go(func() error { m.doubtOften(ctx); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
 	group.Go(func() error { return m.keepRoom(ctx, d) })
 	group.Go(func() error { return m.awaitDamage(ctx, d, server) })

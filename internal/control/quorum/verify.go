@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"runtime/debug"
@@ -25,6 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // verify checks a database without changing it, and returns the IDs of its members.
@@ -156,6 +158,18 @@ func (m *Member) serveSnapshot(d disk, w http.ResponseWriter, r *http.Request) {
 func (m *Member) doubt(ctx context.Context, donors ...site.Node) {
 	for _, donor := range donors {
 		m.agrees(ctx, http.MethodPost, donor, doubtPath)
+	}
+}
+
+// verifyEvery is how long damage can stay unnoticed on a member that neither starts nor leads, on average.
+const verifyEvery = time.Hour
+
+// doubtOften has the database verified from time to time, while there is room for its copy and a member to mend it from.
+func (m *Member) doubtOften(ctx context.Context) {
+	for len(m.members) > 1 && pace.Sleep(ctx, m.verifyEvery/2+rand.N(m.verifyEvery)) {
+		if !m.DiskIsShort() {
+			m.doubted.Ask()
+		}
 	}
 }
 

@@ -141,6 +141,22 @@ func TestAMemberWhoseCopyIsRefusedMendsItself(t *testing.T) {
 	c.await("a sound copy", func() bool { return holds(victim) })
 }
 
+func TestAFollowerFindsItsDamageUnasked(t *testing.T) {
+	c := startTrio(t, func(m *Member) { m.verifyEvery = time.Second })
+	s := c.next()
+	must(t, s.Commit(t.Context(), precious, nil))
+	var victim *Member
+	for m := range c.stops {
+		if c.await("the record", func() bool { return holds(m) }); m != s.leader {
+			victim = m
+		}
+	}
+	before := victim.running()
+	flip(t, victim, "precious", 0)
+	c.await("the member to stop", func() bool { return victim.running() != before })
+	c.await("a sound copy", func() bool { return holds(victim) })
+}
+
 // Raft sends its leader's whole database to a member that has fallen behind.
 func TestRaftSendsOnlyASoundDatabase(t *testing.T) {
 	for name, spoil := range map[string]bool{"sound": false, "damaged": true} {
