@@ -26,7 +26,7 @@ func TestNoAllClearWhileAnUnheardStoreMayHaveALastCopy(t *testing.T) {
 	}
 	parked := r.park(span(0, 100), 0, 1)
 	r.disks[0].wipe()
-	r.writeOn(time.Second, 0, 1, 2)
+	r.writeOn(10*time.Second, 0, 1, 2)
 	r.stand("store-1", api.Retired)
 	r.pass(time.Minute)
 	if status := r.Status(r.clock); status.Storage.UnderReplicated == 0 || r.emptied(1) || !slices.Equal(status.Backlog.Awaited, []string{"store-1"}) {
