@@ -163,6 +163,9 @@ type Storage struct {
 
 // Loss says in words what is gone.
 func (s Storage) Loss() string {
+	if s.GoneBlocks == 0 {
+		return fmt.Sprintf("%d segments have no readable copy left, or only part of one", s.Gone)
+	}
 	return fmt.Sprintf("%d segments have no readable copy left, and with them all that %d closed blocks had decided and saved", s.Gone, s.GoneBlocks)
 }
 
