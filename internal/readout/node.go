@@ -32,6 +32,14 @@ func Run(ctx context.Context, env node.Env) error {
 	defer r.intake.close()
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
+	r.intake.boards.MasksOf = func(fill uint32) []api.MaskChange {
+		for _, open := range r.duty.state.Load().Orders.Open {
+			if open.Number == fill {
+				return open.Masks
+			}
+		}
+		return nil
+	}
 	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
 	if err != nil {
 		return err

@@ -38,6 +38,11 @@ type lane struct {
 	// stuck means that its event counter stood still while other lanes had events. Its marks count again once they reach
 	// the head. told means that its feeder has been told so.
 	stuck, told bool
+	// masked means that no event from the head on needs its boards, while some needs the readout's others.
+	masked bool
+	// noisy means that it is masked and has crowded its ring. Its packets are then freed at once. Those of a quiet one are
+	// kept, since an unmask may reach the readout late.
+	noisy bool
 	// renewedTo is the end of the packets that makeWay has moved.
 	renewedTo uint64
 	// Before overrunUntil, events that overflow the lane's ring do so because the site is too slow to take them, and so

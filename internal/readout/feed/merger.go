@@ -7,8 +7,12 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
+
+// noisyAbove is the share of its ring that a masked lane may fill with packets that the merger has yet to pass.
+const noisyAbove = 0.125
 
 // step moves the head to a mark. IDs that are neither in a batch nor overflow are lost.
 type step struct {
@@ -41,6 +45,42 @@ type merger struct {
 	lanes []*lane // by board
 	// short means that boards or lanes which have no feeder are not waited for.
 	short bool
+	// unfedMasked means that some lane is needed, and that every board which lacks a lane is masked.
+	unfedMasked bool
+}
+
+// mask notes which lanes are masked, given the fill's changes of mask and the readout's first board.
+func (m *merger) mask(changes []api.MaskChange, firstBoard int) {
+	from := -1
+	for i, c := range changes {
+		if c.Begins() <= m.head.NextID && c.GivenNs <= m.head.BeamNs {
+			from = i
+		}
+	}
+	needed := func(first, count int) (boards int) {
+		if from < 0 {
+			return count
+		}
+		for b := first; b < first+count; b++ {
+			if slices.ContainsFunc(changes[from:], func(c api.MaskChange) bool { return !c.Boards.Has(b) }) {
+				boards++
+			}
+		}
+		return boards
+	}
+	all, fed, lanes := needed(firstBoard, m.boards), 0, uint16(0)
+	for i, l := range m.lanes {
+		if i > 0 && m.lanes[i-1].FirstBoard != l.FirstBoard {
+			lanes = 0
+		}
+		own := needed(int(l.FirstBoard), int(l.Boards))
+		if lanes++; lanes == l.Lanes {
+			fed += own
+		}
+		l.masked = own == 0 && all > 0
+		l.noisy = l.masked && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
+	}
+	m.unfedMasked = all > 0 && all < m.boards && fed == all
 }
 
 // join returns the lane for a new connection. It also removes and returns the lanes that share boards with it but
@@ -139,13 +179,17 @@ func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) 
 }
 
 // next returns the earliest mark beyond the head, provided that every lane has reached it or that it arrived before
-// overdueAt.
+// overdueAt. A masked lane is waited for like any other, but its marks count only if no other lane has one.
 func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 	for _, l := range m.lanes {
 		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
 			l.marks = l.marks[1:]
 		}
-		if len(l.marks) > 0 && (!ok || l.marks[0].beamNs < next.beamNs) {
+	}
+	led := slices.ContainsFunc(m.lanes, func(l *lane) bool { return !l.masked && len(l.marks) > 0 })
+	counts := func(l *lane) bool { return len(l.marks) > 0 && (!l.masked || !led) }
+	for _, l := range m.lanes {
+		if counts(l) && (!ok || l.marks[0].beamNs < next.beamNs) {
 			next, ok = l.marks[0], true
 		}
 	}
@@ -158,7 +202,7 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 			return next, false
 		}
 	}
-	if stuck := m.stuckAt(next.beamNs); len(stuck) > 0 {
+	if stuck := m.stuckAt(next.beamNs, counts); len(stuck) > 0 {
 		if !overdue {
 			return next, false
 		}
@@ -169,9 +213,9 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 	}
 	for _, l := range m.lanes {
 		switch {
-		case len(l.marks) > 0 && !l.marks[0].end:
+		case counts(l) && !l.marks[0].end:
 			next.id = min(next.id, l.marks[0].id) // the lowest ID counts, so that a wrong mark cannot invent events
-		case len(l.marks) > 0 || l.late || l.last != nil && l.last.end:
+		case len(l.marks) > 0 && l.last.beamNs >= next.beamNs || l.late || l.last != nil && l.last.end:
 		case !overdue:
 			return next, false
 		default:
@@ -179,7 +223,7 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 		}
 	}
 	for _, l := range m.lanes { // at the end, every event that any lane has counts
-		if next.end && len(l.marks) > 0 && l.marks[0].end && l.marks[0].beamNs == next.beamNs {
+		if next.end && counts(l) && l.marks[0].end && l.marks[0].beamNs == next.beamNs {
 			next.id = max(next.id, l.marks[0].id)
 		}
 	}
@@ -189,15 +233,15 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 
 // stuckAt returns the lanes whose marks say that no event has come since the head, although another lane has sent some
 // with its mark at beamNs.
-func (m *merger) stuckAt(beamNs int64) (stuck []*lane) {
+func (m *merger) stuckAt(beamNs int64, counts func(*lane) bool) (stuck []*lane) {
 	for _, l := range m.lanes {
-		if m.head.Started && len(l.marks) > 0 && !l.last.end && l.last.id <= m.head.NextID {
+		if m.head.Started && counts(l) && !l.last.end && l.last.id <= m.head.NextID {
 			stuck = append(stuck, l)
 		}
 	}
 	hasEvents := func(l *lane) bool {
 		at := l.after(m.head.NextID)
-		return len(l.marks) > 0 && l.marks[0].beamNs == beamNs && at < len(l.packets) && max(l.packets[at].First, m.head.NextID) < l.marks[0].id
+		return counts(l) && l.marks[0].beamNs == beamNs && at < len(l.packets) && max(l.packets[at].First, m.head.NextID) < l.marks[0].id
 	}
 	if len(stuck) == 0 || !slices.ContainsFunc(m.lanes, hasEvents) {
 		return nil
@@ -220,6 +264,9 @@ func (m *merger) ended() bool {
 // gather fills in a step's batches. It cuts the step's IDs wherever a lane's packet begins or ends.
 func (m *merger) gather(s *step) {
 	for _, l := range m.lanes {
+		if l.masked {
+			continue
+		}
 		s.dropped.AddSet(l.dropped.Within(ids.Range{First: m.head.NextID, End: s.id}))
 		s.dropped.AddSet(l.oversize.Within(ids.Range{First: m.head.NextID, End: s.id}))
 	}
@@ -232,6 +279,9 @@ func (m *merger) gather(s *step) {
 		var fed []uint16 // the first boards of the lanes that have these IDs
 		var lost bool
 		for i, l := range m.lanes {
+			if l.noisy {
+				continue
+			}
 			for at[i] < len(l.packets) && l.packets[at[i]].End <= first {
 				at[i]++
 			}
@@ -246,6 +296,9 @@ func (m *merger) gather(s *step) {
 				}
 				r.End = min(r.End, p.First)
 			}
+			if l.masked {
+				continue
+			}
 			lacking = append(lacking, l)
 			if first < l.from {
 				r.End = min(r.End, l.from)
@@ -259,7 +312,7 @@ func (m *merger) gather(s *step) {
 			}
 		}
 		switch {
-		case len(having) == 0 && !lost && !m.short:
+		case len(having) == 0 && !lost && (!m.short || m.unfedMasked) && len(lacking) > 0:
 			s.overflow.Add(r)
 		case len(having) > 0:
 			b := having[0].Cut(r)

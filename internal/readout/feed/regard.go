@@ -53,6 +53,7 @@ func (r *run) heed(now time.Time, regard Regard) {
 		s.offeredUntil = now
 	}
 	for l, f := range r.feeders {
+		l.noisy = l.noisy || l.masked && f.ring != nil && f.ring.crowded()
 		if s.offered(now, depth) && f.ring != nil && f.ring.crowded() {
 			l.overrunUntil = now.Add(depth / 4)
 		}

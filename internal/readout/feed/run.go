@@ -26,6 +26,8 @@ type run struct {
 	// onEnd tells the feeders that the run has ended, or is confirmed.
 	onEnd  func()
 	stopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool) // or nil
+	// heedMasks tells the merger which lanes are masked. It may be nil.
+	heedMasks func(*merger)
 
 	mu        sync.Mutex
 	merger    merger
@@ -156,6 +158,9 @@ func (r *run) pressed() bool {
 func (r *run) advance(pressed bool) {
 	if !r.heedStop() {
 		return
+	}
+	if r.heedMasks != nil {
+		r.heedMasks(&r.merger)
 	}
 	r.merger.advance(r.now, pressed, func(s step) bool {
 		r.moved = r.now

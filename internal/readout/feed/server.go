@@ -37,6 +37,8 @@ type Config struct {
 	// StopOf is called before each mark. It returns the block at which the fill stops, and whether a mark may follow
 	// the one at headNs. It may be nil.
 	StopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool)
+	// MasksOf returns a fill's changes of mask, oldest first. It may be nil.
+	MasksOf func(fill uint32) []api.MaskChange
 }
 
 // Server speaks the board protocol, for all the runs that a readout takes.
@@ -115,6 +117,9 @@ func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
 	var runs []*run
 	for i, o := range orders {
 		r := s.newRun(o, buffers[i])
+		if s.MasksOf != nil {
+			r.heedMasks = func(m *merger) { m.mask(s.MasksOf(o.Number), s.FirstBoard) }
+		}
 		if at := slices.IndexFunc(was, func(r *run) bool { return r.buffer == buffers[i] }); at >= 0 {
 			r = was[at]
 		}

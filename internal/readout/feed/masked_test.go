@@ -1,0 +1,71 @@
+package feed
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+)
+
+func TestAMaskedLaneHasNoSayInIDsOrDeadTime(t *testing.T) {
+	masked := []api.MaskChange{{Boards: parcel.SetOf(5)}}
+	for name, c := range map[string]struct {
+		masks    []api.MaskChange
+		dead     bool
+		id       uint64
+		overflow uint64
+		skips    int
+	}{
+		"not masked":       {nil, false, 5, 5, 2},
+		"masked":           {masked, false, 10, 10, 1},
+		"masked later":     {[]api.MaskChange{{FromID: 7, Boards: parcel.SetOf(5)}}, false, 5, 5, 2},
+		"soon unmasked":    {append(masked[:1:1], api.MaskChange{FromID: 7}), false, 5, 5, 2},
+		"all masked":       {[]api.MaskChange{{Boards: parcel.SetOf(4, 5)}}, false, 5, 5, 2},
+		"dead":             {nil, true, 10, 0, 1},
+		"dead, and masked": {masked, true, 10, 10, 1},
+	} {
+		m := &merger{boards: 2}
+		healthy, _ := m.join(board.Hello{FirstBoard: 4, Boards: 1, Lanes: 1})
+		sick, _ := m.join(board.Hello{FirstBoard: 5, Boards: 1, Lanes: 1})
+		healthy.from, sick.from = 0, 0
+		m.mark(healthy, mark{})
+		m.mark(sick, mark{})
+		if m.mark(healthy, mark{beamNs: 100, id: 10}); !c.dead {
+			m.mark(sick, mark{beamNs: 100, id: 5})
+		}
+		m.mask(c.masks, 4)
+		var last step
+		m.advance(time.Hour, true, func(s step) bool { last = s; return true })
+		if last.id != c.id || last.overflow.Len() != c.overflow || len(last.skips) != c.skips || last.overflow.Overlaps(ids.One(c.id)) {
+			t.Errorf("%s: the step is %+v", name, last)
+		}
+	}
+}
+
+func TestOnlyTheNoiseOfAMaskedLaneIsDropped(t *testing.T) {
+	for share, parts := range map[uint64]int{2: 1, 64: 2} {
+		m := &merger{boards: 2}
+		for b, share := range []uint64{64, share} {
+			memory, err := ring.Private(1 << 20)
+			must(t, err)
+			t.Cleanup(func() { _ = memory.Close() })
+			data, lease := ring.NewReader(memory, new(atomic.Bool)).Reserve(int(memory.Size() / share))
+			l, _ := m.join(board.Hello{FirstBoard: uint16(4 + b), Boards: 1, Lanes: 1})
+			l.add(&eventindex.Batch{Range: ids.One(0), Parts: []eventindex.Part{{Offsets: []uint32{0, uint32(len(data))}, Data: data, Lease: lease}}})
+			m.mark(l, mark{})
+			m.mark(l, mark{beamNs: 100, id: 1})
+		}
+		m.mask([]api.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
+		var last step
+		m.advance(0, false, func(s step) bool { last = s; return true })
+		if len(last.batches) != 1 || len(last.batches[0].Parts) != parts {
+			t.Errorf("with 1/%d of the masked ring in use, the step is %+v", share, last)
+		}
+	}
+}
