@@ -110,18 +110,19 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 // read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.
 func (s *Sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
 	if len(g.Events) == 1 && g.Boards == 0 {
-		return h.Read(ctx, g.Events[0], &s.scratch, func(index []uint32, data [][]byte) error {
+		return h.Read(ctx, h.Leading(g.Events[0], g.MaxBytes), &s.scratch, func(index []uint32, data [][]byte) error {
 			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
 		})
 	}
 	p := &s.partial
 	p.index, p.data = p.index[:0], p.data[:0]
 	for _, r := range g.Events {
-		if err := h.Read(ctx, r, &s.scratch, func(index []uint32, data [][]byte) error { p.add(g, index, data); return nil }); err != nil {
-			return err
-		}
-		if g.MaxBytes > 0 && len(p.data) >= g.MaxBytes {
-			break
+		for !r.Empty() && (g.MaxBytes == 0 || len(p.data) < g.MaxBytes) {
+			part := h.Leading(r, g.MaxBytes)
+			if err := h.Read(ctx, part, &s.scratch, func(index []uint32, data [][]byte) error { p.add(g, index, data); return nil }); err != nil {
+				return err
+			}
+			r.First = part.End
 		}
 	}
 	return s.sendRecords(g, p.index, [][]byte{p.data}, false)

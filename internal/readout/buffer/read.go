@@ -67,6 +67,22 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 	return err
 }
 
+// Leading returns as much of the start of r as a piece of maxBytes needs from the spill, with some to spare. It is never
+// empty unless r is. A maxBytes of 0 is no limit.
+func (buf *Buffer) Leading(r ids.Range, maxBytes int) ids.Range {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	left := min(2*maxBytes, maxReadSpillBytes/2)
+	for i, b := range buf.index.Overlapping(r) {
+		if maxBytes > 0 && i > 0 && b.Spilled() { // r may have little of the first
+			if left -= int(b.Place.Bytes); left < 0 {
+				return ids.Range{First: r.First, End: min(r.End, b.End)}
+			}
+		}
+	}
+	return r
+}
+
 // awaitAndPin copies the batches that hold r into s, and pins them. It
 // returns r without what lies past the run's end.
 func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Range, error) {

@@ -392,3 +392,16 @@ func FuzzJournal(f *testing.F) {
 		}
 	})
 }
+
+func TestAPieceReadsOnlyItsShareOfTheSpill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 4<<20)
+		r.beam(8 * time.Second)
+		all := span(3, 6000)
+		part := r.Leading(all, 100<<10)
+		if part.First != all.First || part.Len() < 100 || part.Len() > 2000 || r.Leading(all, 1).Empty() || r.Leading(all, 0) != all {
+			t.Errorf("100 KiB of %v, at 1 KB each, are said to need %v", all, part)
+		}
+		r.wantHeld(part.First, part.End)
+	})
+}
