@@ -16,6 +16,9 @@ const (
 	// peakMemory is how long the highest rate is remembered. It is short, because a mask that is placed by a high rate
 	// begins late if the rate has fallen.
 	peakMemory = 5 * time.Second
+	// mostTimesRate is the multiple of the known rate above which a rate is taken for a jump of the counter.
+	// Too low a guess is harmless: a mask begins no earlier than its command.
+	mostTimesRate = 16
 	// clockSlack is by how much the ledger's beam time may differ from the dispatcher's, whose reports can be slow.
 	clockSlack = 3 * time.Second
 )
@@ -32,6 +35,7 @@ type front struct {
 	perBeamSecond float64
 	peakNs        int64
 	measured      bool
+	leapt         bool // the last measurement was left out as a jump. A second one like it is believed.
 	since         api.Front
 	clock         api.HeardClock
 }
@@ -43,7 +47,9 @@ func (f *front) advance(to api.Front, now time.Time) {
 		f.since = to
 	case span >= rateSpan:
 		// The count is rounded up. At a trickle it can lack most of an event, and a mask would then begin too early.
-		if rate := float64(to.NextID-f.since.NextID+1) / span.Seconds(); rate >= f.perBeamSecond || time.Duration(to.BeamNs-f.peakNs) > peakMemory {
+		rate := float64(to.NextID-f.since.NextID+1) / span.Seconds()
+		f.leapt = f.measured && !f.leapt && rate > mostTimesRate*f.perBeamSecond
+		if !f.leapt && (rate >= f.perBeamSecond || time.Duration(to.BeamNs-f.peakNs) > peakMemory) {
 			f.perBeamSecond, f.peakNs = rate, to.BeamNs
 		}
 		f.measured, f.since = true, to
@@ -68,6 +74,9 @@ func (sd *schedules) dueID(f *fill) uint64 {
 	}
 	if front := f.front; front.BeamNs > 0 && time.Duration(front.BeamNs) >= at {
 		at, nextID, rate = time.Duration(front.BeamNs), front.NextID, max(rate, front.Rate)
+	}
+	if known := max(f.Rate, f.front.perBeamSecond); known > 0 && rate > mostTimesRate*known {
+		rate = known
 	}
 	return max(nextID+uint64(rate*(due-at).Seconds()), f.claimed.Span().End)
 }
