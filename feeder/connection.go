@@ -61,6 +61,9 @@ func (f *feeder) connect(ctx context.Context, lane int) error {
 		}
 		if err == nil {
 			slog.Info("connected", "lane", lane, "to", conn.RemoteAddr())
+			if _, isSpare := conn.(spare); isSpare && inRun {
+				_ = conn.SetReadDeadline(time.Now().Add(welcomePatience)) // fails only if the connection is closed
+			}
 			err = (&connection{feeder: f, conn: conn, lane: lane}).serve(ctx)
 			away = 0
 		}
@@ -154,7 +157,7 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 			c.hear(r, status)
 			c.streams = append(c.streams, &stream{Run: r, nextBlock: int64(status.NextBlock), sentNs: status.TakenNs, sentID: status.TakenID})
 		})
-		return nil
+		return c.conn.SetReadDeadline(time.Time{})
 	case board.KindStatus:
 		var number uint64
 		if err := errors.Join(read(&status), read(&number)); err != nil {

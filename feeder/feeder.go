@@ -78,12 +78,16 @@ func OverTCP(key []byte, addresses ...string) Dialer {
 	const patience = time.Second // a machine that is gone closes no connection
 	return func(ctx context.Context) (net.Conn, error) {
 		err := errors.New("no readout answers")
-		for _, address := range addresses {
+		for i, address := range addresses {
 			dialing, cancel := context.WithTimeout(ctx, patience)
 			conn, failed := link.Dial(dialing, site.Node{}, address, key)
 			if cancel(); failed == nil {
 				raw, _ := conn.SyscallConn() // fails only for a zero TCPConn
-				return conn, raw.Control(func(fd uintptr) {
+				var found net.Conn = conn
+				if i > 0 {
+					found = spare{conn}
+				}
+				return found, raw.Control(func(fd uintptr) {
 					_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(2*patience.Milliseconds())) // every Linux has it
 				})
 			}
@@ -92,6 +96,12 @@ func OverTCP(key []byte, addresses ...string) Dialer {
 		return nil, err
 	}
 }
+
+// spare is a connection to any address but the first. A spare that stands by accepts feeders too, so in a run it is
+// given up unless it welcomes the feeder within welcomePatience.
+type spare struct{ *net.TCPConn }
+
+const welcomePatience = time.Second
 
 // ReadKey reads a site's board.key.
 func ReadKey(path string) ([]byte, error) { return credentials.ReadKey(path) }

@@ -241,3 +241,18 @@ func TestMistakesAreNamedAndCostOnlyThemselves(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOneWrongMarkCostsNoEvent(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 103)
+		r.must(r.Mark(10*ms, 103|1<<20))
+		r.write(103, 108)
+		r.must(r.Mark(25*ms, 108|1<<20))
+		r.must(r.Mark(45*ms, 108))
+		r.Got()
+		r.HangUp()
+		time.Sleep(time.Second)
+		r.Welcome(r.settings, board.Status{})
+		r.want(ids.Range{First: 100, End: 108}, 0, 100, 103, 107, 108, 108)
+	})
+}

@@ -40,3 +40,24 @@ func (r *Run) settle(id uint64, beamNs int64) {
 		slog.Warn("left out an event whose ID or beam time jumped ahead", "id", d.id, "beam_ns", d.beamNs)
 	}
 }
+
+// retract corrects the newest mark if it passed over id, and nothing has followed it. The readout doubts such a mark
+// too, and corrects it in the same way if it has been sent.
+func (r *Run) retract(id uint64) {
+	if r.leap.End != r.nextID || id < r.leap.First || id >= r.leap.End {
+		return
+	}
+	slog.Warn("corrected a mark whose ID jumped ahead", "id", r.leap.End, "beam_ns", r.newest.ns)
+	r.nextID = r.leap.First
+	r.leap.End = r.leap.First
+	f := r.feeder
+	f.update(func() {
+		for i := len(f.kept) - 1; i >= 0 && f.kept[i].run == r && f.kept[i].mark.id > r.nextID; i-- {
+			f.kept[i].mark.id = r.nextID
+		}
+		for i := len(r.boundaries) - 1; i >= 0 && r.boundaries[i] > r.nextID; i-- {
+			r.boundaries[i] = r.nextID
+		}
+		r.newest.id = r.nextID
+	})
+}

@@ -44,8 +44,9 @@ type Run struct {
 	nextID   uint64   // after the newest event or mark
 	eventNs  int64    // of the newest event
 	dropped  uint64
-	doubted  *doubted // or nil
-	staged   struct { // the events that Event has yet to put into a packet
+	doubted  *doubted  // or nil
+	leap     ids.Range // the IDs that the newest mark passed over
+	staged   struct {  // the events that Event has yet to put into a packet
 		Events
 		ends []uint32
 		data []byte
@@ -141,6 +142,9 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 // the readout makes it dead time, and raises an alarm that names the limit. An event whose ID or time jumps ahead is
 // written only if the next event or mark follows it, and is otherwise left out with a line in the log.
 func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
+	if len(payloads) == r.feeder.Boards && beamNs >= r.newest.ns {
+		r.retract(id)
+	}
 	switch {
 	case len(payloads) != r.feeder.Boards:
 		return fmt.Errorf("feeder: event %d has %d payloads, for %d boards", id, len(payloads), r.feeder.Boards)
@@ -209,6 +213,7 @@ func (r *Run) flush() {
 // that writes whole fragments in place, from several goroutines if need be, and has done so before its next Mark.
 // Such a program must itself mark each block's boundary.
 func (r *Run) Reserve(events Events, dataBytes int) (_ Packet, fits bool) {
+	r.retract(events.First)
 	r.settle(events.First, events.FirstNs)
 	r.flush()
 	r.nextID, r.eventNs = events.First+uint64(events.Count), events.LastNs
@@ -238,11 +243,17 @@ func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r
 // Mark says that every event before a beam time has been written, and that the next will have nextID. Nothing is built until a mark
 // covers it. Any block that has begun since the last mark is taken to begin at nextID. So a program that joins
 // a run late, and knows where the earlier blocks began, should first mark their boundaries.
+// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump.
 func (r *Run) Mark(beamNs int64, nextID uint64) error {
+	if beamNs > r.newest.ns {
+		r.retract(nextID)
+	}
 	if beamNs <= r.eventNs || beamNs < r.newest.ns || nextID < r.nextID || beamNs == r.newest.ns && nextID != r.newest.id {
 		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.nextID, r.eventNs, r.newest.ns)
 	}
-	r.settle(nextID, beamNs-1)
+	if r.settle(nextID, beamNs-1); r.newest.ns >= 0 {
+		r.leap = ids.Range{First: r.nextID, End: nextID}
+	}
 	r.mark(beamNs, nextID)
 	return nil
 }

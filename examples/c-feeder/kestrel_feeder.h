@@ -32,6 +32,7 @@
 enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
 enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
 enum { KESTREL_WANTS_NOTICES = 2 };
+enum { KESTREL_ENDED = 1, KESTREL_OVER = 2 }; // a run that has ended needs its ring until it is over
 
 struct kestrel_ring {
   char magic[4];
@@ -59,7 +60,9 @@ struct kestrel_run {
   // The rest is the header's own.
   int64_t event_ns, sent_ns;
   uint64_t marked_id, next_id, blocks, next_block, *boundaries;
-  bool welcomed, ended;
+  uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
+  bool welcomed;
+  uint8_t ended; // as in a status
 };
 
 struct kestrel_feeder {
@@ -216,11 +219,22 @@ static inline void kestrel_settle(struct kestrel_feeder *f, struct kestrel_run *
   free(f->doubted.payloads), f->doubted.payloads = NULL;
 }
 
+// kestrel_retract corrects the newest mark if it passed over id, and nothing has followed it. The readout does the same if it has been sent.
+static inline void kestrel_retract(struct kestrel_run *r, uint64_t id) {
+  if (r->leap_to != r->next_id || id < r->leap_from || id >= r->leap_to) return;
+  fprintf(stderr, "the mark with ID %ju is corrected: it jumped ahead\n", (uintmax_t)r->leap_to);
+  r->marked_id = r->next_id = r->leap_to = r->leap_from;
+  for (uint64_t b = r->blocks; b > 0 && r->boundaries[b - 1] > r->next_id; b--) r->boundaries[b - 1] = r->next_id;
+}
+
 // kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
 // mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
+// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump.
 static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  if (beam_ns > r->marked_ns) kestrel_retract(r, next_id);
   if (!kestrel_mark_follows(r, beam_ns, next_id)) return false;
   kestrel_settle(f, r, next_id, beam_ns - 1);
+  if (r->marked_ns >= 0) r->leap_from = r->next_id, r->leap_to = next_id;
   kestrel_write_mark(f, r, beam_ns, next_id);
   return true;
 }
@@ -230,6 +244,7 @@ static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r,
 // It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
 // An event whose ID or time jumps ahead is written only if the next event or mark follows it.
 static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+  if (beam_ns >= r->marked_ns) kestrel_retract(r, id);
   if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
   kestrel_settle(f, r, id, beam_ns);
   int64_t near_ns = beam_ns - KESTREL_LEAP_NS;
@@ -317,7 +332,7 @@ static inline bool kestrel_wait(struct kestrel_feeder *f, int milliseconds) {
   int patience_s = f->patience_s;
   char folder[PATH_MAX];
   for (int i = 0; i < f->run_count; i++)
-    if (!f->runs[i].ended && f->run_patience_s > patience_s && getcwd(folder, sizeof folder)) patience_s = f->run_patience_s;
+    if (f->runs[i].ended != KESTREL_OVER && f->run_patience_s > patience_s && getcwd(folder, sizeof folder)) patience_s = f->run_patience_s;
   return kestrel_clock(CLOCK_MONOTONIC) - f->seen < patience_s * INT64_C(1000000000);
 }
 

@@ -8,7 +8,9 @@ int main(int argc, char **argv) {
   if (argc > 1 && strcmp(argv[1], "patience") == 0) {
     f->seen -= 1799 * INT64_C(1000000000);
     bool waits = kestrel_wait(f, 0);
-    r->ended = true;
+    r->ended = 1;
+    waits &= kestrel_wait(f, 0);
+    r->ended = 2;
     return !waits || kestrel_wait(f, 0);
   }
   if (argc > 1 && strcmp(argv[1], "jump") == 0) {
@@ -16,6 +18,11 @@ int main(int argc, char **argv) {
     bool written = true;
     for (int i = 0; i < 5; i++) written &= kestrel_event(f, r, ids[i], i, &(struct iovec){"payload", 8});
     return !written || !kestrel_mark(f, r, 5, 12);
+  }
+  if (argc > 1 && strcmp(argv[1], "mark") == 0) {
+    struct iovec payload = {"payload", 8};
+    bool written = kestrel_mark(f, r, 0, 7) && kestrel_event(f, r, 7, 1, &payload) && kestrel_mark(f, r, r->block_ns, 8 | 1 << 20);
+    return !written || !kestrel_event(f, r, 8, r->block_ns, &payload) || r->boundaries[1] != 8 || kestrel_event(f, r, 8, r->block_ns, &payload);
   }
   bool taken = kestrel_event(f, r, 7, 0, &(struct iovec){calloc(1, 9 << 20), 9 << 20});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
