@@ -44,8 +44,8 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
-			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events. " +
-			"It is refused if it would halve what a line saves of the parked events. Any other change by a factor of two gets a warning." + menuArgumentHelp,
+			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events: parked ones, and saved ones too if those are few. " +
+			"It is refused if it would halve what a line saves of them. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd.Context(), c, args[0])

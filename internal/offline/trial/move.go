@@ -59,7 +59,7 @@ type Shift struct {
 	Events       int
 	Saved, Debug Yield
 	Lines        []Yield
-	// Discards means that a yield falls grossly among the parked events, or that they go to debug instead.
+	// Discards means that a yield falls grossly in the sample, or that its events go to debug instead.
 	Discards bool
 }
 
@@ -97,6 +97,7 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32
 	err = m.try(ctx, reader, run, archive.ParkedSample, moveEvents)
 	if m.shift.Discards = m.shift.discards(); err == nil && m.shift.Events < fewParked {
 		err = m.try(ctx, reader, run, "", fewParked)
+		m.shift.Discards = m.shift.Discards || m.shift.discards() // they stand for what the run has yet to park
 	}
 	if errors.Is(err, errFailing) {
 		err = nil

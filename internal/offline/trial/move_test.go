@@ -32,7 +32,7 @@ func TestAMoveIsTriedOnTheEventsThatItWouldReach(t *testing.T) {
 	for field, gross := range map[float64]bool{2.001: false, 0.2: true} {
 		to := menutest.Parse(t, fmt.Sprintf("%sstage2_calibration: {field_tesla: %v}", reco.ReferenceMenu(0, true), field))
 		shift, err := Move(t.Context(), to, reader, archivetest.Number)
-		if err != nil || shift.Events != saved || shift.Saved.Kept+shift.Saved.Lost != saved || strings.Contains(shift.Gross(), "all streams from") != gross {
+		if err != nil || shift.Discards != gross || shift.Events != saved || shift.Saved.Kept+shift.Saved.Lost != saved || strings.Contains(shift.Gross(), "all streams from") != gross {
 			t.Errorf("a field of %v gives %+v (%s) and %v, on %d saved events", field, shift, shift.Gross(), err, saved)
 		}
 	}

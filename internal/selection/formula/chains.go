@@ -12,10 +12,32 @@ var (
 )
 
 // chainCheck looks for a chain of comparisons that nobody can have meant.
-type chainCheck struct{ err error }
+type chainCheck struct {
+	err    error
+	visits int
+}
+
+// maxVisits is far more nodes than a formula of MaxTerms has.
+const maxVisits = 32 * MaxTerms
+
+// checkChains also bounds the tree. A chain's middle term is in it twice, so each window inside another doubles the
+// cost of walking or printing it.
+func checkChains(tree *ast.Node) (err error) {
+	var c chainCheck
+	defer func() {
+		if c.visits > maxVisits {
+			_, err = recover(), errTooManyTerms
+		}
+	}()
+	ast.Walk(tree, &c)
+	return c.err
+}
 
 // Visit knows a chain by the term that the library's two comparisons share.
 func (c *chainCheck) Visit(node *ast.Node) {
+	if c.visits++; c.visits > maxVisits {
+		panic(errTooManyTerms) // the library's walk has no other way out
+	}
 	and, ok := (*node).(*ast.BinaryNode)
 	if !ok || and.Operator != "&&" {
 		return

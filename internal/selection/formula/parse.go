@@ -125,11 +125,10 @@ func (p *Parser) syntax(text string) (ast.Node, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	var chains chainCheck
-	if ast.Walk(&tree.Node, &chains); chains.err != nil && !p.Stored {
-		return nil, chains.err
-	} else if chains.err != nil {
-		p.Dropped = append(p.Dropped, fmt.Sprintf("in `%.200s`, %v", text, chains.err))
+	if err := checkChains(&tree.Node); err != nil && !p.Stored {
+		return nil, err
+	} else if err != nil {
+		p.Dropped = append(p.Dropped, fmt.Sprintf("in `%.200s`, %v", text, err))
 	}
 	return tree.Node, nil
 }

@@ -93,6 +93,8 @@ func TestAnItemThatIsIndentedTooFarIsRefused(t *testing.T) {
 	const cuts = "algorithm: toy_particles\n    cuts:\n    - pt > 3\n"
 	for requirement, want := range map[string]string{
 		cuts + "     - abs(pt) < 9":                                  "line 11: it is indented",
+		cuts + "     - abs(pt) < 9\t# why":                           "line 11: it is indented",
+		cuts + "     -\tabs(pt) < 9":                                 "line 11: it is indented",
 		cuts + "\n      - abs(pt) > 1 # why":                         "line 12: it is indented",
 		"count(toy_particles) > 1\n   - sum(toy_particles, pt) > 3":  "line 9: it is indented",
 		cuts + "    - pt - 1 > 2\n    - pt - 1 > 2":                  "",
@@ -119,6 +121,18 @@ func TestAChainThatIsNoWindowIsRefusedWhenNewAndKeptWhenStored(t *testing.T) {
 		}
 		if stored, err := menu.ParseStored(menutest.Parse(t, text(c.ranAs)).Version, []byte(text(chain))); err != nil || !strings.Contains(stored.Warning(), c.refusal) {
 			t.Errorf("stored, %s gives %+v and %v", chain, stored, err)
+		}
+	}
+}
+
+func TestWindowsInsideOneAnotherAreRefusedAtOnce(t *testing.T) {
+	nested := "pt"
+	for range 60 {
+		nested = "count(toy_particles, 0 < " + nested + " < 9)"
+	}
+	for _, formula := range []string{nested + " > 0", "len([" + nested + "]) > 0"} {
+		if _, err := menu.Parse("m", []byte(oneRequirement("", formula))); err == nil || !strings.Contains(err.Error(), "more than 512 terms") {
+			t.Errorf("%.30s... gives %v", formula, err)
 		}
 	}
 }

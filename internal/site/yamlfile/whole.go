@@ -37,15 +37,16 @@ func Dropped(document *yaml.Node) (dropped []string) {
 // swallowedItem finds a line that looks like an item of a list, and that YAML has taken for more text of the item
 // above. It returns the line's number, or 0.
 func swallowedItem(n *yaml.Node, lines []string) (line int) {
+	spaced := func(text string) string { return strings.ReplaceAll(text, "\t", " ") }
 	indent := func(line string) int { return len(line) - len(strings.TrimLeft(line, " ")) }
 	for _, child := range n.Content {
 		const quoted = yaml.SingleQuotedStyle | yaml.DoubleQuotedStyle | yaml.LiteralStyle | yaml.FoldedStyle
-		if n.Kind == yaml.SequenceNode && child.Style&quoted == 0 && strings.Contains(child.Value, "- ") {
+		if value := spaced(child.Value); n.Kind == yaml.SequenceNode && child.Style&quoted == 0 && strings.Contains(value, "- ") {
 			for at := child.Line; at < len(lines); at++ {
-				text, _, _ := strings.Cut(lines[at], " #")
+				text, _, _ := strings.Cut(spaced(lines[at]), " #")
 				if text = strings.TrimSpace(text); text == "" {
 					continue
-				} else if !strings.Contains(child.Value, text) || indent(lines[at]) <= indent(lines[child.Line-1]) {
+				} else if !strings.Contains(value, text) || indent(spaced(lines[at])) <= indent(lines[child.Line-1]) {
 					break
 				} else if strings.HasPrefix(text, "- ") {
 					return at + 1
