@@ -88,7 +88,7 @@ func (o *options) tryMove(cmd *cobra.Command, number uint32, version string) err
 			to, err = menu.ParseStored(to.Version, to.Text)
 		}
 		if err == nil {
-			shift, err = trial.Move(ctx, to, reader, run.Number)
+			shift, err = trial.Move(ctx, to, reader, run.Number, run.Moves...)
 		}
 		if err == nil && shift.Events == 0 {
 			notice(cmd, "Run %d has no event yet to try the move on.", run.Number)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,13 +22,8 @@ func newStandingCommand(o *options) *cobra.Command {
 			Example: "  kestrel node " + verb + " store-2",
 			Args:    cobra.ExactArgs(1),
 			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-				if standing == api.Absent && !loseData {
-					status, err := c.Control.Status(cmd.Context())
-					if err = cmp.Or(err, checkWriteOff(status, args[0])); err != nil {
-						return err
-					}
-				}
-				if err := c.Control.SetStanding(cmd.Context(), args[0], standing); err != nil {
+				request := api.SetStanding{Node: args[0], Standing: standing, LoseData: loseData}
+				if err := c.Control.ChangeStanding(cmd.Context(), request); err != nil {
 					return err
 				}
 				if standing == api.Retired {
@@ -38,7 +32,7 @@ func newStandingCommand(o *options) *cobra.Command {
 					}
 				}
 				state := fmt.Sprintf("%s is %s", args[0], standing)
-				return o.sayDone(cmd, api.SetStanding{Node: args[0], Standing: standing}, state, "%s", state)
+				return o.sayDone(cmd, request, state, "%s", state)
 			}),
 		}
 	}
@@ -50,25 +44,6 @@ func newStandingCommand(o *options) *cobra.Command {
 			"A store's data is first copied to other stores. The command returns when the store\ncan be switched off; if it is interrupted, the move goes on."),
 		absent,
 		set("present", api.Present, "Take back a node that was retired or absent", "A store's disk is checked against the ledger."))
-}
-
-// checkWriteOff refuses to record a store as absent while that could destroy data
-// which bringing it back would save.
-func checkWriteOff(status api.Status, name string) error {
-	if slices.Contains(status.Backlog.Awaited, name) {
-		return fmt.Errorf("%s is awaited, since it may hold the only copy of some results or of the ledger; "+
-			"bring it back, or add --lose-data if its disk is really gone", name)
-	}
-	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
-	switch {
-	case holdsData && status.Storage.Unreachable > 0:
-		return fmt.Errorf("%d segments are only on silent stores, so %s may hold a last copy; "+
-			"bring a store back, or add --lose-data if its disk is really gone", status.Storage.Unreachable, name)
-	case holdsData && status.Storage.Unchecked > 0:
-		return fmt.Errorf("control has yet to check %d older segments, so %s may hold a last copy; "+
-			"wait for the repair, or add --lose-data if its disk is really gone", status.Storage.Unchecked, name)
-	}
-	return nil
 }
 
 // awaitEmpty waits until a node holds nothing, and can be sent no more.

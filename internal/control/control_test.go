@@ -178,6 +178,7 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 		"rate of 1000000000 is over": errOf(c.operator.StartRun(ctx, api.StartRun{Rate: 1e9})),
 		"have memory for":            errOf(c.operator.StartRun(ctx, api.StartRun{Beam: []profile.Phase{{For: time.Second, Rate: 50}}})),
 		"no menu":                    errOf(c.operator.StartRun(ctx, api.StartRun{})),
+		`needs a "version"`:          errOf(c.operator.SwitchMenu(ctx, "")),
 		"no run":                     errOf(c.reader.Blocks(ctx, api.BlockQuery{Run: 1})),
 		"farm-9":                     c.operator.SetStanding(ctx, "farm-9", api.Retired),
 		"site file":                  errOf(c.node.Heartbeat(ctx, api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 5, Host: "h"}})),

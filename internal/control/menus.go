@@ -190,6 +190,9 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 }
 
 func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
+	if ref.Version == "" { // that would mean the menu in force, and end a move
+		return api.Menu{}, api.ErrInvalid.With(`a switch needs a "version"`)
+	}
 	version, err := l.runnable(c, ref.Version)
 	if err != nil {
 		return api.Menu{}, err

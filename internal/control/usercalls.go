@@ -103,9 +103,36 @@ func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
 }
 
 func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
+	if request.Standing == api.Absent && !request.LoseData {
+		if err := checkWriteOff(l.look(), request.Node); err != nil {
+			return api.None{}, err
+		}
+	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, lg.SetStanding(c.who, request, now)
 	})
+}
+
+// checkWriteOff refuses to record a store as absent while that could destroy data
+// which bringing it back would save.
+func checkWriteOff(status api.Status, name string) error {
+	if slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Standing == api.Absent }) {
+		return nil // a repeat
+	}
+	if slices.Contains(status.Backlog.Awaited, name) {
+		return api.ErrConflict.With("%s is awaited, since it may hold the only copy of some results or of the ledger; "+
+			"bring it back, or add --lose-data (`lose_data` in the API) if its disk is really gone", name)
+	}
+	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
+	switch {
+	case holdsData && status.Storage.Unreachable > 0:
+		return api.ErrConflict.With("%d segments are only on silent stores, so %s may hold a last copy; "+
+			"bring a store back, or add --lose-data (`lose_data` in the API) if its disk is really gone", status.Storage.Unreachable, name)
+	case holdsData && status.Storage.Unchecked > 0:
+		return api.ErrConflict.With("control has yet to check %d older segments, so %s may hold a last copy; "+
+			"wait for the repair, or add --lose-data (`lose_data` in the API) if its disk is really gone", status.Storage.Unchecked, name)
+	}
+	return nil
 }
 
 func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {

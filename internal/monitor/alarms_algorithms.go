@@ -126,8 +126,8 @@ func unrunnableAlarm(o *observation) {
 		Message: fmt.Sprintf("The program of %s cannot run menu %s, which events are waiting for", someOf(nodes), someOf(slices.Sorted(maps.Keys(refused)))),
 		Action:  "They get no such work. Their logs name the algorithm that they lack, or that has changed without a new version. Restart them with the right program.",
 	}
-	if able == 0 {
-		alarm.Severity, alarm.Losing = api.Critical, true
+	if able == 0 { // the events only wait, and dead_time tells if the spill runs out
+		alarm.Severity = api.Critical
 	}
 	o.raise(alarm)
 }

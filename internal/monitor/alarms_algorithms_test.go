@@ -44,6 +44,8 @@ func TestAlarmsOfJudgingNameThePartyAtFault(t *testing.T) {
 		}
 		if got := observe(c.backlog, c.metrics); len(got) != 1 || got[0].Name != c.name || !slices.Equal(got[0].Parties, []api.Party{c.party}) {
 			t.Errorf("got %+v, want %s on %v", got, c.name, c.party)
+		} else if c.name == "menu_unrunnable" && (got[0].Losing || got[0].Severity != api.Critical) {
+			t.Errorf("events that only wait give %+v", got)
 		}
 		if got := observe(api.Backlog{}, telemetry.Snapshot{}); len(got) > 0 {
 			t.Errorf("a healthy farm has %+v", got)

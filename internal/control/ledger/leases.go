@@ -142,6 +142,7 @@ func (ls *leases) takeBack(held *lease) {
 // isForOthers reports whether a task must go to another node than the one that asks.
 func (ls *leases) isForOthers(request api.LeaseRequest, t *task, out *api.Task) bool {
 	return ls.refuses(request, t, out.Moves) || t.seg != nil && t.seg.Avoid == request.Node && !out.OneNode ||
+		out.OneNode && ls.witnesses.useless(request.Node, ls.now) ||
 		t.stalledOn == request.Node && ls.now.Sub(t.stalledAt) < api.LeaseWait
 }
 
@@ -162,7 +163,7 @@ func (ls *leases) describeTask(t *task) (*api.Task, []*seg) {
 			return nil, nil
 		}
 		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.fills.movesFor(s)}
-		out.OneNode = len(s.Crashes) > 0 && ls.countWitnesses(t.menus, out.Moves) <= 1
+		out.OneNode = len(s.Crashes) > 0 && ls.oneWitness(t.menus, out.Moves)
 		return out, []*seg{s}
 	}
 	f, number := ls.fills.get(t.block.fill()), t.block.block()
@@ -194,6 +195,7 @@ func (ls *leases) Renew(renewal api.Renewal, now time.Time) error {
 	}
 	delete(ls.byNumber, renewal.Lease)
 	ls.stalls[held.node] = stall{now, renewal.Step}
+	ls.witnesses.noteTask(held.node, true, now)
 	held.stalls, held.stalledOn, held.stalledAt = held.stalls+1, held.node, now
 	ls.measure(held, false)
 	ls.takeBack(held)
@@ -217,6 +219,7 @@ func (ls *leases) expire() {
 // end closes the lease that has finished its task, and all other leases on that task.
 func (ls *leases) end(winner *lease) {
 	delete(ls.byNumber, winner.number)
+	ls.witnesses.noteTask(winner.node, false, ls.now)
 	for _, held := range winner.holders {
 		delete(ls.byNumber, held.number)
 		if ls.measure(held, held == winner); held != winner && ls.now.Sub(held.advanced) >= paceWindow {
@@ -238,6 +241,7 @@ func (ls *leases) Fail(failure api.Failure, now time.Time) {
 		ls.takeBack(held)
 		return
 	}
+	ls.witnesses.noteTask(held.node, len(failure.Crashes) == 0, now)
 	if held.seg != nil && ls.noteCrashes(held.seg, failure.Crashes, held.node) {
 		for _, other := range held.holders { // the other holders do not know of these crashes, and so could not confirm them
 			delete(ls.byNumber, other.number)

@@ -182,26 +182,31 @@ func (fs *fills) movesFor(s *seg) (moves []api.Move) {
 		if f == nil || f.runOfBlock(k.block()) == last {
 			continue
 		}
-		r := f.runOfBlock(k.block())
-		move := api.Move{Run: f.Number}
-		if last = r; r.Late {
-			move.IDs.First = r.span().First
-		} else {
-			move.Blocks.First = r.Marked
+		last = f.runOfBlock(k.block())
+		moves = append(moves, last.listMoves()...)
+	}
+	return moves
+}
+
+func (r *run) listMoves() (moves []api.Move) {
+	move := api.Move{Run: r.fill.Number}
+	if r.Late {
+		move.IDs.First = r.span().First
+	} else {
+		move.Blocks.First = r.Marked
+	}
+	if r.next != nil && r.next.Late {
+		move.IDs.End = r.span().End
+	} else if r.next != nil {
+		move.Blocks.End = r.next.Marked
+	}
+	for _, from := range slices.Sorted(maps.Keys(r.moves())) {
+		one := move
+		one.From, one.To = from, r.moves()[from]
+		if end, ended := r.ownMoves().MoveEnds[from]; ended {
+			one.Blocks.End = min(end, cmp.Or(move.Blocks.End, end))
 		}
-		if r.next != nil && r.next.Late {
-			move.IDs.End = r.span().End
-		} else if r.next != nil {
-			move.Blocks.End = r.next.Marked
-		}
-		for _, from := range slices.Sorted(maps.Keys(r.moves())) {
-			one := move
-			one.From, one.To = from, r.moves()[from]
-			if end, ended := r.ownMoves().MoveEnds[from]; ended {
-				one.Blocks.End = min(end, cmp.Or(move.Blocks.End, end))
-			}
-			moves = append(moves, one)
-		}
+		moves = append(moves, one)
 	}
 	return moves
 }

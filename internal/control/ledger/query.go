@@ -59,6 +59,9 @@ func (qu *queries) info(r *run) api.RunInfo {
 	if seq, from := qu.commits.unsafe(f.Number); seq != 0 && qu.commits.stalled(qu.now) && (r.next == nil || from < r.blocks().End) {
 		info.Drained = false // the answer does not wait for stalled mirrors, and a recovery could open the run again
 	}
+	if !info.Drained && len(r.moves()) > 0 {
+		info.Moves = r.listMoves()
+	}
 	info.Totals.Merge(r.Totals) // Merge makes a deep copy
 	for s := range qu.segments.gone {
 		k := s.Blocks[0]

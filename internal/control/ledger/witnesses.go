@@ -20,6 +20,40 @@ const (
 type witnesses struct {
 	since, until time.Time // the leader has heard from the farm throughout
 	last         map[string]lastWord
+	streaks      map[string]streak
+}
+
+// streak is a node's latest tasks, which have all failed or all succeeded.
+type streak struct {
+	failed      bool
+	first, last time.Time
+}
+
+func (w *witnesses) noteTask(node string, failed bool, now time.Time) {
+	if w.streaks == nil {
+		w.streaks = map[string]streak{}
+	}
+	s, known := w.streaks[node]
+	if !known || s.failed != failed {
+		s = streak{failed: failed, first: now}
+	}
+	s.last = now
+	w.streaks[node] = s
+}
+
+// useless reports whether a node's tasks still fail, and have for witnessWait in which none of another node's did. A
+// fault that hits all nodes makes none useless.
+func (w *witnesses) useless(node string, now time.Time) bool {
+	s := w.streaks[node]
+	if !s.failed || s.last.Sub(s.first) < witnessWait || now.Sub(s.last) > witnessWait {
+		return false
+	}
+	for _, other := range w.streaks {
+		if !other.failed && s.last.Sub(other.first) >= witnessWait {
+			return true
+		}
+	}
+	return false
 }
 
 type lastWord struct {
@@ -40,17 +74,22 @@ func (w *witnesses) hear(node string, refused []string, now time.Time) {
 // Witnesses is the number of farm nodes that can run a menu, and are alive or still waited for.
 func (ls *leases) Witnesses(version string, now time.Time) int {
 	ls.now = now
-	return ls.countWitnesses([]string{version}, nil)
+	return len(ls.listWitnesses([]string{version}, nil))
 }
 
-func (ls *leases) countWitnesses(menus []string, moves []api.Move) (nodes int) {
+// oneWitness reports whether at most one node could try a task's suspects.
+func (ls *leases) oneWitness(menus []string, moves []api.Move) bool {
+	return len(slices.DeleteFunc(ls.listWitnesses(menus, moves), func(node string) bool { return ls.witnesses.useless(node, ls.now) })) <= 1
+}
+
+func (ls *leases) listWitnesses(menus []string, moves []api.Move) (nodes []string) {
 	w := &ls.witnesses
 	allAwaited := ls.now.Sub(w.until) > deafAfter || ls.now.Sub(w.since) < witnessWait
 	for name, m := range ls.members.byName {
 		last := w.last[name]
 		awaited := allAwaited || ls.now.Sub(last.at) < witnessWait
 		if m.Node.Role == site.Farm && m.Standing == api.Present && awaited && firstRefused(menus, last.refused, moves) < 0 {
-			nodes++
+			nodes = append(nodes, name)
 		}
 	}
 	return nodes

@@ -132,7 +132,7 @@ func (l *lead) writeOff(ctx context.Context, nodes []site.Node) (recorded bool) 
 		if n.Role != site.Readout && n.Role != site.Store || slices.Contains(l.absent, n) {
 			continue
 		}
-		if l.Control.SetStanding(ctx, n.Name(), api.Absent) != nil {
+		if l.Control.ChangeStanding(ctx, api.SetStanding{Node: n.Name(), Standing: api.Absent, LoseData: true}) != nil {
 			break // the wait calls again, or gives up
 		}
 		l.screen.Say("Recorded %s as absent.", n.Name())

@@ -85,7 +85,7 @@ type Listing struct {
 
 // Destroyed returns the set of just the block's number if results of it have no copy left, and else an empty set.
 func Destroyed(b api.Block) ids.Set {
-	if len(b.Gone) == 0 || b.Freed != nil {
+	if len(b.Gone) == 0 {
 		return nil
 	}
 	return ids.Of(ids.One(b.Block))

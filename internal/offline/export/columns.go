@@ -177,6 +177,28 @@ func payloadColumns(board int) []column {
 // identifier makes a menu's name usable in an expression in ROOT or Python.
 var identifier = strings.NewReplacer(".", "_", "-", "_")
 
+// addSpellings lets each name of one menu be found as its columns spell it, unless two are spelt alike. So a line that
+// is di-mu in one menu and di_mu in the next keeps its columns.
+func addSpellings(places map[string]int) {
+	alike := map[string][]int{}
+	for name, at := range places {
+		alike[identifier.Replace(name)] = append(alike[identifier.Replace(name)], at)
+	}
+	for spelt, at := range alike {
+		if len(at) == 1 {
+			places[spelt] = at[0]
+		}
+	}
+}
+
+// spelling is the name by which columns find a line or stream in every menu.
+func spelling(places map[string]int, name string) string {
+	if spelt := identifier.Replace(name); places[spelt] == places[name] {
+		return spelt
+	}
+	return name
+}
+
 // schema is the columns of some menus together.
 type schema struct {
 	columns []column
@@ -189,18 +211,23 @@ func newSchema(menus ...*menu.Menu) *schema {
 	s := &schema{byName: map[string]int{}, seen: map[[2]string]string{}}
 	s.add("", eventColumns())
 	for _, m := range menus {
+		x := index(m)
 		for _, stream := range m.Streams {
-			s.add("stream "+stream.Name, []column{scalar("stream_"+stream.Name, func(r *row) bool { return r.Streams.Has(r.menu.stream(stream.Name)) })})
+			name := spelling(x.streams, stream.Name)
+			s.add("stream "+name, []column{scalar("stream_"+name, func(r *row) bool {
+				return r.Reason != parcel.Incomplete && r.Streams.Has(r.menu.stream(name))
+			})})
 		}
 		for _, line := range m.Lines {
-			s.add("line "+line.Name, lineColumns(line.Name))
+			name := spelling(x.lines, line.Name)
+			s.add("line "+name, lineColumns(name))
 		}
 		for _, spec := range m.Algorithms {
 			s.add("algorithm "+spec.Name, candidateColumns(spec.Name, spec.Columns))
 		}
 		for _, line := range m.Lines {
 			for _, name := range line.Algorithms() {
-				s.add("algorithm "+name, []column{firedColumn(line.Name, name)})
+				s.add("algorithm "+name, []column{firedColumn(spelling(x.lines, line.Name), name)})
 			}
 		}
 	}

@@ -32,6 +32,8 @@ func index(m *menu.Menu) *indexedMenu {
 	for i, spec := range m.Algorithms {
 		x.algorithms[spec.Name] = i + 1
 	}
+	addSpellings(x.lines)
+	addSpellings(x.streams)
 	return x
 }
 

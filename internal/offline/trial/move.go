@@ -15,6 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -84,12 +85,17 @@ func (s Shift) Gross() string {
 	return strings.Join(parts, ", ")
 }
 
-// Move judges a sample of a run's backlog under the menus that it was parked with, and under
+// Move judges a sample of a run's backlog under the menus that would decide it after the run's earlier moves, and under
 // another. Like a move, it leaves out events whose stage one differs from that menu's.
-func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32) (_ Shift, err error) {
-	m := &move{to: to, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
+func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32, earlier ...api.Move) (_ Shift, err error) {
+	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
 	for _, l := range to.Lines {
 		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
+	}
+	for _, e := range earlier {
+		if m.movedTo[e.To], err = reader.Menu(ctx, e.To); err != nil {
+			return Shift{}, err
+		}
 	}
 	if m.replayer, err = judge.NewReplayer(runtime.GOMAXPROCS(0)); err != nil {
 		return Shift{}, err
@@ -109,7 +115,7 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32
 func (m *move) try(ctx context.Context, reader *archive.Reader, run uint32, stream string, events uint64) error {
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
-	s := &sample{left: events, suits: m.suits, take: func(c judge.Case, _ parcel.Verdict) error {
+	s := &sample{left: events, suits: m.suits, instead: m.moved, take: func(c judge.Case, _ parcel.Verdict) error {
 		c.Data = slices.Clone(c.Data)
 		judging.Go(func() error { return m.judge(ctx, c) })
 		return nil
@@ -124,12 +130,24 @@ var errFailing = errors.New("the new menu's algorithms keep failing")
 // move is a Shift while it is being measured.
 type move struct {
 	to       *menu.Menu
+	earlier  []api.Move
+	movedTo  map[string]*menu.Menu // their menus, by version
 	replayer *judge.Replayer
 	menus    menu.Cache
 	deciding sync.Map // by version: the *menu.Menu that would decide its events, or a nil one
 
 	mu    sync.Mutex
 	shift Shift
+}
+
+// moved is the menu to which a sheet's events have been moved already, or nil.
+func (m *move) moved(sheet *parcel.Sheet) *menu.Menu {
+	for _, e := range m.earlier {
+		if len(e.Covers(sheet)) > 0 {
+			return m.movedTo[e.To]
+		}
+	}
+	return nil
 }
 
 func (m *move) suits(was *menu.Menu) bool {
@@ -145,6 +163,9 @@ func (m *move) suits(was *menu.Menu) bool {
 }
 
 func (m *move) judge(ctx context.Context, before judge.Case) (err error) {
+	if !m.suits(before.Menu) {
+		return nil
+	}
 	after := before
 	to, _ := m.deciding.Load(before.Menu.Version)
 	after.Menu = to.(*menu.Menu)

@@ -2,10 +2,12 @@ package trial
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 )
@@ -51,5 +53,17 @@ func TestOnlyAFallOrAFailureDiscardsEvents(t *testing.T) {
 		if c.shift.discards() != c.want || c.shift.Gross() == "" {
 			t.Errorf("%s: discards is %t, and the change is %q", name, !c.want, c.shift.Gross())
 		}
+	}
+}
+
+func TestASecondMoveIsComparedWithTheFirst(t *testing.T) {
+	run := archivetest.Example(t)
+	first := run.Menus[0]
+	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
+	run.Menus = append(slices.Clone(run.Menus), wrong)
+	earlier := api.Move{Run: archivetest.Number, From: first.Version, To: wrong.Version}
+	shift, err := Move(t.Context(), first, run.Serve(t).Reader, archivetest.Number, earlier)
+	if err != nil || shift.Discards || !shift.Saved.gross() {
+		t.Errorf("moving back gives %+v and %v", shift.Saved, err)
 	}
 }

@@ -30,8 +30,10 @@ type sample struct {
 	// recorded menu, and its Data is valid only during the call.
 	take func(judge.Case, parcel.Verdict) error
 	// suits, unless nil, says whether events that were recorded under a menu may be taken.
-	suits  func(was *menu.Menu) bool
-	biased bool // some event was not saved by a blind line
+	suits func(was *menu.Menu) bool
+	// instead, unless nil, may give another menu than the recorded one for a sheet's cases.
+	instead func(*parcel.Sheet) *menu.Menu
+	biased  bool // some event was not saved by a blind line
 }
 
 // choose picks the first saved or parked events among those offered, up to the limit. It leaves out events in debug,
@@ -62,6 +64,9 @@ func (s *sample) choose(was *menu.Menu, sheet *parcel.Sheet, offered ids.Set) (c
 
 // read takes the chosen events of one sheet.
 func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
+	if s.instead != nil {
+		was = cmp.Or(s.instead(sheet), was)
+	}
 	return events(func(stored parcel.Stored) error {
 		if !chosen.Has(stored.ID) {
 			return ctx.Err()

@@ -111,6 +111,8 @@ type RunInfo struct {
 	Totals     Totals       `json:"totals"`           // over the blocks that are not open
 	Absent     []int        `json:"absent,omitempty"` // readouts that some of the run was built without
 	Masks      []MaskChange `json:"masks,omitempty"`
+	// Moves are those that apply to its undecided events.
+	Moves []Move `json:"moves,omitempty"`
 	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.
 	Step time.Duration `json:"-"`
 }

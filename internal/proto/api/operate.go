@@ -23,8 +23,8 @@ type StartRun struct {
 	// Partial starts without all farm nodes and stores, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
-	// Next begins a further run of the current fill, at its next block boundary. All other fields but Token are then
-	// ignored.
+	// Next begins a further run of the current fill, at its next block boundary. It needs a Token, and no other field may
+	// be set.
 	Next bool `json:"next,omitempty"`
 	// Faults are for the synthetic detector.
 	Faults []profile.BoardFault `json:"board_faults,omitempty"`
@@ -91,11 +91,18 @@ const (
 type SetStanding struct {
 	Node     string   `json:"node"`
 	Standing Standing `json:"standing"`
+	// LoseData records a store as absent even if it may hold a last copy.
+	LoseData bool `json:"lose_data,omitempty"`
 }
 
 // SetStanding records a node, named like "store-2", as present, absent or retired.
 func (c *Client) SetStanding(ctx context.Context, node string, standing Standing) error {
-	_, err := command(ctx, c, CallSetStanding, SetStanding{node, standing}, 0)
+	return c.ChangeStanding(ctx, SetStanding{Node: node, Standing: standing})
+}
+
+// ChangeStanding is SetStanding for a caller that may accept a loss.
+func (c *Client) ChangeStanding(ctx context.Context, request SetStanding) error {
+	_, err := command(ctx, c, CallSetStanding, request, 0)
 	return err
 }
 

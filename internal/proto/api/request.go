@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
+	"strings"
 )
 
 // demanding is a request with keys that must be given, since their zero values are commands too.
@@ -16,6 +18,55 @@ func (SwitchLines) required() []string { return []string{"on"} }
 func (Hold) required() []string        { return []string{"held"} }
 func (Revocation) required() []string  { return []string{"revoked"} }
 func (CloseBlock) required() []string  { return []string{"run", "block"} }
+
+// checked is a request whose keys can be at odds.
+type checked interface{ check() error }
+
+func (r StartRun) check() error {
+	switch {
+	case !r.Next:
+	case r.Token == "":
+		return errors.New(`"next" needs a "token", or a repeat would begin a second run`)
+	case !reflect.DeepEqual(r, StartRun{Token: r.Token, Next: true}):
+		return errors.New(`"next" goes with "token" alone, since the run keeps its fill's beam and menu`)
+	}
+	return nil
+}
+
+func (r MoveBacklog) check() error {
+	if r.Menu == "" {
+		return errors.New(`it lacks "menu"`)
+	}
+	return nil
+}
+
+// checkValue reads one valid value. It refuses a key that is given twice, in any case of letters, and a null in a list.
+func checkValue(d *json.Decoder, inList bool) error {
+	token, err := d.Token()
+	opening, nested := token.(json.Delim)
+	if err == nil && token == nil && inList {
+		return errors.New("a list has a null in it")
+	} else if !nested {
+		return err
+	}
+	for seen := map[string]bool{}; d.More(); {
+		if opening == '{' {
+			if token, err = d.Token(); err != nil {
+				return err
+			}
+			key := strings.ToLower(strings.ToUpper(fmt.Sprint(token)))
+			if seen[key] {
+				return fmt.Errorf("it has %q twice", key)
+			}
+			seen[key] = true
+		}
+		if err := checkValue(d, opening == '['); err != nil {
+			return err
+		}
+	}
+	_, err = d.Token()
+	return err
+}
 
 // DecodeRequest reads a user's request whole, or says why it cannot: a key that would be ignored or is missing may turn
 // a command into its opposite. An empty body stands for {}.
@@ -30,6 +81,12 @@ func DecodeRequest(body []byte, request any) error {
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("more follows the request")
+	}
+	if err := checkValue(json.NewDecoder(bytes.NewReader(body)), false); err != nil {
+		return err
+	}
+	if r, ok := request.(checked); ok {
+		return r.check()
 	}
 	demands, ok := request.(demanding)
 	if !ok {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -26,6 +27,11 @@ func init() {
 	register("touchy", map[string]float64{"touchy_exits": 0}, func(s trigger.Setup, out *trigger.Table) {
 		if out.Add(1, 0, 0, 1); s.Calibration["touchy_exits"] > 0 {
 			os.Exit(3)
+		}
+	})
+	register("fussy", map[string]float64{"fussy_panics": 0}, func(s trigger.Setup, out *trigger.Table) {
+		if out.Add(1, 0, 0, 1); s.Calibration["fussy_panics"] > 0 {
+			panic("no table for these constants")
 		}
 	})
 	// The helper holds the pipe for replies, as one from an init function does, until the pool stops reading it.
@@ -120,5 +126,29 @@ func TestStageOneTriesSomeOfItsSuspectsAloneIfTheyKeepComing(t *testing.T) {
 	r.judge(t.Context(), b)
 	if eventually(t, "a trial", func() bool { return r.counted(api.AlgorithmTrials) == 1 }); r.counted(api.AlgorithmFatal) != 1 {
 		t.Errorf("after two the counts are %v", r.config.Metrics.Snapshot().Counters)
+	}
+}
+
+func TestStageOnesInstanceDoesNotVouchForStageTwos(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	r.menu = menutest.Parse(t, "name: m\nstreams: {s: {priority: protected}}\nstage2_calibration: {fussy_panics: 1}\n"+
+		"lines: [{name: l, stream: s, stage1: [{algorithm: fussy}], stage2: [{algorithm: fussy}]}]")
+	var runs Runs
+	if _, _, err := judgeAlone(t.Context(), r.config, r.load(toy{}), &runs); err != nil || runs.Returned == 0 || runs.Panicked&^runs.Returned == 0 {
+		t.Errorf("got %+v and %v", runs, err)
+	}
+}
+
+func TestAFailureOnAnIncompleteEventCountsAgainstNoAlgorithm(t *testing.T) {
+	for masked, want := range map[parcel.Set]int64{"": 0, parcel.SetOf(0): 1} {
+		r := newRig(t, PoolConfig{Workers: 1})
+		for _, fault := range []menutest.Fault{menutest.Panic, menutest.Exit} {
+			b := r.load(toy{Fault: fault})
+			b.Full, b.Setting.Masked, r.config.Arena.Offsets(0, b.Boards)[0] = false, masked, event.Absent
+			r.judge(t.Context(), b)
+		}
+		if r.deaths() != 1 || r.counted(api.AlgorithmStops) != want || r.counted(api.AlgorithmPanics[0]) != want {
+			t.Errorf("with %d boards masked the counts are %v", masked.Len(), r.config.Metrics.Snapshot().Counters)
+		}
 	}
 }

@@ -311,12 +311,12 @@ func (c *child) endStage(r *result, work uint64, typical bool, failures []menu.F
 }
 
 func (ev *evaluator) runs() (runs Runs) {
-	for algorithm := range ev.Returned {
-		runs.Returned |= 1 << (algorithm % 64)
+	for instance := range ev.Returned {
+		runs.Returned |= 1 << (instance % 64)
 	}
 	for _, f := range ev.Failures() {
 		if f.Kind == menu.Panicked {
-			runs.Panicked |= 1 << (f.Algorithm % 64)
+			runs.Panicked |= 1 << (f.Instance % 64)
 		}
 	}
 	return runs

@@ -50,7 +50,7 @@ type Judged struct {
 	Runs
 }
 
-// Runs says how the algorithms that ran on an event ended. Each has the bit of its index in the menu, modulo 64.
+// Runs says how the algorithms that ran on an event ended. Each instance has the bit of its number, modulo 64.
 type Runs struct{ Returned, Panicked uint64 }
 
 // Pipeline judges a stream of stored events in bounded memory. It copies each

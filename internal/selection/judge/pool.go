@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -282,6 +283,20 @@ func (p *Pool) await(ctx context.Context, j *job) error {
 	}
 }
 
+// incomplete reports whether an event lacks a board that is not masked. No line could save it, and the
+// board may be why an algorithm fails on it, so that counts against no algorithm.
+func (p *Pool) incomplete(b *Batch, i int) bool {
+	if b.task() != stageOne && b.task() != bothStages {
+		return false
+	}
+	for board, at := range p.config.Arena.Offsets(b.OffsetsAt+4*b.Boards*i, b.Boards) {
+		if at == event.Absent && !b.Setting.Masked.Has(board) {
+			return true
+		}
+	}
+	return false
+}
+
 // collect copies out the finished results, and adds them to the metrics.
 func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Duration, done []bool) {
 	var (
@@ -302,6 +317,8 @@ func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Durati
 			continue
 		case b.reader != nil:
 			continue
+		case (e.death != alive || len(e.failures.all()) > 0) && p.incomplete(b, i):
+			e.failures = result{}.failures
 		case e.death != alive:
 			p.measures.recordDeath(&e.result, b)
 			p.offerProbe(b.part(i, i+1))

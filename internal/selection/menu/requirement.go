@@ -104,7 +104,7 @@ func (ts *tables) workOut(r *requirement, line int) answer {
 	holds, ok := ts.holds(r.formula)
 	switch r.took = ts.now() - start; {
 	case !ok:
-		ts.failures = append(ts.failures, Failure{r.tables[0].index, Exhausted, r.tables[0].spec.Name, nil, ts.menu.Lines[line].Name})
+		ts.failures = append(ts.failures, Failure{r.tables[0].index, r.tables[0].instance, Exhausted, r.tables[0].spec.Name, nil, ts.menu.Lines[line].Name})
 		return failed
 	case holds:
 		return met

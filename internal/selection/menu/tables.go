@@ -122,6 +122,7 @@ const (
 // Failure is an algorithm's failure on one event.
 type Failure struct {
 	Algorithm int // its place in the menu's Algorithms
+	Instance  int // see [Menu.Instances]
 	Kind      FailureKind
 	name      string
 	panic     any
@@ -230,10 +231,10 @@ func (ts *tables) Filled(algorithm int) *trigger.Table {
 	return nil
 }
 
-// Returned yields the algorithms that have run on the current event and come back, by their indexes in the menu.
-func (ts *tables) Returned(yield func(algorithm int) bool) {
+// Returned yields the instances that have run on the current event and come back.
+func (ts *tables) Returned(yield func(instance int) bool) {
 	for _, t := range ts.ran {
-		if t.algorithm != nil && !yield(t.index) {
+		if t.algorithm != nil && !yield(t.instance) {
 			return
 		}
 	}
@@ -296,5 +297,5 @@ func (ts *tables) now() time.Duration {
 }
 
 func (ts *tables) fail(t *table, kind FailureKind, panicked any) {
-	ts.failures = append(ts.failures, Failure{t.index, kind, t.spec.Name, panicked, ""})
+	ts.failures = append(ts.failures, Failure{t.index, t.instance, kind, t.spec.Name, panicked, ""})
 }

@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestACrashDoesNotWaitForANodeWhoseTasksAllFail(t *testing.T) {
+	killer := api.EventRef{Run: 1, ID: 7}
+	r, task := leased(t, 2)
+	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
+	began := r.clock
+	for task = nil; task == nil && r.clock.Sub(began) < 3*witnessWait; task = r.Lease("farm-0", r.clock) {
+		r.pass(time.Second)
+		if doomed := r.Lease("farm-1", r.clock); doomed != nil {
+			r.Ledger.Fail(api.Failure{Lease: doomed.Lease, Reason: "no store answers"}, r.clock)
+		}
+	}
+	if task == nil || !task.Confirms(killer, "farm-0") || r.clock.Sub(began) < witnessWait {
+		t.Errorf("the working node gets %+v after %v", task, r.clock.Sub(began))
+	}
+}
+
+func TestAFaultThatHitsAllNodesMakesNoWitnessUseless(t *testing.T) {
+	var w witnesses
+	now := time.Now()
+	for range 60 {
+		now = now.Add(time.Second)
+		w.noteTask("farm-0", true, now)
+		w.noteTask("farm-1", true, now)
+	}
+	if w.noteTask("farm-0", false, now); w.useless("farm-1", now) {
+		t.Error("the node that was first to work again is the only witness")
+	}
+}
