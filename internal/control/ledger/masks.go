@@ -13,7 +13,8 @@ import (
 // the change begins is recorded here before any dispatcher hears of it, so no dispatcher can choose an earlier one.
 func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, now time.Time) (api.Mask, error) {
 	sd.now = now
-	if i := slices.IndexFunc(request.Boards, func(board int) bool { return board < 0 || board >= boards }); i >= 0 {
+	unknown := func(board int) bool { return board < 0 || board >= boards && !sd.head.Masked.Has(board) } // a mask outlives its board
+	if i := slices.IndexFunc(request.Boards, unknown); i >= 0 {
 		return api.Mask{}, api.ErrInvalid.With("there is no board %d; the detector has boards 0 to %d", request.Boards[i], boards-1)
 	}
 	named, action := parcel.SetOf(request.Boards...), "board mask"
