@@ -109,6 +109,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test.
 
+- [what-the-fixes-cost.md](what-the-fixes-cost.md): The reference scenario on the third release and after the fixes.
 - [promises-since-the-third-release.md](promises-since-the-third-release.md): What the documents promise beyond the third release, and what they dropped.
 - [review-of-changed-tests.md](review-of-changed-tests.md): Whether each test that a fix changed is as strict as before.
 - [a-backlog-that-could-have-waited.md](bugs/a-backlog-that-could-have-waited.md): A TCP feeder's events were dropped while there was room.
@@ -133,6 +134,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
+- [a-manifest-on-a-bare-mount-point.md](bugs/a-manifest-on-a-bare-mount-point.md): Stores that started before their disks were mounted lost whole runs.
 - [a-mask-far-ahead.md](bugs/a-mask-far-ahead.md): A mask began far ahead after a takeover.
 - [a-masked-board-in-the-first-step.md](bugs/a-masked-board-in-the-first-step.md): Building in two steps judged on a masked board's hits.
 - [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
@@ -158,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [an-event-that-is-never-decided.md](bugs/an-event-that-is-never-decided.md): An event was never decided.
 - [an-incomplete-verdict-beats-a-whole-one.md](bugs/an-incomplete-verdict-beats-a-whole-one.md): An `incomplete` verdict beat a released, whole result.
 - [an-old-mirror-excuses-silent-stores.md](bugs/an-old-mirror-excuses-silent-stores.md): An old mirror excused the stores that could know more.
+- [an-unheard-store-counts-as-swept.md](bugs/an-unheard-store-counts-as-swept.md): A store that only control could not hear counted as swept.
 - [c-header-loses-events.md](bugs/c-header-loses-events.md): The C header gives up its ring, and hides an oversized event.
 - [columns-that-change-places.md](bugs/columns-that-change-places.md): Swapping two columns' names changed a stored menu's meaning.
 - [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
@@ -185,6 +188,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [recalibration-marks-wrong-candidates.md](bugs/recalibration-marks-wrong-candidates.md): A recalibration marks the wrong candidates.
 - [recovery-goes-back.md](bugs/recovery-goes-back.md): A recovery went back behind a known run.
 - [repair-and-the-buffers-room.md](bugs/repair-and-the-buffers-room.md): Repair misjudged the buffer's room.
+- [repair-between-fills-keeps-the-room.md](bugs/repair-between-fills-keeps-the-room.md): A reboot between fills left two buffers full and the third empty.
 - [results-on-two-lost-stores.md](bugs/results-on-two-lost-stores.md): Results that two lost stores brought back were thrown away.
 - [retiring-a-store-at-the-wrong-time.md](bugs/retiring-a-store-at-the-wrong-time.md): `node retire` lost last copies, or stopped all writing.
 - [revoked-users-return-with-an-empty-ledger.md](bugs/revoked-users-return-with-an-empty-ledger.md): Revoked users came back with an empty ledger.
