@@ -1,11 +1,85 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
 )
+
+func TestAMaskDoesNotWaitForTheBeamOfAFillThatIsStopping(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(5 * time.Second)
+	if err := r.AwaitFront(r.clock); !errors.Is(err, ErrAgain) {
+		t.Fatalf("with no report of the beam, it gave %v", err)
+	}
+	_, err := r.StopRun("op", 1, r.clock)
+	r.must(err)
+	r.pass(TickPeriod)
+	r.elect()
+	r.must(r.AwaitFront(r.clock))
+}
+
+func TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher(t *testing.T) {
+	for _, step := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+		r := newRig(t, 2)
+		r.pass(5 * time.Second)
+		f := r.fills.get(1)
+		start := f.start
+		f.start = start.Add(-step) // as a load dates it after the step
+		for range 5 {
+			r.pass(250 * time.Millisecond)
+			clock := int64(r.clock.Sub(start))
+			_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
+			r.must(err)
+		}
+		if !f.start.Equal(start) {
+			t.Errorf("after a step of %v, its beam time is off by %v", step, start.Sub(f.start))
+		}
+	}
+}
+
+func TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort(t *testing.T) {
+	r := newRig(t, 2)
+	r.fills.get(1).External = true
+	r.pass(time.Minute)
+	_, err := r.StopRun("op", 1, r.clock)
+	r.must(err)
+	r.end(0)
+	r.pass(time.Second)
+	r.wantInHistory("run cut short", "before the stop")
+}
+
+func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(time.Minute)
+	start := r.fills.get(1).start
+	for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
+		r.must(err)
+	}
+	for range 6 { // two dispatchers take turns, and each report takes 4 s
+		r.pass(2 * time.Second)
+		clock := int64(r.clock.Sub(start) - 4*time.Second)
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
+		r.must(err)
+	}
+	if off := r.fills.get(1).start.Sub(start); off != 0 {
+		t.Errorf("its beam time is off by %v", off)
+	}
+}
+
+func TestAStatusTimesTheRunByTheClockAsItIsNowSet(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(5 * time.Second)
+	f := r.fills.get(1)
+	f.Start = f.Start.Add(-10 * time.Minute) // as it seems once the clock has been set forward
+	r.cut(1, false)
+	if s := r.Status(r.clock); !s.Run.Began().Equal(f.start) || s.Backlog.OldestOpenS == 0 || s.Backlog.OldestOpenS > 5 {
+		t.Errorf("the run is %v old, and its oldest open block %.0f s", r.clock.Sub(s.Run.Began()), s.Backlog.OldestOpenS)
+	}
+}
 
 func TestAJumpOfTheCounterDoesNotPutOffAMask(t *testing.T) {
 	r := newRig(t, 1)
