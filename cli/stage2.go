@@ -104,7 +104,7 @@ func (o *options) tryMove(cmd *cobra.Command, number uint32, version string) err
 		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
 			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force if this is meant", shift.Events, version, gross)
 	case gross != "":
-		notice(cmd, "Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back.", shift.Events, version, gross)
+		notice(cmd, "Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", shift.Events, version, gross)
 	}
 	return nil
 }

@@ -41,6 +41,12 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 		return o, nil
 	}
 	source, earlier := archive.EventSource(b, *b.Archive), t.listed(b.Block)
+	if earlier.outlives(b) {
+		if err := t.verify(ctx, earlier); !spoiled(err) {
+			o.Entry, o.Resumed = earlier, true
+			return o, err
+		}
+	}
 	o.File, o.Bytes = destination.FileName(source.Segment), source.Segment.Bytes
 	switch {
 	case b.Freed != nil:

@@ -164,6 +164,17 @@ func TestAFileOutlivesItsBlockOnTheStores(t *testing.T) {
 	}
 }
 
+func TestAWholeFileIsNotReplacedByWhatTheStoresHaveSalvaged(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[1]
+	r.WriteOff(t, 1)
+	r.want(false, 0, 3, 0)
+	if after := r.manifest().Blocks[1]; after.State != api.Complete || after.File != before.File || len(after.Record.Gone) > 0 {
+		t.Errorf("the entry was %+v, and is %+v", before, after)
+	}
+}
+
 func TestASecondTransferIsRefusedBeforeItWritesOrFrees(t *testing.T) {
 	r := newRig(t)
 	r.setDrained(false)
