@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
@@ -90,6 +91,20 @@ func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 	want("while the old one is silent", old, spare)
 	spare.Fed = true
 	want("once the feeder is at the spare", spare, old, spare)
+}
+
+func TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace(t *testing.T) {
+	d := newDoor(t)
+	old, spare := &api.Heartbeat{Node: d.site.Nodes[0]}, &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	spare.Node.Host = "spare"
+	d.knock(10*time.Second, old)
+	if got := d.knock(10*time.Second, spare); got != "spare" {
+		t.Fatalf("once its machine is dead, the readout is at %s", got)
+	}
+	old.Boot++
+	d.knock(10*time.Second, old)
+	spare.Boot++
+	openbug.Expect(t, d.knock(10*time.Second, old, spare) != "spare", "the old machine keeps the place of a spare that has the rings")
 }
 
 func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {

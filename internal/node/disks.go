@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,17 +26,24 @@ import (
 // addressFolder has a file for each address, named ROLE@HOST:PORT, whose text is the node's number.
 const addressFolder = "addresses-v1"
 
+// joinedPrefix begins the name of an empty file beside an address's, if the site file did not list the store there.
+const joinedPrefix = "joined-"
+
 // disks is what a machine's folder says about the nodes of one role.
 type disks struct {
 	*site.Site
 	role    site.Role
 	indexAt map[string]int // by address
+	joined  map[string]bool
 }
 
 func readDisks(s *site.Site, role site.Role) disks {
-	d := disks{s, role, map[string]int{}}
+	d := disks{s, role, map[string]int{}, map[string]bool{}}
 	entries, _ := os.ReadDir(filepath.Join(s.Dir, addressFolder)) // without them, the folders' names decide
 	for _, entry := range entries {
+		if address, ok := strings.CutPrefix(entry.Name(), joinedPrefix+string(role)+"@"); ok {
+			d.joined[address] = true
+		}
 		if address, ok := strings.CutPrefix(entry.Name(), string(role)+"@"); ok {
 			text, _ := os.ReadFile(filepath.Join(s.Dir, addressFolder, entry.Name()))
 			if index, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
@@ -80,9 +88,40 @@ func (d disks) strays() (indexes []int) {
 	return indexes
 }
 
+// neighbours lists those of the folders whose stores have run on n's host at another port, as joined or as listed ones.
+func (d disks) neighbours(n site.Node, folders []int, joined bool) []int {
+	return slices.DeleteFunc(slices.Clone(folders), func(index int) bool {
+		for address, ran := range d.indexAt {
+			if ran == index && hostOf(address) == n.Host && address != n.DataAddr() && d.joined[address] == joined {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// formerSelf returns the listed store on another host that claims the only store's folder here, if that has segments.
+// Such a folder is one machine's own, so that machine's old address has probably gone to another.
+func (d disks) formerSelf(n site.Node) (site.Node, bool) {
+	if served := d.served(); len(served) == 1 && d.has(served[0], storeSegments) {
+		for _, other := range d.Of(d.role) {
+			if _, ran := d.indexAt[other.DataAddr()]; ran && other.Host != n.Host {
+				return other, true
+			}
+		}
+	}
+	return site.Node{}, false
+}
+
 // storeIndex chooses the folder of the store at n's address. A folder with data decides. For an empty
 // one the number is only a guess, which control corrects. A store at a new address never starts empty beside data that
 // no listed address claims, unless its own folder has been made for it: that would pass for the data's loss.
+// Ports follow places, so when a machine lists fewer stores, one with segments takes the port of one that has none.
 func (d disks) storeIndex(n site.Node) (int, error) {
 	last, ran := d.indexAt[n.DataAddr()]
 	ran = ran && !d.takenFrom(n, last)
@@ -91,25 +130,42 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 	if !placeIsFree {
 		fresh = slices.Max(slices.AppendSeq(slices.Clone(strays), maps.Values(d.indexAt))) + len(d.Of(d.role))
 	}
+	full := slices.DeleteFunc(slices.Clone(strays), func(index int) bool { return !d.has(index, storeSegments) })
+	joined := d.neighbours(n, strays, true)
+	dropped := slices.DeleteFunc(d.neighbours(n, full, false), func(index int) bool { return slices.Contains(joined, index) })
+	former, readdressed := d.formerSelf(n)
 	switch _, unmade := os.Stat(d.folder(fresh)); {
+	case ran && d.has(last, storeSegments):
+		return last, nil
+	case ran && len(dropped) == 1:
+		return dropped[0], nil
+	case ran && len(dropped) > 1:
+		return 0, fmt.Errorf("store-%d at %s has no data, and stores %v in %s have, but the site file no longer lists their ports. "+
+			"Give each store that stays an entry with its `port`, and move away the folders of the others", last, n.DataAddr(), dropped, d.Dir)
 	case ran && d.has(last, storeData):
 		return last, nil
 	case placeIsFree && d.has(n.Index, storeData):
 		return n.Index, nil
-	case len(strays) == 1 && d.aloneHere(n):
+	case len(strays) == 1 && d.aloneHere(n) && len(joined) == 0:
 		return strays[0], nil
 	case ran:
 		return last, nil
-	case unmade != nil && slices.ContainsFunc(strays, func(index int) bool { return d.has(index, storeSegments) }):
+	case unmade != nil && readdressed:
+		return 0, fmt.Errorf("no store has run at %s, and the only store in %s last ran at %s, which the site file still lists. If this machine had that address, "+
+			"rename %s to %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, former.DataAddr(), addressFile(d.Site, former), addressFile(d.Site, n), d.folder(fresh))
+	case unmade != nil && len(full) > 0:
 		return 0, fmt.Errorf("no store has run at %s, and %s has data of stores %v, which the site file does not claim. If one of them is this store, "+
 			"write its number in %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, strays, addressFile(d.Site, n), d.folder(fresh))
 	}
 	return fresh, nil
 }
 
+// served lists the numbers of the nodes that have run in this folder.
+func (d disks) served() []int { return slices.Compact(slices.Sorted(maps.Values(d.indexAt))) }
+
 // aloneHere reports whether this folder has served no other node of the role than n, under whatever addresses.
 func (d disks) aloneHere(n site.Node) bool {
-	served := slices.Compact(slices.Sorted(maps.Values(d.indexAt)))
+	served := d.served()
 	return len(served) == 0 || len(served) == 1 && !d.takenFrom(n, served[0])
 }
 
@@ -172,7 +228,7 @@ func addressFile(s *site.Site, n site.Node) string {
 // another machine's or another process's, must not claim a folder for it.
 func recordOwnAddress(s *site.Site, n site.Node) error {
 	if old, _ := os.ReadFile(addressFile(s, n)); n.Role == site.Farm || string(old) == fmt.Sprintln(n.Index) {
-		return nil
+		return recordJoined(s, n)
 	}
 	listener, err := link.ListenTCP(n.DataAddr())
 	if err != nil {
@@ -195,7 +251,20 @@ func formerDir(s *site.Site, n site.Node) string {
 // recordAddress notes that n runs at its address.
 func recordAddress(s *site.Site, n site.Node) error {
 	path, text := addressFile(s, n), fmt.Sprintln(n.Index)
-	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640))
+	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640), recordJoined(s, n))
+}
+
+// recordJoined notes whether a store runs without an entry in the site file.
+func recordJoined(s *site.Site, n site.Node) error {
+	path := filepath.Join(s.Dir, addressFolder, joinedPrefix+filepath.Base(addressFile(s, n)))
+	_, listed := s.At(n)
+	switch _, unmarked := os.Stat(path); {
+	case listed && unmarked == nil:
+		return os.Remove(path)
+	case !listed && unmarked != nil && n.Role == site.Store:
+		return durable.WriteFile(path, nil, 0o640)
+	}
+	return nil
 }
 
 // RenumberedError stops a store that started on an empty disk, at an address that control knows under another number.

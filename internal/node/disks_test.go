@@ -112,3 +112,63 @@ func TestAStoreDoesNotStartEmptyBesideDataThatMayBeItsOwn(t *testing.T) {
 		t.Errorf("with its number written it is %s, %v", got.Name(), err)
 	}
 }
+
+// sharing is a site with one machine, whose stores have the ports from 1 up.
+func sharing(dir string, stores int) *site.Site {
+	s := &site.Site{Dir: dir}
+	for i := range stores {
+		s.Nodes = append(s.Nodes, site.Node{Role: site.Store, Index: i, Host: "a", Port: 1 + i})
+	}
+	return s
+}
+
+func fillStore(t *testing.T, s *site.Site, n site.Node) {
+	t.Helper()
+	fillDisk(t, s, n, "ledger-1")
+	fillDisk(t, s, n, "archive/1.seg")
+}
+
+func TestTheStoreWithDataStaysWhenItsMachineListsFewer(t *testing.T) {
+	for _, left := range []string{"", "ledger-1"} { // in the retired store's folder
+		was := sharing(t.TempDir(), 3)
+		fillDisk(t, was, was.Nodes[0], left)
+		fillStore(t, was, was.Nodes[1])
+		s := sharing(was.Dir, 1)
+		if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
+			t.Errorf("it is %s, %v", got.Name(), err)
+		}
+		fillStore(t, was, was.Nodes[2])
+		if got, err := Recognize(s, s.Nodes[0]); err == nil || !strings.Contains(err.Error(), "`port`") {
+			t.Errorf("beside two with data it is %s, %v", got.Name(), err)
+		}
+	}
+}
+
+func TestAListedStoreNeverTakesTheFolderOfOneThatJoinedBesideIt(t *testing.T) {
+	s := sharing(t.TempDir(), 1)
+	joined := site.Node{Role: site.Store, Index: 30, Host: "a", Port: 9}
+	fillStore(t, s, joined)
+	if got, err := Recognize(s, s.Nodes[0]); err == nil {
+		t.Errorf("a new store is %s", got.Name())
+	}
+	fillDisk(t, s, s.Nodes[0], "")
+	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 0 {
+		t.Errorf("a wiped store is %s, %v", got.Name(), err)
+	}
+}
+
+func TestAMachineWhoseAddressHasGoneToAnotherStoreDoesNotStartEmpty(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "a b")
+	fillStore(t, was, was.Nodes[0])
+	s := listing(was.Dir, site.Store, "moved a")
+	old, n := addressFile(s, s.Nodes[1]), s.Nodes[0]
+	if got, err := Recognize(s, n); err == nil || !strings.Contains(err.Error(), old) {
+		t.Fatalf("it is %s, %v", got.Name(), err)
+	}
+	if err := os.Rename(old, addressFile(s, n)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, n); err != nil || got.Index != 0 {
+		t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
+	}
+}

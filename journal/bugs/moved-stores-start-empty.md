@@ -13,4 +13,4 @@ Where several stores share a machine and the choice is unclear, a store at a new
 
 **Cost.** That refusal, also for a really new store beside a folder with segments that nobody has removed.
 
-**Not covered.** A machine whose old address has gone to another listed store still takes its folder for that store's. No script shows it yet.
+A machine whose old address has gone to another listed store is [a later find](a-store-starts-empty-beside-its-machines-data.md).

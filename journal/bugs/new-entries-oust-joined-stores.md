@@ -10,4 +10,4 @@ Two empty machines that were added to the file took the numbers of two joined st
 
 **Test.** `TestANewEntryNeverTakesTheNumberOfAStoreThatJoined`.
 
-**Cost.** An empty replacement at a new address waits up to 5 s after control's restart. Earlier releases did not record who had joined, so add no stores to the file in the same step as the upgrade.
+**Cost.** An empty replacement at a new address waits up to 5 s after control's restart. The records of earlier releases, which do not say who had joined, were [dealt with later](an-empty-disk-takes-a-moving-stores-number.md).

@@ -12,7 +12,8 @@ import (
 // A store's number names its disk, and every record of a copy uses it. So the number never follows the
 // store's place in the site file, which shifts when an entry is taken out. The file says only at which
 // addresses there are stores. A disk that belongs to the ledger keeps its number wherever it runs, and an
-// empty disk takes the number of the store that was at its address.
+// empty disk takes the number of the store that was at its address. Which store an entry with a new address
+// stands for is only a guess until its disk calls, and an empty disk is never given a number that another entry may bring.
 
 // list builds the table of members from the site file's nodes and the stored records.
 func (ms *members) list(nodes []site.Node, records []memberRecord) {
@@ -53,7 +54,7 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 		switch {
 		case matched[i] != nil:
 			record = *matched[i]
-		case left && inPlace.Standing != api.Retired && !inPlace.Unlisted && n.Role == site.Store: // its entry was given another host
+		case left && inPlace.Standing != api.Retired && inPlace.wasListed() && n.Role == site.Store: // its entry was given another host
 			record = inPlace
 			delete(byName, n.Name())
 		case n.Role == site.Store && slices.ContainsFunc(records, func(r memberRecord) bool { return r.Node.Name() == n.Name() }):
@@ -69,7 +70,7 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 		if n.Role == site.Store && was.Role != "" {
 			n.Index = was.Index
 		}
-		record.Node = n
+		record.moveTo(n)
 		m := ms.add(record)
 		if m.listed = true; was.Role != "" && was.Index != n.Index {
 			ms.dirty[memberPrefix+was.Name()] = nil
@@ -88,6 +89,40 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 	for _, st := range ms.stores {
 		ms.noteListed(st)
 	}
+}
+
+// wasListed reports whether the last site file is known to have had the store. Earlier releases recorded neither that
+// nor RanAt, and the first two no Boot or Silent.
+func (r *memberRecord) wasListed() bool { return !r.Unlisted && (r.RanAt != "" || r.Boot == 0 && r.Silent) }
+
+// moveTo changes where a member is expected, and remembers where its disk last ran.
+func (r *memberRecord) moveTo(to site.Node) {
+	switch r.RanAt {
+	case to.DataAddr():
+		r.Left = site.Node{}
+	case r.Node.DataAddr():
+		r.Left = r.Node
+	}
+	r.Node = to
+}
+
+// dropGuess gives an entry a new store, if an empty disk calls from it and the store that was guessed for it may yet
+// call from another entry. That store is again expected where it last ran.
+func (mb *membership) dropGuess(node site.Node) {
+	ms := mb.members
+	guessed := ms.listedAt(node)
+	if guessed == nil || guessed.Left.Role == "" || !slices.ContainsFunc(ms.stores, func(st *store) bool {
+		return st != guessed && st.listed && st.RanAt != st.Node.DataAddr()
+	}) {
+		return
+	}
+	entry := guessed.Node
+	entry.Index = ms.stores[len(ms.stores)-1].Node.Index + 1
+	m := ms.add(memberRecord{Node: entry, Standing: api.Present})
+	m.listed, guessed.listed = true, false
+	ms.save(m)
+	ms.noteListed(guessed)
+	mb.moveStore(guessed, guessed.Left)
 }
 
 // noteListed records whether the site file has a store.
@@ -161,6 +196,8 @@ type whereabouts struct {
 	// Unlisted means that the site file did not have it, so no entry of a later file at another address stands for it.
 	Unlisted bool   `json:"unlisted,omitempty"`
 	RanAt    string `json:"ran_at,omitempty"` // the address of its last call that was accepted
+	// Left is its address and rack at that call, while it is expected elsewhere.
+	Left site.Node `json:"left,omitzero"`
 	// MovedAt is the last commit before it first called from there. Only the disk that moved knows of a later one.
 	MovedAt mirrorwire.Position `json:"moved_at,omitzero"`
 }
@@ -193,7 +230,7 @@ func (mb *membership) noteRan(st *store) {
 		if st.RanAt != "" {
 			st.MovedAt = mb.commits.At
 		}
-		st.RanAt = address
+		st.RanAt, st.Left = address, site.Node{}
 		mb.members.save(st.member)
 	}
 }
@@ -235,7 +272,7 @@ func (mb *membership) moveStore(st *store, to site.Node) {
 		mb.allClear.noteRisk(st)
 	}
 	to.Index = st.Node.Index
-	st.Node = to
+	st.moveTo(to)
 	mb.members.save(st.member)
 	mb.reviewAll(st)
 	mb.orders.revise()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -152,4 +153,87 @@ func TestANewEntryNeverTakesTheNumberOfAStoreThatJoined(t *testing.T) {
 	if got := r.relist(site.Store, "a b c d e f new"); got != "0a 1b 2c 3d 4e 5f 6joined 7new" {
 		t.Errorf("the stores are %s", got)
 	}
+}
+
+// placeStores gives the rig's stores these hosts.
+func (r *rig) placeStores(hosts string) {
+	r.relist(site.Store, hosts)
+	for i, host := range strings.Fields(hosts) {
+		r.disks[i].node.Host, r.disks[i].node.Port, r.disks[i].node.RackByTurn = host, 1, true
+	}
+	r.pass(time.Second)
+}
+
+// startEmpty starts a store on an empty disk, and returns the number that it gets.
+func (r *rig) startEmpty(index int, host string) int {
+	node := site.Node{Role: site.Store, Index: index, Host: host, Port: 1, RackByTurn: true}
+	orders, err := r.StoreSync(api.StoreSync{Node: node}, r.clock)
+	if r.must(err); orders.Renumber != nil {
+		node.Index = *orders.Renumber
+	}
+	r.addDisk(node)
+	r.pass(time.Second)
+	return node.Index
+}
+
+func TestAnEmptyDiskNeverTakesTheNumberOfAStoreThatIsMoving(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.disks[1].silent = true
+	for range 2 { // the second leader reads what the first has stored
+		r.relist(site.Store, "a new c d e f x moved")
+		r.pass(2 * SilentAfter)
+	}
+	if got := r.startEmpty(1, "new"); got == 1 {
+		t.Fatal("the empty disk is store-1")
+	}
+	r.disks[1].node.Host, r.disks[1].silent = "moved", false
+	r.pass(time.Second)
+	if got := r.relist(site.Store, "a new c d e f x moved"); got != "0a 1moved 2c 3d 4e 5f 6x 8new" {
+		t.Errorf("the stores are %s", got)
+	}
+}
+
+func TestAnEmptyDiskReplacesAStoreIfOnlyItsHostHasChanged(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.disks[1].silent = true
+	r.relist(site.Store, "a new c d e f")
+	r.pass(2 * SilentAfter)
+	if got := r.startEmpty(1, "new"); got != 1 {
+		t.Errorf("it is store-%d", got)
+	}
+}
+
+func TestANewEntryNeverTakesTheNumberOfAStoreThatJoinedAnEarlierRelease(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "joined", Port: 1})
+	r.pass(time.Second)
+	joined := r.members.byName["store-6"]
+	joined.whereabouts = whereabouts{}
+	r.members.save(joined)
+	if got := r.relist(site.Store, "a b c d e f new"); got != "0a 1b 2c 3d 4e 5f 6joined 7new" {
+		t.Errorf("the stores are %s", got)
+	}
+}
+
+func TestStoresThatHaveNeverRunDoNotHoldUpALeader(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.relist(site.Store, "a b c d e f g h")
+	if r.pass(time.Second); r.commits.current() {
+		t.Error("they were given no time to call")
+	}
+	if r.pass(2 * SilentAfter); !r.commits.established() {
+		t.Errorf("the leader waits for %v", r.staleCheck.unchecked())
+	}
+}
+
+func TestStoresThatHaveNeverRunDoNotHoldUpTheAllClear(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.relist(site.Store, "a b c d e f g h")
+	r.pass(time.Minute)
+	openbug.Expect(t, len(r.Status(r.clock).Backlog.Awaited) > 0, "new entries in two racks are awaited as if they held results")
 }

@@ -43,6 +43,8 @@ func (sc *staleCheck) hasMark(word storeReport) bool {
 // from. If a store has restarted, it may have an old disk, so all the others are given time to answer. On a new site
 // all stores must answer, because a new site looks just like a used one whose only mirror is silent.
 //
+// An entry of the site file at which no store has ever run counts as one that is recorded as silent.
+//
 // A mirror may be of any age, so for a ledger that comes from one, no record of silence excuses a store.
 func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (missing []*store) {
 	doubtful, restarted := map[int]bool{}, false
@@ -56,6 +58,7 @@ func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (mis
 			if word.Mark.Era == 0 && word.Copy.Era == 0 && (sc.commits.At.Era != 0 || sc.commits.New) {
 				doubtful[st.Node.Rack] = true
 			}
+		case sc.neverRan(st) && !st.live && !fromMirror:
 		case !st.Silent || st.live || fromMirror:
 			missing, doubtful[st.Node.Rack] = append(missing, st), true
 		}
@@ -64,6 +67,11 @@ func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (mis
 		return nil
 	}
 	return missing
+}
+
+// neverRan reports whether a ledger that has been in use has never heard from a store.
+func (sc *staleCheck) neverRan(st *store) bool {
+	return st.Boot == 0 && sc.commits.At.Era != 0 && !sc.commits.New
 }
 
 // unchecked names the stores that a new leader has long been waiting for.

@@ -86,6 +86,9 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 	if err := checkSync(sync); err != nil {
 		return api.StoreOrders{}, err
 	}
+	if sync.Ledger == "" {
+		sy.membership.dropGuess(sync.Node)
+	}
 	if number := sy.members.numberForEmpty(sync.Node); sync.Ledger == "" && number != sync.Node.Index {
 		return api.StoreOrders{Held: true, Renumber: &number}, nil
 	}

@@ -3,6 +3,8 @@ package quorum
 import (
 	"slices"
 	"testing"
+
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestDecide(t *testing.T) {
@@ -29,6 +31,13 @@ func TestDecide(t *testing.T) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}
+}
+
+// Releases up to 6bf5b62 derived the identity from the members' addresses, so each of their foundings has the same.
+func TestALongerLogOfAnOldReleasesEarlierFoundingTakesNoPart(t *testing.T) {
+	same := &identity{Cluster: 2}
+	earlier, current := report{State: waiting, Log: position{3, 40}, Identity: same}, report{State: waiting, Log: position{2, 90}, Identity: same}
+	openbug.Expect(t, decide(0, []report{earlier, current, current}) == useOwnDisk, "a disk of another founding passes for the newest of this one")
 }
 
 // For every mix of logs and of members already voting, the members that the rule

@@ -1,0 +1,16 @@
+# Stores that were listed and not yet started held up control
+
+With new entries in two racks, a new leader read nothing and ran no stage two until their machines came.
+
+**Found by** the third tester of the operator's tools, with `new_stores_block_control.py`.
+
+**Cause.** The check that the ledger is current waited for every store that was not recorded as silent, and only a current leader records that.
+
+**Fix.** A ledger that has been in use treats an entry at which no store has ever run like a silent store: it gives it 5 s to call. `recover` still waits for it.
+
+**Test.** `TestStoresThatHaveNeverRunDoNotHoldUpALeader`.
+
+**Cost.** A ledger from a backup does not wait longer for stores that were listed after it, just as it does not for those that joined after it.
+
+**Still open.** The run's end and the all-clear wait for those stores, so the script still fails at `run stop`. A store takes parcels before control has heard it, so it cannot simply be excused:
+builders would first have to leave out stores that have never called. `TestStoresThatHaveNeverRunDoNotHoldUpTheAllClear` is expected to fail.
