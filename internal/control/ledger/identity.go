@@ -93,7 +93,9 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 
 // wasListed reports whether the last site file is known to have had the store. Earlier releases recorded neither that
 // nor RanAt, and the first two no Boot or Silent.
-func (r *memberRecord) wasListed() bool { return !r.Unlisted && (r.RanAt != "" || r.Boot == 0 && r.Silent) }
+func (r *memberRecord) wasListed() bool {
+	return !r.Unlisted && (r.RanAt != "" || r.Boot == 0 && r.Silent)
+}
 
 // moveTo changes where a member is expected, and remembers where its disk last ran.
 func (r *memberRecord) moveTo(to site.Node) {
