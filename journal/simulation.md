@@ -261,6 +261,27 @@ In 810005709, 810026446, 810043107 and 810048760, a schedule lost 3 to 48 more e
 The checker's seed 130017 found that a second dispatcher's report moved a mask's recorded beginning by three IDs, after the run had drained. The ledger now ignores such a report for blocks before the first open one. A block that closes ahead of an earlier one is not covered, and a change that is late in an empty or dead block may miss its entry in the history.
 Of 32,000 more schedules, seed 820114000 lost 30 more events with its commands, before that change and after it.
 
+## With the excuses past the stop taken out
+
+The checker used to skip all dead time past a stop, and let a damaged block there change at will. Now every ID of a run needs a decision.
+Dead time there may stand in only for an ID that had no stored verdict when the fill's end was reported, and must yield to one that is released later. Two stops need a readout that was out of reach, where any trouble in the farm used to do.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 200943 | A mask flipped back | [Fixed](bugs/a-change-that-had-begun-was-lifted.md) |
+| 113106, 116254, 121544 | An `incomplete` event ended as dead time with one rack lost. A store in another rack had restarted before it ever got the ledger's ID, and a new leader must take that for a lost disk | The checker counts that rack as lost |
+| 900015204 and three more | A power cut left no trace of a fill's first IDs, so its run began later | The checker demands only IDs with a stored verdict before a run's first |
+| 900036160 | A repeated switch let a withheld change into the orders | The checker's mistake |
+| 900014093, 900022588 and four more | A readout held IDs past the reported end, and control did not hear that in time. Their block closed as dead time, and opened again for their verdicts | Open, and a limit in the promises. Always waiting 5 s for such a readout mended these seeds, but delays every run whose stores know more than its readouts, and only shortens the window. Waiting only for readouts that control hears mended none of the two that were tried |
+| 810005709, 810026446 | On a site of two readouts, one is masked and the other is then declared absent. No board is left, and the events are lost | Open. `node absent` counts a wholly masked readout as present |
+
+The scripts were played with 500 further seeds each, and four failed: [two of a late menu](bugs/a-late-mask-after-a-power-cut.md), and these.
+
+| Script and seed | What happened |
+|---|---|
+| `a-mask-is-ordered-before-it-is-mirrored`, 1283 | A readout that had just been masked ended one block after the other |
+| `a-stop-does-not-wait-for-a-readout-that-is-cut-off`, 1081 | Two events were given up, with a slow farm and a readout cut off, though the spill had room. Not explained |
+
 ## Wrong turns
 
 - The first batch hung in 230 of 2,000 schedules, and the model was at fault. It told the store's account of a segment when the file

@@ -80,6 +80,10 @@ func (c *checker) surveyed(s survey) {
 			c.w.failf("not final: run %d had more than %d blocks", run.Number, run.Blocks)
 		}
 	}
+	yielding := map[blockRef]bool{} // found first, since one block's sources may have the next block's verdicts too
+	for ref, before := range c.blocks {
+		yielding[ref] = before.State == api.Damaged && c.remembered(before)
+	}
 	for _, b := range s.blocks {
 		ref := blockRef{b.Run, b.Block}
 		before, known := c.blocks[ref]
@@ -88,7 +92,7 @@ func (c *checker) surveyed(s survey) {
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open && (!c.remembered(before) || reflect.DeepEqual(b.Archive, before.Archive)):
+		case known && before.State != api.Open && (!yielding[ref] || reflect.DeepEqual(b.Archive, before.Archive)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
