@@ -173,3 +173,16 @@ steps:
 		t.Errorf("%+v", r)
 	}
 }
+
+func TestFillDeletesNoFolderOfTheUsers(t *testing.T) {
+	s := newScratch(t)
+	if err := os.MkdirAll(s.path("data/rollback"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	s.write("s.yaml", small+"beam: [{for: 1s}]")
+	s.run("fill s.yaml --dir data", 0)
+	s.awaitNoProcess()
+	if _, err := os.Stat(s.path("data/rollback")); err != nil {
+		t.Error(err)
+	}
+}

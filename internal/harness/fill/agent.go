@@ -94,7 +94,7 @@ func (a *agent) begin(ctx context.Context, run api.Run) {
 	a.save()
 	injector := fault.Injector{
 		Site: a.Layout, Processes: a.Processes, Firewall: a.firewall,
-		Scratch: a.File(a.Layout, "rollback"), Leader: a.askLeader, Record: a.record,
+		Scratch: a.File(a.Layout, rollbackFolder), Leader: a.askLeader, Record: a.record,
 	}
 	a.work.Go(func() { injector.Run(ctx, a.plan, run.Start) })
 	a.work.Go(func() { a.meter(ctx) })

@@ -8,6 +8,7 @@ package fill
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -27,6 +28,9 @@ import (
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
+
+// rollbackFolder holds the copies for rollbacks. It is deleted at the end, so its name must not be one of the user's.
+var rollbackFolder = "rollback-" + rand.Text()
 
 // Config describes a fill.
 type Config struct {
@@ -150,7 +154,7 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 		return err
 	}
 	sweeper.Set(janitor.Item{Table: table}, len(f.plan.Of(scenario.Cut)) > 0)
-	sweeper.Set(janitor.Item{Folder: place.File(s, "rollback")}, true)
+	sweeper.Set(janitor.Item{Folder: place.File(s, rollbackFolder)}, true)
 	f.screen.Say("Fill %s: %s, on %s.", s.Scenario.Name, describeBeam(s.Scenario), launch.DescribeCluster(s.Scenario))
 	f.screen.Say("Files: %s", s.Dir)
 	f.screen.Say("Control room: %s", web.URL(s.Of(site.Control)[0]))
