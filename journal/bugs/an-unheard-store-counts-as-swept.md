@@ -12,6 +12,8 @@ The farm went on writing to it. When another rack then lost a disk, `scrub` pass
 
 **Not chosen.** Keeping writers off silent stores, since the beam must go on where control is the one cut off. Nor does an offer with one copy prove anything: a killed builder leaves those too.
 
-**Cost.** Retiring such a store takes 15 s more. While it is unheard, even a restart in another rack leaves `store_awaited` on, until the store is heard or written off.
+**What went wrong.** A tester of the fix cut the farm off from control too, and two retires lost 4,176 events (`unheard_stores_and_farm.py`). So a silent store is now never reported as empty until every ID of every fill is claimed.
 
-**Not covered.** A store to which only farm nodes write that control cannot hear either.
+**Cost.** Under beam, a dead store cannot be retired, only written off. While a store is unheard, even a restart in another rack leaves `store_awaited` on, until the store is heard or written off.
+
+**Not covered.** If only farm nodes that control cannot hear write to a silent store, `scrub` and `under_replicated` still take it for swept.

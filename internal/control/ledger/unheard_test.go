@@ -39,14 +39,19 @@ func TestNoAllClearWhileAnUnheardStoreMayHaveALastCopy(t *testing.T) {
 	}
 }
 
-func TestAnUnheardStoreIsRetiredOnlyOnceTheFarmHasLeftIt(t *testing.T) {
+func TestAnUnheardStoreIsRetiredOnlyOnceEveryIDIsClaimed(t *testing.T) {
 	r := newRig(t, 1)
 	r.silence(1)
 	r.stand("store-1", api.Retired)
 	if r.writeOn(time.Minute, 1); r.emptied(1) {
 		t.Fatal("the store may be switched off while the farm writes to it")
 	}
-	if r.writeOn(unheardFor+5*time.Second, 0, 2); !r.emptied(1) {
+	if r.pass(time.Minute); r.emptied(1) {
+		t.Fatal("the store may be switched off, although farm nodes that control cannot hear may write to it")
+	}
+	r.cut(1, true)
+	r.park(span(0, 100), 0, 2)
+	if r.pass(10 * time.Second); !r.emptied(1) {
 		t.Fatal("the store may never be switched off")
 	}
 	r.disks[0].wipe()
