@@ -21,7 +21,7 @@ import (
 var show = flag.Bool("show", false, "run the scripts of the open bugs, which need root")
 
 const (
-	coresPerScript = 4
+	coresPerScript = 8
 	timeLimit      = 5 * time.Minute
 )
 

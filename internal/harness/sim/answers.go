@@ -47,7 +47,7 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 	}
 	e.forgotten = forgotten || e.forgotten && e.decided
 	switch {
-	case lossOf(v) > c.mayLose(e) && !e.forgotten:
+	case lossOf(v) > e.worst && !e.forgotten:
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
@@ -231,7 +231,7 @@ func (c *checker) finish(s survey) {
 		for id := range end {
 			if e := c.event(run.Number, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
-			} else if e.forgotten && e.released && c.mayLose(e) < allLost {
+			} else if e.forgotten && e.released && e.worst < allLost {
 				c.w.failf("lost after release: event %d of run %d stays dead time, though a better verdict (%d) was released", id, run.Number, e.worst)
 			}
 			c.maskRecorded(run, id)

@@ -35,7 +35,6 @@ type checker struct {
 	stopAsked  map[uint32]time.Time   // by run
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
 	told       []api.RunInfo          // the runs, as a reader was last told
-	blankRacks rackSet                // those in which a store has restarted without the ledger's ID
 	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
 
@@ -105,20 +104,6 @@ type history struct {
 	// order waits behind the operator's others, so the shifter's commands can bring it forward.
 	lacksAbsent bool
 	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
-}
-
-// mayLose is the greatest loss with which a released event may end. Once stores in two racks have lost their disks, the
-// ledger may be unable to rule out that they had an event whole, and an incomplete one is then dead time. A new leader
-// cannot tell a store that never got the ledger's ID from one that has lost its disk.
-func (c *checker) mayLose(e *history) loss {
-	lost := c.blankRacks
-	if c.w.lostAt > 0 {
-		lost |= 1 << c.w.lostRack
-	}
-	if e.worst == fragmentsLost && (c.w.twoRacksLost || lost.two()) {
-		return allLost
-	}
-	return e.worst
 }
 
 func newChecker(w *world) *checker {
@@ -242,7 +227,7 @@ func (c *checker) deleted(id segment.ID) {
 		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
 			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held && !e.transferred
 			keeps := func(s *segmentHistory) bool { return s.judged[run].Has(id) && (!saved || s.content.holds(run, id)) }
-			if v.Reason != parcel.DeadTime && (saved || e.released && c.mayLose(e) < allLost) && !slices.ContainsFunc(left, keeps) {
+			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {
 				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, run, saved)
 			}
 		})

@@ -90,7 +90,6 @@ func wipeAtAllClear(w *world, lasts time.Duration) {
 				w.lostRack = (w.lostRack + 1 + w.random.IntN(w.racks-1)) % w.racks
 				w.logf("FAULT rack %d wiped after the all-clear", w.lostRack)
 				w.seen["rack lost after an all-clear"]++
-				w.twoRacksLost = true
 				wipeRack(w, lasts/4)
 				w.calmAt = max(w.calmAt, w.now+lasts/4+time.Second)
 			}

@@ -124,10 +124,8 @@ type world struct {
 
 	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
 	lostAt   time.Duration // when they last did
-	// twoRacksLost means that a second rack has been wiped, after an all-clear.
-	twoRacksLost bool
-	dark         int           // the operator's run whose boards did not come back after a power cut
-	calmAt       time.Duration // when the last fault so far is over
+	dark     int           // the operator's run whose boards did not come back after a power cut
+	calmAt   time.Duration // when the last fault so far is over
 	// Until diskShortUntil, each store's disk has only diskRoom bytes for its buffer.
 	diskShortUntil time.Duration
 	diskRoom       int64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -22,12 +21,8 @@ type storeNode struct {
 // startStore runs the product's whole store. One that cannot open its disk exits, and is started again.
 func startStore(p *process) {
 	p.listener = &listener{process: p}
-	restart := slices.ContainsFunc(p.processes, func(earlier *process) bool { return earlier != p && earlier.machine == p.machine })
 	p.spawn(func() {
 		n := &storeNode{Handler: slog.DiscardHandler, process: p}
-		if restart && !p.storeDisk.hasLedgerID() {
-			p.checker.blankRacks |= 1 << p.node.Rack
-		}
 		s, err := store.Open(store.Config{
 			Node: p.node, Boot: p.id, FS: p.mountStoreDisk(), BufferBytes: p.bufferBytes,
 			Ledger: n, Peers: p.storeClient(), Log: slog.New(n), Clock: n,

@@ -77,14 +77,6 @@ func (d storeDisk) hasUnsealedParcels() bool {
 	})
 }
 
-func (d storeDisk) hasLedgerID() bool {
-	if d.files == nil {
-		return false
-	}
-	entries, _ := d.files.List(".") // never fails
-	return slices.ContainsFunc(entries, func(e disk.Entry) bool { return strings.HasPrefix(e.Name, "ledger-") })
-}
-
 func (d storeDisk) hasScratchFiles() bool {
 	for kind := segment.Buffer; kind.Valid() && d.files != nil; kind++ {
 		if slices.ContainsFunc(d.list(kind), func(e disk.Entry) bool { return path.Ext(e.Name) == ".tmp" }) {
