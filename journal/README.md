@@ -136,51 +136,75 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
 - [a-manifest-on-a-bare-mount-point.md](bugs/a-manifest-on-a-bare-mount-point.md): Stores that started before their disks were mounted lost whole runs.
 - [a-mask-far-ahead.md](bugs/a-mask-far-ahead.md): A mask began far ahead after a takeover.
+- [a-mask-on-a-removed-board.md](bugs/a-mask-on-a-removed-board.md): A mask on a removed board could not be lifted.
 - [a-masked-board-in-the-first-step.md](bugs/a-masked-board-in-the-first-step.md): Building in two steps judged on a masked board's hits.
+- [a-masked-readout-kept-the-duty.md](bugs/a-masked-readout-kept-the-duty.md): A masked readout that nobody could call kept the duty.
 - [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
 - [a-notice-kills-an-old-feeder.md](bugs/a-notice-kills-an-old-feeder.md): A notice ended feeders that did not know it.
+- [a-panic-under-stage-twos-constants.md](bugs/a-panic-under-stage-twos-constants.md): One node's panics under stage two's constants needed no second word.
 - [a-readouts-disk-hangs.md](bugs/a-readouts-disk-hangs.md): A readout waited on its disk.
 - [a-replaced-machine-ousts-the-spare.md](bugs/a-replaced-machine-ousts-the-spare.md): A replaced readout machine ousted its spare.
 - [a-round-ends-before-the-inventory.md](bugs/a-round-ends-before-the-inventory.md): A store's round ended before its inventory.
+- [a-ruinous-move-under-beam.md](bugs/a-ruinous-move-under-beam.md): A move that ruined a line needed no `--force` under beam.
+- [a-salvaged-block-replaces-a-whole-copy.md](bugs/a-salvaged-block-replaces-a-whole-copy.md): A repeated transfer replaced a whole copy by what the stores had left.
+- [a-second-move-and-its-trial.md](bugs/a-second-move-and-its-trial.md): A second move was tried against the wrong menu.
 - [a-short-farm-calls-lines-dead.md](bugs/a-short-farm-calls-lines-dead.md): A short farm calls healthy lines dead.
 - [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
+- [a-silent-board-switches-a-line-off.md](bugs/a-silent-board-switches-a-line-off.md): A board's short silence switched a line off.
 - [a-sound-line-switched-off.md](bugs/a-sound-line-switched-off.md): A sound line was switched off for the whole site.
 - [a-spill-fills-controls-disk.md](bugs/a-spill-fills-controls-disk.md): A spill filled control's disk.
 - [a-stepped-clock-in-the-status.md](bugs/a-stepped-clock-in-the-status.md): A stepped clock falsified the run's live time.
+- [a-stepped-clock-keeps-strays.md](bugs/a-stepped-clock-keeps-strays.md): After a step of the clock, strays could block a ring.
 - [a-stepped-clock.md](bugs/a-stepped-clock.md): A stepped clock moved a fill's beam time at the next restart.
 - [a-stop-in-the-past.md](bugs/a-stop-in-the-past.md): A stop ended a fed run in the past.
 - [a-store-is-not-who-it-is-taken-for.md](bugs/a-store-is-not-who-it-is-taken-for.md): A store was not the one it was taken for.
+- [a-store-starts-empty-beside-its-machines-data.md](bugs/a-store-starts-empty-beside-its-machines-data.md): A store started empty beside its machine's data.
 - [a-store-with-an-old-list-of-users.md](bugs/a-store-with-an-old-list-of-users.md): A store with an old list served a revoked user.
 - [a-stores-old-machine-ousts-it.md](bugs/a-stores-old-machine-ousts-it.md): A store's old machine ousted it.
 - [a-successors-other-boundary.md](bugs/a-successors-other-boundary.md): A successor's boundary differed from the ledger's, and no block closed again.
 - [a-switch-reaches-into-the-spill.md](bugs/a-switch-reaches-into-the-spill.md): A menu switch reached back into the spill.
 - [a-test-of-the-way-in-hung.md](bugs/a-test-of-the-way-in-hung.md): A test of the way in hung now and then.
+- [a-useless-witness.md](bugs/a-useless-witness.md): A suspect waited for a farm node that reached no store.
+- [a-waiting-menu-called-a-loss.md](bugs/a-waiting-menu-called-a-loss.md): The banner called waiting events a loss.
 - [a-welcome-to-an-old-run.md](bugs/a-welcome-to-an-old-run.md): A welcome to an old run ended the present one.
 - [a-wide-menu-holds-up-the-beam.md](bugs/a-wide-menu-holds-up-the-beam.md): A switch to a wide menu held up the beam.
+- [an-empty-disk-takes-a-moving-stores-number.md](bugs/an-empty-disk-takes-a-moving-stores-number.md): An empty disk took the number of a store that was moving.
 - [an-event-that-is-never-decided.md](bugs/an-event-that-is-never-decided.md): An event was never decided.
 - [an-incomplete-verdict-beats-a-whole-one.md](bugs/an-incomplete-verdict-beats-a-whole-one.md): An `incomplete` verdict beat a released, whole result.
+- [an-indented-cut-with-a-tab.md](bugs/an-indented-cut-with-a-tab.md): A tab hid a cut that was indented too far.
 - [an-old-mirror-excuses-silent-stores.md](bugs/an-old-mirror-excuses-silent-stores.md): An old mirror excused the stores that could know more.
 - [an-unheard-store-counts-as-swept.md](bugs/an-unheard-store-counts-as-swept.md): A store that only control could not hear counted as swept.
+- [c-header-drops-an-ended-run.md](bugs/c-header-drops-an-ended-run.md): The C header gave up the ring of a run that had ended.
 - [c-header-loses-events.md](bugs/c-header-loses-events.md): The C header gives up its ring, and hides an oversized event.
 - [columns-that-change-places.md](bugs/columns-that-change-places.md): Swapping two columns' names changed a stored menu's meaning.
 - [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
 - [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
+- [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
+- [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
 - [freed-after-the-transfer-ended.md](bugs/freed-after-the-transfer-ended.md): Blocks were freed after `transfer --free` had ended.
+- [freeing-hides-destroyed-results.md](bugs/freeing-hides-destroyed-results.md): Freeing a block hid its destroyed results.
 - [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
 - [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
 - [late-marks-blind-the-ladder.md](bugs/late-marks-blind-the-ladder.md): Marks that lagged the clock made the beam's rate read as zero.
 - [leftovers-of-a-renumbered-node.md](bugs/leftovers-of-a-renumbered-node.md): What a change of numbers left behind.
+- [library-takes-a-wrong-mark.md](bugs/library-takes-a-wrong-mark.md): One wrong mark ended a feeder library's run.
 - [many-menus-spoil-the-mirror.md](bugs/many-menus-spoil-the-mirror.md): Many menus spoiled every mirror.
+- [mask-after-a-jump-never-begins.md](bugs/mask-after-a-jump-never-begins.md): A mask just after a jump of the counter never began.
+- [masked-feeder-keeps-its-say.md](bugs/masked-feeder-keeps-its-say.md): A masked feeder kept its say in its readout.
 - [menus-outgrow-a-frame.md](bugs/menus-outgrow-a-frame.md): Changes of menu outgrew a frame.
 - [misspelt-key-does-the-opposite.md](bugs/misspelt-key-does-the-opposite.md): A misspelt key does the opposite.
 - [moved-stores-start-empty.md](bugs/moved-stores-start-empty.md): Stores with new addresses start empty beside their data.
 - [moves-switches-and-lines.md](bugs/moves-switches-and-lines.md): A move outlived a switch, and did not outlive a line going off.
 - [names-that-clash-in-an-export.md](bugs/names-that-clash-in-an-export.md): Control took names that clash in an export.
+- [nested-windows-never-parse.md](bugs/nested-windows-never-parse.md): A menu of 1 KB never finished parsing.
+- [new-entries-hold-up-control.md](bugs/new-entries-hold-up-control.md): Stores that were listed and not yet started held up control.
 - [new-entries-oust-joined-stores.md](bugs/new-entries-oust-joined-stores.md): New entries of the site file ousted stores that had joined.
 - [older-copy-withdraws-export.md](bugs/older-copy-withdraws-export.md): An unfinished copy withdraws an export's files.
 - [one-bad-control-disk-spreads.md](bugs/one-bad-control-disk-spreads.md): One flipped bit on one control disk spread to the others.
+- [one-bad-record-destroys-its-block.md](bugs/one-bad-record-destroys-its-block.md): One bad record in a last copy cost the whole block.
 - [one-bad-word-from-a-feeder.md](bugs/one-bad-word-from-a-feeder.md): One bad word from a feeder cost far more than itself.
+- [one-bit-in-the-applied-index.md](bugs/one-bit-in-the-applied-index.md): One bit in etcd's applied index spread an old ledger.
 - [overlapping-spill-records.md](bugs/overlapping-spill-records.md): A second restart dropped spilled events.
 - [own-folder-skips-the-guards.md](bugs/own-folder-skips-the-guards.md): A user's own folder skips the transfer's guards.
 - [raw-names-collide.md](bugs/raw-names-collide.md): A second setting's raw file has another stream's name.
@@ -195,9 +219,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [run-start-gives-up-early.md](bugs/run-start-gives-up-early.md): `run start --wait` gives up early.
 - [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
+- [spilled-burst-is-never-built.md](bugs/spilled-burst-is-never-built.md): A spilled burst of over 1 GiB in one slice was never built.
+- [the-api-ignores-parts-of-a-call.md](bugs/the-api-ignores-parts-of-a-call.md): The API ignored or invented parts of a call.
+- [the-api-writes-off-last-copies.md](bugs/the-api-writes-off-last-copies.md): The API wrote off last copies unasked.
 - [the-export-ran-algorithms-unguarded.md](bugs/the-export-ran-algorithms-unguarded.md): The export ran users' algorithms unguarded.
 - [the-fingerprint-fatal.md](bugs/the-fingerprint-fatal.md): An algorithm that exits on the toy's events could change under its version.
+- [the-wrong-nodes-move-control.md](bugs/the-wrong-nodes-move-control.md): A masked readout moved control, and the last farm nodes did not.
 - [transfer-trusts-its-manifest.md](bugs/transfer-trusts-its-manifest.md): A transfer trusts its earlier work.
+- [two-misleading-columns.md](bugs/two-misleading-columns.md): Two exported columns misled.
 - [two-nodes-share-a-number.md](bugs/two-nodes-share-a-number.md): Two nodes shared a number.
 - [up-ends-healthy-nodes.md](bugs/up-ends-healthy-nodes.md): `up` ended healthy nodes.
 - [up-forgets-the-old-cabling.md](bugs/up-forgets-the-old-cabling.md): Under `up`, the guard against recabling used the default scenario.

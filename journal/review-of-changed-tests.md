@@ -7,7 +7,7 @@ Verdicts come from reading, unless they name a run.
 
 | Change | Verdict |
 |---|---|
-| `9ab6627`: after a second rack's loss, a released incomplete event may end as dead time | **Weaker.** That rack is wiped after an all-clear, so it excuses a [bug](bugs/results-on-two-lost-stores.md). Without it, seeds 1 to 6,400 and all scripts passed at `688e5fd`. This review did not take it out |
+| `9ab6627`: after a second rack's loss, a released incomplete event may end as dead time | **Weaker.** That rack is wiped after an all-clear, so it excuses a [bug](bugs/results-on-two-lost-stores.md). Without it, seeds 1 to 6,400 and all scripts passed at `688e5fd`. It has been taken out, and the bug is a known issue |
 | `cc62a7d`: a switch to the menu in force is no change of schedule | Right, but nothing checked that the schedule stayed. Now that is checked |
 | `f8e7061`, `426d770`: the plant of a lost board moved, and got a script | Needed, since its line is gone. The script catches it at seed 1. Drawn schedules had to catch the old plant, and did not catch this one in a run of 150 s |
 | `1bbb160`: the plant of a short end takes away both guards | Needed, since each hides the other's loss. Caught at seed 1. No plant tests one guard alone |
@@ -42,3 +42,15 @@ Verdicts come from reading, unless they name a run.
 |---|---|
 | [Fewer sites at once](sites-at-once.md), and four threads for each of the checker's processes | These change no limit, seed or workload. The tests meet less chance contention, which was no planned fault |
 | CI keeps the sites of `cmd/kestrel` and the checker in memory | The assertions are the same, but **no fault test with a whole site syncs a real disk in CI**. `.ci/same-bits` does, with no fault and a buffer of 30 s. So do the packages' tests, and transfers to `/var/tmp` |
+
+## Later changes
+
+Two testers who wrote none of them read the tests that changed from `e1becc8` to `29281da`. All others are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestOneUserIsRevokedWhileTheSiteRuns` no longer demands that a store which starts without control serves a good user | Weaker in that point, with the product: such a store cannot know who is revoked |
+| The simulation lets dead time past a stop yield to a verdict that is stored later | It replaces a wider excuse, and is still one. The bug is a known issue |
+| The simulation excused needless doubt after a blank store's restart | Weaker. Taken out |
+| Two stops are excused by a cut towards a readout, and no longer by trouble in the farm | Stricter on the whole |
+| Five tests of the ledger were overwritten by a new one | Put back |

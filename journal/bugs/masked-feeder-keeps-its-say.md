@@ -8,4 +8,7 @@
 
 **Tests.** `TestAMaskedLaneHasNoSayInIDsOrDeadTime`, `TestOnlyTheNoiseOfAMaskedLaneIsDropped`.
 
+**What went wrong.** A healthy masked ring passed for noisy after a restart of its readout. An unmask while that readout was cut off then cost 1,314 events, as the tester of these fixes showed (`unmask_in_a_cut.py`).
+Nothing is now dropped while no dispatcher has lately called, and the second test has that case.
+
 **Cost.** If a readout hears of an unmask late, or the dispatcher of a mask, the events between lack a noisy lane's boards and are `incomplete`. A masked lane is still waited for, as before.

@@ -14,8 +14,8 @@ Whatever those stores have at a later start wins. The doubt ends when written-of
 **Tests.** `doubt_test.go`. Two older tests asserted the bugs, and now check the same paths with a later mask and with one store written off.
 
 **What went wrong.** At first any two losses between sweeps cast doubt, and 4 of 4,000 simulated schedules lost incomplete events for nothing. A store that was silent through a whole sweep now counts for none.
-Nor does one whose disk never got the ledger's ID, which had passed for emptied. A change of leader just after an all-clear can still cast doubt needlessly,
-so the simulation now lets an incomplete event, but never a whole one, end as dead time once a second rack has been wiped.
+Nor does one whose disk never got the ledger's ID, which had passed for emptied. A change of leader just after an all-clear can still cast doubt needlessly.
+The simulation was taught to excuse that. A reviewer found this weaker, so the excuse is gone and the bug is open.
 
 **Cost.** Events that really were incomplete, in the blocks in doubt, end as dead time and are not quarantined. A store that is party to a doubt takes no writes for one round after each start.
 

@@ -49,8 +49,12 @@ func TestAMaskedLaneHasNoSayInIDsOrDeadTime(t *testing.T) {
 }
 
 func TestOnlyTheNoiseOfAMaskedLaneIsDropped(t *testing.T) {
-	for share, parts := range map[uint64]int{2: 1, 64: 2} {
-		m := &merger{boards: 2}
+	for _, c := range []struct {
+		share  uint64
+		cutOff bool
+		parts  int
+	}{{2, false, 1}, {64, false, 2}, {2, true, 2}} {
+		m, share, parts := &merger{boards: 2, cutOff: c.cutOff}, c.share, c.parts
 		for b, share := range []uint64{64, share} {
 			memory, err := ring.Private(1 << 20)
 			must(t, err)

@@ -40,6 +40,8 @@ type merger struct {
 	patience time.Duration
 	// restarted means that the run began before this process.
 	restarted bool
+	// cutOff means that no dispatcher has lately called, so an unmask would go unheard.
+	cutOff bool
 
 	head  eventindex.Head
 	lanes []*lane // by board
@@ -78,7 +80,7 @@ func (m *merger) mask(changes []api.MaskChange, firstBoard int) {
 			fed += own
 		}
 		l.masked = own == 0 && all > 0
-		l.noisy = l.masked && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
+		l.noisy = l.masked && !m.cutOff && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
 	}
 	m.unfedMasked = all > 0 && all < m.boards && fed == all
 }

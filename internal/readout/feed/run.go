@@ -159,7 +159,7 @@ func (r *run) advance(pressed bool) {
 	if !r.heedStop() {
 		return
 	}
-	if r.heedMasks != nil {
+	if r.merger.cutOff = !r.standing.Reached; r.heedMasks != nil {
 		r.heedMasks(&r.merger)
 	}
 	r.merger.advance(r.now, pressed, func(s step) bool {
