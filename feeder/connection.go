@@ -250,7 +250,7 @@ func (c *connection) next() (kind uint32, next board.Mark, packets []packet) {
 func (f *feeder) firstAfter(r *Run, id uint64) int {
 	return sort.Search(len(f.kept), func(i int) bool {
 		p := &f.kept[i]
-		return p.run.startUnixNs > r.startUnixNs || p.run == r && p.End > id
+		return p.run.order > r.order || p.run == r && p.End > id
 	})
 }
 

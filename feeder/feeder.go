@@ -128,9 +128,10 @@ type feeder struct {
 	ring *ring.Ring
 	file *os.File
 
-	mu      sync.Mutex
-	runs    []*Run // that the readout may still ask for, oldest first
-	changed chan struct{}
+	mu       sync.Mutex
+	runs     []*Run // that the readout may still ask for, oldest first
+	admitted int    // how many runs there have been
+	changed  chan struct{}
 	// kept lists the packets in the ring. It is used only over TCP, where this process frees them itself.
 	kept []packet
 	// serial counts the packets, which take the lanes in turn. Only the writer uses it.
@@ -208,21 +209,24 @@ func (f *feeder) update(change func()) {
 // admit returns the run that a welcome names. It ends the run before, which
 // lasts until this one starts, and forgets any that the readout no longer names.
 // It returns nil for a run that is older than one of the feeder's own, as from a readout with an old disk.
+//
+// A start alone does not show which run is newer, since the clocks may have been set back. Nor does a number, since a new site begins at 1.
 func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, named []*Run) *Run {
-	f.forget(func(r *Run) bool { return r.startUnixNs < w.StartUnixNs && !slices.Contains(named, r) })
-	if at := slices.IndexFunc(f.runs, func(r *Run) bool { return r.startUnixNs == w.StartUnixNs }); at >= 0 {
-		return f.runs[at]
+	at := slices.IndexFunc(f.runs, func(r *Run) bool { return r.startUnixNs == w.StartUnixNs })
+	if at < 0 {
+		if slices.ContainsFunc(f.runs, func(r *Run) bool { return w.Run <= r.Number && (w.StartUnixNs < r.startUnixNs || status.Ended != 0) }) {
+			return nil
+		}
+		next := f.newRun(w, status, settings)
+		for _, r := range f.runs {
+			r.lengthNs = min(r.lengthNs, max(int64(next.Start.Sub(r.Start)), 0))
+			r.stopIfLongEnough()
+		}
+		at, f.runs = len(f.runs), append(f.runs, next)
 	}
-	if slices.ContainsFunc(f.runs, func(r *Run) bool { return r.startUnixNs > w.StartUnixNs }) {
-		return nil
-	}
-	for _, r := range f.runs {
-		r.lengthNs = min(r.lengthNs, max(w.StartUnixNs-r.startUnixNs, 0))
-		r.stopIfLongEnough()
-	}
-	r := f.newRun(w, status, settings)
-	f.runs = append(f.runs, r)
-	return r
+	welcomed := f.runs[at]
+	f.forget(func(r *Run) bool { return r.order < welcomed.order && !slices.Contains(named, r) })
+	return welcomed
 }
 
 // hear takes a readout's status of a run.

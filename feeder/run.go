@@ -35,6 +35,7 @@ type Run struct {
 
 	feeder      *feeder
 	startUnixNs int64
+	order       int             // among the feeder's runs
 	live        context.Context // ends when the run takes no more
 	stop        context.CancelFunc
 
@@ -93,8 +94,9 @@ func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *
 	now := time.Now() // Start gets its monotonic reading, so that a step of the clock does not move the beam
 	r := &Run{
 		Number: w.Run, Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
-		feeder: f, startUnixNs: w.StartUnixNs, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
+		feeder: f, startUnixNs: w.StartUnixNs, order: f.admitted, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
 	}
+	f.admitted++
 	r.live, r.stop = context.WithCancel(context.Background())
 	return r
 }

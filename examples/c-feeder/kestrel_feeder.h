@@ -58,6 +58,7 @@ struct kestrel_run {
   uint64_t dropped;  // the events that found the ring full
 
   // The rest is the header's own.
+  int64_t began; // start on the monotonic clock, so that a step of the wall clock does not move the beam
   int64_t event_ns, sent_ns;
   uint64_t marked_id, next_id, blocks, next_block, *boundaries;
   uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
@@ -100,7 +101,7 @@ static inline int64_t kestrel_clock(clockid_t clock) {
 
 // kestrel_now is the present as beam time, but no later than the run's end.
 static inline int64_t kestrel_now(const struct kestrel_run *r) {
-  int64_t now = kestrel_clock(CLOCK_REALTIME) - r->start;
+  int64_t now = kestrel_clock(CLOCK_MONOTONIC) - r->began;
   return now < r->length_ns ? now : r->length_ns;
 }
 
@@ -272,20 +273,21 @@ static inline struct kestrel_run *kestrel_run(struct kestrel_feeder *f) {
 }
 
 static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct kestrel_welcome *w) {
-  int kept = 0; // earlier runs that the readout no longer names are over
-  for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) {
-    int64_t before = w->start - r->start;
-    if (before > 0 && before < r->length_ns) r->length_ns = before;
-    if (before <= 0 || (r->welcomed && !r->ended)) f->runs[kept++] = *r;
+  int at = 0, kept = 0;
+  while (at < f->run_count && (uint64_t)f->runs[at].start != w->start) at++;
+  // A run with a higher number is newer whatever its start, since the clocks may have been set back.
+  if (at > 0 && at == f->run_count && w->run <= f->runs[at - 1].number && (w->start < (uint64_t)f->runs[at - 1].start || w->status.ended)) return;
+  int64_t began = (int64_t)w->start - kestrel_clock(CLOCK_REALTIME) + kestrel_clock(CLOCK_MONOTONIC);
+  for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) { // earlier runs that the readout no longer names are over
+    if (at == f->run_count && began - r->began < r->length_ns) r->length_ns = began > r->began ? began - r->began : 0;
+    if (r >= f->runs + at || (r->welcomed && !r->ended)) f->runs[kept++] = *r;
     else free(r->boundaries);
   }
-  struct kestrel_run *r = f->runs;
-  for (f->run_count = kept; r < f->runs + kept && (uint64_t)r->start != w->start;) r++;
-  if (r == f->runs + kept) {
-    if (kept > 0 && (uint64_t)r[-1].start > w->start) return; // an older run, from a readout with an old disk
+  struct kestrel_run *r = f->runs + kept - (f->run_count - at);
+  if (r == f->runs + (f->run_count = kept)) {
     kestrel_check(++f->run_count <= KESTREL_MAX_RUNS, "too many runs");
     *r = (struct kestrel_run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .taken_ns = w->status.taken_ns,
-                              .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
+                              .began = began, .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
   }
   r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }

@@ -38,7 +38,8 @@ struct status { uint64_t next_block, taken_ns, taken_id, released_below, stop_bl
 struct welcome { char magic[4]; uint32_t version, run; uint16_t first_board, boards; uint64_t start, block_ns; struct status status; };
 
 // A run has been written up to written_ns, and marked on this connection up to marked_ns.
-struct run { uint32_t number; uint64_t start, block_ns, written_ns, marked_ns, next_block; bool welcomed, ended; };
+// began is start on the monotonic clock, so that a step of the wall clock does not move the beam.
+struct run { uint32_t number; int64_t began; uint64_t start, block_ns, written_ns, marked_ns, next_block; bool welcomed, ended; };
 
 static struct ring *ring;
 static struct run runs[MAX_RUNS]; // oldest first
@@ -54,11 +55,13 @@ static uint64_t setting(const char *name) {
   return strtoull(getenv(name), NULL, 10);
 }
 
-static uint64_t now_ns(void) {
+static int64_t clock_ns(clockid_t clock) {
   struct timespec t;
-  clock_gettime(CLOCK_REALTIME, &t);
-  return t.tv_sec * 1000000000ull + t.tv_nsec;
+  clock_gettime(clock, &t);
+  return t.tv_sec * 1000000000ll + t.tv_nsec;
 }
+
+static int64_t now_ns(void) { return clock_ns(CLOCK_MONOTONIC); }
 
 static uint64_t least(uint64_t a, uint64_t b) { return a < b ? a : b; }
 static uint64_t id_at(uint64_t beam_ns) { return (beam_ns + SPACING_NS - 1) / SPACING_NS; }
@@ -97,11 +100,11 @@ static void write_packet(const struct run *r, uint64_t first, uint32_t events) {
 static void write_beam(void) {
   for (int i = 0; i < run_count; i++) {
     struct run *r = &runs[i];
-    uint64_t until = least(now_ns(), i + 1 < run_count ? runs[i + 1].start : UINT64_MAX);
-    if (r->ended || until <= r->start + r->written_ns) continue;
-    for (uint64_t id = id_at(r->written_ns), end = id_at(until - r->start); id < end; id += PACKET_EVENTS)
+    int64_t now = now_ns(), until = (i + 1 < run_count && runs[i + 1].began < now ? runs[i + 1].began : now) - r->began;
+    if (r->ended || until <= (int64_t)r->written_ns) continue;
+    for (uint64_t id = id_at(r->written_ns), end = id_at(until); id < end; id += PACKET_EVENTS)
       write_packet(r, id, least(PACKET_EVENTS, end - id));
-    r->written_ns = until - r->start;
+    r->written_ns = until;
   }
 }
 
@@ -117,15 +120,17 @@ static void send_marks(int link) {
 }
 
 static void take_welcome(const struct welcome *w) {
-  int kept = 0; // earlier runs that the readout no longer names are over
-  for (int i = 0; i < run_count; i++)
-    if (runs[i].start >= w->start || (runs[i].welcomed && !runs[i].ended)) runs[kept++] = runs[i];
-  struct run *r = runs;
-  for (run_count = kept; r < runs + run_count && r->start != w->start;) r++;
-  if (r == runs + run_count) {
-    if (run_count > 0 && r[-1].start > w->start) return; // an older run, from a readout with an old disk
+  int at = 0, kept = 0;
+  while (at < run_count && runs[at].start != w->start) at++;
+  // A run with a higher number is newer whatever its start, since the clocks may have been set back.
+  if (at > 0 && at == run_count && w->run <= runs[at - 1].number && (w->start < runs[at - 1].start || w->status.ended)) return;
+  for (int i = 0; i < run_count; i++) // earlier runs that the readout no longer names are over
+    if (i >= at || (runs[i].welcomed && !runs[i].ended)) runs[kept++] = runs[i];
+  struct run *r = runs + kept - (run_count - at);
+  if (r == runs + (run_count = kept)) {
     check(++run_count <= MAX_RUNS, "too many runs");
     *r = (struct run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .written_ns = w->status.taken_ns};
+    r->began = (int64_t)w->start - clock_ns(CLOCK_REALTIME) + now_ns();
   }
   r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->marked_ns = w->status.taken_ns;
 }
@@ -170,7 +175,7 @@ int main(void) {
   memcpy(ring->magic, "KRNG", 4), ring->version = 1, ring->size = size;
 
   struct pollfd link = {.fd = -1, .events = POLLIN};
-  for (uint64_t seen = now_ns(); now_ns() < seen + AWAY_S * 1000000000ull;) {
+  for (int64_t seen = now_ns(); now_ns() < seen + AWAY_S * 1000000000ll;) {
     if (link.fd < 0) link.fd = attach(file);
     if (link.fd >= 0) seen = now_ns();
     if (poll(&link, 1, TICK_MS) > 0 && !receive(link.fd)) close(link.fd), link.fd = -1, usleep(TICK_MS * 1000);

@@ -1,5 +1,16 @@
 // Checks the C header against a ring that no readout takes from. It exits 0 if the check that its argument names holds.
+#define clock_gettime stepped_clock
 #include "../../examples/c-feeder/kestrel_feeder.h"
+#undef clock_gettime
+
+int clock_gettime(clockid_t clock, struct timespec *t);
+static int step_s;
+
+int stepped_clock(clockid_t clock, struct timespec *t) {
+  int failed = clock_gettime(clock, t);
+  t->tv_sec += clock == CLOCK_REALTIME ? step_s : 0;
+  return failed;
+}
 
 int main(int argc, char **argv) {
   struct kestrel_feeder *f = kestrel_open();
@@ -23,6 +34,15 @@ int main(int argc, char **argv) {
     struct iovec payload = {"payload", 8};
     bool written = kestrel_mark(f, r, 0, 7) && kestrel_event(f, r, 7, 1, &payload) && kestrel_mark(f, r, r->block_ns, 8 | 1 << 20);
     return !written || !kestrel_event(f, r, 8, r->block_ns, &payload) || r->boundaries[1] != 8 || kestrel_event(f, r, 8, r->block_ns, &payload);
+  }
+  if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
+    f->run_count = 0;
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});
+    step_s = -600, r->welcomed = false;
+    if (kestrel_run(f) != r) return 1;
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 3, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 1000000000});
+    return f->run_count != 1 || r->number != 3;
   }
   bool taken = kestrel_event(f, r, 7, 0, &(struct iovec){calloc(1, 9 << 20), 9 << 20});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;

@@ -201,6 +201,9 @@ func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
 		if ref.Default {
 			return lg.OfferMenu(c.who, version, now)
 		}
+		if err := lg.AwaitClock(now); err != nil {
+			return api.Menu{}, err
+		}
 		return lg.SwitchMenu(c.who, version, now)
 	})
 }

@@ -163,6 +163,9 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 		changes = append(changes, "algorithm "+failing+" keeps failing")
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+		if err := lg.AwaitClock(now); err != nil {
+			return api.Menu{}, err
+		}
 		return lg.SwitchLines(c.who, from.Version, toStore(to), successors, failing, strings.Join(changes, "; "), now)
 	})
 }

@@ -73,6 +73,9 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 		inForce, _ := lg.Menu("") // StartRun reports that there is none
 		switch {
 		case request.Next:
+			if err := lg.AwaitClock(now); err != nil {
+				return api.Run{}, err
+			}
 		case !named && request.External && !request.DefaultMenu && !lg.MenuChosen():
 			return api.Run{}, errNoMenuChosen
 		case named || inForce.Version == checked.Version && version != checked.Version: // in the second case runnable has stored the menu again, under a new version

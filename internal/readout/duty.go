@@ -121,7 +121,7 @@ func (d *duty) answer(call *wire.Call) (status wire.Status) {
 	d.act(func(f *follower.Follower, now time.Time) { status = f.Answer(now, call) })
 	for i := range status.Fills {
 		if h := d.buffers(status.Fills[i].Number); h != nil {
-			h.SetClock(status.Fills[i].Clock)
+			h.SetClock(status.Fills[i].Clock.Beam)
 		}
 		if load := &status.Fills[i].Load; *load != (wire.Load{}) {
 			load.Processor, load.HeldUp = d.strain.Read()

@@ -10,6 +10,30 @@ After the clocks were set, a new leader or dispatcher put commands that far ahea
 
 **Test.** `TestADispatcherWhoseClockWasSteppedTakesTheBeamTimeFromTheReadouts`, `TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher` and `TestEventsAreSpilledByTheirTrueAgeOnceTheClockIsSet`.
 
-**Cost.** Calls and reports have one more number. A step of under 3 s can still delay a command by as much. If the dispatcher and most readouts all restart after a step, nobody knows the old time.
+**Cost.** Calls and reports have one more number.
 
 **What did not work.** I first let two readings that agreed set the clock. In the simulation, reports that had been held up alike set the leader's clock back, and commands began in the past. It now takes five in quick succession.
+
+## Small steps, and steps back while feeders lag
+
+**Found by** the second tester of clients' records, by reading. A step under the slack of 2 or 3 s stayed, and moved stops, menus and masks by as much. While feeders lagged, a clock that had been set back was the one nearer to the marks, so it spread, and a stop cut off events.
+
+**Cause.** The marks cannot say whose clock is right.
+
+**Fix.** Each reading says how long ago a wall clock was read for it. One that goes back to the fill's start outranks a later one, is followed to 0.1 s beyond the message's delay, and is handed on, so it outlives every process that had it. The marks decide only where no reading outranks the other, as when a machine boots with a wrong clock after a power cut.
+A new leader also holds `menu switch`, `run next` and masks until a report has borne out its clock. Before, those of its first second went by the stepped one.
+
+**Tests.** `TestAStopLandsAtItsRequestAfterAStepOfTheClock`, `TestAFillsFirstDatingOutlivesEveryProcessThatHadIt`, `TestAClockFollowsTheDatingThatGoesBackToTheFillsStart` and `TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut`. In `stop_after_a_small_step.py` the fill ended 2.0 s after the command, and now ends after 0.5 s, as with no step.
+
+**Cost.** One more number in calls and reports (wire version 4). After an election those commands wait for one report, or for 2 s if no dispatcher runs.
+
+**What is left.** If the dispatcher and all readouts restart together after a step, no process that they hear has the old time. Keeping it on the readouts' disks would help only until a machine reboots, and was not built.
+
+**A wrong guess.** Letting the older dating always win. After a power cut, the first node to boot would then impose its clock, however wrong.
+
+## Feeders
+
+A feeder ordered fills by their starts. After a step back, one that had missed a fill's end took the next for an older one, and ignored it. The readout ordered a ring's packets in the same way.
+A higher number now makes a fill the newer. The C header and the example also took beam time from the wall clock, so any step moved their beam; they now date a fill once, as the Go package does. A driver gets this when it is compiled again.
+
+**Tests.** `TestAFeederThatMissedAFillsEndJoinsTheNextAfterTheClocksWereSetBack`, and the check `clock` in `feeder/testdata/header.c`.

@@ -19,7 +19,8 @@ const (
 	// mostTimesRate is the multiple of the known rate above which a rate is taken for a jump of the counter.
 	// Too low a guess is harmless: a mask begins no earlier than its command.
 	mostTimesRate = 16
-	// clockSlack is by how much the ledger's beam time may differ from the dispatcher's, whose reports can be slow.
+	// clockSlack is by how much the ledger's beam time may differ from the dispatcher's, whose reports can be slow,
+	// if that does not outrank it.
 	clockSlack = 3 * time.Second
 )
 
@@ -85,6 +86,17 @@ func (sd *schedules) frontIsFresh(f *fill) bool {
 	return sd.now.Sub(f.start)-time.Duration(f.front.BeamNs) <= frontIsFresh
 }
 
+// AwaitClock returns ErrAgain, for up to frontPatience after an election, until the dispatcher has borne out this
+// leader's beam time. Call it before a command that is placed by that time, since the clock may have been stepped.
+func (sd *schedules) AwaitClock(now time.Time) error {
+	for _, f := range sd.fills.open() {
+		if c := &f.front.clock; !f.Stop && !c.Checked && now.Sub(c.Dated) < frontPatience {
+			return ErrAgain
+		}
+	}
+	return nil
+}
+
 // AwaitFront returns ErrAgain, for up to frontPatience, while the dispatcher has not lately reported the beam's
 // position and rate, as after an election. Call it before MaskBoards, since the rate may have changed since the last
 // report. It does not wait for a fill that is stopping, whose last slices would meanwhile be built without the mask.
@@ -101,5 +113,5 @@ func (sd *schedules) AwaitFront(now time.Time) error {
 			return ErrAgain
 		}
 	}
-	return nil
+	return sd.AwaitClock(now)
 }

@@ -56,13 +56,13 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 	r.pass(time.Minute)
 	start := r.fills.get(1).start
 	for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
-		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: clock + 1e11}}, r.clock)
 		r.must(err)
 	}
 	for range 6 { // two dispatchers take turns, and each report takes 4 s
 		r.pass(2 * time.Second)
 		clock := int64(r.clock.Sub(start) - 4*time.Second)
-		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock}}, r.clock)
+		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: clock + 1e11}}, r.clock)
 		r.must(err)
 	}
 	if off := r.fills.get(1).start.Sub(start); off != 0 {
@@ -92,5 +92,26 @@ func TestAJumpOfTheCounterDoesNotPutOffAMask(t *testing.T) {
 	}
 	if ahead := r.mask(1, true).FromID - nextID; ahead > 1000 {
 		t.Errorf("the mask is %d events ahead of the beam", ahead)
+	}
+}
+
+func TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut(t *testing.T) {
+	for _, step := range []time.Duration{0, 1500 * time.Millisecond, 10 * time.Minute, -10 * time.Minute} {
+		r := newRig(t, 2)
+		r.must(r.AwaitClock(r.clock))
+		r.pass(time.Minute)
+		start := r.fills.get(1).start
+		r.elect()
+		f := r.fills.get(1)
+		f.start = start.Add(-step) // as a load dates it after the step
+		reports := 0
+		for ; r.AwaitClock(r.clock) != nil; reports++ {
+			r.pass(250 * time.Millisecond)
+			clock := int64(r.clock.Sub(start))
+			r.report(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
+		}
+		if !f.start.Equal(start) || reports > 5 || step == 0 && reports > 1 {
+			t.Errorf("after a step of %v and %d reports, its beam time is off by %v", step, reports, start.Sub(f.start))
+		}
 	}
 }

@@ -71,7 +71,8 @@ func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, 
 
 // noteFront records the dispatcher's position and the readouts that it skips.
 func (en *endings) noteFront(f *fill, report api.BlockReport) {
-	f.start = f.front.clock.Start(en.now, f.start, time.Duration(report.Front.ClockNs), time.Duration(report.Front.BeamNs), clockSlack)
+	reading := api.ClockReading{Beam: time.Duration(report.Front.ClockNs), Age: time.Duration(report.Front.ClockAgeNs)}
+	f.start = f.front.clock.Start(en.now, f.start, reading, time.Duration(report.Front.BeamNs), clockSlack)
 	if report.Front.BeamNs >= f.front.BeamNs {
 		f.front.advance(report.Front, en.now)
 	}

@@ -80,6 +80,7 @@ func (rc *runControl) beginFill(who string, request api.StartRun, notReady error
 		origin:   origin{Token: request.Token, StartedBy: who, Absent: rc.members.indexes(site.Readout, false)},
 		Schedule: rc.schedules.first(),
 	})
+	f.front.clock.Checked = true // this leader has dated it
 	rc.fills.save(f)
 	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", f.Number, menu.Version))
 	rc.orders.revise()

@@ -88,7 +88,7 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 		p.asked = append(p.asked, t.id)
 		about := wire.FillCall{
 			FillID: t.id, StopBlock: t.stop, HoldBlock: t.hold, FromBlock: t.vote.Wanted(), Count: count,
-			Tenure: l.tenure, KnownMasks: len(t.ordered.Masks), KnownMenus: t.ordered.MenuChanges(), Clock: now.Sub(t.start),
+			Tenure: l.tenure, KnownMasks: len(t.ordered.Masks), KnownMenus: t.ordered.MenuChanges(), Clock: t.at(now),
 		}
 		if !call.Brief {
 			about.Released, about.GivenUp = t.released, l.session.givenUp(t)

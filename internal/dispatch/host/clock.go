@@ -7,26 +7,38 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// clockSlack is by how much a dispatcher's beam time may differ from the readouts'.
+// clockSlack is by how much a dispatcher's beam time may differ from the readouts', if theirs does not outrank it.
 const clockSlack = 2 * time.Second
 
-// setClock dates a fill by the median of the readouts' clocks, if that is truer than this node's own. All that was timed
-// by the old one starts again.
+// dating is when a fill began by one process's clock, and when a wall clock was read for that. Both are on this process's monotonic clock.
+type dating struct{ start, dated time.Time }
+
+func (d dating) at(now time.Time) api.ClockReading {
+	return api.ClockReading{Beam: now.Sub(d.start), Age: now.Sub(d.dated)}
+}
+
+// setClock dates a fill by the readouts' clocks, if they are truer than this node's own. All that was timed by the old
+// one starts again.
 func (l *lead) setClock(now time.Time, t *tracker) {
-	truer := func(f *follower) bool {
-		return !f.start.IsZero() && f.Counts() && api.ClockIsTruer(now.Sub(f.start), now.Sub(t.start), time.Duration(f.BeamNs), clockSlack)
-	}
-	var dated []*follower
-	for i := range t.readouts {
-		if truer(&t.readouts[i]) {
-			dated = t.datedReadouts()
-			break
+	own, was := t.at(now), t.start
+	outranks := func(f *follower) bool { return f.at(now).Outranks(own, time.Duration(f.BeamNs)) }
+	nearer := func(f *follower) bool { return f.at(now).NearerToMarks(own, time.Duration(f.BeamNs), clockSlack) }
+	if f := t.medianClock(outranks); f != nil {
+		if off := t.start.Sub(f.start); off < -api.ClockTolerance || off > api.ClockTolerance+f.answeredIn {
+			t.start = f.start
+		}
+		if l.informed && f.answeredIn <= api.ClockTolerance {
+			t.dated = f.dated
+		}
+	} else if t.medianClock(nearer) != nil {
+		if f := t.medianClock(func(*follower) bool { return true }); nearer(f) {
+			t.start = f.start
 		}
 	}
-	if len(dated) == 0 || !truer(dated[len(dated)/2]) {
+	if t.start.Equal(was) {
 		return
 	}
-	if t.start = dated[len(dated)/2].start; t.hold == 0 {
+	if t.hold == 0 {
 		t.stopping = nil
 	}
 	if t == l.session.fill {
@@ -34,13 +46,18 @@ func (l *lead) setClock(now time.Time, t *tracker) {
 	}
 }
 
-// datedReadouts lists the readouts that count and have told their clocks, with the furthest clock first.
-func (t *tracker) datedReadouts() (dated []*follower) {
+// medianClock returns the readout with the middle clock, of those that count, have told theirs and pass a test. It
+// returns nil if there is none.
+func (t *tracker) medianClock(passes func(*follower) bool) *follower {
+	var dated []*follower
 	for i := range t.readouts {
-		if f := &t.readouts[i]; !f.start.IsZero() && f.Counts() {
+		if f := &t.readouts[i]; !f.start.IsZero() && f.Counts() && passes(f) {
 			dated = append(dated, f)
 		}
 	}
+	if len(dated) == 0 {
+		return nil
+	}
 	slices.SortFunc(dated, func(a, b *follower) int { return a.start.Compare(b.start) })
-	return dated
+	return dated[len(dated)/2]
 }

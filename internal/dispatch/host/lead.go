@@ -49,8 +49,8 @@ type tracker struct {
 	id      wire.FillID
 	ordered *api.OpenRun
 	// late is nil unless the fill has ended in the ledger.
-	late     *api.LateFill
-	start    time.Time // on the monotonic clock
+	late *api.LateFill
+	dating
 	vote     marks.Vote
 	released ids.Set
 	// stop is the latest block at which any readout or dispatcher is known to end the fill, or 0.
@@ -76,7 +76,8 @@ type follower struct {
 	heard           bool
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
-	start           time.Time     // the fill's, by its clock, erring early; zero until it has said
+	dating                        // by its clock; zero until it has said
+	answeredIn      time.Duration // how long that call took, by which the dating may be too early
 	hold            uint64        // the block at whose start it waits for the stop, or 0
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
 }
@@ -114,7 +115,7 @@ func (l *lead) track(now time.Time) {
 	var fills []*tracker
 	follow := func(ordered *api.OpenRun, late *api.LateFill) {
 		id := wire.FillIDOf(&ordered.Run)
-		t := &tracker{id: id, start: ordered.StartOn(now), vote: marks.Vote{Block: ordered.Block}, stamps: newStamps()}
+		t := &tracker{id: id, dating: dating{ordered.StartOn(now), now}, vote: marks.Vote{Block: ordered.Block}, stamps: newStamps()}
 		if i := slices.IndexFunc(l.fills, func(t *tracker) bool { return t.id == id && (t.late == nil) == (late == nil) }); i >= 0 {
 			t = l.fills[i]
 		} else {
@@ -178,7 +179,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	s, f := wire.FillStatus{FillProgress: wire.FillProgress{Ended: t.late != nil}}, &t.readouts[readout]
 	if i := slices.IndexFunc(status.Fills, func(s wire.FillStatus) bool { return s.FillID == t.id }); i >= 0 {
 		if s = status.Fills[i]; !called.IsZero() {
-			f.start = called.Add(-s.Clock)
+			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
 	}
 	if !f.heard && f.Counts() {

@@ -62,7 +62,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 	v := &t.vote
 	report := api.BlockReport{
 		Run: t.id.Number, Total: v.Wanted(),
-		Front: api.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS, ClockNs: int64(now.Sub(t.start))},
+		Front: api.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS, ClockNs: int64(now.Sub(t.start)), ClockAgeNs: int64(now.Sub(t.dated))},
 	}
 	if t == l.session.fill {
 		report.Skipped = l.node.Health(now).Skipped

@@ -81,6 +81,9 @@ func (w *world) orderNextRun() {
 	request := api.StartRun{Token: fmt.Sprint(shifterName, w.random.Uint64()), Next: true}
 	given := w.now
 	w.shift("run next", func(l *ledger.Ledger, now time.Time) error {
+		if err := l.AwaitClock(now); err != nil {
+			return err
+		}
 		run, err := l.StartRun(shifterName, request, nil, now)
 		if err == nil {
 			w.checker.notPast(fmt.Sprintf("run %d", run.Number), run.Start, given)
@@ -126,6 +129,9 @@ func menuSchedules(l *ledger.Ledger) (changes []api.MenuChange) {
 
 func (w *world) menuCommand(who, version string) command {
 	return func(l *ledger.Ledger, now time.Time) error {
+		if err := l.AwaitClock(now); err != nil {
+			return err
+		}
 		before := l.HistoryLen()
 		inForce := slices.ContainsFunc(l.Menus(), func(m api.Menu) bool { return m.InForce && m.Version == version })
 		was := menuSchedules(l)

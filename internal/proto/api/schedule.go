@@ -125,6 +125,7 @@ type Front struct {
 	NextID uint64  `json:"next_id"`
 	BeamNs int64   `json:"beam_ns"`
 	Rate   float64 `json:"rate"` // events a second
-	// ClockNs is the beam time by the dispatcher's clock.
-	ClockNs int64 `json:"clock_ns,omitempty"`
+	// ClockNs and ClockAgeNs are the dispatcher's [ClockReading].
+	ClockNs    int64 `json:"clock_ns,omitempty"`
+	ClockAgeNs int64 `json:"clock_age_ns,omitempty"`
 }

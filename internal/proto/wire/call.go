@@ -104,7 +104,7 @@ type FillCall struct {
 	Tenure                 uint64
 	KnownMasks, KnownMenus int
 	// Clock is the beam time by the dispatcher's clock.
-	Clock time.Duration
+	Clock api.ClockReading
 }
 
 // Status answers a Call.
@@ -129,7 +129,7 @@ type FillStatus struct {
 	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
 	Synced, Unsaved bool
 	// Clock is the beam time by the readout's own clock, which no step of the wall clock has moved since it took the fill.
-	Clock time.Duration
+	Clock api.ClockReading
 	// Missed lists the changes that another dispatcher may have begun later than the orders say.
 	Missed []Missed
 }
@@ -190,7 +190,7 @@ func (c *Call) Append(dst []byte) []byte {
 		b = appendNumbers(b, bit(c.Brief), bit(c.Informed), bit(c.Hurried), bit(c.Outvoted), uint64(len(c.Fills)))
 		for i := range c.Fills {
 			f := &c.Fills[i]
-			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock))
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = f.GivenUp.Append(f.Released.Append(b))
 		}
 		return b
@@ -206,7 +206,7 @@ func DecodeCall(body []byte) (c Call, err error) {
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		c.Fills = append(c.Fills, FillCall{
 			FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), WrongHead: f.Number(),
-			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: time.Duration(f.Number()), Released: f.set(), GivenUp: f.set(),
+			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(),
 		})
 	}
 	return c, errors.Join(f.err(), err)
@@ -219,7 +219,7 @@ func (s *Status) Append(dst []byte) []byte {
 		b = appendNumbers(b, uint64(max(s.Quiet, 0)), bit(s.Left), uint64(len(s.Fills)))
 		for i := range s.Fills {
 			f := &s.Fills[i]
-			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock), uint64(len(f.Missed)))
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age), uint64(len(f.Missed)))
 			for _, missed := range f.Missed {
 				b = appendNumbers(b, bit(missed.Menu), uint64(missed.Change), missed.Until)
 			}
@@ -238,7 +238,7 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	s.Epoch, s.Orders, err = f.orders()
 	s.Quiet, s.Left = f.duration(), f.flag()
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
-		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag(), Clock: time.Duration(f.Number())})
+		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag(), Clock: f.clock()})
 		fill := &s.Fills[len(s.Fills)-1]
 		for n := f.Length(); n > 0 && !f.Bad; n-- {
 			fill.Missed = append(fill.Missed, Missed{f.flag(), f.count(), f.Number()})
@@ -265,6 +265,10 @@ func appendClaim(dst []byte, c Claim) []byte {
 
 func (f *fields) claim() Claim {
 	return Claim{Candidate{f.flag(), f.count()}, f.count(), Standing(f.UpTo(uint64(Sound))), Lacks{f.count(), f.flag(), f.flag()}}
+}
+
+func (f *fields) clock() api.ClockReading {
+	return api.ClockReading{Beam: time.Duration(f.Number()), Age: time.Duration(f.Number())}
 }
 
 func (f *fields) fillNumber() uint32 { return uint32(f.UpTo(1<<32 - 1)) }

@@ -25,7 +25,7 @@ import (
 )
 
 // Version is the protocol's version. Both ends must have the same.
-const Version = 3
+const Version = 4
 
 // MaxFrameBytes bounds a frame's body.
 const MaxFrameBytes = 16 << 20

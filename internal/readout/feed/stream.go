@@ -103,7 +103,12 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 	}
 	start := st.run.Start.UnixNano()
 	covered := func(h *board.PacketHead) bool {
-		return h.StartUnixNs == start && h.First < below || h.StartUnixNs < start && (beamNs > 0 || f.streamOfPacket(h) == nil)
+		if h.StartUnixNs == start {
+			return h.First < below
+		} else if f.streamOfPacket(h) != nil { // starts are out of order if the clocks have been set back
+			return h.Run < st.run.Number && beamNs > 0
+		}
+		return h.StartUnixNs < start || h.Run < st.run.Number
 	}
 	for f.ctx.Err() == nil {
 		p := f.ring.next(covered, f.passOver)

@@ -8,7 +8,8 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// clockSlack is by how much a readout's beam time may differ from the dispatcher's. Events are spilled by their age, so it is small.
+// clockSlack is by how much a readout's beam time may differ from the dispatcher's, if that does not outrank it.
+// Events are spilled by their age, so it is small.
 const clockSlack = 500 * time.Millisecond
 
 // beamClock dates one fill on the monotonic clock.
@@ -17,14 +18,14 @@ type beamClock struct {
 	heard api.HeardClock
 }
 
-// beamTime is a fill's beam time by the clock, given the dispatcher's reading or 0, and the readout's newest mark.
-func (f *Follower) beamTime(now time.Time, fill *Fill, reading time.Duration, headNs int64) time.Duration {
+// beamTime is a fill's beam time by the clock, given the dispatcher's reading if there is one, and the readout's newest mark.
+func (f *Follower) beamTime(now time.Time, fill *Fill, reading api.ClockReading, headNs int64) api.ClockReading {
 	id := wire.FillIDOf(&fill.Run)
 	if f.clocks[id] == nil {
 		maps.DeleteFunc(f.clocks, func(id wire.FillID, _ *beamClock) bool { return f.state.fill(id.Number) == nil })
-		f.clocks[id] = &beamClock{start: fill.StartOn(now)}
+		f.clocks[id] = &beamClock{start: fill.StartOn(now), heard: api.HeardClock{Dated: now}}
 	}
 	c := f.clocks[id]
 	c.start = c.heard.Start(now, c.start, reading, time.Duration(headNs), clockSlack)
-	return now.Sub(c.start)
+	return api.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
 }

@@ -6,19 +6,18 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
 func TestAFeederThatMissedAFillsEndJoinsTheNextAfterTheClocksWereSetBack(t *testing.T) {
-	var stays bool
 	withRig(t, func(r *rig) {
 		r.write(100, 104)
 		r.HangUp()
 		time.Sleep(time.Second)
 		r.Welcome(api.Run{Number: 4, Start: r.settings.Start.Add(-10 * time.Minute), Block: r.Block}, board.Status{})
 		synctest.Wait()
-		stays = r.live.Err() == nil
+		if r.live.Err() == nil {
+			t.Error("the feeder takes the new fill for an old one, and stays in the last")
+		}
 	})
-	openbug.Expect(t, stays, "the feeder takes the new fill for an old one, and stays in the last")
 }

@@ -1,0 +1,54 @@
+package host
+
+import (
+	"testing"
+	"time"
+)
+
+// dateAnew dates the dispatcher's fill as a takeover does after a step of the wall clock.
+func (r *rig) dateAnew(step time.Duration) *tracker {
+	fill := r.machines[r.dispatchers()[0]].lead.fills[0]
+	fill.dating = dating{fill.start.Add(-step), r.now}
+	return fill
+}
+
+func TestAStopLandsAtItsRequestAfterAStepOfTheClock(t *testing.T) {
+	for name, c := range map[string]struct{ step, marksLag time.Duration }{
+		"a small step forward":              {1500 * ms, 0},
+		"a step back while the feeders lag": {-8 * time.Second, 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSite(t, 3, 2)
+			r.startRun()
+			r.run(1200 * ms)
+			for _, m := range r.machines[:3] {
+				m.stalled = true
+			}
+			r.run(c.marksLag)
+			r.dateAnew(c.step)
+			r.run(100 * ms)
+			r.stopRun()
+			r.run(3 * time.Second)
+			if want := 2 + uint64(c.marksLag/time.Second); r.stopBlock(0) != want {
+				t.Errorf("the stop is at block %d, and belongs at %d", r.stopBlock(0), want)
+			}
+		})
+	}
+}
+
+func TestAFillsFirstDatingOutlivesEveryProcessThatHadIt(t *testing.T) {
+	r := newSite(t, 3, 2)
+	run := r.startRun()
+	r.run(3 * time.Second)
+	r.kill(r.dispatchers()[0])
+	r.run(3 * time.Second)
+	for i := range 3 {
+		r.kill(i)
+		r.start(i)
+	}
+	r.run(3 * time.Second)
+	fill := r.dateAnew(700 * ms)
+	if r.run(time.Second); fill.start.Sub(run.Start).Abs() > 10*ms {
+		t.Errorf("the beam time is off by %v", run.Start.Sub(fill.start))
+	}
+}
