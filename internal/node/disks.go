@@ -105,17 +105,32 @@ func hostOf(address string) string {
 	return host
 }
 
-// formerSelf returns the listed store on another host that claims the only store's folder here, if that has segments.
-// Such a folder is one machine's own, so that machine's old address has probably gone to another.
-func (d disks) formerSelf(n site.Node) (site.Node, bool) {
-	if served := d.served(); len(served) == 1 && d.has(served[0], storeSegments) {
-		for _, other := range d.Of(d.role) {
-			if _, ran := d.indexAt[other.DataAddr()]; ran && other.Host != n.Host {
-				return other, true
-			}
-		}
+// formerSelves returns the listed stores on another host that claim folders here, if they are all on one host and some
+// have segments. Such a folder is one machine's own, so that machine's old address has probably gone to another.
+func (d disks) formerSelves(n site.Node) []site.Node {
+	others := slices.DeleteFunc(slices.Clone(d.Of(d.role)), func(other site.Node) bool {
+		_, ran := d.indexAt[other.DataAddr()]
+		return !ran || other.Host == n.Host
+	})
+	if slices.ContainsFunc(others, func(other site.Node) bool { return other.Host != others[0].Host }) ||
+		!slices.ContainsFunc(others, func(other site.Node) bool { return d.has(d.indexAt[other.DataAddr()], storeSegments) }) {
+		return nil
 	}
-	return site.Node{}, false
+	return others
+}
+
+// readdressedError tells how to give a machine's records its new address.
+func (d disks) readdressedError(n site.Node, former []site.Node, fresh int) error {
+	var renames []string
+	for _, was := range former {
+		now := was
+		if now.Host = n.Host; len(d.served()) == 1 {
+			now = n
+		}
+		renames = append(renames, addressFile(d.Site, was)+" to "+addressFile(d.Site, now))
+	}
+	return fmt.Errorf("no store has run at %s, and %s has data of stores that last ran on %s, which the site file still lists. If this machine had that address, "+
+		"rename %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, former[0].Host, strings.Join(renames, ", and "), d.folder(fresh))
 }
 
 // storeIndex chooses the folder of the store at n's address. A folder with data decides. For an empty
@@ -133,7 +148,7 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 	full := slices.DeleteFunc(slices.Clone(strays), func(index int) bool { return !d.has(index, storeSegments) })
 	joined := d.neighbours(n, strays, true)
 	dropped := slices.DeleteFunc(d.neighbours(n, full, false), func(index int) bool { return slices.Contains(joined, index) })
-	former, readdressed := d.formerSelf(n)
+	former := d.formerSelves(n)
 	switch _, unmade := os.Stat(d.folder(fresh)); {
 	case ran && d.has(last, storeSegments):
 		return last, nil
@@ -150,12 +165,11 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 		return strays[0], nil
 	case ran:
 		return last, nil
-	case unmade != nil && readdressed:
-		return 0, fmt.Errorf("no store has run at %s, and the only store in %s last ran at %s, which the site file still lists. If this machine had that address, "+
-			"rename %s to %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, former.DataAddr(), addressFile(d.Site, former), addressFile(d.Site, n), d.folder(fresh))
 	case unmade != nil && len(full) > 0:
 		return 0, fmt.Errorf("no store has run at %s, and %s has data of stores %v, which the site file does not claim. If one of them is this store, "+
 			"write its number in %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, strays, addressFile(d.Site, n), d.folder(fresh))
+	case unmade != nil && len(former) > 0:
+		return 0, d.readdressedError(n, former, fresh)
 	}
 	return fresh, nil
 }
@@ -210,11 +224,15 @@ func lockDisks(s *site.Site) (*os.File, error) {
 	if err := durable.MakeDir(s.Dir, 0o750); err != nil {
 		return nil, err
 	}
-	folder, err := os.Open(s.Dir)
+	return lockFolder(s.Dir, 0)
+}
+
+func lockFolder(path string, flags int) (*os.File, error) {
+	folder, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|flags); err != nil {
 		return nil, errors.Join(os.NewSyscallError("flock", err), folder.Close())
 	}
 	return folder, nil
@@ -228,7 +246,7 @@ func addressFile(s *site.Site, n site.Node) string {
 // another machine's or another process's, must not claim a folder for it.
 func recordOwnAddress(s *site.Site, n site.Node) error {
 	if old, _ := os.ReadFile(addressFile(s, n)); n.Role == site.Farm || string(old) == fmt.Sprintln(n.Index) {
-		return recordJoined(s, n)
+		return errors.Join(recordJoined(s, n), forgetOtherAddresses(s, n))
 	}
 	listener, err := link.ListenTCP(n.DataAddr())
 	if err != nil {
@@ -251,7 +269,24 @@ func formerDir(s *site.Site, n site.Node) string {
 // recordAddress notes that n runs at its address.
 func recordAddress(s *site.Site, n site.Node) error {
 	path, text := addressFile(s, n), fmt.Sprintln(n.Index)
-	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640), recordJoined(s, n))
+	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640), recordJoined(s, n), forgetOtherAddresses(s, n))
+}
+
+// forgetOtherAddresses removes the records of the addresses that a store has left, since those may go to other machines.
+func forgetOtherAddresses(s *site.Site, n site.Node) (err error) {
+	if n.Role != site.Store {
+		return nil
+	}
+	d, folder := readDisks(s, n.Role), filepath.Join(s.Dir, addressFolder)
+	if own, recorded := d.indexAt[n.DataAddr()]; !recorded || own != n.Index {
+		return nil
+	}
+	for address, index := range d.indexAt {
+		if name := string(n.Role) + "@" + address; index == n.Index && address != n.DataAddr() {
+			err = errors.Join(err, os.Remove(filepath.Join(folder, name)), os.RemoveAll(filepath.Join(folder, joinedPrefix+name)), durable.SyncDir(folder))
+		}
+	}
+	return err
 }
 
 // recordJoined notes whether a store runs without an entry in the site file.

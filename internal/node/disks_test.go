@@ -3,10 +3,12 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // listing is a site whose nodes of one role share a folder, and are on hosts with these names.
@@ -170,5 +172,75 @@ func TestAMachineWhoseAddressHasGoneToAnotherStoreDoesNotStartEmpty(t *testing.T
 	}
 	if got, err := Recognize(s, n); err != nil || got.Index != 0 {
 		t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
+	}
+}
+
+// pairs is a site with two stores on each of some hosts.
+func pairs(dir, hosts string) *site.Site {
+	s := &site.Site{Dir: dir}
+	for _, host := range strings.Fields(hosts) {
+		for port := range 2 {
+			s.Nodes = append(s.Nodes, site.Node{Role: site.Store, Index: len(s.Nodes), Host: host, Port: 1 + port})
+		}
+	}
+	return s
+}
+
+func TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty(t *testing.T) {
+	was := pairs(t.TempDir(), "a b")
+	fillStore(t, was, was.Nodes[0])
+	fillStore(t, was, was.Nodes[1])
+	s := pairs(was.Dir, "moved a")
+	for i, n := range s.Nodes[:2] { // the operator renames one file at a time
+		got, err := Recognize(s, n)
+		if err == nil {
+			t.Fatalf("%s starts empty, as %s", n.DataAddr(), got.Name())
+		}
+		advice := regexp.MustCompile(`rename (\S+) to (\S+)[,.] `).FindStringSubmatch(err.Error())
+		if advice == nil || os.Rename(advice[1], advice[2]) != nil {
+			t.Fatalf("the refusal is no help: %v", err)
+		}
+		if got, err := Recognize(s, n); err != nil || got.Index != i {
+			t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
+		}
+	}
+}
+
+func TestAnAddressThatStoresHaveLeftMayGoToAnotherMachine(t *testing.T) {
+	dir := t.TempDir()
+	for _, hosts := range []string{"a b", "moved b", "moved a"} {
+		s := pairs(dir, hosts)
+		for i, n := range s.Nodes[:2] {
+			got, err := Recognize(s, n)
+			if err != nil || got.Index != i {
+				t.Fatalf("in %q, %s is %s, %v", hosts, n.DataAddr(), got.Name(), err)
+			}
+			fillStore(t, s, got)
+		}
+	}
+}
+
+func TestAStoresFolderHasOneProcessAtATime(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "127.0.0.1")
+	was.Credentials = filepath.Join(was.Dir, "credentials")
+	if err := credentials.Create(was.Credentials); err != nil {
+		t.Fatal(err)
+	}
+	fillStore(t, was, was.Nodes[0])
+	first, err := Start(was, was.Nodes[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := listing(was.Dir, site.Store, "127.0.0.2")
+	s.Credentials = was.Credentials
+	if second, err := Start(s, s.Nodes[0]); err == nil {
+		t.Errorf("a second process runs in %s: %v", second.Dir, second.Close())
+	}
+	if err := first.Close(); err != nil {
+		t.Fatal(err)
+	}
+	again, err := Start(was, was.Nodes[0])
+	if err != nil || again.Close() != nil {
+		t.Errorf("once the first has ended: %v", err)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -42,7 +44,7 @@ type Env struct {
 // Start prepares this process to be node n, under the number that its disk has. Until Close it writes the node's
 // metrics to its folder, and a CPU profile to the folder that KESTREL_PROFILE
 // names, if any. KESTREL_LOG may be "json", or a level such as "debug".
-func Start(s *site.Site, n site.Node) (Env, error) {
+func Start(s *site.Site, n site.Node) (_ Env, err error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return Env{}, os.NewSyscallError("getrlimit", err)
@@ -71,9 +73,15 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 		Boot:     uint64(time.Now().UnixMicro()),
 	}
 	e.FormerDir = formerDir(s, n)
-	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
-		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
+	leave, err := e.enterFolder()
+	if err != nil {
+		return Env{}, err
 	}
+	defer func() {
+		if err != nil {
+			leave()
+		}
+	}()
 	if err := recordOwnAddress(s, n); err != nil { // a full disk must not keep a store down
 		e.Log.Warn("cannot record which node runs at this address", "error", err)
 	}
@@ -86,11 +94,43 @@ func Start(s *site.Site, n site.Node) (Env, error) {
 	}
 	stopMetrics, stopServing := e.startMetricsFile(), e.serveProfiles()
 	e.close = sync.OnceValue(func() error {
+		defer leave()
 		e.Control.Close()
 		stopServing()
 		return errors.Join(stopMetrics(), stopProfile())
 	})
 	return e, nil
+}
+
+// enterFolder makes the node's folder. A store takes it only with its disk mounted, and keeps others out until it leaves.
+func (e Env) enterFolder() (leave func(), _ error) {
+	var points mountPoints
+	if e.Node.Role == site.Store {
+		var err error
+		if points, err = readMountPoints(); err != nil {
+			e.Log.Warn("cannot tell whether the store's disk is mounted", "error", err)
+		} else if err := checkMounted(e.Site, e.Node, points); err != nil {
+			return nil, err
+		}
+	}
+	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
+		return nil, fmt.Errorf("folder of %s: %w", e.Node.Name(), err)
+	}
+	if e.Node.Role != site.Store {
+		return func() {}, nil
+	}
+	lock, err := lockFolder(e.Dir, unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("%s is already in use by a running store; stop that one first", e.Dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("folder of %s: %w", e.Node.Name(), err)
+	}
+	if points != nil {
+		if err := noteMount(e.Site, e.Node, points); err != nil { // credentials may well be read-only
+			e.Log.Info("cannot note in every place where the store's disk is mounted", "error", err)
+		}
+	}
+	return func() { _ = lock.Close() }, nil // only locked
 }
 
 // Close writes the last metrics and finishes the profile.

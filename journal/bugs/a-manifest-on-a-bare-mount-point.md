@@ -19,5 +19,4 @@ The earlier manifest, on the real disks, was deleted because the ledger had no r
 
 **Cost.** After all stores have changed their disks, up to 196,608 blocks stay in control's database until they are whole again. Members' and volumes' records have one more field each.
 
-**Not covered.** What was written while the disks were missing lies under the mount points, and counts as destroyed until it is copied onto the disks.
-That includes the manifest of undamaged blocks that were first filed then, if every store had been through a repair without its disk. Their archives are kept.
+What was written while the disks were missing stayed under the mount points, until [a later fix](a-store-writes-under-its-mount-point.md) kept stores from starting there.

@@ -16,4 +16,4 @@ A machine's first store was retired, and its entry went from `nodes: 2` to `node
 
 **Cost.** Those refusals. A wiped store takes up a folder that an unlisted neighbour has left with segments in it, so remove such folders.
 
-**Not covered.** A machine with several stores whose address goes to another listed machine.
+A machine with several stores whose address goes to another is [a later fix](an-address-is-handed-on.md).

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/durable"
+)
+
+// A bare mount point looks like a disk that was replaced. But what a store writes there is hidden once the real disk is
+// mounted. So a store notes, off its disk, where that is mounted, and starts there again only on a mounted disk.
+
+const (
+	// mountNotePrefix begins the name of a file whose text is the mount point of a store's disk.
+	mountNotePrefix = "mount-v1-"
+	// mountedMark is a file with the same text in the folder on that disk. It goes along if the files are moved off the disk.
+	mountedMark = "mounted-v1"
+)
+
+// mountPoints is the paths at which file systems are mounted.
+type mountPoints []string
+
+func readMountPoints() (mountPoints, error) {
+	table, err := os.ReadFile("/proc/self/mountinfo")
+	return parseMountPoints(string(table)), err
+}
+
+func parseMountPoints(table string) (points mountPoints) {
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+	for line := range strings.Lines(table) {
+		if fields := strings.Split(line, " "); len(fields) > 4 {
+			points = append(points, unescape.Replace(fields[4]))
+		}
+	}
+	return points
+}
+
+// under returns the mount point of the file system that a path is on.
+func (points mountPoints) under(path string) string {
+	point := "/"
+	for _, p := range points {
+		if len(p) > len(point) && within(path, p) {
+			point = p
+		}
+	}
+	return point
+}
+
+// within reports whether a path, which need not exist, leads into a folder.
+func within(path, folder string) bool {
+	path, _ = filepath.Abs(path) // empty if the working folder is gone
+	for rest := ""; path != filepath.Dir(path); path, rest = filepath.Dir(path), filepath.Join(filepath.Base(path), rest) {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = filepath.Join(resolved, rest)
+			break
+		}
+	}
+	relative, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// mountNotes is where a store's notes may be. The second serves if the site's whole folder is on the disk: no node starts
+// without credentials. Other machines may see that one too, so it is named by the address.
+func mountNotes(s *site.Site, n site.Node) []string {
+	return []string{
+		filepath.Join(s.Dir, addressFolder, mountNotePrefix+n.Name()),
+		filepath.Join(s.Credentials, mountNotePrefix+filepath.Base(addressFile(s, n))),
+	}
+}
+
+// checkMounted refuses a store whose folder lies under the bare mount point of its disk.
+func checkMounted(s *site.Site, n site.Node, points mountPoints) error {
+	mark, _ := os.ReadFile(filepath.Join(s.NodeDir(n), mountedMark)) // a bare mount point has none
+	var bare string
+	var notes []string
+	for _, note := range mountNotes(s, n) {
+		text, _ := os.ReadFile(note) // most stores have none
+		if point := strings.TrimSuffix(string(text), "\n"); point != "" && string(text) != string(mark) && !slices.Contains(points, point) && within(s.NodeDir(n), point) {
+			bare, notes = point, append(notes, note)
+		}
+	}
+	if bare == "" {
+		return nil
+	}
+	return fmt.Errorf("%s keeps its data on a disk at %s, and none is mounted there. Mount it, or an empty one if it is lost. To run with no disk there, remove %s",
+		n.Name(), bare, strings.Join(notes, " and "))
+}
+
+// noteMount records where a store's disk is mounted, in each place that is not on that disk.
+func noteMount(s *site.Site, n site.Node, points mountPoints) (err error) {
+	point := points.under(s.NodeDir(n))
+	for _, note := range mountNotes(s, n) {
+		if !within(note, point) {
+			err = errors.Join(err, ensureFile(note, point+"\n"), ensureFile(filepath.Join(s.NodeDir(n), mountedMark), point+"\n"))
+		} else if _, missing := os.Stat(note); !errors.Is(missing, fs.ErrNotExist) {
+			err = errors.Join(err, os.Remove(note))
+		}
+	}
+	return err
+}
+
+// ensureFile writes a file unless it has that text already.
+func ensureFile(path, text string) error {
+	if old, err := os.ReadFile(path); err == nil && string(old) == text {
+		return nil
+	}
+	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, []byte(text), 0o640))
+}

@@ -1,0 +1,17 @@
+# Stores started empty when their machine's address went to another
+
+A machine with several stores got a new address, and the site file gave its old one to another machine. Its stores started on new folders, beside their data.
+
+**Found by** reading, after an [earlier fix](a-store-starts-empty-beside-its-machines-data.md) for machines with one store. `address_is_handed_on.py` then showed it: 50 of 74 saved events could be read.
+
+**Cause.** The machine's record of addresses gave the folders to the old address, which was still listed. That record was never removed, so the same happened if the address was handed on in a later edit.
+
+**Fix.**
+
+- A store that runs at a new address removes the records of its earlier ones.
+- If all the folders that other listed addresses claim are claimed by one other host, a store at a new address refuses to start empty, and names every file to rename.
+- A store locks its folder. By reading, a second process under a new address could have shared it with the first.
+
+**Tests.** `TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty`, `TestAnAddressThatStoresHaveLeftMayGoToAnotherMachine`, `TestAStoresFolderHasOneProcessAtATime`.
+
+**Cost.** That refusal, also for a new store in a folder that two hosts share. Making its folder lets it start.
