@@ -170,7 +170,7 @@ func (od *orders) late() (late []api.LateFill, lost []uint32) {
 		if f.Last != nil {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}
-		l.Released = min(l.End, *cmp.Or(f.Released, &l.End))
+		l.Released, l.AtBoundary = min(l.End, *cmp.Or(f.Released, &l.End)), f.EndsAtBoundary
 		late = append(late, l)
 	}
 	return late, lost

@@ -193,6 +193,10 @@ func (v *Vote) End(ballots []*Ballot) (consistent bool) {
 			return true
 		}
 	}
+	if !v.Ended { // the last boundary may outvote a readout too
+		v.findOutvoted(ballots)
+		nextID, _ = endOf(ballots)
+	}
 	// A boundary stands even if one readout alone has marked it, since the ledger may have the block before.
 	nextID = max(nextID, v.Boundaries[min(last, v.Wanted())])
 	switch {

@@ -45,6 +45,8 @@ type LateFill struct {
 	// Blocks is the number of blocks with which the fill ended. They hold the IDs below End.
 	Blocks uint64 `json:"blocks"`
 	End    uint64 `json:"end"`
+	// AtBoundary means that the last of those blocks has its full length.
+	AtBoundary bool `json:"at_boundary,omitempty"`
 	// Every ID below Released has a result on two stores.
 	Released uint64 `json:"released"`
 }

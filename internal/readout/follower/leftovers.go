@@ -72,14 +72,18 @@ func (f *Follower) maskedAstray(late *api.LateFill) bool {
 	return false
 }
 
-// ranAhead reports whether the readout's event counter was past a fill's end before the fill's last block began. The
+// ranAhead reports whether the readout's event counter was past a fill's end at the fill's last boundary, or before. The
 // counter is then wrong, and its IDs belong to no collision.
 func (f *Follower) ranAhead(late *api.LateFill) bool {
 	if late.Blocks == 0 {
 		return false
 	}
-	own, _ := f.Buffers.Progress(late.Number, late.Blocks-1, 1)
-	first, reached := own.Boundary(late.Blocks - 1)
+	last := late.Blocks - 1
+	if late.AtBoundary {
+		last++
+	}
+	own, _ := f.Buffers.Progress(late.Number, last, 1)
+	first, reached := own.Boundary(last)
 	return first > late.End || !reached && own.NextID > late.End
 }
 

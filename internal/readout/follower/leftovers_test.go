@@ -29,3 +29,22 @@ func TestAFillThatARecoveryHasLostIsLetGo(t *testing.T) {
 		}
 	}
 }
+
+// pastTheEnd is a buffer whose second boundary is at ID 100.
+type pastTheEnd struct{ unreleased }
+
+func (pastTheEnd) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
+	return wire.FillProgress{NextID: 100, Filled: 100, BeamNs: int64(time.Second), Ended: true, Boundaries: []uint64{0, 100}}, true
+}
+
+func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
+	for _, atBoundary := range []bool{false, true} {
+		run := api.Run{Number: 2, Start: time.Now(), Block: time.Second}
+		f := New(run.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
+		f.Obey(api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
+		f.Obey(api.Orders{Version: 2, Run: &run, Late: []api.LateFill{{OpenRun: api.OpenRun{Run: run}, Blocks: 1, End: 10, Released: 10, AtBoundary: atBoundary}}})
+		if state, _ := f.State(); (len(state.Fills) == 0) != atBoundary {
+			t.Errorf("the fill ended at a boundary: %v; the readout holds %+v", atBoundary, state.Fills)
+		}
+	}
+}
