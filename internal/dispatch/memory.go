@@ -26,6 +26,7 @@ type readoutLoad struct {
 	Load
 	events       uint64 // from Oldest to the head
 	heard, since time.Duration
+	changed      time.Duration // when it last said something new
 	// paced is when it last had a backlog from feeders that can wait, for which it reports an age and no fill.
 	paced   time.Duration
 	spilled bool // its spill has been seen to take events
@@ -61,7 +62,7 @@ func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
 		r.paced = now
 	}
 	if r.heard = now; l != r.Load {
-		r.Load, r.events = l, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
+		r.Load, r.changed, r.events = l, now, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
 		r.spilled = r.spilled || l.SpillFill > 0 && l.SpillFill < spillFull
 	}
 }
@@ -102,10 +103,18 @@ func (d *Dispatcher) survey(now time.Duration) {
 			continue
 		}
 		s.lagged = s.lagged || behind && !s.held && d.capacity.blocked < t.Park
-		if r.MemoryFill > fullest {
+		if r.MemoryFill > fullest && !d.outdated(now, r, behind) {
 			fullest, m.room, m.oldest = r.MemoryFill, float64(r.events)/r.MemoryFill, r.Oldest
 		}
 	}
+}
+
+// outdated reports whether a readout's last word is too old to name dead time by. One that no longer answers goes on
+// spilling by itself. And if no slice gets through either, it would not hear of the dead time, which would only add to what it loses.
+func (d *Dispatcher) outdated(now time.Duration, r *readoutLoad, behind bool) bool {
+	lately := d.timing.Buffer / 8
+	spilling := d.config.SpillBytes > 0 && r.SpillFill < spillFull && !behind && !d.spills.held
+	return now-r.changed > lately && (spilling || d.capacity.blocked > lately)
 }
 
 // inMemoryFrom is the first ID that is still live: its memory will run out unless it is built.
