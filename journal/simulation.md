@@ -279,8 +279,8 @@ The scripts were played with 500 further seeds each, and four failed: [two of a 
 
 | Script and seed | What happened |
 |---|---|
-| `a-mask-is-ordered-before-it-is-mirrored`, 1283 | A readout that had just been masked ended one block after the other |
-| `a-stop-does-not-wait-for-a-readout-that-is-cut-off`, 1081 | Two events were given up, with a slow farm and a readout cut off, though the spill had room. Not explained |
+| `a-mask-is-ordered-before-it-is-mirrored`, 1283 | A readout that had just been masked ended one block after the other. [Fixed](bugs/a-stop-behind-a-masked-readout.md) |
+| `a-stop-does-not-wait-for-a-readout-that-is-cut-off`, 1081 | Two events were given up, with a slow farm and a readout cut off, though the spill had room. [Fixed](bugs/a-silent-readouts-last-word.md) |
 
 ## Wrong turns
 

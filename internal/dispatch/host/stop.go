@@ -37,6 +37,13 @@ func (l *lead) mayEnd(now time.Time, t *tracker, readout int) bool {
 	return f.Counts() && (!f.Early || now.Sub(l.began) > l.stuckAfter())
 }
 
+// abreast reports whether a readout is in step, and its marks are moving beside the rest. A stop leaves such a readout
+// time to hear of it even if it has no say, since the events that it took past the stop would be in no other.
+func (l *lead) abreast(now time.Time, t *tracker, readout int) bool {
+	f := &t.readouts[readout]
+	return f.heard && !f.Outvoted && !l.stuck(now, t, readout) && time.Duration(f.BeamNs-t.vote.BeamNs).Abs() <= l.stuckAfter()
+}
+
 // chooseStop turns control's request to stop, or the feeders' end, into a block that no readout has passed.
 //
 // It takes two steps, since a readout cannot go back from a mark, nor go on from an end. First each readout
@@ -56,8 +63,8 @@ func (l *lead) stopAtHolds(now time.Time, t *tracker) {
 	var latest uint64
 	for i := range t.readouts {
 		switch f := &t.readouts[i]; {
-		case !f.Counts():
-		case !l.mayEnd(now, t, i) || f.hold == 0 && !f.Ended && now.Sub(l.peers[i].heard) <= l.stuckAfter():
+		case !f.Counts() && !l.abreast(now, t, i):
+		case f.Counts() && !l.mayEnd(now, t, i) || f.hold == 0 && !f.Ended && now.Sub(l.peers[i].heard) <= l.stuckAfter():
 			return
 		default:
 			latest = max(latest, f.hold)
@@ -99,6 +106,9 @@ func (l *lead) reached(now time.Time, t *tracker) (reached time.Duration, known 
 	for i := range t.readouts {
 		f, silent := &t.readouts[i], l.silent(now, i)
 		if !f.Counts() {
+			if l.abreast(now, t, i) {
+				reached = max(reached, time.Duration(f.BeamNs))
+			}
 			continue
 		} else if !f.heard && !silent || !l.mayEnd(now, t, i) {
 			return 0, false
