@@ -73,4 +73,4 @@ Masks still go by the marks. Control cannot know the ID of a time that has no ma
 | A counter that lagged by more than the buffer was awaited for ever, since its marks moved | It counts as stuck | |
 | A run never ended: the last live readout marked blocks, and the count at its end took them back | A run ends no earlier than a boundary that any readout marked | Having the ledger stretch a short block, which could strand results |
 
-With control down too, a minority of readouts that has no more than half of the farm still has dead time. It cannot tell that from being cut off.
+With control down too, a minority of readouts that has no more than half of the farm had dead time, since it could not tell that from being cut off. [That was taken up later](bugs/a-minority-of-readouts.md).

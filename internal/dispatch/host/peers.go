@@ -221,11 +221,11 @@ func (l *lead) balance(now time.Time, t *tracker) (balance int) {
 }
 
 // down reports whether a silent readout is really down, and not in a larger part of a partitioned site that might be
-// running without this dispatcher. It is down if most of the farm works for this dispatcher and cannot reach it, or if
-// no builder here can reach it and control has answered since it fell silent.
+// running without this dispatcher. It is down if most of the farm works for this dispatcher and cannot reach it. It is
+// also down if no builder here can reach it, and its own machine or control has answered since it fell silent.
 func (l *lead) down(readout int) bool {
 	s := l.session
-	return 2*(s.said-s.reaching[readout]) > len(l.node.Farm) || s.said > 0 && s.reaching[readout] == 0 && l.outlasted(readout)
+	return 2*(s.said-s.reaching[readout]) > len(l.node.Farm) || s.said > 0 && s.reaching[readout] == 0 && (l.peers[readout].halted || l.outlasted(readout))
 }
 
 // outlasted reports whether control has answered since a readout fell silent.
