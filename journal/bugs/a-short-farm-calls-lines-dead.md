@@ -18,6 +18,15 @@ each four passes, no line is called dead at stage one and nothing is learnt. A l
 
 **Tests.** `TestALineWhosePassesAreParkedUnjudgedIsNotDead` marks 1,686 of 4,096 lines without the fix. `TestASliceInTwoStepsSaysSoAndWhatItPutOff` checks the report.
 
-**Cost.** A line that dies while the farm parks heavily is named only afterwards.
-
 **A wrong guess.** Leaving out every slice that has an unjudged event keeps the bias: with small slices, those that remain are the ones without a pass.
+
+## The alarm was then blind
+
+**Found by** the developer of that fix: a line that died while the farm parked heavily was named only afterwards.
+
+**Fix.** Stage two reports each line's passes in the late stage one. All lines' passes together show the least number of beam events that those stand for, and a line with no pass, prompt or late, in too many is dead (`linerates/late.go`).
+That number is capped by the events that have really come, or one hot line would make the rest seem dead.
+
+**Tests.** `TestALineThatDiesWhileTheFarmParksUnjudgedIsCalledDead`, whose farm now judges a tenth of what it parks, and `TestAHotLinesLatePassesMakeNoOtherDead`.
+
+**What is left.** The alarm is as late as stage two is behind. While stage two is held, nothing has run the line on those events, so nothing can know.

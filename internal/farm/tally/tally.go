@@ -51,7 +51,7 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 }
 
 // StageTwo counts what stage two has decided: the verdicts in after that were not final in before. A late stage one
-// does not count towards the lines' rates, since it is of another time and of the events that were hardest to judge.
+// is counted apart from the lines' rates, since it is of another time and of the events that were hardest to judge.
 func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet) {
 	t := newTally(metrics, m)
 	decided := after.Restrict(before.Select(func(v *parcel.Verdict) bool { return !v.Reason.Final() }))
@@ -59,6 +59,11 @@ func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet)
 		v := &decided.Verdicts[i]
 		parked, _ := before.Find(v.First)
 		addAll(t.failed, v.Failed.Minus(parked.Failed), v.Len())
+		if v.Late && len(v.Boards) == 0 && !v.Passed.Empty() {
+			if addAll(t.late, v.Passed, v.Len()); after.Early {
+				t.events[api.StageOneLateEarly] += int64(v.Len())
+			}
+		}
 		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
 			t.events[api.StageTwoJudged] += int64(v.Len())
 			addAll(t.reached, v.Passed, v.Len())
@@ -73,17 +78,17 @@ func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet)
 
 // tally gathers one sheet's counts, so that the shared instruments are touched once for each.
 type tally struct {
-	metrics                                *telemetry.Set
-	menu                                   *menu.Menu
-	events, passed, reached, fired, failed map[int]int64
-	unexamined                             map[string]uint64 // because of early prescales
+	metrics                                      *telemetry.Set
+	menu                                         *menu.Menu
+	events, passed, late, reached, fired, failed map[int]int64
+	unexamined                                   map[string]uint64 // because of early prescales
 }
 
 func newTally(metrics *telemetry.Set, m *menu.Menu) *tally {
 	if m == nil {
 		m = &menu.Menu{}
 	}
-	return &tally{metrics, m, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, nil}
+	return &tally{metrics, m, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, map[int]int64{}, nil}
 }
 
 func (t *tally) stageOne(v *parcel.Verdict, early bool) {
@@ -118,6 +123,7 @@ func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
 	}
 	t.metrics.AddTally(telemetry.Labelled(api.TallyEvents, version), t.events)
 	t.metrics.AddTally(telemetry.Labelled(api.TallyPassed, version), t.passed)
+	t.metrics.AddTally(telemetry.Labelled(api.TallyLate, version), t.late)
 	t.metrics.AddTally(telemetry.Labelled(api.TallyReached, version), t.reached)
 	t.metrics.AddTally(telemetry.Labelled(api.TallyFired, version), t.fired)
 }

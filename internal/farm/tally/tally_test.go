@@ -47,7 +47,7 @@ func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 		t.Errorf("the counters are\n%v, want\n%v", report.Counters, want)
 	}
 	if want := map[string]telemetry.Tally{
-		"line_passed/v": {0, 7, 1, 20}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
+		"line_passed/v": {0, 7, 1, 20}, "line_late/v": {1, 3}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
 		"menu_events/v": {api.StageOneJudged, 128, api.StageOnePassed, 27, api.StageTwoJudged, 8, api.StageTwoSaved, 5, api.StageOneDeferred, 9},
 	}; !reflect.DeepEqual(report.Tallies, want) {
 		t.Errorf("the tallies are\n%v, want\n%v", report.Tallies, want)

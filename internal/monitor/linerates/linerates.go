@@ -48,6 +48,7 @@ type Meter struct {
 	passed, deferred counts      // by stage one
 	early            counts      // those of judged on which the prescales acted before their lines
 	anyPass, anySave gaps.Series // in the events of stage one, and of stage two
+	late             lateEvidence
 }
 
 // counts is the older and the newer half of the window.
@@ -66,6 +67,7 @@ type line struct {
 	// not judged or learnt from.
 	unfair counts
 	hot    bool
+	lateGap
 }
 
 // Follow switches to another menu. Reports on other menus are ignored from then on.
@@ -98,6 +100,7 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 	m.passed[1] += events[api.StageOnePassed]
 	m.deferred[1] += events[api.StageOneDeferred]
 	m.early[1] += events[api.StageOneEarly]
+	m.hearLate(of(api.TallyLate), events)
 	m.saved[1] += events[api.StageTwoSaved]
 	m.anyPass.Add(events[api.StageOneJudged], events[api.StageOnePassed])
 	m.anySave.Add(events[api.StageTwoJudged], events[api.StageTwoSaved])
@@ -130,6 +133,7 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 		m.anyPass.Since = 0
 	}
 	turn := now.Sub(m.began) >= window
+	m.weighLate(skewed)
 	for i := range m.lines {
 		l := &m.lines[i]
 		if l.Off || c.Lacking || m.early[1] > 0 && !l.protected {
@@ -170,9 +174,12 @@ func (l *line) examined(judged float64) float64 { return judged / float64(max(l.
 // judge finds whether the line is hot or dead, and reports whether it passes far more than it used to.
 func (m *Meter) judge(l *line, skewed bool) (risen bool) {
 	judged, passed := m.judged.sum(), l.passed.sum()
-	if l.DeadAt == 1 && passed > 0 || l.DeadAt == 2 && l.fired.sum() > 0 {
+	if passed > 0 || l.unfair.sum() > 0 {
+		l.lateEvents = 0
+	}
+	if l.DeadAt == 1 && (passed > 0 || l.lateRevived) || l.DeadAt == 2 && l.fired.sum() > 0 {
 		l.Stages[l.DeadAt-1].Resume()
-		l.DeadAt, l.unfair = 0, counts{1, 1} // the window still has part of the gap
+		l.DeadAt, l.unfair, l.lateGap = 0, counts{1, 1}, lateGap{} // the window still has part of the gap
 	}
 	if l.unfair.sum() > 0 {
 		return l.hot
@@ -182,6 +189,8 @@ func (m *Meter) judge(l *line, skewed bool) (risen bool) {
 	switch risen = one.Risen(examined, passed, hotFactor); {
 	case passed == 0 && !skewed && (one.Overdue(examined) || one.Hits == 0 && averagePasses > averageOfDead):
 		l.DeadAt = 1
+	case skewed && l.DeadAt != 1 && l.lateEvents > 0 && one.Overdue(l.examined(l.lateEvents)):
+		l.DeadAt, l.lateDead = 1, true
 	case !risen && l.DeadAt == 0 && l.fired.sum() == 0 && l.Stages[1].Overdue(l.reached.sum()): // what a hot line adds is mostly noise, which stage two rejects
 		l.DeadAt = 2
 	}
@@ -202,7 +211,7 @@ func (m *Meter) Relearn() {
 func (m *Meter) Forget() {
 	for i := range m.lines {
 		l := &m.lines[i]
-		*l.Usual, l.passed, l.reached, l.fired, l.hot = Usual{}, counts{}, counts{}, counts{}, false
+		*l.Usual, l.passed, l.reached, l.fired, l.hot, l.lateGap = Usual{}, counts{}, counts{}, counts{}, false, lateGap{}
 	}
 	*m = Meter{Usual: m.Usual, version: m.version, lines: m.lines, began: m.began}
 }

@@ -18,13 +18,14 @@ const lines, eventsPerS = 4096, 200_000
 // farm reports a menu whose lines pass from 1 event in a million to 1 in 10,000.
 type farm struct {
 	Meter
-	menu   menu.Menu
-	shares []float64
-	saves  map[int]float64 // the share of a line's passes that stage two keeps, if it runs
-	early  bool            // prescales act before their lines
-	putOff bool            // the events that would pass are parked unjudged
-	random *rand.Rand
-	now    time.Time
+	menu       menu.Menu
+	shares     []float64
+	saves      map[int]float64 // the share of a line's passes that stage two keeps, if it runs
+	early      bool            // prescales act before their lines
+	putOff     bool            // the events that would pass are parked unjudged
+	judgedLate float64         // the share of those that stage two then gets to
+	random     *rand.Rand
+	now        time.Time
 }
 
 func newFarm() *farm {
@@ -49,11 +50,14 @@ func (f *farm) draw(mean float64) (n int64) {
 func (f *farm) run(seconds int, c Conditions) map[string]api.LineState {
 	marked := map[string]api.LineState{}
 	for range seconds {
-		var passed, reached, fired telemetry.Tally
+		var passed, late, reached, fired telemetry.Tally
 		var all int64
 		for i, share := range f.shares {
 			n := f.draw(share * eventsPerS)
 			passed, all = append(passed, int64(i), n), all+n
+			if f.judgedLate > 0 {
+				late = append(late, int64(i), f.draw(share*eventsPerS*f.judgedLate))
+			}
 			if saves, runs := f.saves[i]; runs {
 				reached, fired = append(reached, int64(i), n), append(fired, int64(i), f.draw(saves*float64(n)))
 			}
@@ -67,7 +71,7 @@ func (f *farm) run(seconds int, c Conditions) map[string]api.LineState {
 		}
 		f.Hear(map[string]telemetry.Tally{
 			"line_passed/" + f.version: passed, "menu_events/" + f.version: events,
-			"line_reached/" + f.version: reached, "line_fired/" + f.version: fired, "line_passed/other": {0, 1e9},
+			"line_reached/" + f.version: reached, "line_fired/" + f.version: fired, "line_passed/other": {0, 1e9}, "line_late/" + f.version: late,
 		})
 		f.now = f.now.Add(time.Second)
 		f.Tick(f.now, c)

@@ -108,6 +108,7 @@ func (c *Client) Lines(ctx context.Context) ([]LineRate, error) {
 const (
 	TallyPassed  = "line_passed"  // by line: events that it passed in stage one
 	TallyReached = "line_reached" // by line: those of them that stage two has judged
+	TallyLate    = "line_late"    // by line: whole events that were parked unjudged, and that it passed in their late stage one
 	TallyFired   = "line_fired"   // by line: saved events that it fired on
 	TallyEvents  = "menu_events"  // by the indices below
 )
@@ -118,8 +119,9 @@ const (
 	StageOnePassed
 	StageTwoJudged
 	StageTwoSaved
-	StageOneEarly    // those of StageOneJudged on which the prescales acted before their lines
-	StageOneDeferred // events that were parked unjudged, and so are not in StageOneJudged
+	StageOneEarly     // those of StageOneJudged on which the prescales acted before their lines
+	StageOneDeferred  // events that were parked unjudged, and so are not in StageOneJudged
+	StageOneLateEarly // those of TallyLate's events on which the prescales acted before their lines
 )
 
 // Farm nodes compare a sample of events with the sample before, to find boards whose data has died.

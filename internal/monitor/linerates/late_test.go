@@ -1,0 +1,31 @@
+package linerates
+
+import (
+	"reflect"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestALineThatDiesWhileTheFarmParksUnjudgedIsCalledDead(t *testing.T) {
+	f := newFarm()
+	f.run(30, ordinary)
+	share := f.shares[4001]
+	f.early, f.putOff, f.judgedLate, f.shares[4001] = true, true, 0.1, 0
+	if got := f.run(60, ordinary); !reflect.DeepEqual(got, map[string]api.LineState{"line4001": api.LineDead}) {
+		t.Fatalf("marked %v", got)
+	}
+	f.shares[4001] = share
+	if f.run(10, ordinary); len(f.run(200, ordinary)) > 0 {
+		t.Error("a line is marked, though all pass their share of the events that are judged late")
+	}
+}
+
+func TestAHotLinesLatePassesMakeNoOtherDead(t *testing.T) {
+	f := newFarm()
+	f.run(30, ordinary)
+	f.putOff, f.judgedLate, f.shares[0] = true, 1, 0.9
+	if got := f.run(30, ordinary); len(got) > 0 {
+		t.Errorf("marked %d lines", len(got))
+	}
+}
