@@ -117,7 +117,7 @@ var explanations = map[string]string{
 	parcel.DeadTime.String():   "nothing of it survived at the readout, or it was over the limit on an event's size",
 	parcel.Parked.String():     "it is parked, waiting for stage two",
 	parcel.Unjudged.String():   "it is parked, waiting for both stages",
-	parcel.Suspect.String():    "it killed or hung a process, and is waiting to be judged alone",
+	parcel.Suspect.String():    "it killed or hung a process, or made an algorithm panic, and is waiting to be judged again",
 	archive.ReasonInFlight:     "no result for it has been committed yet",
 	archive.ReasonDestroyed:    "its record was destroyed with all its copies",
 }

@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/util/program"
 )
 
-// crashesError ends a task in which these events crashed a judging process, or stand for an algorithm's panics.
+// crashesError ends a task in which these events crashed a judging process, or made an algorithm panic.
 // Another node must confirm them before they count.
 type crashesError []api.EventRef
 
@@ -33,11 +33,10 @@ type judging struct {
 	boards   map[uint32]int // by run
 	verdicts map[api.EventRef]judge.Judged
 	crashes  crashesError
-	panics   map[*menu.Menu]*panics
 }
 
 func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
-	j := &judging{Runner: r, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}, panics: map[*menu.Menu]*panics{}}
+	j := &judging{Runner: r, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
 	undecided, err := j.open(ctx)
 	if err != nil {
 		return api.Commit{}, err
@@ -49,10 +48,7 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 	if err := r.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
 		return api.Commit{}, err
 	}
-	for _, p := range j.panics {
-		j.crashes = append(j.crashes, p.doubted()...)
-	}
-	if slices.ContainsFunc(j.crashes, func(e api.EventRef) bool { return !task.Confirms(e, r.Node.Name()) }) {
+	if !task.ConfirmsAll(j.crashes, r.Node.Name()) {
 		return api.Commit{}, j.crashes
 	}
 	decided, err := j.decide()
@@ -62,7 +58,7 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 	r.count = func() {
 		for i := range decided {
 			r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
-			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], new(decided[i].Final()))
+			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], &decided[i])
 		}
 	}
 	r.enter(api.Writing)
@@ -109,20 +105,23 @@ func (j *judging) produce(ctx context.Context, undecided byRun, add func(judge.C
 		if j.boards[run] == 0 {
 			j.boards[run] = j.sheets[i].Boards(e)
 		}
-		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: j.task.Suspects})
+		v, _ := j.sheets[i].Find(e.ID)
+		alone := j.task.Suspects && v.Failed.Empty() // a panic harms no other event, so it needs no process of its own
+		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: alone})
 	})
 }
 
+// consume takes a verdict. This node's machine may be to blame for a panic, as for a crash, so the event is set aside
+// as a suspect until two nodes agree. Its verdict meanwhile names the lines that failed.
 func (j *judging) consume(judged judge.Judged) {
-	event := refOf(judged)
+	event := api.EventRef{Run: judged.Run, ID: judged.First}
 	j.judged.Add(1)
-	if j.panics[judged.Menu] == nil {
-		j.panics[judged.Menu] = &panics{}
-	}
-	j.panics[judged.Menu].note(judged, j.task)
-	if j.verdicts[event] = judged; judged.Fatal {
+	if judged.Panicked && !j.task.Suspects {
+		judged.Outcome = parcel.Outcome{Reason: parcel.Suspect, Failed: judged.Failed}
+	} else if judged.Panicked || judged.Fatal {
 		j.crashes = append(j.crashes, event)
 	}
+	j.verdicts[event] = judged
 }
 
 func (j *judging) decide() (decided []parcel.Sheet, err error) {

@@ -223,13 +223,14 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	o.expect(1, 11, saved, true, wanted.Bytes(1, 11))
 	o.expect(1, 12, failed, true, nil)
 	o.expect(1, 13, rejected, true, nil)
-	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
+	o.expect(1, 14, parcel.Outcome{Reason: parcel.Suspect, Failed: menutest.Hard.Union(menutest.Soft)}, true, poison.Bytes(1, 14))
 	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
 	o.expect(1, 41, saved, false, wanted.Bytes(1, 41))
-	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Run: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
+	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Run: 1, IDs: ids.Set{span(14, 15)}}, {Run: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
 		t.Errorf("the result holds events %v, and its suspects are %v", o.order, commit.Suspects)
 	}
-	o = n.read(do[api.Commit](n, suspectsOf(commit)))
+	o = n.read(do[api.Commit](n, suspectsOf(commit, api.Crash{EventRef: api.EventRef{Run: 1, ID: 14}, Nodes: []string{"farm-1"}})))
+	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
 	o.expect(2, 1, failed, true, nil)
 	o.expect(2, 5, saved, true, wanted.Bytes(2, 5))
 }
@@ -267,20 +268,6 @@ func TestOneCrashElsewhereSendsNothingToDebug(t *testing.T) {
 	n := start(t)
 	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{4: dud}))))
 	n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
-}
-
-func TestAnAlgorithmThatOnlyPanicsNeedsASecondNodesWord(t *testing.T) {
-	n, poison := start(t), toy{Fault: menutest.Panic}
-	do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: wanted}))))
-
-	task := toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: poison, 5: poison})))
-	first, last := api.EventRef{Run: 1, ID: 3}, api.EventRef{Run: 1, ID: 5}
-	task.Crashes = []api.Crash{{EventRef: last, Nodes: []string{"farm-1"}}}
-	if got := do[api.Failure](n, task).Crashes; !slices.Equal(got, []api.EventRef{first, last}) {
-		t.Errorf("it reported %v; want its first panic, and the one that the other node waits for", got)
-	}
-	task.Crashes[0].EventRef = first
-	do[api.Commit](n, task)
 }
 
 func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {

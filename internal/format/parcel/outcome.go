@@ -10,7 +10,7 @@ type Reason uint8
 const (
 	Unjudged   Reason = iota // parked before stage one had finished
 	Parked                   // waiting for stage two
-	Suspect                  // killed or hung its process, but not often enough for quarantine
+	Suspect                  // killed or hung its process, or made an algorithm panic, but not yet on two nodes
 	Stage1                   // no line passed stage one
 	Stage2                   // no line that passed stage one passed stage two
 	Prescaled                // every stream that selected it dropped it by a declared prescale

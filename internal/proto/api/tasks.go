@@ -91,7 +91,7 @@ type EventRef struct {
 }
 
 // Crash records the nodes on which an event, judged alone in a supervised
-// child, killed that child or passed the CPU limit.
+// child, killed that child or passed the CPU limit, or on which it made an algorithm panic.
 type Crash struct {
 	EventRef
 	Nodes []string `json:"nodes"`
@@ -101,9 +101,16 @@ type Crash struct {
 // now done so on two nodes, and so goes to the debug stream. If any crash is not
 // confirmed, the node calls Fail with every event that crashed.
 func (t *Task) Confirms(event EventRef, node string) bool {
-	return slices.ContainsFunc(t.Crashes, func(c Crash) bool {
-		return c.EventRef == event && (t.OneNode || slices.ContainsFunc(c.Nodes, func(n string) bool { return n != node }))
-	})
+	return t.ConfirmsAll([]EventRef{event}, node)
+}
+
+// ConfirmsAll is Confirms for each of many events.
+func (t *Task) ConfirmsAll(events []EventRef, node string) bool {
+	confirmed := map[EventRef]bool{}
+	for _, c := range t.Crashes {
+		confirmed[c.EventRef] = t.OneNode || slices.ContainsFunc(c.Nodes, func(n string) bool { return n != node })
+	}
+	return !slices.ContainsFunc(events, func(e EventRef) bool { return !confirmed[e] })
 }
 
 // LeaseRequest asks for a task.

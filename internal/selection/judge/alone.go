@@ -14,7 +14,7 @@ const maxBlamelessTries = 3
 // judgeAlone judges one event in a child that has done nothing else, so that only the event can have caused the child's
 // death. If the child dies, it tries again without the instance that the child died in, so that all other lines judge
 // the event as usual. It fails only if children die even when they run no algorithm.
-func judgeAlone(ctx context.Context, config PoolConfig, b Batch, runs *Runs) (_ parcel.Outcome, fatal bool, err error) {
+func judgeAlone(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
 	config.Workers = 1
 	alone, err := newPool(config, 0)
 	if err != nil {
@@ -22,7 +22,7 @@ func judgeAlone(ctx context.Context, config PoolConfig, b Batch, runs *Runs) (_ 
 	}
 	defer func() { err = errors.Join(err, alone.Close()) }()
 	var culprit int
-	b.Skip, b.alone, b.onResult = nil, true, func(_ int, r *result) { culprit, *runs = int(r.culprit), r.runs }
+	b.Skip, b.alone, b.onResult = nil, true, func(_ int, r *result) { culprit, *panicked = int(r.culprit), r.panicked }
 	for blameless := 0; blameless < 2*maxBlamelessTries; {
 		var out [1]parcel.Outcome
 		_, err := alone.Judge(ctx, b, out[:])

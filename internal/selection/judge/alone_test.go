@@ -52,7 +52,7 @@ func init() {
 
 func (r *rig) alone(text string) (parcel.Outcome, bool) {
 	r.menu = menutest.Parse(r.t, "name: m\nstreams: {s: {priority: protected}}\n"+text)
-	outcome, fatal, err := judgeAlone(r.t.Context(), r.config, r.load(toy{}), new(Runs))
+	outcome, fatal, err := judgeAlone(r.t.Context(), r.config, r.load(toy{}), new(bool))
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -129,13 +129,13 @@ func TestStageOneTriesSomeOfItsSuspectsAloneIfTheyKeepComing(t *testing.T) {
 	}
 }
 
-func TestStageOnesInstanceDoesNotVouchForStageTwos(t *testing.T) {
+func TestAPanicUnderStageTwosConstantsIsNoted(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 1})
 	r.menu = menutest.Parse(t, "name: m\nstreams: {s: {priority: protected}}\nstage2_calibration: {fussy_panics: 1}\n"+
 		"lines: [{name: l, stream: s, stage1: [{algorithm: fussy}], stage2: [{algorithm: fussy}]}]")
-	var runs Runs
-	if _, _, err := judgeAlone(t.Context(), r.config, r.load(toy{}), &runs); err != nil || runs.Returned == 0 || runs.Panicked&^runs.Returned == 0 {
-		t.Errorf("got %+v and %v", runs, err)
+	var panicked bool
+	if _, _, err := judgeAlone(t.Context(), r.config, r.load(toy{}), &panicked); err != nil || !panicked {
+		t.Errorf("got %v and %v", panicked, err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -286,7 +287,7 @@ func (c *child) judge(ev *evaluator, s *slot, r *result) (judged *menu.Result) {
 	}
 	judged = ev.StageTwo()
 	c.endStage(r, ev.Work()-work, true, ev.Failures()[len(failures):])
-	r.runs = ev.runs()
+	r.panicked = slices.ContainsFunc(ev.Failures(), func(f menu.Failure) bool { return f.Kind == menu.Panicked })
 	if judged.Reason == parcel.Saved {
 		ev.notePoints(r)
 	}
@@ -308,18 +309,6 @@ func (c *child) endStage(r *result, work uint64, typical bool, failures []menu.F
 	}
 	r.cpu[r.stages], c.stageBegan = c.cpu-c.stageBegan, c.cpu
 	r.stages++
-}
-
-func (ev *evaluator) runs() (runs Runs) {
-	for instance := range ev.Returned {
-		runs.Returned |= 1 << (instance % 64)
-	}
-	for _, f := range ev.Failures() {
-		if f.Kind == menu.Panicked {
-			runs.Panicked |= 1 << (f.Instance % 64)
-		}
-	}
-	return runs
 }
 
 // notePoints collects the plots' values from the tables that the menu has already filled. It runs no algorithm itself,

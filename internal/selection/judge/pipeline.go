@@ -47,18 +47,17 @@ type Judged struct {
 	// Fatal means that an algorithm killed or hung a child that had done nothing else.
 	// The verdict is the one that holds if that algorithm is to blame.
 	Fatal bool
-	Runs
+	// Panicked means that an algorithm panicked on the event. The same holds for the verdict.
+	Panicked bool
 }
-
-// Runs says how the algorithms that ran on an event ended. Each instance has the bit of its number, modulo 64.
-type Runs struct{ Returned, Panicked uint64 }
 
 // Pipeline judges a stream of stored events in bounded memory. It copies each
 // into a chunk in the arena, and keeps several chunks with the pool at once.
 // One goroutine may use it at a time.
 type Pipeline struct {
 	// Isolate makes the pipeline judge an event again, alone, if it kills or holds up its child. Each chunk does so for
-	// one event at a time. Without Isolate, such an event stays Suspect.
+	// one event at a time. Without Isolate, such an event stays Suspect. Its events have been judged before, so only those
+	// that are judged alone count in the metrics.
 	Isolate bool
 	// Progress rises while the pipeline's events are being judged.
 	Progress atomic.Uint64
@@ -189,15 +188,15 @@ func (p *Pipeline) send(ctx context.Context, c *chunk) {
 	if len(c.IDs) == 0 {
 		return
 	}
-	c.done = make(chan error, 1)
-	c.onResult = func(i int, r *result) { c.judged[i].Runs = r.runs }
+	c.done, c.repeated = make(chan error, 1), p.Isolate
+	c.onResult = func(i int, r *result) { c.judged[i].Panicked = r.panicked }
 	go func() {
 		_, err := p.pool.Judge(ctx, c.Batch, c.out)
 		err = errors.Join(err, ctx.Err())
 		for i := range c.out {
 			j := &c.judged[i]
 			if j.Outcome = c.out[i]; err == nil && j.Reason == parcel.Suspect && p.Isolate {
-				j.Outcome, j.Fatal, err = judgeAlone(ctx, p.pool.config, c.part(i, i+1), &j.Runs)
+				j.Outcome, j.Fatal, err = judgeAlone(ctx, p.pool.config, c.part(i, i+1), &j.Panicked)
 			}
 		}
 		c.done <- err

@@ -72,6 +72,7 @@ type Batch struct {
 	Progress *atomic.Uint64
 
 	alone        bool       // the child does nothing else, and gets its full time
+	repeated     bool       // the events have been counted before
 	fatal        parcel.Set // instances that fail without running
 	fingerprints bool       // the IDs name algorithms to take the fingerprints of
 	papers       []int64    // unless empty, the number of a question about each of at most ChunkEvents events
@@ -327,7 +328,9 @@ func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Durati
 			s.widths.read(s.setsOf(i), &out[i], &sets)
 		}
 		cpu, longest, judged = cpu+e.cpu[0]+e.cpu[1], max(longest, e.longest), judged+1
-		p.measures.record(&e.result, b)
+		if b.alone || !b.repeated {
+			p.measures.record(&e.result, b)
+		}
 		if b.onResult != nil {
 			b.onResult(i, &e.result)
 		}

@@ -70,6 +70,6 @@ func (p *Pool) try(next probe) error {
 	}
 	end := table + copy(arena.Bytes[table:], next.fragments)
 	event.Index(arena.Bytes, table, end, next.Run, next.IDs[0], 0, arena.Offsets(0, next.Boards))
-	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(Runs))
+	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(bool))
 	return errors.Join(err, arena.Close())
 }

@@ -188,7 +188,7 @@ type result struct {
 	longest     time.Duration    // of either, before any padding
 	fingerprint uint64
 	noSuchEvent bool // to take the fingerprint on
-	runs        Runs // after both stages
+	panicked    bool // in either stage; set only after both
 	failures    shortList[failure]
 	points      shortList[point]
 }

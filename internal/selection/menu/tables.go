@@ -231,15 +231,6 @@ func (ts *tables) Filled(algorithm int) *trigger.Table {
 	return nil
 }
 
-// Returned yields the instances that have run on the current event and come back.
-func (ts *tables) Returned(yield func(instance int) bool) {
-	for _, t := range ts.ran {
-		if t.algorithm != nil && !yield(t.instance) {
-			return
-		}
-	}
-}
-
 // fill reports whether the table's rows are good. Once the event is known to be
 // needed whole, nothing more is run.
 func (ts *tables) fill(t *table) bool {

@@ -1,0 +1,36 @@
+package stagetwo
+
+import (
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+)
+
+// The node cannot know whether the event or its own machine is to blame.
+func TestAPanicAmongSoundEventsNeedsASecondNodesWord(t *testing.T) {
+	n, poison, event := start(t), toy{Pt: []float64{30}, Fault: menutest.Panic}, api.EventRef{Run: 1, ID: 3}
+	lines := menutest.Hard.Union(menutest.Soft)
+	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: wanted}))))
+	o := n.read(first)
+	o.expect(1, 3, parcel.Outcome{Reason: parcel.Suspect, Failed: lines}, false, poison.Bytes(1, 3))
+	o.expect(1, 4, saved, false, wanted.Bytes(1, 4))
+	for _, task := range []api.Task{suspectsOf(first), suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-0"}})} {
+		if failure := do[api.Failure](n, task); !slices.Equal(failure.Crashes, []api.EventRef{event}) {
+			t.Errorf("one node reported %+v", failure)
+		}
+	}
+	o = n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-1"}})))
+	o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Failed: lines}, false, poison.Bytes(1, 3))
+}
+
+func TestASoundNodeDecidesAnEventOnWhichAnotherPanicked(t *testing.T) {
+	n := start(t)
+	result := n.built(1, 0, span(3, 4), parcel.Suspect, map[uint64]toy{3: wanted})
+	result.Sheet.Verdicts[0].Failed = menutest.Hard
+	task := toJudge(n.put(result))
+	task.Suspects, task.Crashes = true, []api.Crash{{EventRef: api.EventRef{Run: 1, ID: 3}, Nodes: []string{"farm-1"}}}
+	n.read(do[api.Commit](n, task)).expect(1, 3, saved, false, wanted.Bytes(1, 3))
+}
