@@ -10,4 +10,4 @@ Repair filled the buffer under beam, so that one store's reboot caused dead time
 
 **Tests.** `TestUnderBeamRepairLeavesTheBufferItsRoom` and `TestAFullBufferDoesNotStopTheRepairOfArchivesButAFullDiskIsSpared`.
 
-**Cost.** With a deep backlog under beam, parked events can stay on one copy until stage two reaches them or the beam ends. `under_replicated` shows it.
+**Cost.** With a deep backlog under beam, parked events stayed on one copy, [until copies could go beside the buffer](a-deep-backlog-on-one-copy.md).

@@ -71,7 +71,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		deletions: l.deletions, standIns: map[segment.ID]standIn{},
 	}
 	l.repairs = &repairs{
-		txn: l.txn, members: l.members, repairQueue: l.repairQueue, segments: l.segments, deletions: l.deletions, blocks: l.blocks,
+		txn: l.txn, members: l.members, tasks: l.tasks, repairQueue: l.repairQueue, segments: l.segments, deletions: l.deletions, blocks: l.blocks,
 		later: newTimers[*seg](),
 	}
 	l.freeing = &freeing{

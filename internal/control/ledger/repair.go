@@ -23,36 +23,62 @@ const (
 	busyPerTick = 64
 )
 
-// A buffer segment is only waiting for stage two, which ends its danger too. So under beam its copies leave the beam
-// its room: they fill a store's buffer only to these percentages. The first is where prescales would begin, and applies
-// while the other copy is probably intact. The second applies once that copy is known to be lost.
+// Copies of buffer segments leave the beam its room: they fill a store's buffer only to these percentages. The first is
+// where prescales would begin, and applies while the other copy is probably intact. The second applies once that copy is
+// known to be lost. Past them a copy goes beside the buffer, if the disk has room. If it has none, the copy may fill the
+// buffer only while there is no beam, and otherwise stage two ends the segment's danger by taking it first.
 const (
 	spareCopiesPercent = 60
 	lostCopiesPercent  = 80
 )
 
-// hasRoom reports whether a store has room for a copy of the segment.
-func (rp *repairs) hasRoom(st *store, s *seg) bool {
+// place is where a store has room for a copy. The better ones come first.
+type place uint8
+
+const (
+	ordinaryPlace place = iota
+	besideBuffer
+	inBeamsRoom
+	noPlace
+)
+
+func ordinaryUnless(full bool) place {
+	if full {
+		return noPlace
+	}
+	return ordinaryPlace
+}
+
+// placeOn says where a store has room for a copy of the segment.
+func (rp *repairs) placeOn(st *store, s *seg) place {
 	switch {
 	case s.offer != nil: // no room can be freed until it is claimed
-		return true
+		return ordinaryPlace
 	case s.replicaOn(st) != nil: // it takes the place of a damaged copy
-		return !st.room.Failing
+		return ordinaryUnless(st.room.Failing)
 	case s.id.Kind != segment.Buffer:
-		return !st.room.DiskFull
-	case st.room.Full || !rp.underBeam:
-		return !st.room.Full
+		return ordinaryUnless(st.room.DiskFull)
 	}
-	percent, used := int64(spareCopiesPercent), st.room.UsedBytes+s.id.Bytes
+	percent, used, beside := int64(spareCopiesPercent), st.room.UsedBytes+s.id.Bytes, s.id.Bytes
 	if !s.onTwoRacks(func(c replica) bool { return !c.damaged }) {
 		percent = lostCopiesPercent
 	}
 	for _, coming := range st.copying {
-		if coming.id.Kind == segment.Buffer {
+		if coming.copyBeside {
+			beside += coming.id.Bytes
+		} else if coming.id.Kind == segment.Buffer {
 			used += coming.id.Bytes
 		}
 	}
-	return used <= st.room.BufferBytes/100*percent
+	switch {
+	case !st.room.Full && used <= st.room.BufferBytes/100*percent:
+		return ordinaryPlace
+	case !st.room.DiskFull && beside <= st.room.BesideBytes:
+		return besideBuffer
+	case !st.room.Full && !rp.underBeam:
+		return inBeamsRoom
+	}
+	return noPlace
 }
 
 func (rp *repairs) couldUse(st *store, s *seg) bool {
@@ -63,12 +89,12 @@ func (rp *repairs) couldUse(st *store, s *seg) bool {
 	inTheWay := func(c replica) bool {
 		return c.lasting() && (c.store == st || c.store.Node.Rack == st.Node.Rack && s.danger != safe)
 	}
-	return st.takesWrites() && rp.hasRoom(st, s) && !st.isToDelete(s.id) && !slices.ContainsFunc(s.copies, inTheWay)
+	return st.takesWrites() && rp.placeOn(st, s) != noPlace && !st.isToDelete(s.id) && !slices.ContainsFunc(s.copies, inTheWay)
 }
 
 // prefers reports whether store a is a better target for a copy than store b. In order of importance, a good target has
-// not just failed, has room, has a damaged copy to mend in place, is less busy, and is emptier.
-func (s *seg) prefers(a, b *store) bool {
+// not just failed, has room, has a damaged copy to mend in place, has the better place, is less busy, and is emptier.
+func (rp *repairs) prefers(s *seg, a, b *store) bool {
 	switch {
 	case (a == s.refuser) != (b == s.refuser):
 		return b == s.refuser
@@ -77,13 +103,14 @@ func (s *seg) prefers(a, b *store) bool {
 	case (s.replicaOn(a) == nil) != (s.replicaOn(b) == nil):
 		return s.replicaOn(b) == nil
 	}
-	return cmp.Or(cmp.Compare(len(a.copying), len(b.copying)), cmp.Compare(a.room.UsedBytes, b.room.UsedBytes)) < 0
+	return cmp.Or(cmp.Compare(rp.placeOn(a, s), rp.placeOn(b, s)), cmp.Compare(len(a.copying), len(b.copying)), cmp.Compare(a.room.UsedBytes, b.room.UsedBytes)) < 0
 }
 
 // repairs orders the copies and deletions that keep each segment on two racks.
 type repairs struct {
 	*txn
 	members     *members
+	tasks       *tasks
 	repairQueue *repairQueue
 	segments    *segments
 	deletions   *deletions
@@ -119,6 +146,7 @@ func (rp *repairs) step() {
 	for _, s := range busy {
 		rp.repairQueue.review(s)
 	}
+	rp.tasks.reorder()
 	rp.recheckGone()
 	rp.spreadManifests()
 }
@@ -180,12 +208,14 @@ func (rp *repairs) tend(s *seg) bool {
 	default:
 		target := rp.target(s)
 		if target == nil {
+			rp.tasks.hasten(s)
 			rp.postpone(s, rp.now.Add(repairPause))
 			return true
 		}
 		if len(target.copying) >= copiesPerStore {
 			return false
 		}
+		s.copyBeside = rp.placeOn(target, s) == besideBuffer
 		s.orderCopy(target)
 	}
 	return true
@@ -195,7 +225,7 @@ func (rp *repairs) tend(s *seg) bool {
 func (rp *repairs) target(s *seg) *store {
 	var best *store
 	for _, st := range rp.members.stores {
-		if st.live && st.inventoried && rp.couldUse(st, s) && (best == nil || s.prefers(st, best)) {
+		if st.live && st.inventoried && rp.couldUse(st, s) && (best == nil || rp.prefers(s, st, best)) {
 			best = st
 		}
 	}

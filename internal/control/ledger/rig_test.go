@@ -52,7 +52,7 @@ type disk struct {
 type file struct {
 	parts              []api.Part
 	text               []byte // of a manifest
-	described          bool
+	described, beside  bool
 	unsettled, damaged bool
 	rotten             bool    // damaged, and the store does not know yet
 	spoiled            ids.Set // if it is rotten only in the records of these events of run 1
@@ -242,7 +242,7 @@ func (r *rig) nextPage(d *disk, number int) {
 }
 
 func (r *rig) copyTo(d *disk, order api.CopyOrder) {
-	if d.failing || d.next.Room.Full && order.Segment.Kind == segment.Buffer && !order.Unblocks {
+	if d.failing || d.next.Room.Full && order.Segment.Kind == segment.Buffer && !order.Unblocks && !order.Beside {
 		d.next.Failed = append(d.next.Failed, api.CopyFailure{Segment: order.Segment})
 		return
 	}
@@ -268,7 +268,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 				}
 			}
 		default:
-			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true}
+			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, beside: order.Beside}
 			return
 		}
 	}

@@ -15,7 +15,7 @@ func (s *seg) orderCopy(st *store) { s.copier, st.copying = st, append(st.copyin
 func (s *seg) cancelCopy() {
 	if s.copier != nil {
 		s.copier.copying = slices.DeleteFunc(s.copier.copying, func(o *seg) bool { return o == s })
-		s.copier = nil
+		s.copier, s.copyBeside = nil, false
 	}
 }
 
@@ -26,10 +26,12 @@ type seg struct {
 	copies []replica
 	offer  *offer // nil once accepted; nothing is stored before that
 
-	danger   danger
-	queuedAs danger // its entry in the repair queue, if any
-	copier   *store // the store that is making a copy now
-	refuser  *store // the store that last failed to make one
+	danger     danger
+	queuedAs   danger // its entry in the repair queue, if any
+	copyBeside bool   // the copy that is being made is to lie beside the buffer
+	hastened   bool   // repair has found no room for it, so stage two takes it first
+	copier     *store // the store that is making a copy now
+	refuser    *store // the store that last failed to make one
 }
 
 // segRecord is the stored part of a segment. It is kept small, since millions of buffer segments can be waiting. So a

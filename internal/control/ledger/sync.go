@@ -294,7 +294,7 @@ func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
 	sy.filing.orderDraft(st, reply)
 	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
-		reply.Copy = append(reply.Copy, api.CopyOrder{Segment: s.id, From: s.otherHolders(st), Unblocks: s.offer != nil})
+		reply.Copy = append(reply.Copy, api.CopyOrder{Segment: s.id, From: s.otherHolders(st), Unblocks: s.offer != nil, Beside: s.copyBeside})
 	}
 	sy.freeing.orderReplacements(st, reply)
 	if !st.inventoried {

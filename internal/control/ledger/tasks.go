@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"container/heap"
 	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
 )
 
 // task is a segment to judge, or else a block to archive.
@@ -18,7 +21,12 @@ type task struct {
 	stalledAt time.Time
 }
 
-func segmentFirst(a, b *task) bool { return a.seg.Order < b.seg.Order }
+func segmentFirst(a, b *task) bool {
+	if a.seg.hastened != b.seg.hastened {
+		return a.seg.hastened
+	}
+	return a.seg.Order < b.seg.Order
+}
 
 func blockFirst(a, b *task) bool { return a.block.compare(b.block) < 0 }
 
@@ -31,6 +39,21 @@ type tasks struct {
 
 	judges, suspects, archives queue[*task] // oldest first
 	later                      timers[*task]
+	disordered                 bool // judges has a hastened segment out of its place
+}
+
+// hasten has a parked segment judged ahead of the others, from the next call of reorder on.
+func (ts *tasks) hasten(s *seg) {
+	if s.id.Kind == segment.Buffer && s.offer == nil && s.danger != unreachable && !s.hastened {
+		s.hastened, ts.disordered = true, true
+	}
+}
+
+func (ts *tasks) reorder() {
+	if ts.disordered {
+		heap.Init(&ts.judges)
+		ts.disordered = false
+	}
 }
 
 func (ts *tasks) queueOf(j job) *queue[*task] {

@@ -86,6 +86,8 @@ type Room struct {
 	// DiskFull says the same of the other kinds of segment, which lie outside the buffer.
 	DiskFull bool `json:"disk_full,omitempty"`
 	Failing  bool `json:"failing,omitempty"` // the disk has lately refused a write, so it may not be able to seal its open segments
+	// BesideBytes is the disk's room for copies of buffer segments that are not to count as part of the buffer.
+	BesideBytes int64 `json:"beside_bytes,omitempty"`
 }
 
 // Offer says that a sealed segment is synced here, and intact as far as is known.
@@ -190,6 +192,8 @@ type CopyOrder struct {
 	// Unblocks means that the segment's claim, and any that wait for it, need this
 	// copy. No room can be freed without them, so it may pass the buffer's limit.
 	Unblocks bool `json:"unblocks,omitempty"`
+	// Beside means that the copy is to take Room.BesideBytes, and none of the buffer's room.
+	Beside bool `json:"beside,omitempty"`
 	// StripAs asks instead for a new archive of this name, with the same verdicts and no events.
 	StripAs uint64 `json:"strip_as,omitempty"`
 }

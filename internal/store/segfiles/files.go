@@ -4,6 +4,7 @@
 // In the folder of each kind:
 //
 //	ID.seg        sealed; synced before it got this name
+//	ID.seg.beside empty; that segment does not count as part of the buffer
 //	NAME-x.open   a writer's buffer segment; salvaged after a crash
 //	NAME-x.tmp    anything else being written; removed after a crash
 //	*.damaged     an open segment with bad sectors, whose readable parcels were salvaged
@@ -83,6 +84,7 @@ type Files struct {
 
 	mu        sync.Mutex
 	sealed    map[segment.ID]bool
+	beside    map[segment.ID]bool // those of them that lie beside the buffer
 	abandoned []abandoned
 	leftovers []string // that could not be removed
 }
@@ -90,7 +92,7 @@ type Files struct {
 // Open takes stock of a folder. Files that a crash left open wait for Tend.
 func Open(c Config) (*Files, error) {
 	c.Clock = cmp.Or(c.Clock, pace.System)
-	s := &Files{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool)}
+	s := &Files{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool), beside: make(map[segment.ID]bool)}
 	s.room.init(c.BufferBytes, c.Metrics)
 	for kind := segment.Buffer; kind.Valid(); kind++ {
 		if err := s.load(kind.String()); err != nil {
@@ -110,13 +112,14 @@ func (s *Files) load(dir string) error {
 		return err
 	}
 	entries, err := s.FS.List(dir)
+	beside := markedBeside(dir, entries)
 	for _, e := range entries {
 		file := path.Join(dir, e.Name)
 		id, isSealed := sealedAt(file)
 		name, isOpen := parseOpenName(file)
 		switch {
 		case isSealed:
-			s.enter(id)
+			s.enter(id, beside[id])
 			s.Observer.Found(id)
 			if e.Bytes < id.Bytes {
 				s.MarkDamaged(id, cmp.Or(e.Damage, io.ErrUnexpectedEOF))
@@ -129,19 +132,27 @@ func (s *Files) load(dir string) error {
 			s.abandon(abandoned{path: file, opened: file, name: name, fileBytes: e.Bytes, charged: e.Bytes})
 		case path.Ext(file) == scratchSuffix:
 			s.remove(file)
+		case path.Ext(file) == besideSuffix:
 		default:
 			s.Log.Warn("ignoring a file that is no segment", "file", file)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(beside), segment.ID.Compare) {
+		if !s.Has(id) {
+			s.unmarkBeside(id)
 		}
 	}
 	return err
 }
 
 // enter counts a sealed segment, unless it replaces a copy of itself.
-func (s *Files) enter(id segment.ID) {
+func (s *Files) enter(id segment.ID, beside bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.sealed[id] {
-		s.room.count(id.Kind, id.Bytes)
+		if s.room.count(id.Kind, beside, id.Bytes); beside {
+			s.beside[id] = true
+		}
 	}
 	s.sealed[id] = true
 }
@@ -218,9 +229,13 @@ func (s *Files) Delete(id segment.ID, doomed func(segment.ID) bool) error {
 			return err
 		}
 		s.mu.Lock()
+		beside := s.beside[id]
 		delete(s.sealed, id)
+		delete(s.beside, id)
 		s.mu.Unlock()
-		s.room.count(id.Kind, -id.Bytes)
+		if s.room.count(id.Kind, beside, -id.Bytes); beside {
+			s.unmarkBeside(id)
+		}
 	}
 	s.Observer.Deleted(id)
 	return nil

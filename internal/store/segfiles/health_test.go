@@ -28,7 +28,7 @@ func TestArchiveThatFillsTheDiskIsForeseenAFillAhead(t *testing.T) {
 		case !h.Filling && warned > 0:
 			t.Fatalf("the warning ended at %v", at)
 		}
-		s.room.count(segment.Archive, perMinute)
+		s.room.count(segment.Archive, false, perMinute)
 		free = max(0, free-perMinute)
 	}
 	if ahead := full - warned; (ahead - warnAhead).Abs() > 2*time.Minute {

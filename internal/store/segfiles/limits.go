@@ -54,6 +54,8 @@ func CopyPurpose(order api.CopyOrder, has bool) Purpose {
 		return Replacement
 	case order.Unblocks:
 		return Unblocking
+	case order.Beside:
+		return Beside
 	}
 	return Whole
 }

@@ -22,6 +22,8 @@ const (
 	Replacement
 	// Unblocking is a copy without which the ledger cannot count some results. Only the disk bounds its room.
 	Unblocking
+	// Beside is a copy of a buffer segment that takes the disk's room, and not the buffer's.
+	Beside
 )
 
 // ErrEmpty is Seal's answer when a Live segment has no whole parcel.
@@ -87,7 +89,7 @@ func (s *Files) create(kind segment.Kind, name uint64, purpose Purpose) (*OpenSe
 	d.filled = d.ready
 	if kind == segment.Buffer {
 		d.builder.OnSheet = d.parts.add
-		if purpose != Replacement {
+		if purpose != Replacement && purpose != Beside {
 			d.builder.Admit = d.admit
 			err = d.admit(int(d.builder.ID().Bytes), false)
 		}
@@ -293,13 +295,13 @@ func (d *OpenSegment) cutBack(end int64) error {
 func (d *OpenSegment) publish(id segment.ID) string {
 	s := d.files
 	defer s.lock(id)()
-	if d.fail(s.FS.Rename(d.path, Path(id))) != nil {
+	if d.purpose == Beside && d.fail(s.markBeside(id)) != nil || d.fail(s.FS.Rename(d.path, Path(id))) != nil {
 		return d.path
 	}
 	if d.fail(s.FS.SyncDir(id.Kind.String())) == nil {
 		s.room.add(-d.charged)
 		d.charged = 0
-		s.enter(id)
+		s.enter(id, d.purpose == Beside)
 		s.Observer.Sealed(id, d.parts)
 	}
 	return Path(id)

@@ -28,6 +28,7 @@ type room struct {
 	mu sync.Mutex
 	Buffer
 	archived int64 // bytes of results and archives
+	beside   int64 // bytes of the buffer segments that lie beside the buffer
 	space    disk.Space
 	growth   growth
 
@@ -48,12 +49,15 @@ func (r *room) add(bytes int64) {
 }
 
 // count adds a sealed segment's bytes to the totals. They are negative for a segment that is deleted.
-func (r *room) count(kind segment.Kind, bytes int64) {
+func (r *room) count(kind segment.Kind, beside bool, bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if kind == segment.Buffer {
+	switch {
+	case beside:
+		r.beside += bytes
+	case kind == segment.Buffer:
 		r.change(bytes)
-	} else {
+	default:
 		r.archived += bytes
 	}
 }
@@ -137,5 +141,6 @@ func (s *Files) Room() api.Room {
 	room := r.Room()
 	room.Full, room.DiskFull = room.Full || r.failing, r.spare() == 0 || r.failing
 	room.Failing = r.failing || s.Clock.Now().Sub(r.refusedAt) < refusalShown
+	room.BesideBytes = r.besideLeft()
 	return room
 }
