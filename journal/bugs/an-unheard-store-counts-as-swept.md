@@ -16,4 +16,4 @@ The farm went on writing to it. When another rack then lost a disk, `scrub` pass
 
 **Cost.** Under beam, a dead store cannot be retired, only written off. While a store is unheard, even a restart in another rack leaves `store_awaited` on, until the store is heard or written off.
 
-**Not covered.** If only farm nodes that control cannot hear write to a silent store, `scrub` and `under_replicated` still take it for swept.
+Writes by farm nodes that control cannot hear either are [a later fix](an-unheard-farm-writes-to-an-unheard-store.md).

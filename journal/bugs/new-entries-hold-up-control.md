@@ -12,5 +12,4 @@ With new entries in two racks, a new leader read nothing and ran no stage two un
 
 **Cost.** A ledger from a backup does not wait longer for stores that were listed after it, just as it does not for those that joined after it.
 
-**Still open.** The run's end and the all-clear wait for those stores, so the script still fails at `run stop`. A store takes parcels before control has heard it, so it cannot simply be excused:
-builders would first have to leave out stores that have never called. `TestStoresThatHaveNeverRunDoNotHoldUpTheAllClear` is expected to fail.
+The run's end and the all-clear waited for those stores until [a later fix](stores-that-never-ran-are-awaited.md).

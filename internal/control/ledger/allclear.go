@@ -76,6 +76,9 @@ func (ac *allClear) beginSweep() {
 
 // noteRisk withdraws the all-clear, because a store may have lost copies.
 func (ac *allClear) noteRisk(st *store) {
+	if ac.members.unused(st) {
+		return
+	}
 	if ac.beginSweep(); !ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
 	}
@@ -106,6 +109,19 @@ func (ac *allClear) noteWrites(stores []int) {
 			ac.members.save(st.member)
 			ac.noteRisk(st)
 		}
+	}
+}
+
+// presumeWrites speaks for the farm nodes that control cannot hear: they may be writing to any silent store.
+func (ac *allClear) presumeWrites() {
+	var silent []int
+	for _, st := range ac.members.stores {
+		if !st.live && st.Standing != api.Absent && !st.Emptied && !ac.members.unused(st) {
+			silent = append(silent, st.Node.Index)
+		}
+	}
+	if len(silent) > 0 && !ac.fills.allClaimed() && ac.members.farmUnheard() {
+		ac.noteWrites(silent)
 	}
 }
 
@@ -267,7 +283,7 @@ func (ac *allClear) awaited() (names []string) {
 		return namesOf(ac.sweepAwaits())
 	}
 	for _, st := range ac.members.stores {
-		if !st.answers(ac.now) && st.mayHold(oldest) {
+		if !st.answers(ac.now) && ac.members.mayHold(st, oldest) {
 			names = append(names, st.Node.Name())
 		}
 	}

@@ -232,8 +232,11 @@ func (mb *membership) noteRan(st *store) {
 		if st.RanAt != "" {
 			st.MovedAt = mb.commits.At
 		}
+		unused := mb.members.unused(st)
 		st.RanAt, st.Left = address, site.Node{}
-		mb.members.save(st.member)
+		if mb.members.save(st.member); unused {
+			mb.orders.revise()
+		}
 	}
 }
 

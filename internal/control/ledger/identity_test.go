@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -235,5 +234,22 @@ func TestStoresThatHaveNeverRunDoNotHoldUpTheAllClear(t *testing.T) {
 	r.placeStores("a b c d e f")
 	r.relist(site.Store, "a b c d e f g h")
 	r.pass(time.Minute)
-	openbug.Expect(t, len(r.Status(r.clock).Backlog.Awaited) > 0, "new entries in two racks are awaited as if they held results")
+	if status := r.Status(r.clock); len(status.Backlog.Awaited) > 0 || !status.Storage.AllClear(0) {
+		t.Errorf("%v are awaited, and storage is %+v", status.Backlog.Awaited, status.Storage)
+	}
+}
+
+func TestWritersAreToldOfANewStoreOnlyOnceItHasCalled(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.relist(site.Store, "a b c d e f g h")
+	r.pass(time.Minute)
+	r.elect()
+	if r.pass(time.Minute); len(r.Orders().Stores) != 6 {
+		t.Errorf("writers are told of %v", r.Orders().Stores)
+	}
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "g", Port: 1})
+	if r.pass(time.Second); len(r.Orders().Stores) != 7 {
+		t.Errorf("once one has called, they are told of %v", r.Orders().Stores)
+	}
 }

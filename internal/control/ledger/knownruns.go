@@ -23,6 +23,9 @@ func (l *Ledger) Heard(beat *api.Heartbeat, now time.Time) {
 	if beat.Node.Role == site.Readout {
 		l.recovery.known[beat.Node.Name()] = beat.Knows
 	}
+	if m := l.members.byName[beat.Node.Name()]; m != nil {
+		m.beatAt = now
+	}
 	l.orders.Heard(beat, now)
 	l.allClear.noteWrites(beat.WroteTo)
 }

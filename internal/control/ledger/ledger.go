@@ -89,6 +89,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	if l.commits.At.Era == 0 && !l.commits.New {
 		l.members.excuseDeparted()
 	}
+	l.members.noteFirstStores(l.commits.New)
 	l.head.Term++
 	l.serial = l.head.Term << termShift
 	l.saveHead()
@@ -115,6 +116,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.filing.step()
 	l.freeing.step()
 	l.repairs.step()
+	l.allClear.presumeWrites()
 	l.allClear.advanceSweep()
 	l.allClear.note()
 	l.allClear.noteEmptied()

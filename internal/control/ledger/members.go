@@ -18,6 +18,8 @@ type member struct {
 	memberRecord
 	listed bool   // its address is in the site file
 	store  *store // nil for other roles
+	// beatAt is when this leader last had a heartbeat from it, or first knew of it.
+	beatAt time.Time
 }
 
 type memberRecord struct {
@@ -66,7 +68,7 @@ type members struct {
 }
 
 func (ms *members) add(record memberRecord) *member {
-	m := &member{memberRecord: record}
+	m := &member{memberRecord: record, beatAt: ms.now}
 	ms.byName[m.Node.Name()] = m
 	if m.Node.Role == site.Store {
 		m.store = newStore(m, ms.now)
@@ -144,6 +146,35 @@ func (ms *members) excuseDeparted() {
 			ms.save(st.member)
 		}
 	}
+}
+
+// noteFirstStores records which stores the site began with. For a ledger of an earlier release, which told writers of
+// every listed store, those are all that it has now.
+func (ms *members) noteFirstStores(isNew bool) {
+	if (isNew || ms.head.FirstStores == 0) && len(ms.stores) > 0 {
+		ms.head.FirstStores = ms.stores[len(ms.stores)-1].Node.Index + 1
+	}
+}
+
+// unused reports whether a store was listed later, and has never called. No writer has been told of it, so it holds nothing.
+func (ms *members) unused(st *store) bool {
+	return st.Node.Index >= ms.head.FirstStores && st.Boot == 0 && st.RanAt == "" && st.LostFrom == 0
+}
+
+// mayHold reports whether a store may have parcels of a fill. Builders may go on writing
+// to a retired store for the rest of the fill in which it was retired.
+func (ms *members) mayHold(st *store, run uint32) bool {
+	return !ms.unused(st) && (st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= run)
+}
+
+// farmUnheard reports whether a farm node that is present has fallen silent. It may well be building still.
+func (ms *members) farmUnheard() bool {
+	for _, m := range ms.byName {
+		if m.Node.Role == site.Farm && m.Standing == api.Present && ms.now.Sub(m.beatAt) > SilentAfter {
+			return true
+		}
+	}
+	return false
 }
 
 // allInventoried reports whether every live store has said what it holds.

@@ -52,7 +52,9 @@ func (mb *membership) Join(node site.Node, now time.Time) error {
 	case len(mb.members.byName) >= maxMembers:
 		return api.ErrConflict.With("the cluster already has %d nodes", maxMembers)
 	default:
-		m = mb.members.add(memberRecord{Node: node, Standing: api.Present})
+		if m = mb.members.add(memberRecord{Node: node, Standing: api.Present}); m.store != nil {
+			m.RanAt = node.DataAddr()
+		}
 	}
 	mb.members.save(m)
 	if m.store != nil {

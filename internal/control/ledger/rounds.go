@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"valmont.example/kestrel/internal/proto/api"
 )
 
 // In a *round*, a store seals and offers everything that it holds. A provisional verdict may win only after every
@@ -19,12 +17,6 @@ import (
 // stalledAfter is how long a store may take over a round before the operator is told.
 // One whose disk is full or failing cannot seal, and so cannot offer, its open segments.
 const stalledAfter = 30 * time.Second
-
-// mayHold reports whether a store may have parcels of a fill. Builders may go on writing
-// to a retired store for the rest of the fill in which it was retired.
-func (st *store) mayHold(run uint32) bool {
-	return st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= run
-}
 
 // offers reports whether a store can be expected to seal and offer what it holds.
 func (st *store) offers() bool { return st.live && !st.unsealable }
@@ -55,7 +47,7 @@ func (ro *rounds) askAfter(serial uint64) { ro.asked = serial }
 func (ro *rounds) offeredUpTo(run uint32) uint64 {
 	offered := map[int]uint64{} // by rack: the oldest round that one of its stores has finished last
 	for _, st := range ro.members.stores {
-		if !st.mayHold(run) {
+		if !ro.members.mayHold(st, run) {
 			continue
 		}
 		own := max(st.offered, 1)

@@ -23,11 +23,12 @@ type head struct {
 	Held          bool   `json:"held"`                   // tasks: stage two is on hold
 	Scrub         uint64 `json:"scrub"`                  // allClear: the last one asked for
 	risk
-	Masked          parcel.Set          `json:"masked,omitempty"`      // schedules
-	Unconfirmed     []unconfirmedChange `json:"unconfirmed,omitempty"` // schedules
-	Moved           []site.Node         `json:"moved,omitempty"`       // membership: readouts on spare machines
-	Hosts           []int               `json:"hosts,omitempty"`       // orders: the farm nodes that host the dispatcher
-	Replaced        []string            `json:"replaced,omitempty"`    // membership: the addresses that readouts have left
+	Masked          parcel.Set          `json:"masked,omitempty"`       // schedules
+	Unconfirmed     []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
+	Moved           []site.Node         `json:"moved,omitempty"`        // membership: readouts on spare machines
+	Hosts           []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher
+	Replaced        []string            `json:"replaced,omitempty"`     // membership: the addresses that readouts have left
+	FirstStores     int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
 	api.Revocations                     // orders
 }
 

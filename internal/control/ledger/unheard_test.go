@@ -59,3 +59,20 @@ func TestAnUnheardStoreIsRetiredOnlyOnceEveryIDIsClaimed(t *testing.T) {
 		t.Errorf("after a later loss storage is %+v", r.Status(r.clock).Storage)
 	}
 }
+
+func TestNoAllClearWhileAnUnheardFarmMayWriteToAnUnheardStore(t *testing.T) {
+	r := newRig(t, 1)
+	r.silence(1)
+	r.pass(time.Minute)
+	parked := r.park(span(0, 100), 0, 1)
+	r.disks[0].wipe()
+	r.pass(time.Minute)
+	if status := r.Status(r.clock); status.Storage.UnderReplicated == 0 || !slices.Equal(status.Backlog.Awaited, []string{"store-1"}) {
+		t.Fatalf("with the last copy on store-1, storage is %+v, and %v are awaited", status.Storage, status.Backlog.Awaited)
+	}
+	r.disks[1].silent = false
+	r.pass(10 * time.Second)
+	if r.wantTwoRacks(parked); !r.Status(r.clock).Storage.AllClear(0) {
+		t.Errorf("once it is heard, storage is %+v", r.Status(r.clock).Storage)
+	}
+}
