@@ -161,6 +161,11 @@ func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(c
 	}
 }
 
+// Away reports whether an error says only that control or the stores cannot answer now, so that a follower should wait.
+func Away(err error) bool {
+	return errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotReady) || errors.Is(err, storeclient.ErrUnanswered)
+}
+
 // Moved reports whether the ledger now names other segments, stores or another destination for the block, and returns
 // its present record.
 func (r *Reader) Moved(ctx context.Context, b api.Block) (api.Block, bool) {

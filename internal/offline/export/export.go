@@ -55,7 +55,7 @@ type Config struct {
 	// Progress is called in one goroutine: once for each block that is open when
 	// it is first seen, and once when its file is there.
 	Progress func(File)
-	// Notice is called once for each menu that may not mean what its author wrote. It may be nil.
+	// Notice is called once for each menu that may not mean what its author wrote, and for each outage. It may be nil.
 	Notice func(string)
 }
 
@@ -146,6 +146,7 @@ type exporter struct {
 	done     ids.Set
 	known    uint64 // wanted blocks that the run has so far
 	result   Result
+	waiting  bool // for the end of an outage
 
 	// These are for tables.
 	menus      map[string]*indexedMenu
@@ -231,13 +232,16 @@ func (e *exporter) pass(ctx context.Context) error {
 	return err
 }
 
-// unlessFollowing lets a following export outlast an outage of control.
+// unlessFollowing lets a following export outlast an outage of control or of the stores.
 func (e *exporter) unlessFollowing(err error) error {
-	if e.Follow && errors.Is(err, api.ErrUnavailable) {
-		e.result.Live = true
-		return nil
+	waited := e.waiting
+	if e.waiting = e.Follow && archive.Away(err); !e.waiting {
+		return err
 	}
-	return err
+	if e.result.Live = true; !waited && e.Notice != nil {
+		e.Notice(err.Error() + "; waiting")
+	}
+	return nil
 }
 
 // errWait ends a pass at an open block, for which the file that is being joined must wait.

@@ -41,9 +41,9 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 		return o, nil
 	}
 	source, earlier := archive.EventSource(b, *b.Archive), t.listed(b.Block)
-	if earlier.outlives(b) {
-		if err := t.verify(ctx, earlier); !spoiled(err) {
-			o.Entry, o.Resumed = earlier, true
+	if last := t.lastListed(b.Block); last.outlives(b) {
+		if err := t.verify(ctx, last); !spoiled(err) {
+			o.Entry, o.Resumed = last, true
 			return o, err
 		}
 	}
@@ -56,7 +56,7 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 	case earlier.File == o.File:
 		o.SHA256 = earlier.SHA256
 	default:
-		t.unlist(b.Block) // a late result has outdated any file that is listed
+		t.withdraw(b.Block)
 	}
 	if o.SHA256 != "" {
 		if err = t.verify(ctx, o.Entry); err != nil && !spoiled(err) {

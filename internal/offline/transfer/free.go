@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -53,9 +55,14 @@ func (t *transfer) free(ctx context.Context, batch []outcome) error {
 		waiting, err := t.Control.Free(ctx, request)
 		switch {
 		case err == nil && waiting == 0:
-			t.tell(func() { t.result.Freed += len(batch) })
+			t.tell(func() {
+				t.result.Freed += len(batch)
+				for _, o := range batch {
+					t.freed.Add(ids.One(o.Block))
+				}
+			})
 			return nil
-		case err != nil && !controlIsAway(err):
+		case err != nil && !archive.Away(err):
 			return err
 		case err == nil && waiting < least:
 			least, moved = waiting, time.Now()
@@ -69,4 +76,26 @@ func (t *transfer) free(ctx context.Context, batch []outcome) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// checkStillFreedHere fails if the ledger has since been given another place for blocks that this transfer freed.
+// A destination's lock keeps out no transfer to another destination.
+func (t *transfer) checkStillFreedHere(ctx context.Context) error {
+	var moved ids.Set
+	var other string
+	err := retry(ctx, func() error {
+		return t.Reader.EachBlock(ctx, archive.Query{Run: t.result.Run, Blocks: t.freed.Span()}, func(b api.Block) error {
+			if t.freed.Has(b.Block) && b.Freed != nil && !t.onlyCopy(b) {
+				moved.Add(ids.One(b.Block))
+				other = b.Freed.URL
+			}
+			return nil
+		})
+	})
+	if err != nil || len(moved) == 0 {
+		return err
+	}
+	t.result.Freed -= int(moved.Len())
+	return fmt.Errorf("another transfer has meanwhile freed blocks %s to %s, where the site now reads them. They are in %s too. "+
+		"Delete neither copy until you have run the transfer again, alone, to the one that is to stay", archive.RangesText(moved), other, t.to.URL())
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -32,6 +33,8 @@ type Manifest struct {
 	Blocks   []Entry           `json:"blocks"`
 	// Pending is the run's other blocks, which the folder lacks.
 	Pending []api.BlockCut `json:"pending,omitempty"`
+	// Withdrawn is the earlier entries of some of those, which may yet prove to have more than the stores.
+	Withdrawn []Entry `json:"withdrawn,omitempty"`
 }
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
@@ -106,6 +109,9 @@ func (t *transfer) manifest() Manifest {
 	for _, block := range slices.Sorted(maps.Keys(t.cuts)) {
 		if _, listed := t.entries[block]; !listed {
 			m.Pending = append(m.Pending, t.cuts[block])
+			if e, withdrawn := t.withdrawn[block]; withdrawn {
+				m.Withdrawn = append(m.Withdrawn, e)
+			}
 		}
 	}
 	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
@@ -187,6 +193,23 @@ func (t *transfer) fetchMenus(ctx context.Context, m *Manifest, news []outcome) 
 func (t *transfer) listed(block uint64) (e Entry) {
 	t.tell(func() { e = t.entries[block] })
 	return e
+}
+
+// lastListed is a block's entry, or the one that was withdrawn.
+func (t *transfer) lastListed(block uint64) (e Entry) {
+	t.tell(func() { e = cmp.Or(t.entries[block], t.withdrawn[block]) })
+	return e
+}
+
+// withdraw unlists a block that is open again, or has another archive. A late result may be the cause, but so may a
+// salvage, so the entry is remembered. No result can outdate a complete block, which stays listed.
+func (t *transfer) withdraw(block uint64) {
+	if e := t.listed(block); e.State != api.Complete {
+		if e.Record = nil; e.File != "" {
+			t.tell(func() { t.withdrawn[block] = e })
+		}
+		t.unlist(block)
+	}
 }
 
 // unlist takes a block out of the manifest.

@@ -89,17 +89,21 @@ type transfer struct {
 	fetched map[string]bool // menus
 	watched uint64          // the block from which the next look for lost files starts
 
-	mu       sync.Mutex
-	run      api.RunInfo
-	cuts     map[uint64]api.BlockCut // of every block that the ledger has listed
-	entries  map[uint64]Entry
-	menus    map[string]string
-	changed  bool      // since the manifest was last written
-	news     []outcome // the blocks placed since the manifest was last written
-	lost     ids.Set   // blocks whose files were verified here once, and have gone or changed
-	failures map[uint64]error
-	troubles int // how many of the failures may be temporary
-	result   Result
+	mu        sync.Mutex
+	run       api.RunInfo
+	cuts      map[uint64]api.BlockCut // of every block that the ledger has listed
+	entries   map[uint64]Entry
+	withdrawn map[uint64]Entry
+	putOff    ids.Set // blocks whose stores did not answer in this pass
+	awaited   ids.Set // or in any
+	freed     ids.Set
+	menus     map[string]string
+	changed   bool      // since the manifest was last written
+	news      []outcome // the blocks placed since the manifest was last written
+	lost      ids.Set   // blocks whose files were verified here once, and have gone or changed
+	failures  map[uint64]error
+	troubles  int // how many of the failures may be temporary
+	result    Result
 }
 
 // revision is what a late result changes in the record of a block.
@@ -122,7 +126,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	began := time.Now()
 	t := &transfer{
 		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]api.BlockCut{},
-		entries: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
+		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
 	}
 	err := t.checkRequest(ctx)
 	if err == nil {
@@ -134,6 +138,9 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	defer t.writer.Unlock()
 	if err = t.resume(ctx); err == nil {
 		err = t.copyRest(ctx)
+	}
+	if err == nil {
+		err = t.checkStillFreedHere(ctx)
 	}
 	var failures []error
 	for _, block := range slices.Sorted(maps.Keys(t.failures))[:min(len(t.failures), maxFailures)] {
@@ -199,6 +206,9 @@ func (t *transfer) resume(ctx context.Context) error {
 	maps.Copy(t.menus, earlier.Menus)
 	for _, e := range earlier.Blocks {
 		t.entries[e.Block] = e
+	}
+	for _, e := range earlier.Withdrawn {
+		t.withdrawn[e.Block] = e
 	}
 	_, err = t.pass(ctx, func(b api.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
 	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
@@ -275,16 +285,12 @@ func (t *transfer) pass(ctx context.Context, chosen func(api.Block) bool) (done 
 		workers, working := errgroup.WithContext(ctx)
 		workers.SetLimit(t.Workers)
 		done, err = t.startChanged(working, workers, chosen)
-		if err = cmp.Or(workers.Wait(), err); !t.Follow || !controlIsAway(err) || ctx.Err() != nil {
+		if err = cmp.Or(workers.Wait(), err); !t.Follow || !archive.Away(err) || ctx.Err() != nil {
 			return done, err
 		}
 		t.tell(func() { t.Notice("%v; trying again", err) })
 		pace.Sleep(ctx, time.Second)
 	}
-}
-
-func controlIsAway(err error) bool {
-	return errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotReady)
 }
 
 func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, chosen func(api.Block) bool) (done bool, err error) {
@@ -293,6 +299,10 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 		return false, err
 	}
 	t.tell(func() { t.changed, t.run = t.changed || run.Drained != t.run.Drained, run })
+	t.tell(func() {
+		maps.DeleteFunc(t.visited, func(block uint64, _ revision) bool { return t.putOff.Has(block) })
+		t.settled, t.putOff = t.settled.Minus(t.putOff), nil
+	})
 	// All blocks are listed before any is copied, so that the manifest can say which it lacks.
 	var changed []api.Block
 	for _, blocks := range t.settled.Missing(ids.Range{End: run.Blocks}) {
@@ -300,7 +310,7 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 			t.tell(func() { t.cuts[b.Block] = b.BlockCut })
 			if b.State == api.Open {
 				delete(t.visited, b.Block)
-				t.unlist(b.Block)
+				t.withdraw(b.Block)
 			} else if t.visited[b.Block] != revisionOf(b) && chosen(b) {
 				changed = append(changed, b)
 			}
@@ -333,7 +343,9 @@ func (t *transfer) visit(ctx context.Context, b api.Block) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	err := retry(ctx, func() error { return archive.MapBlocks(ctx, t.Reader, []api.Block{b}, 1, t.place, t.note) })
+	err := retry(ctx, func() error {
+		return t.unlessPutOff(b.Block, archive.MapBlocks(ctx, t.Reader, []api.Block{b}, 1, t.place, t.note))
+	})
 	if err == nil || ctx.Err() != nil || errors.Is(err, destination.ErrBusy) {
 		return cmp.Or(ctx.Err(), err)
 	}
@@ -349,15 +361,30 @@ func (t *transfer) visit(ctx context.Context, b api.Block) error {
 	return errors.New("giving up; the same command carries on from here")
 }
 
+// unlessPutOff lets a following transfer leave a block to its next pass, if the stores or control are away.
+func (t *transfer) unlessPutOff(block uint64, err error) error {
+	if !t.Follow || !archive.Away(err) {
+		return err
+	}
+	t.tell(func() {
+		if t.putOff.Add(ids.One(block)); !t.awaited.Has(block) {
+			t.awaited.Add(ids.One(block))
+			t.Notice("%v; waiting", err)
+		}
+	})
+	return nil
+}
+
 func (t *transfer) note(o outcome) error {
 	if o.block.State == api.Open { // a late result has just opened it, and a later pass takes it up
-		t.unlist(o.Block)
+		t.withdraw(o.Block)
 		return nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
+	delete(t.withdrawn, o.Block)
 	r, block := &t.result, ids.One(o.Block)
 	r.Destroyed.Remove(block)
 	r.Kept.Remove(block)
