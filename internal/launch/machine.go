@@ -39,13 +39,15 @@ type Machine struct {
 	// other machines go on, and this one may be back in time, so they are left to end by themselves.
 	Boards supervise.Detached
 
-	janitor *janitor.Janitor
-	locked  *os.File
+	janitor  *janitor.Janitor
+	locked   *os.File
+	saving   sync.Mutex  // of the nodes' copy of the site file
+	followed []site.Node // control's nodes in the operator's file, when that copy was made
 }
 
 // Start starts this machine's nodes of s, by running this program again.
 func Start(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *Machine, err error) {
-	m := &Machine{Place: place, Layout: s, janitor: sweeper, Own: place.Nodes(s), Processes: map[site.Node]*supervise.Process{}}
+	m := &Machine{Place: place, Layout: s, janitor: sweeper, Own: place.Nodes(s), followed: s.Of(site.Control), Processes: map[site.Node]*supervise.Process{}}
 	if m.locked, err = place.lock(s); err != nil {
 		return nil, err
 	}
@@ -98,7 +100,11 @@ func (m *Machine) startNode(n site.Node) error {
 	}
 	process, err := supervise.Start(supervise.Config{
 		Path: program, Args: args, Env: m.environment(n.Role), TimerSlack: timerSlack, Log: filepath.Join(dir, LogName),
-		Watch: func(group int, alive bool) { m.janitor.Set(janitor.Item{Group: group}, alive) },
+		Watch: func(group int, alive bool) {
+			if m.janitor.Set(janitor.Item{Group: group}, alive); !alive {
+				m.beforeRestart()
+			}
+		},
 	})
 	if err == nil {
 		m.Processes[n] = process

@@ -61,20 +61,19 @@ func (p Place) Recognize(s *sitefile.File) (err error) {
 	return err
 }
 
-// withScenario returns the site under another scenario. It saves the result and loads it again, so that it is checked
-// and laid out exactly as the nodes will find it.
-func withScenario(s sitefile.File, sc scenario.Scenario) (_ *sitefile.File, err error) {
-	dir, err := os.MkdirTemp("", "kestrel-site-")
+// withScenario returns the site under another scenario.
+func withScenario(s sitefile.File, sc scenario.Scenario) (*sitefile.File, error) {
+	return asSaved(s.Under(sc))
+}
+
+// asSaved returns a site checked and laid out exactly as the nodes will find it. It needs no disk.
+func asSaved(s sitefile.File) (*sitefile.File, error) {
+	path := filepath.Join(s.Dir, site.FileName)
+	text, err := s.Text(path)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	s = s.Under(sc)
-	path := filepath.Join(dir, site.FileName)
-	if err := s.Save(path); err != nil {
-		return nil, err
-	}
-	return sitefile.Load(path)
+	return sitefile.Parse(path, text)
 }
 
 func sameRacks(a, b *sitefile.File) bool {
@@ -133,6 +132,11 @@ func (p Place) lock(s *sitefile.File) (*os.File, error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(p.File(s, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil { // a disk that has turned read-only can still be locked
+		if readable, unreadable := os.Open(p.File(s, "lock")); unreadable == nil {
+			file, err = readable, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

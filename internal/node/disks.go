@@ -100,6 +100,28 @@ func (d disks) neighbours(n site.Node, folders []int, joined bool) []int {
 	})
 }
 
+func (d disks) withSegments(folders []int) []int {
+	return slices.DeleteFunc(slices.Clone(folders), func(index int) bool { return !d.has(index, storeSegments) })
+}
+
+// dropped lists the stores with segments that ran on n's host at ports which the site file no longer lists.
+func (d disks) dropped(n site.Node) []int {
+	full := d.withSegments(d.strays())
+	joined := d.neighbours(n, full, true)
+	return slices.DeleteFunc(d.neighbours(n, full, false), func(index int) bool { return slices.Contains(joined, index) })
+}
+
+// GiveWay stops a store that is retired and no longer needed, if a neighbour waits for its port. Only control can tell
+// that, since a disk that has failed keeps its segments.
+func (e Env) GiveWay() {
+	if _, listed := e.Site.At(e.Node); !listed {
+		return
+	}
+	if waiting := readDisks(e.Site, site.Store).dropped(e.Node); len(waiting) == 1 {
+		e.Renumber(waiting[0])
+	}
+}
+
 func hostOf(address string) string {
 	host, _, _ := net.SplitHostPort(address)
 	return host
@@ -145,9 +167,7 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 	if !placeIsFree {
 		fresh = slices.Max(slices.AppendSeq(slices.Clone(strays), maps.Values(d.indexAt))) + len(d.Of(d.role))
 	}
-	full := slices.DeleteFunc(slices.Clone(strays), func(index int) bool { return !d.has(index, storeSegments) })
-	joined := d.neighbours(n, strays, true)
-	dropped := slices.DeleteFunc(d.neighbours(n, full, false), func(index int) bool { return slices.Contains(joined, index) })
+	full, joined, dropped := d.withSegments(strays), d.neighbours(n, strays, true), d.dropped(n)
 	former := d.formerSelves(n)
 	switch _, unmade := os.Stat(d.folder(fresh)); {
 	case ran && d.has(last, storeSegments):
@@ -208,12 +228,24 @@ func Recognize(s *site.Site, n site.Node) (site.Node, error) {
 }
 
 // StoreThatRan returns the listed store at whose address this machine has run the store with that number.
+// If that port is no longer listed, it returns the one that the store takes instead.
 func StoreThatRan(s *site.Site, index int) (site.Node, bool) {
 	d := readDisks(s, site.Store)
 	for _, n := range s.Of(site.Store) {
 		if known, ran := d.indexAt[n.DataAddr()]; ran && known == index {
 			n.Index = index
 			return n, true
+		}
+	}
+	for address, known := range d.indexAt {
+		for _, n := range s.Of(site.Store) {
+			if known != index || n.Host != hostOf(address) {
+				continue
+			}
+			if taken, err := d.storeIndex(n); err == nil && taken == index {
+				n.Index = index
+				return n, true
+			}
 		}
 	}
 	return site.Node{}, false
@@ -302,11 +334,12 @@ func recordJoined(s *site.Site, n site.Node) error {
 	return nil
 }
 
-// RenumberedError stops a store that started on an empty disk, at an address that control knows under another number.
+// RenumberedError stops a store that started on an empty disk, at an address that control knows under another number,
+// or that gives way to a neighbour.
 type RenumberedError struct{ Index int }
 
 func (e RenumberedError) Error() string {
-	return fmt.Sprintf("control knows this address as store-%d", e.Index)
+	return fmt.Sprintf("this address is store-%d's", e.Index)
 }
 
 // Renumber gives a stopped store's folder the number that control knows it by, with any parcels that it has taken.

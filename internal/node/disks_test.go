@@ -244,3 +244,28 @@ func TestAStoresFolderHasOneProcessAtATime(t *testing.T) {
 		t.Errorf("once the first has ended: %v", err)
 	}
 }
+
+func TestTheStoreThatStaysIsStartedByItsOwnNumber(t *testing.T) {
+	was := sharing(t.TempDir(), 2)
+	fillDisk(t, was, was.Nodes[0], "ledger-1")
+	fillStore(t, was, was.Nodes[1])
+	if n, ran := StoreThatRan(sharing(was.Dir, 1), 1); !ran || n.Index != 1 || n.Port != 1 {
+		t.Errorf("--index 1 starts %+v", n)
+	}
+}
+
+func TestARetiredStoreThatKeepsItsSegmentsGivesItsPortToItsNeighbour(t *testing.T) {
+	was := sharing(t.TempDir(), 2)
+	fillStore(t, was, was.Nodes[0])
+	fillStore(t, was, was.Nodes[1])
+	Env{Site: was, Node: was.Nodes[0], Renumber: func(int) { t.Error("it gives way to a store that has a port") }}.GiveWay()
+	s := sharing(was.Dir, 1)
+	Env{Site: s, Node: s.Nodes[0], Renumber: func(index int) {
+		if _, err := Renumber(s, s.Nodes[0], index); err != nil {
+			t.Error(err)
+		}
+	}}.GiveWay()
+	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
+		t.Errorf("it is %s, %v", got.Name(), err)
+	}
+}

@@ -52,6 +52,9 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	if orders.Renumber != nil {
 		s.Renumber(*orders.Renumber)
 	}
+	if orders.Emptied && s.Dismissed != nil {
+		s.Dismissed()
+	}
 	if err == nil && !orders.Held {
 		err = s.belongTo(orders.Ledger)
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +44,7 @@ func Run(ctx context.Context, env node.Env) error {
 	s, err := Open(Config{
 		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: env.Site.BufferBytes,
 		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
-		Renumber: env.Renumber,
+		Renumber: env.Renumber, Dismissed: sync.OnceFunc(env.GiveWay),
 	})
 	if err != nil {
 		return errors.Join(err, data.Close(), users.Close())
@@ -73,6 +74,8 @@ type Config struct {
 	Clock       pace.Clock // by default the system's
 	// Renumber is called if the disk is empty, and the ledger knows the store's address under another index.
 	Renumber func(index int)
+	// Dismissed, if set, is called while the store is retired and can be switched off.
+	Dismissed func()
 }
 
 // Store is one node's segments and the work on them.

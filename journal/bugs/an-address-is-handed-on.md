@@ -3,6 +3,7 @@
 A machine with several stores got a new address, and the site file gave its old one to another machine. Its stores started on new folders, beside their data.
 
 **Found by** reading, after an [earlier fix](a-store-starts-empty-beside-its-machines-data.md) for machines with one store. `address_is_handed_on.py` then showed it: 50 of 74 saved events could be read.
+The fourth tester of the operator's tools found the later edit (`old_address_is_used_again.py`), and two processes in one folder (`two_stores_share_a_folder.py`), which destroyed about 500 released events.
 
 **Cause.** The machine's record of addresses gave the folders to the old address, which was still listed. That record was never removed, so the same happened if the address was handed on in a later edit.
 
@@ -10,7 +11,7 @@ A machine with several stores got a new address, and the site file gave its old 
 
 - A store that runs at a new address removes the records of its earlier ones.
 - If all the folders that other listed addresses claim are claimed by one other host, a store at a new address refuses to start empty, and names every file to rename.
-- A store locks its folder. By reading, a second process under a new address could have shared it with the first.
+- A store locks its folder. A second process at another port had salvaged and unlinked the first one's open segments.
 
 **Tests.** `TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty`, `TestAnAddressThatStoresHaveLeftMayGoToAnotherMachine`, `TestAStoresFolderHasOneProcessAtATime`.
 

@@ -9,3 +9,6 @@
 **Tests.** `TestAProcessRunsThoughItsLogCannotBeOpened` and `TestSavingAnUnchangedSiteNeedsNoRoom`.
 
 **Cost.** None. A site file that has changed still needs a few kilobytes free, and `up` says so.
+
+**What that left.** The fourth tester's `up_on_a_bad_system_disk.py` filled the disk of the temporary folder, through which `up` checked the site, and made `dir` read-only, where it opens its lock.
+The check is now made in memory, and the lock may be opened for reading (`TestLayingOutASiteNeedsNoTemporaryFolder`, `TestAMachineIsLockedThoughItsLockCannotBeWritten`).

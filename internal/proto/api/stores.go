@@ -169,6 +169,8 @@ type StoreOrders struct {
 	// Retired makes the store refuse writes. That is permanent for a retired store. For one that has returned after a
 	// write-off, it lasts until the store has offered all that it came back with.
 	Retired bool `json:"retired,omitempty"`
+	// Emptied means that the store is retired, and that nothing on its disk is needed any more.
+	Emptied bool `json:"emptied,omitempty"`
 
 	// These two orders are sent only once. A manifest that was written is offered like any other segment.
 	WriteManifest *Manifest    `json:"write_manifest,omitempty"`

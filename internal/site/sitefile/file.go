@@ -140,12 +140,26 @@ func readScenario(path, base string, n *yaml.Node) (scenario.Scenario, error) {
 	return sc, nil
 }
 
-// Save writes the site, scenario included, so that Load gives it back. Folders
-// beside the file are named relatively, so a local cluster can be moved whole.
+// Save writes the site, scenario included, so that Load gives it back.
 func (s *File) Save(path string) error {
-	base, err := filepath.Abs(filepath.Dir(path))
+	text, err := s.Text(path)
 	if err != nil {
 		return err
+	}
+	if old, _ := os.ReadFile(path); bytes.Equal(old, text) { // so that a machine with a full disk still starts
+		return nil
+	}
+	if err := durable.MakeDir(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o644)
+}
+
+// Text is what Save writes to a path. Folders beside the file are named relatively, so a local cluster can be moved whole.
+func (s *File) Text(path string) ([]byte, error) {
+	base, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
 	}
 	f := document{stated: s.stated, Racks: s.racks, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
 	if s.Synthetic() {
@@ -154,7 +168,7 @@ func (s *File) Save(path string) error {
 		err = f.Scenario.Encode(s.given)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	groups := f.groups()
 	for _, n := range s.Nodes {
@@ -167,17 +181,7 @@ func (s *File) Save(path string) error {
 		}
 		*groups[n.Role] = append(*groups[n.Role], g)
 	}
-	text, err := yaml.Marshal(&f)
-	if err != nil {
-		return err
-	}
-	if old, _ := os.ReadFile(path); bytes.Equal(old, text) { // so that a machine with a full disk still starts
-		return nil
-	}
-	if err := durable.MakeDir(base, 0o755); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, text, 0o644)
+	return yaml.Marshal(&f)
 }
 
 func relative(base, path string) string {
