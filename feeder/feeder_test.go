@@ -256,3 +256,20 @@ func TestOneWrongMarkCostsNoEvent(t *testing.T) {
 		r.want(ids.Range{First: 100, End: 108}, 0, 100, 103, 107, 108, 108)
 	})
 }
+
+func TestOneMarkWhoseTimeJumpsAheadCostsOnlyItself(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 102)
+		r.must(r.Mark(5*ms|1<<32, 102))
+		r.want(ids.Range{First: 100, End: 102}, 0, 100)
+		r.write(102, 108)
+		r.must(r.Mark(25*ms, 108))
+		r.want(ids.Range{First: 100, End: 108}, 1, 103, 107)
+
+		r.must(r.Mark(95*ms, 108)) // a replay that runs ahead of the clock
+		r.must(r.Event(108, 95*ms, payloadOf(108), []byte{}))
+		if err := r.Event(109, 94*ms, nil, nil); err == nil {
+			t.Error("a mark that was followed has not been taken")
+		}
+	})
+}

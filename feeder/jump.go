@@ -18,7 +18,31 @@ type doubted struct {
 }
 
 func (r *Run) jumps(id uint64, beamNs int64) bool {
-	return id != r.nextID || beamNs-leapNs > max(r.eventNs, r.newest.ns) && beamNs-leapNs > r.Now()
+	return id != r.nextID || r.leaps(beamNs)
+}
+
+func (r *Run) leaps(beamNs int64) bool {
+	return beamNs-leapNs > max(r.eventNs, r.newest.ns) && beamNs-leapNs > r.Now()
+}
+
+// hold keeps a mark whose time jumps ahead until the next event or mark. The events before it are marked meanwhile.
+func (r *Run) hold(m mark) {
+	if r.held = &m; r.eventNs >= max(r.newest.ns, 0) {
+		r.mark(r.eventNs+1, r.nextID)
+	}
+}
+
+// release writes the held mark if the given time follows it, and otherwise leaves it out.
+func (r *Run) release(beamNs int64) {
+	m := r.held
+	if m == nil {
+		return
+	}
+	if r.held = nil; beamNs >= m.ns {
+		r.markOver(m.ns, m.id)
+	} else {
+		slog.Warn("left out a mark whose beam time jumped ahead", "id", m.id, "beam_ns", m.ns)
+	}
 }
 
 func (r *Run) doubt(id uint64, beamNs int64, payloads [][]byte) {

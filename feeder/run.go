@@ -46,6 +46,7 @@ type Run struct {
 	eventNs  int64    // of the newest event
 	dropped  uint64
 	doubted  *doubted  // or nil
+	held     *mark     // or nil
 	leap     ids.Range // the IDs that the newest mark passed over
 	staged   struct {  // the events that Event has yet to put into a packet
 		Events
@@ -111,6 +112,7 @@ func (r *Run) write(serving context.Context, take func(context.Context, *Run) er
 	case err != nil && (r.live.Err() == nil || !errors.Is(err, context.Canceled)):
 		return err
 	}
+	r.release(math.MaxInt64)
 	r.settle(math.MaxUint64, math.MaxInt64)
 	err = r.Mark(max(r.newest.ns, r.eventNs+1), r.nextID)
 	r.feeder.update(func() { r.written = true })
@@ -144,7 +146,7 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 // the readout makes it dead time, and raises an alarm that names the limit. An event whose ID or time jumps ahead is
 // written only if the next event or mark follows it, and is otherwise left out with a line in the log.
 func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
-	if len(payloads) == r.feeder.Boards && beamNs >= r.newest.ns {
+	if r.release(beamNs); len(payloads) == r.feeder.Boards && beamNs >= r.newest.ns {
 		r.retract(id)
 	}
 	switch {
@@ -215,6 +217,7 @@ func (r *Run) flush() {
 // that writes whole fragments in place, from several goroutines if need be, and has done so before its next Mark.
 // Such a program must itself mark each block's boundary.
 func (r *Run) Reserve(events Events, dataBytes int) (_ Packet, fits bool) {
+	r.release(events.FirstNs)
 	r.retract(events.First)
 	r.settle(events.First, events.FirstNs)
 	r.flush()
@@ -245,19 +248,29 @@ func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r
 // Mark says that every event before a beam time has been written, and that the next will have nextID. Nothing is built until a mark
 // covers it. Any block that has begun since the last mark is taken to begin at nextID. So a program that joins
 // a run late, and knows where the earlier blocks began, should first mark their boundaries.
-// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump.
+// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time jumps ahead
+// of the clock, and is no boundary's, is written only if the next follows it.
 func (r *Run) Mark(beamNs int64, nextID uint64) error {
-	if beamNs > r.newest.ns {
+	if r.release(beamNs); beamNs > r.newest.ns {
 		r.retract(nextID)
 	}
 	if beamNs <= r.eventNs || beamNs < r.newest.ns || nextID < r.nextID || beamNs == r.newest.ns && nextID != r.newest.id {
 		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.nextID, r.eventNs, r.newest.ns)
 	}
-	if r.settle(nextID, beamNs-1); r.newest.ns >= 0 {
+	if r.settle(nextID, beamNs-1); r.leaps(beamNs) && beamNs%int64(r.Block) != 0 {
+		r.hold(mark{beamNs, nextID})
+	} else {
+		r.markOver(beamNs, nextID)
+	}
+	return nil
+}
+
+// markOver marks, and notes the IDs that the mark passes over.
+func (r *Run) markOver(beamNs int64, nextID uint64) {
+	if r.newest.ns >= 0 {
 		r.leap = ids.Range{First: r.nextID, End: nextID}
 	}
 	r.mark(beamNs, nextID)
-	return nil
 }
 
 func (r *Run) mark(beamNs int64, nextID uint64) {

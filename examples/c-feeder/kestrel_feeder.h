@@ -62,6 +62,8 @@ struct kestrel_run {
   int64_t event_ns, sent_ns;
   uint64_t marked_id, next_id, blocks, next_block, *boundaries;
   uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
+  int64_t held_ns;             // unless 0, a mark whose time jumped ahead waits for the next event or mark
+  uint64_t held_id;
   bool welcomed;
   uint8_t ended; // as in a status
 };
@@ -228,15 +230,36 @@ static inline void kestrel_retract(struct kestrel_run *r, uint64_t id) {
   for (uint64_t b = r->blocks; b > 0 && r->boundaries[b - 1] > r->next_id; b--) r->boundaries[b - 1] = r->next_id;
 }
 
+static inline bool kestrel_leaps(const struct kestrel_run *r, int64_t beam_ns) {
+  int64_t near_ns = beam_ns - KESTREL_LEAP_NS;
+  return near_ns > r->event_ns && near_ns > r->marked_ns && near_ns > kestrel_now(r);
+}
+
+static inline void kestrel_mark_over(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  if (r->marked_ns >= 0) r->leap_from = r->next_id, r->leap_to = next_id;
+  kestrel_write_mark(f, r, beam_ns, next_id);
+}
+
+// kestrel_release writes the held mark if the given time follows it, and otherwise leaves it out.
+static inline void kestrel_release(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns) {
+  if (r->held_ns == 0) return;
+  if (beam_ns >= r->held_ns) kestrel_mark_over(f, r, r->held_ns, r->held_id);
+  else fprintf(stderr, "the mark at %jd ns is left out: its time jumped ahead\n", (intmax_t)r->held_ns);
+  r->held_ns = 0;
+}
+
 // kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
 // mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
-// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump.
+// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time jumps ahead of
+// the clock, and is neither a boundary's nor the run's end, is written only if the next follows it.
 static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  kestrel_release(f, r, beam_ns);
   if (beam_ns > r->marked_ns) kestrel_retract(r, next_id);
   if (!kestrel_mark_follows(r, beam_ns, next_id)) return false;
   kestrel_settle(f, r, next_id, beam_ns - 1);
-  if (r->marked_ns >= 0) r->leap_from = r->next_id, r->leap_to = next_id;
-  kestrel_write_mark(f, r, beam_ns, next_id);
+  if (!kestrel_leaps(r, beam_ns) || beam_ns % r->block_ns == 0 || beam_ns == r->length_ns) return kestrel_mark_over(f, r, beam_ns, next_id), true;
+  if (r->event_ns >= 0 && r->event_ns >= r->marked_ns) kestrel_write_mark(f, r, r->event_ns + 1, r->next_id);
+  r->held_ns = beam_ns, r->held_id = next_id;
   return true;
 }
 
@@ -245,11 +268,11 @@ static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r,
 // It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
 // An event whose ID or time jumps ahead is written only if the next event or mark follows it.
 static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+  kestrel_release(f, r, beam_ns);
   if (beam_ns >= r->marked_ns) kestrel_retract(r, id);
   if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
   kestrel_settle(f, r, id, beam_ns);
-  int64_t near_ns = beam_ns - KESTREL_LEAP_NS;
-  bool follows = id == r->next_id && (near_ns <= r->event_ns || near_ns <= r->marked_ns || near_ns <= kestrel_now(r));
+  bool follows = id == r->next_id && !kestrel_leaps(r, beam_ns);
   if (follows || kestrel_bytes(f, payloads) > KESTREL_MAX_EVENT_BYTES) return kestrel_write_event(f, r, id, beam_ns, payloads);
   struct iovec *copies = malloc(f->boards * sizeof *copies + kestrel_bytes(f, payloads));
   kestrel_check(copies != NULL, "memory");

@@ -35,6 +35,13 @@ int main(int argc, char **argv) {
     bool written = kestrel_mark(f, r, 0, 7) && kestrel_event(f, r, 7, 1, &payload) && kestrel_mark(f, r, r->block_ns, 8 | 1 << 20);
     return !written || !kestrel_event(f, r, 8, r->block_ns, &payload) || r->boundaries[1] != 8 || kestrel_event(f, r, 8, r->block_ns, &payload);
   }
+  if (argc > 1 && strcmp(argv[1], "time") == 0) {
+    struct iovec payload = {"payload", 8};
+    r->began = kestrel_clock(CLOCK_MONOTONIC);
+    bool written = kestrel_mark(f, r, 0, 7) && kestrel_event(f, r, 7, 1, &payload) && kestrel_mark(f, r, 2 | INT64_C(1) << 40, 8);
+    if (!written || r->marked_id != 8 || !kestrel_event(f, r, 8, 3, &payload) || r->blocks != 1) return 1;
+    return !kestrel_mark(f, r, 4 | INT64_C(1) << 40, 9) || !kestrel_event(f, r, 9, 5 | INT64_C(1) << 40, &payload) || r->blocks != 1100;
+  }
   if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
     f->run_count = 0;
     kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});

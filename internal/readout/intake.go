@@ -37,7 +37,12 @@ type intake struct {
 	releases follower.Releases
 	// masked holds the boards that the next run does not need. Only the heartbeats' goroutine uses it.
 	masked parcel.Set
+	// misfedSince is since when it has had a feeder on TCP while control refuses it. It is that goroutine's too.
+	misfedSince time.Time
 }
+
+// standbyPatience is long enough for control to hear of a feeder, which can be a reason to give this readout the place.
+const standbyPatience = time.Second
 
 // taking is a run that is open.
 type taking struct {
@@ -47,7 +52,7 @@ type taking struct {
 
 func newIntake(env node.Env) *intake {
 	in := &intake{Env: env, boards: feed.NewServer(feed.Config{
-		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Metrics: env.Metrics,
+		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Dir: env.Dir, Metrics: env.Metrics,
 	})}
 	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &api.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))
@@ -89,6 +94,21 @@ func (in *intake) amend(beat *api.Heartbeat) {
 	beat.Fed = in.boards.FedOverTCP()
 	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
 		beat.Ready, beat.Obstacle = false, obstacle
+	}
+	in.standBy(beat, time.Now())
+}
+
+// standBy sends feeders away from a readout that has no place. One that came while the readout with the place was
+// restarting would otherwise wait here for ever.
+func (in *intake) standBy(beat *api.Heartbeat, now time.Time) {
+	switch {
+	case !beat.Refused || !beat.Fed || len(*in.taking.Load()) > 0:
+		in.misfedSince = time.Time{}
+	case in.misfedSince.IsZero():
+		in.misfedSince = now
+	case now.Sub(in.misfedSince) >= standbyPatience:
+		in.misfedSince = time.Time{}
+		in.boards.HangUp()
 	}
 }
 

@@ -8,4 +8,4 @@
 
 **Tests.** `TestInARunASpareThatGivesNoWelcomeIsGivenUp`.
 
-**Cost.** Such a restart costs the feeder a second more. A feeder can still stay at a spare that it reached between runs, or at a refused readout that is first in its list.
+**Cost.** Such a restart costs the feeder a second more. A feeder can still stay at a refused readout that is first in its list. [Between runs](a-feeder-waits-at-a-standby.md) the spare sends it away.

@@ -54,6 +54,8 @@ type Buffer struct {
 	config Config
 	dir    string
 	stepNs atomic.Int64 // what SetClock has added to the clock
+	// lent counts the reads, and copies for the spill, that have batches pinned. Those may have been released meanwhile.
+	lent atomic.Int32
 
 	eventsIn, bytesIn *telemetry.Counter
 
@@ -197,7 +199,7 @@ func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch
 	for _, r := range overflow {
 		buf.overflowed(r)
 	}
-	buf.index.Weigh(batches)
+	buf.index.Weigh(batches, beamNs, buf.nowNs())
 	for _, b := range batches {
 		for _, r := range buf.index.Lacking(ids.Range{First: max(b.First, buf.index.Head.NextID), End: b.End}) {
 			buf.add(b, r)
@@ -339,8 +341,8 @@ func (buf *Buffer) Oldest() (id uint64, age time.Duration, fill float64) {
 	return buf.index.Head.NextID, 0, 0
 }
 
-// Paced reports whether memory is being filled by a feeder that is catching up and can be made to wait for a working
-// spill. Nothing is then about to be lost, however full memory is.
+// Paced reports whether memory is being filled by a feeder that is catching up or has a burst, and can be made to wait
+// for a working spill. Nothing is then about to be lost, however full memory is.
 func (buf *Buffer) Paced() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -375,6 +377,16 @@ func (buf *Buffer) SpillFill() float64 {
 		return 0
 	}
 	return min(float64(buf.files.bytes)/float64(max(buf.files.limit, 1)), 1)
+}
+
+// SpillRoom is how many more bytes the spill may take.
+func (buf *Buffer) SpillRoom() int64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.files.blocked {
+		return 0
+	}
+	return buf.files.limit - buf.files.bytes
 }
 
 // Abandon gives back the memory of a run that is over, without waiting for the disk. Close must follow.

@@ -57,6 +57,7 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 		for i := range scratch.batches {
 			scratch.batches[i].Unpin()
 		}
+		buf.lent.Add(-1)
 	}()
 	if err := buf.gather(marked, scratch); err != nil {
 		return err
@@ -113,6 +114,7 @@ func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (id
 		}
 	}
 	s.batches = s.batches[:0]
+	buf.lent.Add(1)
 	for _, b := range buf.index.Overlapping(r) {
 		b.Pin()
 		s.batches = append(s.batches, *b)

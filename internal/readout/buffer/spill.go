@@ -55,7 +55,7 @@ func (buf *Buffer) spillLoop(ctx context.Context) {
 }
 
 // Spill asks for room in the rings, and reports whether waiting may bring any. It will not if the spill is full,
-// failing or on hold, or if memory holds nothing to spill.
+// failing or on hold, or if memory holds nothing that is to be spilled or is being read.
 func (buf *Buffer) Spill() (hopeful bool) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -64,7 +64,7 @@ func (buf *Buffer) Spill() (hopeful bool) {
 		buf.index.NoteStall(buf.nowNs())
 	}
 	_, spillable := buf.index.Oldest()
-	return spillable && !buf.files.blocked && !buf.closed && !buf.spillHeld()
+	return (spillable || buf.lent.Load() > 0) && !buf.files.blocked && !buf.closed && !buf.spillHeld()
 }
 
 // HoldSpill pauses the spill for a moment, at the dispatcher's request. A spill that cannot keep up with the excess
@@ -165,6 +165,7 @@ func (s *spiller) takeDue() (due []eventindex.Batch, more bool, err error) {
 	})
 	for i := range due {
 		due[i].Pin()
+		s.lent.Add(1)
 	}
 	if more && len(due) == 0 {
 		err = errSpillFull
@@ -183,6 +184,7 @@ func (s *spiller) write(due []eventindex.Batch) error {
 		at := len(group)
 		group = appendSpillRecord(group, s.config.Run, &due[i])
 		due[i].Unpin()
+		s.lent.Add(-1)
 		due[i].Place = eventindex.Place{At: int64(at), Bytes: int64(len(group) - at)}
 		group = pad(group, spillAlign)
 	}

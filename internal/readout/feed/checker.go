@@ -11,7 +11,8 @@ const maxIDJump = 1 << 32
 // checker checks the order of what one connection sends of a run. It does no I/O.
 //
 // A mark that lies beyond all the events sent is in doubt until the next one: a
-// glitch in its ID would otherwise put the rest of the run below the head.
+// glitch in its ID would otherwise put the rest of the run below the head. So is one whose time leaps ahead of the
+// clock, which would have every mark refused until that time.
 type checker struct {
 	// marks follows the feeder's marks. resumed is the buffer's head when the feeder was welcomed; anything up to there
 	// is a repeat.
@@ -20,6 +21,7 @@ type checker struct {
 	// shared is set if the connection is one of several lanes, and returns the ID after the highest that any has sent.
 	shared func() uint64
 	filled uint64 // the ID after the highest sent
+	leapNs int64  // how far a mark's time may lie beyond both the last mark's and the clock without being doubted
 
 	// owedNs is the last boundary whose mark went back below the head, and so was not taken.
 	owedNs int64
@@ -61,6 +63,10 @@ func (c *checker) mark(m mark) error {
 	if c.resumed.Started && m.beamNs < c.resumed.BeamNs && !m.end {
 		return c.checkRepeat(m)
 	}
+	if d := c.doubted; d != nil && d.early && m.beamNs < d.beamNs { // it was no boundary, so this mark does all that it would have
+		c.doubted = nil
+		c.onWrongMark()
+	}
 	if err := c.settle(m.id); err != nil {
 		return err
 	}
@@ -71,7 +77,8 @@ func (c *checker) mark(m mark) error {
 	if err := c.marks.Check(m.beamNs, m.id); err != nil {
 		return board.Refuse(board.CodeOrder, "%v", err)
 	}
-	if head.Started && !m.end && m.id > max(c.filled, head.NextID) && (c.shared == nil || m.id > c.shared()) {
+	m.early = m.early && m.beamNs-head.BeamNs > c.leapNs && m.beamNs != c.marks.NextBoundaryNs()
+	if head.Started && !m.end && (m.early || m.id > max(c.filled, head.NextID) && (c.shared == nil || m.id > c.shared())) {
 		c.doubted, c.filledThen = &m, max(c.filled, head.NextID)
 		return nil
 	}

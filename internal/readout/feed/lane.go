@@ -18,6 +18,8 @@ type mark struct {
 	arrived time.Duration
 	// backlog means that it came well after its time, so its feeder can keep events.
 	backlog bool
+	// early means that it came well before its time.
+	early bool
 }
 
 // lane is what one feeder has sent of a run, and the merger has not yet passed on.
@@ -43,8 +45,8 @@ type lane struct {
 	// noisy means that it is masked and has crowded its ring. Its packets are then freed at once. Those of a quiet one are
 	// kept, since an unmask may reach the readout late.
 	noisy bool
-	// renewedTo is the end of the packets that makeWay has moved.
-	renewedTo uint64
+	// crampedTo is the end of the packets that were waiting when the inbox had no room, or that makeWay has moved.
+	crampedTo uint64
 	// Before overrunUntil, events that overflow the lane's ring do so because the site is too slow to take them, and so
 	// are dead time.
 	overrunUntil time.Time
@@ -84,15 +86,20 @@ func (l *lane) after(id uint64) int {
 	return sort.Search(len(l.packets), func(i int) bool { return l.packets[i].End > id })
 }
 
+// unmarked lists the packets in the inbox that no mark of the lane covers.
+func (l *lane) unmarked() []*eventindex.Batch {
+	if l.last == nil || l.last.end || len(l.packets) == 0 || !l.packets[0].Parts[0].Lease.Reserved {
+		return nil
+	}
+	return l.packets[l.after(l.last.id):]
+}
+
 // impliedMark returns a mark for packets that have filled half of the inbox with none. Only marked events can be spilled,
 // so a backlog with a mark at each boundary would otherwise find no room. The mark stops short of the next boundary, and
 // of the newest packet, which may be a stray.
 func (l *lane) impliedMark(block time.Duration) (m mark, due bool) {
-	if l.last == nil || l.last.end {
-		return m, false
-	}
-	unmarked := l.packets[l.after(l.last.id):]
-	if len(unmarked) < 2 || !unmarked[0].Parts[0].Lease.Reserved || unmarked[0].Fill() <= 0.5 {
+	unmarked := l.unmarked()
+	if len(unmarked) < 2 || l.fill(unmarked[0]) <= 0.5 {
 		return m, false
 	}
 	boundaryNs := (l.last.beamNs/int64(block) + 1) * int64(block)
@@ -104,6 +111,20 @@ func (l *lane) impliedMark(block time.Duration) (m mark, due bool) {
 		m, due = mark{beamNs: beamNs, id: p.End}, true
 	}
 	return m, due
+}
+
+// markBefore returns a mark for the packets that have arrived, given one that is about to cover them and more.
+func (l *lane) markBefore(next mark) (m mark, due bool) {
+	for _, p := range slices.Backward(l.unmarked()) {
+		if p.End < next.id {
+			m = mark{beamNs: l.last.beamNs + 1, id: p.End}
+			if p.LastNs < next.beamNs-1 {
+				m.beamNs = max(m.beamNs, p.LastNs+1)
+			}
+			return m, m.beamNs < next.beamNs
+		}
+	}
+	return m, false
 }
 
 // dropStrays drops the packets that had jumped past r, if no mark covers them and r continues from before the jump.
@@ -130,17 +151,25 @@ func (l *lane) drop(r ids.Range) {
 // ahead reports whether the lane has filled half of its ring while waiting for other lanes. Those lanes need the other
 // half to catch up.
 func (l *lane) ahead() bool {
-	return len(l.marks) > 0 && len(l.packets) > 0 && (l.packets[0].Fill() > 0.5 || l.packets[0].First < l.renewedTo)
+	return len(l.marks) > 0 && len(l.packets) > 0 && l.fill(l.packets[0]) > 0.5
 }
 
-// makeWay moves the packets that are waiting for other lanes from the inbox's tail to its head, and reports whether it
+// fill is the share of its ring that a packet of the lane has held up.
+func (l *lane) fill(p *eventindex.Batch) float64 {
+	if p.First < l.crampedTo {
+		return 1
+	}
+	return p.Fill()
+}
+
+// makeWay moves the packets that are waiting for marks from the inbox's tail to its head, and reports whether it
 // moved any. Otherwise they would pin the tail, and the other lanes' backlog would find no room however much was
 // spilled.
 func (l *lane) makeWay() (moved bool) {
-	for i := 0; i < len(l.packets) && len(l.marks) > 0; i++ {
+	for i := range l.packets {
 		part := &l.packets[i].Parts[0]
 		if data, lease := part.Lease.Renew(part.Data); lease != nil {
-			part.Data, part.Lease, l.renewedTo = data, lease, max(l.renewedTo, l.packets[i].End)
+			part.Data, part.Lease, l.crampedTo = data, lease, max(l.crampedTo, l.packets[i].End)
 			moved = true
 		}
 	}

@@ -73,3 +73,20 @@ func TestOnlyTheNoiseOfAMaskedLaneIsDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaskedFeederIsNotWaitedForWhenThatLosesEvents(t *testing.T) {
+	for _, joined := range []bool{false, true} {
+		m := &merger{boards: 2, patience: time.Second, head: eventindex.Head{Started: true}}
+		healthy, _ := m.join(board.Hello{FirstBoard: 4, Boards: 1, Lanes: 1})
+		if joined {
+			m.join(board.Hello{FirstBoard: 5, Boards: 1, Lanes: 1})
+		}
+		m.mark(healthy, mark{beamNs: 100, id: 10})
+		m.mask([]api.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
+		for _, pressed := range []bool{false, true} {
+			if m.advance(0, pressed, func(step) bool { return true }); (m.head.NextID == 10) != pressed {
+				t.Errorf("joined %v, pressed %v: the head is %+v", joined, pressed, m.head)
+			}
+		}
+	}
+}

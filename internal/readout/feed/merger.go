@@ -162,7 +162,7 @@ func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) 
 		patience = max(patience, silentPatience)
 	}
 	for {
-		next, ok := m.next(now - patience)
+		next, ok := m.next(now-patience, pressed)
 		if !ok {
 			break
 		}
@@ -181,8 +181,8 @@ func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) 
 }
 
 // next returns the earliest mark beyond the head, provided that every lane has reached it or that it arrived before
-// overdueAt. A masked lane is waited for like any other, but its marks count only if no other lane has one.
-func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
+// overdueAt. A masked lane is waited for only until the others are pressed, and its marks count only if no other lane has one.
+func (m *merger) next(overdueAt time.Duration, pressed bool) (next mark, ok bool) {
 	for _, l := range m.lanes {
 		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
 			l.marks = l.marks[1:]
@@ -200,7 +200,7 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 	}
 	overdue := next.arrived <= overdueAt
 	if !m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards {
-		if m.short = overdue; !overdue {
+		if m.short = overdue || pressed && m.unfedMasked; !m.short {
 			return next, false
 		}
 	}
@@ -211,14 +211,14 @@ func (m *merger) next(overdueAt time.Duration) (next mark, ok bool) {
 		for _, l := range stuck {
 			l.marks, l.late, l.stuck = nil, true, true
 		}
-		return m.next(overdueAt)
+		return m.next(overdueAt, pressed)
 	}
 	for _, l := range m.lanes {
 		switch {
 		case counts(l) && !l.marks[0].end:
 			next.id = min(next.id, l.marks[0].id) // the lowest ID counts, so that a wrong mark cannot invent events
 		case len(l.marks) > 0 && l.last.beamNs >= next.beamNs || l.late || l.last != nil && l.last.end:
-		case !overdue:
+		case !overdue && (!pressed || !l.masked):
 			return next, false
 		default:
 			l.late = true

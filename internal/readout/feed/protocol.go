@@ -93,7 +93,9 @@ func (v version2) take(kind uint32, bodyBytes int) error {
 	return v.takeMark(le.Uint64(rest), m)
 }
 
-func (version2) cover(*stream, eventindex.Head, mark) error { return nil }
+func (version2) cover(st *stream, _ eventindex.Head, m mark) error {
+	return st.shelf.cover(m.id, covered{st, m})
+}
 
 func (version2) offer(runs []*run) ([]*run, error) {
 	return slices.DeleteFunc(runs, func(r *run) bool { return !r.isConfirmed() }), nil

@@ -59,6 +59,9 @@ func (f *session) news() (out []byte, err error) {
 	f.streams = slices.DeleteFunc(f.streams, func(st *stream) bool {
 		now := st.run.status()
 		out = append(out, f.protocol.status(st, now)...)
+		if now.Ended != 0 {
+			st.shelf.clear()
+		}
 		return now.Ended == board.Over
 	})
 	runs, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.External == (f.hello.Flags&board.Synthetic != 0) }))

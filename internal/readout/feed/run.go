@@ -106,9 +106,34 @@ func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
 		return
 	}
 	l.add(packet)
+	r.imply(l)
+}
+
+func (r *run) imply(l *lane) {
 	if m, due := l.impliedMark(r.Block); due {
 		r.take(l, m)
 	}
+}
+
+// markBefore marks what a lane has, given the mark that is about to cover it and more.
+func (r *run) markBefore(l *lane, f *session, next mark) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m, due := l.markBefore(next); due && !r.closed && r.feeders[l] == f {
+		r.take(l, m)
+	}
+}
+
+// clogged reports whether packets for which no mark can be implied hold half of the inbox, or may leave no room for one that
+// takes this share of it. A packet can need twice its size, since it never crosses the inbox's end.
+func (r *run) clogged(share float64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.merger.lanes, func(l *lane) bool {
+		r.imply(l)
+		unmarked := l.unmarked()
+		return len(unmarked) > 0 && l.fill(unmarked[0]) > min(0.5, 1-2*share)
+	})
 }
 
 func (r *run) drop(l *lane, f *session, events ids.Range) {
@@ -140,10 +165,21 @@ func (r *run) ahead(l *lane) bool {
 	return len(l.marks) > 0 && slices.ContainsFunc(r.merger.lanes, (*lane).ahead)
 }
 
-func (r *run) makeWay() bool {
+// makeWay moves packets that are in the way of one lane's next. That lane's own are not, unless they wait for other lanes.
+func (r *run) makeWay(needy *lane) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.merger.lanes, (*lane).makeWay)
+	return slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return (l != needy || len(l.marks) > 0) && l.makeWay() })
+}
+
+// cramp notes that a lane has found no room. It reports whether some will come when the wait for the other lanes ends.
+func (r *run) cramp(l *lane) (hopeful bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if hopeful = len(l.marks) > 0 && len(l.packets) > 0; hopeful {
+		l.crampedTo = max(l.crampedTo, l.packets[0].End)
+	}
+	return hopeful
 }
 
 // pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A

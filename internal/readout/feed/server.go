@@ -33,7 +33,9 @@ type Config struct {
 	FirstBoard, Boards int
 	// MemoryBytes is the room for what comes over TCP. It is taken when first needed.
 	MemoryBytes int64
-	Metrics     *telemetry.Set
+	// Dir is a folder on the spill's disk, for packets that must wait long for their marks.
+	Dir     string
+	Metrics *telemetry.Set
 	// StopOf is called before each mark. It returns the block at which the fill stops, and whether a mark may follow
 	// the one at headNs. It may be nil.
 	StopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool)
@@ -50,6 +52,7 @@ type Server struct {
 	frozen   atomic.Bool
 	accepted atomic.Uint64
 	remote   atomic.Int64 // the feeders that are connected over TCP
+	shelved  atomic.Int64 // the bytes on their shelves
 	refusals refusals
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
@@ -100,6 +103,17 @@ func (s *Server) Fed() (boards ids.Set, refusal error) {
 
 // FedOverTCP reports whether a feeder has been pointed at this readout, and is connected.
 func (s *Server) FedOverTCP() bool { return s.remote.Load() > 0 }
+
+// HangUp ends the connections of the feeders that wait for a run over TCP, so that they try their addresses again.
+func (s *Server) HangUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.attached {
+		if f.ring == nil {
+			f.cancel(nil)
+		}
+	}
+}
 
 // unfit records why a feeder that does not fit this readout was refused.
 func (s *Server) unfit(refusal error) error {
@@ -211,25 +225,31 @@ func (s *Server) tick(elapsed time.Duration) {
 	s.Metrics.Gauge("unfed_boards").Set(float64(boards))
 }
 
-// reserve finds room in the inbox, and returns no lease if there is none. It waits while the spill can make room,
+// reserve finds room in the inbox for a lane, and returns no lease if there is none. It waits while room can come,
 // because a feeder that is catching up can send faster than any disk writes, and keeps the rest itself meanwhile.
-func (s *Server) reserve(ctx context.Context, n int) ([]byte, *ring.Lease, error) {
+func (s *Server) reserve(ctx context.Context, of *run, l *lane, n int) ([]byte, *ring.Lease, error) {
 	inbox, err := s.inbox()
 	if err != nil {
 		return nil, nil, err
 	}
 	lapEnd := inbox.Head() + uint64(s.MemoryBytes) // by then every packet has had its turn to make way
-	for hopeful := true; ; {
-		if room, lease := inbox.Reserve(n); lease != nil || !hopeful {
+	for waited := false; ; {
+		tail := inbox.Tail()
+		if room, lease := inbox.Reserve(n); lease != nil {
 			return room, lease, nil
 		}
 		runs, _ := s.current()
-		if inbox.Head() < lapEnd && slices.ContainsFunc(runs, (*run).makeWay) {
-			continue
-		}
-		hopeful = slices.ContainsFunc(runs, func(r *run) bool { return r.buffer.Spill() })
-		if hopeful && !pace.Sleep(ctx, time.Millisecond) {
-			return nil, nil, ctx.Err()
+		spilling := func() bool { return slices.ContainsFunc(runs, func(r *run) bool { return r.buffer.Spill() }) }
+		switch {
+		case inbox.Head() < lapEnd && slices.ContainsFunc(runs, func(r *run) bool { return r.makeWay(l) }):
+		case spilling() || of.cramp(l) || spilling(): // packets may have passed from the lane to the buffer meanwhile
+			if waited = true; !pace.Sleep(ctx, time.Millisecond) {
+				return nil, nil, ctx.Err()
+			}
+		case waited:
+			waited, lapEnd = false, inbox.Head()+uint64(s.MemoryBytes)
+		case inbox.Tail() == tail:
+			return nil, nil, nil
 		}
 	}
 }

@@ -165,6 +165,7 @@ func (f *session) leave() {
 	defer f.mu.Unlock()
 	for _, st := range f.streams {
 		_ = st.checker.settle(board.MaxID) // the connection is ending anyway
+		st.shelf.clear()
 		st.run.leave(st.lane, f)
 	}
 	if f.streams = nil; f.ring != nil {

@@ -12,8 +12,12 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// doubtPeriod is how long a mark beyond the events sent waits for another to confirm it.
-const doubtPeriod = 250 * time.Millisecond
+const (
+	// doubtPeriod is how long a mark beyond the events sent waits for another to confirm it.
+	doubtPeriod = 250 * time.Millisecond
+	// partBytes is the size to which packets from TCP are cut. It is a small share of any inbox.
+	partBytes = 1 << 20
+)
 
 // stream is one connection's part in one run.
 type stream struct {
@@ -24,10 +28,11 @@ type stream struct {
 	afterGap bool // events before its first may have been sent to nobody
 	told     board.Status
 	packedTo uint64 // the ID after the last packet from the connection
+	shelf    shelf  // guarded by the session's lock
 }
 
 func (f *session) newStream(r *run) *stream {
-	st := &stream{session: f, run: r}
+	st := &stream{session: f, run: r, shelf: shelf{dir: f.Dir, used: &f.shelved}}
 	st.lane, st.checker.marks, st.afterGap = r.join(f)
 	if st.told, st.checker.resumed = r.status(), st.checker.marks.Head; f.hello.Lanes > 1 {
 		st.checker.shared = func() uint64 { return r.sentTo(st.lane) }
@@ -36,6 +41,7 @@ func (f *session) newStream(r *run) *stream {
 	if head := st.checker.resumed; st.told.Ended == 0 {
 		st.told.TakenNs, st.told.TakenID, st.told.NextBlock = head.BeamNs, head.NextID, uint64(len(st.checker.marks.Boundaries))
 	}
+	st.checker.leapNs = int64(r.buffer.Depth() / 8)
 	st.checker.onWrongMark = func() { f.Metrics.Counter("wrong_marks").Add(1) }
 	st.checker.accept = func(from eventindex.Head, m mark) error {
 		if err := f.protocol.cover(st, from, m); err != nil {
@@ -78,9 +84,15 @@ func (f *session) takeMark(run uint64, m mark) error {
 	if err := f.ctx.Err(); err != nil {
 		return err
 	}
+	lead := -st.run.buffer.Lag(m.beamNs)
+	m.early = int64(lead) > st.checker.leapNs
 	err := st.checker.mark(m)
 	if doubted := st.checker.doubted; doubted != nil {
-		f.clock.after(doubtPeriod, func() {
+		wait := doubtPeriod
+		if doubted.early { // a feeder whose ring lasts marks more often than this
+			wait = max(wait, min(lead, st.run.buffer.Depth()/2))
+		}
+		f.clock.after(wait, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			if st.checker.doubted != doubted {
@@ -165,7 +177,7 @@ func (f *session) readPacket(p board.Packet) error {
 		unread := f.in.unread - bytes
 		if bytes > event.MaxEventBytes {
 			st.oversize(part.First, bytes)
-		} else if err = st.pack(part, func(room []byte) error { return st.readData(part, room) }); err != nil {
+		} else if err = st.readPart(part); err != nil {
 			return err
 		}
 		err = f.in.skipData(f.in.unread - unread)
@@ -173,9 +185,44 @@ func (f *session) readPacket(p board.Packet) error {
 	return err
 }
 
-// cutPacket splits off a packet's first events: as many as have MaxEventBytes together, or else one. It moves no data.
+// readPart reads a packet's data into the inbox, or onto the shelf if only a mark could make room there.
+func (st *stream) readPart(p board.Packet) error {
+	f, bytes := st.session, p.Offsets[p.Len()]
+	f.mu.Lock()
+	queued := len(st.shelf.packets) > 0
+	f.mu.Unlock()
+	read, share := func(room []byte) error { return st.readData(p, room) }, float64(bytes)/float64(f.MemoryBytes)
+	if !queued && !st.run.clogged(share) {
+		if placed, err := st.place(p, read); placed || err != nil {
+			return err
+		}
+		if !st.run.clogged(share) { // other lanes may have filled the inbox since the first look
+			return st.pack(p, read)
+		}
+	}
+	p.Data = make([]byte, bytes)
+	if err := read(p.Data); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case st.run.isClosed() || st.shelf.put(p, st.run.buffer.SpillRoom()):
+	case len(st.shelf.packets) == 0:
+		return st.pack(p, func(room []byte) error { copy(room, p.Data); return nil })
+	default: // it may not overtake those
+		st.run.drop(st.lane, f, p.Range)
+	}
+	return nil
+}
+
+// cutPacket splits off a packet's first events: as many as have partBytes together, or else one. It moves no data.
 func cutPacket(p board.Packet) (first, rest board.Packet) {
-	n, _ := slices.BinarySearch(p.Offsets, event.MaxEventBytes+1)
+	n, _ := slices.BinarySearch(p.Offsets, partBytes+1)
+	if n < len(p.Offsets) { // end with an event that has a fragment, and so a time
+		n, _ = slices.BinarySearch(p.Offsets, p.Offsets[n-1])
+		n++
+	}
 	n = max(n-1, 1)
 	first, rest = p, p
 	first.End, first.Offsets = p.First+uint64(n), p.Offsets[:n+1]
@@ -208,21 +255,47 @@ func (f *session) ahead() bool {
 
 // pack puts a packet into the inbox, or drops it if there is no room.
 func (st *stream) pack(p board.Packet, write func(data []byte) error) error {
+	placed, err := st.place(p, write)
+	if !placed && err == nil {
+		st.run.drop(st.lane, st.session, p.Range)
+	}
+	return err
+}
+
+// place puts a packet into the inbox, if there is room.
+func (st *stream) place(p board.Packet, write func(data []byte) error) (placed bool, err error) {
 	bytes := int(p.Offsets[p.Len()])
-	room, lease, err := st.session.reserve(st.session.ctx, board.PacketBytes(int(p.Len()), bytes))
+	room, lease, err := st.session.reserve(st.session.ctx, st.run, st.lane, board.PacketBytes(int(p.Len()), bytes))
 	if lease == nil {
-		if err == nil {
-			st.run.drop(st.lane, st.session, p.Range)
-		}
-		return err
+		return false, err
 	}
 	p.Data = room[len(room)-bytes:]
 	if err := write(p.Data); err != nil {
 		lease.Unpin()
-		return err
+		return false, err
+	}
+	// A part of a packet ends sooner than its head says, and a mark that is implied after it must have the true time.
+	if bytes-int(p.Offsets[p.Len()-1]) >= event.MinFragmentBytes {
+		if stated := int64(le.Uint64(p.Data[bytes-event.TailBytes+8:])); stated >= p.FirstNs {
+			p.LastNs = min(p.LastNs, stated)
+		}
 	}
 	st.add(p, lease)
-	return nil
+	return true, nil
+}
+
+// covered takes packets that have waited outside the inbox for a mark. They may exceed the inbox, so each is marked before
+// the next needs room, and can be spilled.
+type covered struct {
+	*stream
+	by mark
+}
+
+func (c covered) pack(p board.Packet, write func(data []byte) error) error {
+	c.run.markBefore(c.lane, c.session, c.by)
+	for c.run.ahead(c.lane) && pace.Sleep(c.session.ctx, time.Millisecond) {
+	}
+	return c.stream.pack(p, write)
 }
 
 // oversize makes dead time of an event that is too large to be kept.

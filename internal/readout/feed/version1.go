@@ -90,7 +90,7 @@ func (v *version1) cover(st *stream, from eventindex.Head, m mark) error {
 	if !from.Started {
 		return nil
 	}
-	return v.sorter.cover(from, m, st)
+	return v.sorter.cover(from, m, covered{st, m})
 }
 
 // offer gives the connection the oldest run that has not ended, or else the newest, and then no other.

@@ -34,3 +34,17 @@ func TestOnlyAFeederThatWaitsAndGainsOnTheClockIsCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeederThatWaitsIsHeldBackInABurst(t *testing.T) {
+	for speed, wants := range map[float64]bool{1: false, 1.8: false, 3: true, 100: true} {
+		ix, now := emptyIndex(), int64(0)
+		ix.Add(&Batch{Range: ids.Range{First: 1000, End: 1001}, Parts: []Part{{Lease: &ring.Lease{Reserved: true}}}})
+		for filled := 0.0; filled < 0.5; filled += speed * float64(tickNs) / float64(ix.Depth) {
+			now += tickNs
+			ix.noteFlow(speed*float64(tickNs)/float64(ix.Depth), tickNs, now)
+		}
+		if ix.CatchingUp(now) != wants {
+			t.Errorf("at %v times the rate for which memory lasts, it is held back: %v", speed, !wants)
+		}
+	}
+}

@@ -217,14 +217,15 @@ func (ix *Index) Oldest() (Oldest, bool) {
 // is written, or room for two marks' events if that is more, but at most half.
 func (ix *Index) SpillAtFill() float64 { return max(0.5, min(0.75, 1-2*ix.largestMark)) }
 
-// Weigh takes all the batches of one mark, and updates the estimate of how much one mark brings.
-func (ix *Index) Weigh(batches []*Batch) {
+// Weigh takes all the batches of the next mark, and updates the estimates of how much one mark brings, and how fast.
+func (ix *Index) Weigh(batches []*Batch, beamNs, nowNs int64) {
 	const kept = 0.99 // the share of the old estimate that is kept at each mark
 	var share float64
 	for _, b := range batches {
 		share += b.ringShare()
 	}
 	ix.largestMark = max(kept*ix.largestMark, share)
+	ix.noteFlow(share, beamNs-ix.Head.BeamNs, nowNs)
 }
 
 // Due returns copies of the oldest batches in memory that should be spilled: those with an unreleased event from before

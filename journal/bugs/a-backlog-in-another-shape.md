@@ -1,0 +1,13 @@
+# A TCP backlog in large packets, or with its marks behind it, was dead time
+
+**Found by** the tester of the feeders. A third to a half of the backlog was dropped beside an empty spill (`backlog_shapes.py`).
+
+**Cause.** Only marked events can be spilled. Packets were cut into parts of 8 MiB, of which two fill a small readout's memory before a mark can be implied. And no mark can be implied past a boundary, since only the feeder knows the ID there.
+
+**Fix.** Parts have 1 MiB, and take their time from their last fragment. Packets that would clog the memory wait in a nameless file on the spill's disk, and enter memory one by one when their mark comes, as version 1's always did. A lane that finds no room while it waits for other lanes is held back, and no longer dropped.
+
+**Tests.** `TestABacklogOfAnyShapeLosesNothing`, with one feeder and two, and `TestEventsOfNearlyHalfTheMemoryLoseNothing`, for both versions.
+
+**Cost.** Such packets are written to disk twice. They may take as much room as the spill has free. A large packet whose fragments have no true beam times also waits there.
+
+**What did not work.** Giving each part the whole packet's time: the merger then takes that lane for stuck beside another. And two feeders still lost packets in a quarter of the tries, until the wait for room looked again after each change.
