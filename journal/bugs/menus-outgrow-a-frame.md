@@ -11,4 +11,14 @@ A text that nobody gives ends the connection. It is no refusal, which could have
 
 **Tests.** `TestNoNumberOfMenusInABacklogMakesALongFrame`, `TestAReadoutKeepsEachMenuWhileItsOrdersNameIt`, `TestAMenuThatASetupOnlyNamesIsFetchedFromAReadout`.
 
-**Cost.** A readout syncs one more file for each change. A builder still holds every menu of the unbuilt backlog in memory.
+**Cost.** A readout syncs one more file for each change.
+
+## A builder held every menu of the backlog
+
+**Found by** the developer of that fix. A wide menu takes about 10 MB once it is read, so a builder's memory grew with each switch until the backlog was built.
+
+**Fix.** It keeps only each menu's costs, and the eight menus that it last used. A slice under any other has its menu read again.
+
+**Test.** `TestABuilderHoldsOnlySomeMenusOfABacklogInMemory`. On real processes, a backlog under 15 menus of 1.5 MB was built whole, and replayed alike.
+
+**Cost.** Past eight, each of a backlog's menus is fetched and read twice.

@@ -23,7 +23,6 @@ import (
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/judge"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -43,8 +42,9 @@ type Builder struct {
 	writer   *storeclient.Writer
 	last     LastSlice
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
-	menus   atomic.Pointer[map[string]*menu.Menu]
+	menus   atomic.Pointer[map[string]*knownMenu]
 	reading sync.Mutex // held while menus are read, so that none is read twice
+	parsed  parsedMenus
 
 	showing      sync.Mutex
 	shownRefused []string

@@ -142,7 +142,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		c.session.Report(now, wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped})
 		return
 	}
-	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menu: c.setup.menus[assign.Setting.Menu]}
+	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menuText: c.setup.Menus[assign.Setting.Menu]}
 	c.noteAge(assign.Age)
 	building, cancel := context.WithCancel(ctx)
 	c.cancels[assign.Attempt] = cancel

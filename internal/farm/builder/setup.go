@@ -21,9 +21,9 @@ import (
 // setup is a wire.Setup, made ready for use.
 type setup struct {
 	wire.Setup
-	menus    map[string]*menu.Menu // those that this node can run
+	menus    map[string]*knownMenu // those that this node can run
 	unread   bool                  // some of the others have yet to be tried
-	fresh    []*menu.Menu          // those that were read for this setup
+	fresh    []*menu.Menu          // those that were read for this setup, if they are few
 	readouts []site.Node           // with the run's boards
 }
 
@@ -52,7 +52,7 @@ func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refuse
 
 // decode gives a setup that has only the menus which this node has read already.
 func (c *connection) decode(body []byte) (s *setup, err error) {
-	s = &setup{menus: map[string]*menu.Menu{}}
+	s = &setup{menus: map[string]*knownMenu{}}
 	if err := json.Unmarshal(body, &s.Setup); err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (c *connection) decode(body []byte) (s *setup, err error) {
 	c.locate(s.Epoch, s.Ledger, s.Stores, s.Moved)
 	c.locating.Unlock()
 	for version := range s.Menus {
-		if m := c.knownMenu(version); m != nil {
+		if m := c.knownMenu(version, s.readouts); m != nil {
 			s.menus[version] = m
 		}
 	}
@@ -71,8 +71,14 @@ func (c *connection) decode(body []byte) (s *setup, err error) {
 	return s, nil
 }
 
-func (b *Builder) knownMenu(version string) *menu.Menu {
-	if known := b.menus.Load(); known != nil {
+// knownMenu is all that is kept of each menu that this node can run. A backlog can have any number of them.
+type knownMenu struct {
+	boards int // of the detector that costs is for
+	costs  wire.MenuCosts
+}
+
+func (b *Builder) knownMenu(version string, readouts []site.Node) *knownMenu {
+	if known := b.menus.Load(); known != nil && (*known)[version] != nil && (*known)[version].boards == boardsOf(readouts) {
 		return (*known)[version]
 	}
 	return nil
@@ -82,13 +88,14 @@ func (b *Builder) knownMenu(version string) *menu.Menu {
 func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, refused []string, err error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	s = &setup{Setup: partial.Setup, menus: map[string]*menu.Menu{}, readouts: partial.readouts}
+	s = &setup{Setup: partial.Setup, menus: map[string]*knownMenu{}, readouts: partial.readouts}
 	for version, text := range s.Menus {
-		if m := cmp.Or(partial.menus[version], c.knownMenu(version)); m != nil {
+		if m := cmp.Or(partial.menus[version], c.knownMenu(version, s.readouts)); m != nil {
 			s.menus[version] = m
 			continue
 		}
-		if len(text) == 0 {
+		carried := len(text) > 0
+		if !carried {
 			if text, err = c.fetchMenu(ctx, version); err != nil {
 				return nil, nil, err
 			}
@@ -100,9 +107,15 @@ func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, r
 		if err != nil {
 			c.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
 			refused = append(refused, version)
-		} else {
-			s.menus[version], s.fresh = m, append(s.fresh, m)
+			continue
 		}
+		s.menus[version] = &knownMenu{boardsOf(s.readouts), costsOf(m, boardsOf(s.readouts))}
+		if c.parsed.offer(m, carried); len(s.fresh) <= mostPrepared {
+			s.fresh = append(s.fresh, m)
+		}
+	}
+	if len(s.fresh) > mostPrepared {
+		s.fresh = nil
 	}
 	slices.Sort(refused)
 	c.menus.Store(&s.menus)
@@ -160,8 +173,8 @@ func (c *connection) follow(ctx context.Context, completes, s *setup, refused []
 			c.begin(ctx, now, assign, attempts)
 		}
 	})
-	for i := 0; i < len(s.fresh) && len(s.fresh) <= mostPrepared; i++ {
-		attempts.Go(func() { _ = c.pool.Prepare(ctx, s.fresh[i], boardsOf(s.readouts)) }) // a slice would meet the same error
+	for _, m := range s.fresh {
+		attempts.Go(func() { _ = c.pool.Prepare(ctx, m, boardsOf(s.readouts)) }) // a slice would meet the same error
 	}
 }
 
@@ -175,17 +188,21 @@ func (b *Builder) showRefused(versions []string) {
 	b.shownRefused = versions
 }
 
-// costs describes the prescale levels of the setup's menus.
+// costs lists those of the setup's menus.
 func (s *setup) costs() (all []wire.MenuCosts) {
-	boards := boardsOf(s.readouts)
-	for version, m := range s.menus {
-		costs := wire.MenuCosts{Menu: version}
-		for level := 0; level < m.Levels() && len(m.Lines) > 0; level++ {
-			examined, fetched := m.EarlyShares(level, boards)
-			costs.Levels = append(costs.Levels, wire.LevelCost{Examined: examined, Fetched: fetched})
-			costs.Start = m.StartBoards(parcel.Setting{Level: level, Early: true}, boards)
-		}
-		all = append(all, costs)
+	for _, m := range s.menus {
+		all = append(all, m.costs)
 	}
 	return all
+}
+
+// costsOf describes a menu's prescale levels.
+func costsOf(m *menu.Menu, boards int) wire.MenuCosts {
+	costs := wire.MenuCosts{Menu: m.Version}
+	for level := 0; level < m.Levels() && len(m.Lines) > 0; level++ {
+		examined, fetched := m.EarlyShares(level, boards)
+		costs.Levels = append(costs.Levels, wire.LevelCost{Examined: examined, Fetched: fetched})
+		costs.Start = m.StartBoards(parcel.Setting{Level: level, Early: true}, boards)
+	}
+	return costs
 }

@@ -22,8 +22,9 @@ import (
 type work struct {
 	*Builder
 	*Attempt
-	menu *menu.Menu
-	slot *slot // while it has one
+	menuText []byte     // if the setup carries it
+	menu     *menu.Menu // nil for dead time under a menu that is not held
+	slot     *slot      // while it has one
 }
 
 // run takes the attempt to its end, and tells of each stage. Cancelling building stops it
@@ -31,8 +32,14 @@ type work struct {
 func (w *work) run(connected, building context.Context, entered func(wire.Stage)) (err error) {
 	defer w.freeSlot()
 	var room Room
-	if !w.Dead {
-		if w.slot, err = w.slots.take(building); err != nil {
+	if w.Dead {
+		w.menu = w.parsed.get(w.Setting.Menu)
+	} else {
+		// The attempt may be cancelled for the delay, but the next will need the menu too.
+		if w.menu, err = w.loadMenu(connected, w.Setting.Menu, w.menuText); err == nil {
+			w.slot, err = w.slots.take(building)
+		}
+		if err != nil {
 			entered(w.Next(w.now(), err))
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -36,5 +35,12 @@ func TestABuilderHoldsOnlySomeMenusOfABacklogInMemory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	openbug.Expect(t, len(s.menus) == switches, "it holds them all, so its memory grows with each switch until the backlog is built")
+	if len(s.costs()) != switches || len(s.fresh) > 0 {
+		t.Errorf("it knows the costs of %d menus, and the setup holds %d", len(s.costs()), len(s.fresh))
+	}
+	for version, text := range texts {
+		if m, err := c.loadMenu(t.Context(), version, text); err != nil || m.Version != version || c.parsed.cache().Len() > mostParsed {
+			t.Fatalf("a slice's menu is %v, %v, and %d are held", m, err, c.parsed.cache().Len())
+		}
+	}
 }
