@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 )
 
 // MaskBoards takes boards out of the detector, which has the given number of boards, or puts them back. The ID at which
@@ -27,6 +28,8 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 		return sd.mask(), sd.answers.beginChange()
 	case parcel.SetBelow(boards).Minus(masked).Empty():
 		return api.Mask{}, api.ErrConflict.With("that would mask every board of the detector")
+	case request.Masked && len(sd.members.suppliers(masked)) == 0:
+		return api.Mask{}, api.ErrConflict.With("that would leave only the boards of absent readouts, so every event would be lost; first take one back with `kestrel node present`")
 	}
 	if err := sd.answers.announce(noRun); err != nil {
 		return api.Mask{}, err
@@ -46,6 +49,13 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 	sd.history.record(who, action, fmt.Sprintf("boards %v, %s", named, mask.Since()))
 	sd.orders.revise()
 	return mask, nil
+}
+
+// suppliers lists the readouts that are present, and have a board outside a mask.
+func (ms *members) suppliers(masked parcel.Set) []int {
+	return slices.DeleteFunc(ms.indexes(site.Readout, true), func(i int) bool {
+		return api.AllMasked(ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node, masked)
+	})
 }
 
 // Masked returns the boards that are out of the detector.

@@ -142,6 +142,9 @@ func (mb *membership) checkStanding(m *member, to api.Standing) error {
 		return api.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
 	case role == site.Readout && len(mb.members.indexes(site.Readout, true)) == 1:
 		return api.ErrConflict.With("%s is the last readout present", name)
+	case role == site.Readout && slices.Equal(mb.members.suppliers(mb.head.Masked), []int{m.Node.Index}):
+		return api.ErrConflict.With("every other readout is absent or has all its boards masked, so without %s every event would be lost; "+
+			"first put some boards back with `kestrel board unmask`", name)
 	case role == site.Store && to == api.Absent && m.store.live && !slices.Contains(mb.allClear.awaited(), name):
 		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
 	case role == site.Store && to == api.Retired && mb.members.racksWithout(m.store) < 2:
