@@ -110,14 +110,18 @@ func (d *Dispatcher) roomInFlight(b *Builder) bool {
 		case c.machines.all[l.machine].queues(): // a machine sends less when it has many connections to serve at once
 			allowed = longest/3 + elsewhere
 		default: // the wait may be a delay and no queue, and holding work back would then only lower the throughput
-			allowed = longest + elsewhere
+			allowed = longest + elsewhere + d.delay()
 		}
 		if c.seconds(l, d.inFlight) > allowed.Seconds() {
 			return false
 		}
 	}
+	// Results that keep coming, later and later, show a queue before its limit is measured. Whatever joins it is built at the present step.
+	if len(c.limits) == 0 && f.waited+f.writing > d.timing.Patience/4 && c.flowing() {
+		return d.inFlight.events < c.eventsPerS()*(longest+d.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
+	}
 	// A limit that is not yet known is not met with more than the site has been seen to take.
-	return d.rate == 0 || d.inFlight.events < max(d.rate, c.eventsPerS())*(longest+f.typical-f.waited).Seconds()
+	return d.rate == 0 || d.inFlight.events < max(d.rate, c.eventsPerS())*(longest+d.delay()+f.typical-f.waited).Seconds()
 }
 
 // roomForBacklog reports whether one more slice of spilled events would leave the beam a short queue. Twice the
@@ -192,6 +196,7 @@ func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Ord
 	if !a.takenBack {
 		d.count(a, 1)
 	}
+	a.ahead = d.inFlight
 	d.dequeue(a.slice)
 	if a.from == fromAgain {
 		d.Retried += a.slice.Len()

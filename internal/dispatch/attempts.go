@@ -16,6 +16,7 @@ type attempt struct {
 	from      queue
 	step      step
 	each      work // what one of its events is expected to ask of the site
+	ahead     work // all that was in flight once it was given
 	parkAfter time.Duration
 	halved    bool // it is half of a retry
 	backlog   bool // its events had been spilled
@@ -139,6 +140,7 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 	}
 	if d.sizer.learn(a, r, d.capacity.prices.judging.of(done.judged, done.examined)); a.from != fromTrial {
 		d.capacity.note(now, a, r, done)
+		d.waits.learn(waitSample{min(r.Waited, d.timing.Buffer), d.capacity.cost(d.capacity.slowestReadout(), a.ahead)})
 	}
 	if a.silenced && a.from != fromTrial {
 		return

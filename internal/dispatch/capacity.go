@@ -92,6 +92,8 @@ type capacity struct {
 
 	// blocked is how long there has been work and no result.
 	blocked time.Duration
+	// flowed is how long ago that last passed Timing.Patience.
+	flowed time.Duration
 	// Attempts that were given before resumed lived through an outage, and are not measured.
 	resumed time.Duration
 	// The next result begins a measurement if resuming, and that is not used until it has its full length if settling.
@@ -144,6 +146,9 @@ func (c *capacity) tick(elapsed, typical time.Duration, builders float64, workin
 	if c.builders = builders; working {
 		c.blocked += elapsed
 	}
+	if c.flowed += elapsed; c.blocked > c.timing.Patience {
+		c.flowed = 0
+	}
 	if working || f.elapsed < memory {
 		f.elapsed, f.staffed = f.elapsed+elapsed.Seconds(), f.staffed+elapsed.Seconds()*builders
 	}
@@ -186,6 +191,9 @@ func (c *capacity) revise(elapsed float64, overloaded bool) {
 
 // pressed reports whether work has lately been waiting for the site most of the time.
 func (c *capacity) pressed() bool { return c.recent.pressed > c.recent.staffed/2 }
+
+// flowing reports whether the recent results have come without a pause. A delay begins with one, and a queue does not.
+func (c *capacity) flowing() bool { return c.flowed > c.timing.Buffer/2 && !c.settling }
 
 // workingFor is how long the site has been seen to work without an outage.
 func (c *capacity) workingFor(now time.Duration) time.Duration {

@@ -6,7 +6,7 @@
 // One model makes all of these choices (journal/one-model.md):
 //
 //   - capacity.go measures what each resource can deliver, and costs.go what each way of building a slice asks of it.
-//   - assign.go serves the earliest deadline that can still be met, and bounds the work in flight by time.
+//   - assign.go serves the earliest deadline that can still be met, and bounds the work in flight by time. delay.go says how much of that time is no queue.
 //   - hedge.go pays for copies of slices from what the beam leaves of the shared resources.
 //   - ladder.go and buffer.go compute the lowest step at which the backlog stays within its room, and spill.go whether the spill can be counted on first.
 //
@@ -109,6 +109,7 @@ type Dispatcher struct {
 	order    []*attempt // by number, with ended ones until the next Tick
 	numbered uint64
 	flow     flow
+	waits    waits
 	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
 	inFlight         work
 	flying, backlogs int
@@ -182,7 +183,7 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	d.rate = d.beam.rate(now, t.Park)
 	b := d.backlog(now)
 	// The live beam presses if more of it is queued than is gathered for a slice, or if the site has had it for long.
-	pressed := d.rate > 0 && (b.queued > 2*d.rate*t.Gather.Seconds() || b.unfinished > d.rate*t.Park.Seconds())
+	pressed := d.rate > 0 && (b.queued > 2*d.rate*t.Gather.Seconds() || b.unfinished > d.rate*(t.Park+d.delay()).Seconds())
 	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
 	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
 	d.sharedBusy = c.sharedBusy()

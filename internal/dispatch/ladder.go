@@ -170,7 +170,7 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	}
 	d.weighSpill(now, b, whole)
 	// A step acts only on new slices, so the backlog that counts is the one left when the builders have finished those that they have.
-	coming := b.queued + d.rate*min(d.capacity.time(d.inFlight), t.Live.Seconds())
+	coming := b.queued + d.rate*min(max(d.capacity.time(d.inFlight)-d.delay().Seconds(), 0), t.Live.Seconds())
 	losing := now+t.Park < d.memory.losingUntil
 	switch {
 	case losing && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any measurement

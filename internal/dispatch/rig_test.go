@@ -198,7 +198,9 @@ func (r *rig) run(d time.Duration) {
 		r.peakFill = max(r.peakFill, r.fill)
 		var orders []Order
 		if r.now%TickEvery == 0 {
-			r.keep()
+			if r.keep(); r.now%(100*ms) == 0 && r.HoldsSpill() { // in the dispatcher's calls
+				r.readout.heldUntil = r.now + rigBuffer/8
+			}
 			lost := r.lost()
 			if orders = r.Tick(r.now, nil); r.Ladder().Level < r.levels-1 {
 				r.deadBelowTop += r.lost() - lost
@@ -324,6 +326,9 @@ func (r *rig) fetch(j *job) {
 			r.sent += cost / r.nominal
 		}
 		at := r.serve(&r.ports[i], cost)
+		if j.Setting.Early { // the second step waits for a late answer again
+			at += r.ports[i].delay + r.ports[i].stallEvery
+		}
 		if sum += at - r.now; at > j.arrives {
 			j.arrives, j.Result.Slowest = at, i*r.readouts/r.machines+r.random.IntN(r.readouts/r.machines)
 		}

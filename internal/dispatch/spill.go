@@ -79,6 +79,12 @@ func (d *Dispatcher) spillCompetes(excess float64) bool {
 	return !busiest.dedicated && d.memory.busy > crowdedAbove && excess*eventBytes > heavySpill
 }
 
+// HoldsSpill reports whether the readouts are to hold their spills. Each slice says so too, but none is given out while a long queue
+// drains, which is when a spill would do most harm. Once nothing gets through, there is no bottleneck to keep it from.
+func (d *Dispatcher) HoldsSpill() bool {
+	return d.spills.held && d.capacity.blocked < d.timing.Patience
+}
+
 // holdSpill decides whether the readouts may spill, when the best step carries so many events a second. A spill that competes is held. Under
 // overload so is one that has lagged, unless most of the beam is at stake. Once the backlog is under control, either is let go for a straggler that would otherwise be lost.
 func (d *Dispatcher) holdSpill(b backlog, most float64) {

@@ -58,6 +58,13 @@ func (b Buffers) Free(run uint32, released, givenUp ids.Set) {
 	}
 }
 
+// HoldSpill is part of follower.Buffers.
+func (b Buffers) HoldSpill(run uint32) {
+	if h := b(run); h != nil {
+		h.HoldSpill()
+	}
+}
+
 // follow keeps a buffer open for each fill in the follower's state, until ctx ends.
 func (r *readout) follow(ctx context.Context) error {
 	for ctx.Err() == nil {

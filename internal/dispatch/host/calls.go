@@ -74,6 +74,7 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 	l.endCall(now, p) // one that had no answer
 	call.Regard, call.Brief = p.regard, p.news == l.news && now.Sub(p.told) < n.calls.FullEvery-dispatch.TickEvery
 	call.Informed = l.informed && now.Sub(n.stepped) < n.calls.Silence
+	call.HoldSpill = l.session.dispatcher.HoldsSpill()
 	if p.called, p.brief = now, call.Brief; !call.Brief {
 		p.told, p.news = now, l.news
 	}

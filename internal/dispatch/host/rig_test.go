@@ -572,3 +572,5 @@ func (r *rig) wantAllWhole(run uint32) {
 }
 
 func (m *machine) RecalledBoundaries(uint32) []uint64 { return nil }
+
+func (m *machine) HoldSpill(uint32) {}

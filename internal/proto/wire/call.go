@@ -85,6 +85,8 @@ type Call struct {
 	Brief bool
 	// Informed means that the dispatcher has heard from the readouts since it began or was paused, and so knows of any stop.
 	Informed bool
+	// HoldSpill is as in a Grant.
+	HoldSpill bool
 	Regard
 }
 
@@ -187,7 +189,7 @@ type Load struct {
 func (c *Call) Append(dst []byte) []byte {
 	return appendFrame(dst, KindCall, func(b []byte) []byte {
 		b = appendOrders(appendClaim(b, c.Claim), c.Epoch, c.Orders)
-		b = appendNumbers(b, bit(c.Brief), bit(c.Informed), bit(c.Hurried), bit(c.Outvoted), uint64(len(c.Fills)))
+		b = appendNumbers(b, bit(c.Brief), bit(c.Informed), bit(c.HoldSpill), bit(c.Hurried), bit(c.Outvoted), uint64(len(c.Fills)))
 		for i := range c.Fills {
 			f := &c.Fills[i]
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
@@ -202,7 +204,7 @@ func DecodeCall(body []byte) (c Call, err error) {
 	f := fieldsOf(body)
 	c.Claim = f.claim()
 	c.Epoch, c.Orders, err = f.orders()
-	c.Brief, c.Informed, c.Hurried, c.Outvoted = f.flag(), f.flag(), f.flag(), f.flag()
+	c.Brief, c.Informed, c.HoldSpill, c.Hurried, c.Outvoted = f.flag(), f.flag(), f.flag(), f.flag(), f.flag()
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		c.Fills = append(c.Fills, FillCall{
 			FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), WrongHead: f.Number(),

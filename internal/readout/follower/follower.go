@@ -31,6 +31,8 @@ type Buffers interface {
 	RecalledBoundaries(fill uint32) []uint64
 	// Free takes the IDs that are released, and those that are given up as dead time.
 	Free(fill uint32, released, givenUp ids.Set)
+	// HoldSpill pauses the fill's spill for a moment.
+	HoldSpill(fill uint32)
 }
 
 // Config describes a readout and its site.
@@ -166,6 +168,9 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		f.recallTold(about.FillID)
 		if followed && about.WrongHead != 0 {
 			f.wrongHead = &WrongHead{Fill: about.Number, NextID: about.WrongHead}
+		}
+		if followed && call.HoldSpill {
+			f.Buffers.HoldSpill(about.Number)
 		}
 		if !call.Brief {
 			var givenUp ids.Set

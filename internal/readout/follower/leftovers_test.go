@@ -14,6 +14,7 @@ type unreleased struct{}
 
 func (unreleased) Free(uint32, ids.Set, ids.Set)      {}
 func (unreleased) RecalledBoundaries(uint32) []uint64 { return nil }
+func (unreleased) HoldSpill(uint32)                   {}
 func (unreleased) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}}, true
 }
