@@ -12,3 +12,5 @@ A TCP feeder moves the place, since only an operator points one. So a spare also
 **Test.** `TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing`.
 
 **Cost.** With rings, moving back means stopping the spare before starting the old readout. If the old machine boots while such a spare is down, it does get the place, and the alarm then names the two.
+
+**Why that case stays open.** With rings, control hears the same heartbeats in it as when an operator moves back by the manual and the spare later boots: one process falls silent, the other starts, and the first returns. Any rule that mends one breaks the other. Both machines run the board program, so an attached ring proves nothing. It needs an operator's explicit word, and then a repaired machine would no longer take over from a dead spare just by being started. `TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace` shows it.

@@ -26,6 +26,7 @@ type rig struct {
 	memory  *ring.Ring
 	packets *ring.Reader
 	next    uint64
+	shared  bool // its memory stands for a board's ring
 }
 
 func newRig(t *testing.T, memoryBytes int64, change ...func(*Config)) *rig {
@@ -87,6 +88,7 @@ func (r *rig) write(n uint64) error {
 			continue
 		}
 		defer part.Lease.Unpin()
+		part.Lease.Reserved = !r.shared
 		copy(part.Data, data)
 		packets = append(packets, &eventindex.Batch{Range: events, FirstNs: int64(events.First) * 1e6, LastNs: int64(events.End-1) * 1e6, Parts: []eventindex.Part{part}})
 	}

@@ -154,7 +154,7 @@ func (s *spiller) takeDue() (due []eventindex.Batch, more bool, err error) {
 	defer s.mu.Unlock()
 	held := s.spillHeld()
 	room := int(min(s.files.limit-s.files.bytes, groupBytes)) / disk.BlockBytes * disk.BlockBytes
-	beforeNs := s.nowNs() - int64(timing.SpillAge(s.config.Depth))
+	beforeNs := s.index.DueBeforeNs(s.nowNs(), timing.SpillAge(s.config.Depth))
 	due = s.index.Due(beforeNs, func(b *eventindex.Batch) bool {
 		if held {
 			return false

@@ -1,6 +1,7 @@
 package eventindex
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -83,6 +84,11 @@ func (b *Batch) Fill() (fill float64) {
 		fill = max(fill, b.Parts[i].Lease.Fill())
 	}
 	return fill
+}
+
+// inBoardsRing reports whether some of the batch comes from a feeder that cannot be made to wait.
+func (b *Batch) inBoardsRing() bool {
+	return slices.ContainsFunc(b.Parts, func(p Part) bool { return !p.Lease.Reserved })
 }
 
 // ringShare is the share of a ring that the batch's own records take. With several rings it is the highest such share.

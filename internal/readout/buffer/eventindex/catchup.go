@@ -1,9 +1,6 @@
 package eventindex
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // A burst is data that comes over burstSpeed times as fast, by beam time, as memory is made for, until the excess is
 // burstShare of the memory.
@@ -49,5 +46,5 @@ func (ix *Index) NoteStall(nowNs int64) {
 // come from feeders that can wait for room. A board that writes a ring cannot wait.
 func (ix *Index) CatchingUp(nowNs int64) bool {
 	batches := ix.inMemory()
-	return nowNs < ix.catchUp.until && len(batches) > 0 && !slices.ContainsFunc(batches[0].Parts, func(p Part) bool { return !p.Lease.Reserved })
+	return nowNs < ix.catchUp.until && len(batches) > 0 && !batches[0].inBoardsRing()
 }

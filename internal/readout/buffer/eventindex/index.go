@@ -41,6 +41,7 @@ type Index struct {
 	// Batches spill in order, so all below this ID are spilled. Above it, only some that a restart found are.
 	spilledTo   uint64
 	largestMark float64 // the most data that one mark has lately brought, as a share of its ring
+	releasedNs  int64   // when something new was last released
 	deadTime    deadTime
 	catchUp     catchUp
 }
@@ -96,6 +97,7 @@ func (ix *Index) Release(s ids.Set, nowNs int64) {
 	for _, r := range s {
 		if !ix.Released.Covers(r) {
 			ix.Released.Add(r)
+			ix.releasedNs = nowNs
 			ix.forget(r, nowNs)
 		}
 	}
@@ -226,6 +228,22 @@ func (ix *Index) Weigh(batches []*Batch, beamNs, nowNs int64) {
 	}
 	ix.largestMark = max(kept*ix.largestMark, share)
 	ix.noteFlow(share, beamNs-ix.Head.BeamNs, nowNs)
+}
+
+// restartRoom is the share of Depth that a board's ring must have left, to last through a restart of half of Depth and until
+// the spill runs again.
+const restartRoom = 0.58
+
+// DueBeforeNs is the beam time before which events are to be spilled: those that are older than age. While nothing is
+// released, so that no work is overtaken, it is sooner if a board's ring would be left with less than restartRoom.
+func (ix *Index) DueBeforeNs(nowNs int64, age time.Duration) int64 {
+	oldest, waiting := ix.Oldest()
+	if !waiting || oldest.Fill == 0 || nowNs-ix.releasedNs < int64(ix.Depth/4) || !ix.inMemory()[0].inBoardsRing() {
+		return nowNs - int64(age)
+	}
+	depth := float64(ix.Depth)
+	lasts := max(float64(ix.Head.BeamNs-oldest.BeamNs)/oldest.Fill, depth)
+	return nowNs - int64(min(float64(age), lasts-restartRoom*depth))
 }
 
 // Due returns copies of the oldest batches in memory that should be spilled: those with an unreleased event from before
