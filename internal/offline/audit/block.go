@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/storeclient"
@@ -55,9 +56,9 @@ func (a *auditor) auditBlock(ctx context.Context, block api.Block) (Result, erro
 	return b.result, nil
 }
 
-// cannotRead records a failed read of a copy, which is a violation unless its store did not answer.
+// cannotRead records a failed read of a copy, which is a violation unless its store or destination did not answer.
 func (b *blockAudit) cannotRead(what, store string, err error) {
-	if errors.Is(err, storeclient.ErrUnanswered) {
+	if errors.Is(err, storeclient.ErrUnanswered) || errors.Is(err, destination.ErrUnanswered) {
 		b.result.Add(Result{Unread: 1, unanswered: fmt.Errorf("block %d: %w", b.block.Block, err)})
 		return
 	}

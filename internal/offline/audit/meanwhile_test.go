@@ -3,6 +3,8 @@ package audit_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"sync"
 	"testing"
@@ -48,6 +50,21 @@ func TestAStoreThatDoesNotAnswerLeavesTheAuditUnfinishedAndViolatesNothing(t *te
 	c.Nodes.Stop(1)
 	r, err := audit.Run(t.Context(), config(run, c))
 	if !errors.Is(err, storeclient.ErrUnanswered) || r.Found > 0 || r.Unread == 0 || r.Blocks != 4 {
+		t.Errorf("%+v, %v", r, err)
+	}
+}
+
+func TestADestinationThatDoesNotAnswerLeavesTheAuditUnfinishedAndViolatesNothing(t *testing.T) {
+	run := archivetest.Example(t)
+	c := run.Serve(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "key")
+	b := c.Block(1)
+	b.Freed = &api.Freed{URL: "s3://tape/run-1?region=r&endpoint=" + server.URL, Segment: b.Archive.Segment}
+	c.Set(b)
+	if r, err := audit.Run(t.Context(), config(run, c)); err == nil || r.Found > 0 || r.Unread == 0 {
 		t.Errorf("%+v, %v", r, err)
 	}
 }

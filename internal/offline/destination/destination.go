@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // Destination is one folder. It is safe for concurrent use. The error for a
@@ -56,6 +58,9 @@ var (
 	ErrUnfit = errors.New("it cannot be trusted with the only copy")
 )
 
+// ErrUnanswered marks a failure to read a segment that says nothing of whether the destination has it intact.
+var ErrUnanswered = errors.New("the destination could not be asked")
+
 var errForm = errors.New("a destination is file:///FOLDER or s3://BUCKET/PREFIX?endpoint=https://HOST")
 
 // Open returns the folder that a URL names, or one below it. It touches nothing yet.
@@ -92,8 +97,10 @@ type file struct {
 func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.in.ReadAt(f.ctx, f.name, p, offset); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return 0, fmt.Errorf("%s is cut short", f.name)
-	} else if err != nil {
+	} else if errors.Is(err, fs.ErrNotExist) || errors.As(err, new(*fs.PathError)) && disk.Damaged(err) {
 		return 0, err
+	} else if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrUnanswered, err)
 	}
 	return len(p), nil
 }

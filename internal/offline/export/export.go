@@ -149,14 +149,15 @@ type exporter struct {
 	waiting  bool // for the end of an outage
 
 	// These are for tables.
-	menus      map[string]*indexedMenu
-	ordered    []*menu.Menu
-	laidOut    uint64 // the blocks below this have their menus there
-	columns    []column
-	algorithms []string        // that the columns need
-	marks      bool            // some say which candidates fired
-	examiner   *judge.Examiner // runs them
-	joined     *table
+	menus        map[string]*indexedMenu
+	ordered      []*menu.Menu
+	laidOut      uint64 // the blocks below this have their menus there
+	menusLaidOut int
+	columns      []column
+	algorithms   []string        // that the columns need
+	marks        bool            // some say which candidates fired
+	examiner     *judge.Examiner // runs them
+	joined       *table
 }
 
 func (e *exporter) prepare(ctx context.Context) error {

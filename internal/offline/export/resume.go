@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 
@@ -232,10 +231,7 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 			case b.State == api.Open && e.Reader.OfCopy:
 			case f != nil:
 				outdated = true
-				e.there.Remove(f.blocks)
-				e.done.Remove(f.blocks)
-				maps.DeleteFunc(e.files, func(_ uint64, of *exported) bool { return of == f })
-				return e.setAside(f)
+				return e.outdate(f)
 			case e.result.Destroyed.Has(b.Block): // it has returned
 				outdated = true
 				e.result.Destroyed.Remove(ids.One(b.Block))
@@ -248,6 +244,16 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 		}
 	}
 	return outdated, nil
+}
+
+// outdate gives up a file that was held as current.
+func (e *exporter) outdate(f *exported) error {
+	e.there.Remove(f.blocks)
+	e.done.Remove(f.blocks)
+	for block := f.blocks.First; block < f.blocks.End; block++ {
+		delete(e.files, block)
+	}
+	return e.setAside(f)
 }
 
 // setAside renames a file so that readers no longer find it, and marks all its blocks for export.

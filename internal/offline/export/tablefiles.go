@@ -17,10 +17,10 @@ import (
 
 // layOut gives all files the columns of all the menus of the run so far, so that they can be read together.
 func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
-	versions := append([]string{run.Menu}, e.AlsoMenus...)
+	versions, closed := append([]string{run.Menu}, e.AlsoMenus...), e.laidOut
 	err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: ids.Range{First: e.laidOut, End: run.Blocks}}, func(b api.Block) error {
-		if b.State != api.Open && b.Block == e.laidOut {
-			e.laidOut++
+		if b.State != api.Open && b.Block == closed {
+			closed++
 		}
 		for _, share := range b.EveryShare() {
 			if !slices.Contains(versions, share.Menu) {
@@ -32,15 +32,19 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 	if err != nil {
 		return err
 	}
-	before := len(e.menus)
 	for _, version := range versions {
 		if err := e.addMenu(ctx, version); err != nil {
 			return err
 		}
 	}
-	if len(e.menus) == before {
+	if e.laidOut = closed; len(e.menus) == e.menusLaidOut {
 		return nil
 	}
+	before := map[string]bool{}
+	for _, c := range e.columns {
+		before[c.name] = true
+	}
+	e.menusLaidOut = len(e.menus)
 	all := newSchema(e.ordered...)
 	for _, board := range e.Payloads {
 		all.add(fmt.Sprint("board ", board), payloadColumns(board))
@@ -63,7 +67,17 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 			return err
 		}
 	}
-	return e.finishJoined()
+	if err := e.finishJoined(); err != nil || !slices.ContainsFunc(e.columns, func(c column) bool { return !before[c.name] }) {
+		return err
+	}
+	for _, block := range slices.Sorted(maps.Keys(e.files)) { // they lack the new columns
+		if f := e.files[block]; f != nil {
+			if err := e.outdate(f); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (e *exporter) addMenu(ctx context.Context, version string) error {

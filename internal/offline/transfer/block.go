@@ -32,7 +32,9 @@ type outcome struct {
 }
 
 // onlyCopy reports whether the block's events were freed into this destination.
-func (t *transfer) onlyCopy(b api.Block) bool { return b.Freed != nil && b.Freed.URL == t.to.URL() }
+func (t *transfer) onlyCopy(b api.Block) bool {
+	return b.Freed != nil && destination.Same(b.Freed.URL, t.to.URL())
+}
 
 // place makes sure that a closed block's file is at the destination, and has been read back from there.
 func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error) {

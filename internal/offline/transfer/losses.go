@@ -100,7 +100,7 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 		}
 		var freed []Entry
 		err = t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: ids.Range{End: min(run.Blocks, blocksSampled)}}, func(b api.Block) error {
-			if b.Freed != nil && b.Freed.URL == folder.URL() {
+			if b.Freed != nil && destination.Same(b.Freed.URL, folder.URL()) {
 				freed = append(freed, Entry{Block: b.Block, File: destination.FileName(b.Freed.Segment), Bytes: b.Freed.Segment.Bytes})
 			}
 			return nil

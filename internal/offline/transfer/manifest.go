@@ -67,13 +67,32 @@ func (e Entry) outlives(b api.Block) bool {
 // again.
 var errGarbled = errors.New("is damaged")
 
+// errAltered marks a manifest that can be parsed, and has changed since it was written.
+var errAltered = errors.New("does not match its checksum")
+
+// sealed is a manifest as it is stored. Earlier releases wrote no checksum.
+type sealed struct {
+	// Checksum is the SHA-256 of the text without white space, and with this value empty.
+	Checksum string `json:"checksum"`
+	Manifest
+}
+
+// checksumOf computes the checksum of a valid text, which has that value for it.
+func checksumOf(text []byte, value string) string {
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, text) // it is valid
+	sum := sha256.Sum256(bytes.Replace(compact.Bytes(), []byte(`"checksum":"`+value+`"`), []byte(`"checksum":""`), 1))
+	return hex.EncodeToString(sum[:])
+}
+
 // readManifest returns the manifest in a run's folder. The error wraps fs.ErrNotExist if there is none.
+// With errAltered, the manifest is returned as it is.
 func readManifest(ctx context.Context, from destination.Destination) (Manifest, error) {
 	var text bytes.Buffer
 	if err := from.ReadBack(ctx, destination.ManifestName, &text); err != nil {
 		return Manifest{}, err
 	}
-	var m Manifest
+	var m sealed
 	err := json.Unmarshal(text.Bytes(), &m)
 	switch {
 	case errors.As(err, new(*json.SyntaxError)):
@@ -84,15 +103,20 @@ func readManifest(ctx context.Context, from destination.Destination) (Manifest, 
 		err = fmt.Errorf("has format version %d, and this program reads %d", m.Version, manifestVersion)
 	case err != nil:
 		err = errGarbled
+	case m.Checksum != "" && m.Checksum != checksumOf(text.Bytes(), m.Checksum):
+		return m.Manifest, fmt.Errorf("%s in %s %w", destination.ManifestName, from.URL(), errAltered)
 	default:
-		return m, nil
+		return m.Manifest, nil
 	}
 	return Manifest{}, fmt.Errorf("%s in %s %w", destination.ManifestName, from.URL(), err)
 }
 
 // earlierManifest returns what an earlier transfer of the run wrote, which is empty if there was none or it is garbled.
 func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, garbled, err error) {
-	switch m, err = readManifest(ctx, t.to); {
+	if m, err = readManifest(ctx, t.to); errors.Is(err, errAltered) { // its entries are all checked anyway
+		garbled, err = err, nil
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return m, nil, nil
 	case errors.Is(err, errGarbled):
@@ -100,7 +124,7 @@ func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, garbled, er
 	case err == nil && (m.Run.Number != t.run.Number || !m.Run.Start.Equal(t.run.Start)):
 		err = fmt.Errorf("%s in %s is of another site's run %d; choose another destination", destination.ManifestName, t.to.URL(), m.Run.Number)
 	}
-	return m, nil, err
+	return m, garbled, err
 }
 
 // manifest describes the folder as it is now. The caller holds t.mu.
@@ -127,10 +151,11 @@ func (t *transfer) manifest() Manifest {
 
 // writeManifest stores a manifest, and reads it back.
 func (t *transfer) writeManifest(ctx context.Context, m Manifest) error {
-	text, err := json.MarshalIndent(m, "", " ")
+	text, err := json.MarshalIndent(sealed{Manifest: m}, "", " ")
 	if err != nil {
 		return err
 	}
+	text = bytes.Replace(text, []byte(`""`), []byte(`"`+checksumOf(text, "")+`"`), 1)
 	return retry(ctx, func() error {
 		if err := t.writer.Put(ctx, destination.ManifestName, destination.Bytes(text)); err != nil {
 			return err

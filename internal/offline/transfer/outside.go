@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -67,12 +68,16 @@ func foldersOf(s *site.Site, joined []site.Node) (folders []string) {
 	return folders
 }
 
-// allInMemory reports whether there are folders, and all are on this machine and in memory, as a rehearsal's may be.
-func allInMemory(folders []string) bool {
-	return len(folders) > 0 && !slices.ContainsFunc(folders, func(folder string) bool {
-		_, err := os.Stat(folder)
-		return err != nil || !inMemory(folder)
-	})
+// allInMemory reports whether every store has its folder on this machine and in memory, as a rehearsal's may.
+func allInMemory(stores []site.Node, dirs []string) bool {
+	elsewhere := func(n site.Node) bool {
+		return !slices.ContainsFunc(dirs, func(dir string) bool {
+			folder := (&site.Site{Dir: dir}).NodeDir(n)
+			_, err := os.Stat(folder)
+			return err == nil && inMemory(filepath.Join(folder, segment.Archive.String()))
+		})
+	}
+	return len(stores) > 0 && !slices.ContainsFunc(stores, elsewhere)
 }
 
 // inMemory reports whether a folder is on a file system in memory, or would be once it is made.

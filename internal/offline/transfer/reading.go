@@ -74,6 +74,8 @@ func findRun(ctx context.Context, url string, run uint32) (folder destination.De
 		err = fmt.Errorf("%s is not the folder of one run, so say which to read with --run", folder.URL())
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("%s has no run-%d/%s, which `kestrel transfer` writes", folder.URL(), run, destination.ManifestName)
+	case errors.Is(err, errAltered):
+		err = fmt.Errorf("%w. Transfer the run there again; or, to read it as it is, take out its key `checksum`", err)
 	case err == nil && run != 0 && m.Run.Number != run:
 		err = fmt.Errorf("%s holds run %d, not run %d", folder.URL(), m.Run.Number, run)
 	}

@@ -170,7 +170,7 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 		if err := cmp.Or(err, checkOutside(string(folder), nodeFolders(t.Reader.Site, stores, t.NodeDirs))); err != nil {
 			return err
 		}
-		if t.Free && inMemory(string(folder)) && !allInMemory(t.NodeDirs) {
+		if t.Free && inMemory(string(folder)) && !allInMemory(stores, t.NodeDirs) {
 			return fmt.Errorf("%s is in memory, so a restart would lose the events that the stores had freed; choose a folder on a disk", folder)
 		}
 	}

@@ -1,0 +1,15 @@
+# One flipped bit in a transfer's manifest gave wrong answers
+
+With no site the manifest is the only ledger. After one flip, `events --from` listed 257 of 284 saved events, or `blocks` and `lumi` gave wrong figures, with exit status 0.
+
+**Found by** the second tester of the readers, with `flipped_bit_in_the_manifest.py`.
+
+**Cause.** The manifest had no checksum.
+
+**Fix.** It has one, and readers refuse a manifest that does not match. A transfer, which checks every entry anyway, writes it afresh.
+
+**Test.** `TestAnAlteredManifestIsNotReadUntilATransferHasMendedIt`.
+
+**Cost.** One more key, which earlier readers ignore. A manifest that is edited by hand must lose that key.
+
+**Not covered.** An earlier release's manifest has no checksum until its run is transferred again.
