@@ -194,6 +194,16 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 	return fresh, nil
 }
 
+// joinedIndex chooses the folder of a store that is not listed. Its command may give another index than its disk has,
+// since control has renumbered it, or the site file has grown to the old one.
+func (d disks) joinedIndex(n site.Node) int {
+	last, ran := d.indexAt[n.DataAddr()]
+	if _, unmade := os.Stat(d.folder(n.Index)); unmade != nil && ran && d.has(last, storeSegments) && !d.takenFrom(n, last) {
+		return last
+	}
+	return n.Index
+}
+
 // served lists the numbers of the nodes that have run in this folder.
 func (d disks) served() []int { return slices.Compact(slices.Sorted(maps.Values(d.indexAt))) }
 
@@ -207,14 +217,19 @@ func (d disks) aloneHere(n site.Node) bool {
 // would be stranded if the node ran under another number.
 var placeMatters = map[site.Role]string{site.Readout: "*/*/*.spill", site.Control: "etcd"}
 
-// Recognize returns a node of the site file under the number that its disk has. It changes nothing.
+// Recognize returns a node under the number that its disk has. It changes nothing.
 // A readout's number says which boards it serves, and a control node's is part of the quorum, so
 // for these it refuses a file that disagrees with a disk that holds data. A farm node has no data.
 func Recognize(s *site.Site, n site.Node) (site.Node, error) {
-	if _, listed := s.At(n); !listed || n.Role == site.Farm {
+	_, listed := s.At(n)
+	if n.Role == site.Farm || !listed && n.Role != site.Store {
 		return n, nil
 	}
 	d := readDisks(s, n.Role)
+	if !listed {
+		n.Index = d.joinedIndex(n)
+		return n, nil
+	}
 	if n.Role == site.Store {
 		index, err := d.storeIndex(n)
 		n.Index = index

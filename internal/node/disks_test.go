@@ -269,3 +269,19 @@ func TestARetiredStoreThatKeepsItsSegmentsGivesItsPortToItsNeighbour(t *testing.
 		t.Errorf("it is %s, %v", got.Name(), err)
 	}
 }
+
+func TestAJoinedStoreKeepsItsDiskUnderAnotherIndex(t *testing.T) {
+	s := sharing(t.TempDir(), 1)
+	joined := site.Node{Role: site.Store, Index: 30, Host: "b", Port: 1}
+	fillStore(t, s, joined)
+	joined.Index = 40
+	if got, err := Recognize(s, joined); err != nil || got.Index != 30 {
+		t.Errorf("it is %s, %v", got.Name(), err)
+	}
+	if err := os.Mkdir(s.NodeDir(joined), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, joined); err != nil || got.Index != 40 {
+		t.Errorf("with a folder of its own it is %s, %v", got.Name(), err)
+	}
+}

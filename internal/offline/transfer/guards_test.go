@@ -58,3 +58,10 @@ func TestAnAlteredManifestIsNotReadUntilATransferHasMendedIt(t *testing.T) {
 		t.Error("the manifest is not as it was")
 	}
 }
+
+func TestAFolderThatOnlyBeginsLikeANodesIsADestination(t *testing.T) {
+	r := newRig(t)
+	r.to = filepath.Join(r.Reader.Site.Dir, "store-archive")
+	r.want(false, 3, 0, 0)
+	r.want(false, 0, 3, 0)
+}

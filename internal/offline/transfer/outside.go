@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -53,7 +54,8 @@ func foldersOf(s *site.Site, joined []site.Node) (folders []string) {
 	}
 	entries, _ := os.ReadDir(s.Dir) // there is none on a machine that runs no node
 	for _, e := range entries {
-		if role, _, _ := strings.Cut(e.Name(), "-"); !slices.Contains(site.Roles, site.Role(role)) {
+		role, number, _ := strings.Cut(e.Name(), "-")
+		if _, err := strconv.Atoi(number); err != nil || !slices.Contains(site.Roles, site.Role(role)) {
 			continue
 		}
 		dir := filepath.Join(s.Dir, e.Name())
