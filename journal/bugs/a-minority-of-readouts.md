@@ -12,3 +12,6 @@ Only control's word, or most of the farm, counted as evidence that the rest were
 **Test.** `TestWithControlAndMostReadoutsStoppedTheRestGoOn`. The script now finds no dead time.
 
 **Cost.** Such a site stops waiting at 80% of its spill, as one with control does. A firewall that refuses connections, and does not drop them, makes both sides of a partition go on. Whole results still win.
+
+**Still open** if those readouts' machines are off; that test is expected to fail. The dispatcher then sees just what it would on the small side of a partition. Going on regardless would let one fault, a split network, put the worse verdicts in quarantine.
+Two cures were considered and not built. A lower grade for verdicts that lack most boards changes the stored sheets and the ledger's claims. Asking the stores would show that no other side has two racks to write to, but the dispatcher has no link to them.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // goesOnAlone reports whether readout 0 of three, with half of the farm and no control, builds the beam once its spill is nearly full.
@@ -28,4 +29,8 @@ func TestWithControlAndMostReadoutsStoppedTheRestGoOn(t *testing.T) {
 	if !goesOnAlone(t, func(*rig) {}) {
 		t.Error("the last readout's events are not built")
 	}
+}
+
+func TestWithControlAndMostReadoutsMachinesOffTheRestGoOn(t *testing.T) {
+	openbug.Expect(t, !goesOnAlone(t, func(r *rig) { r.part(0, 1, 2) }), "machines that are off look like the larger side of a partition")
 }
