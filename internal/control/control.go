@@ -30,7 +30,8 @@ func Run(ctx context.Context, env node.Env) error {
 	}
 	s := &server{site: env.Site, node: env.Node, log: env.Log}
 	member := quorum.New(quorum.Config{
-		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Confirmed: s.confirmed,
+		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Era: ledger.Era,
+		Confirmed: s.confirmed,
 	})
 	s.hint, s.handovers.to = member.Leader, member.HandOver
 

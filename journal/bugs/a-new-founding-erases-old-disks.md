@@ -11,4 +11,4 @@ It then moves its folder aside and copies. So real disks that come back one at a
 
 **Tests.** `TestDisksOfAnEarlierFoundingCanBePutBackOneAtATime`, `TestADiskOfAnEarlierFoundingIsSetAsideForAConfirmedLedger`, `TestDecide`.
 
-**Cost.** A folder `etcd.aside-DATE` stays until an operator removes it. Two foundings that were both made by earlier releases still cannot be told apart.
+**Cost.** A folder `etcd.aside-DATE` stays until an operator removes it. Two foundings that were both made by earlier releases are [told apart by their eras](two-histories-of-one-quorum.md).

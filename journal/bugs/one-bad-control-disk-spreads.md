@@ -15,4 +15,4 @@ A tester of the fix then flipped a bit in etcd's own entry for the cluster's ver
 The last two were flaky at first: one read from a server that was closing, and the other probably flipped a page that etcd was rewriting.
 
 **Cost.** One more key in each commit, a pass over the database at each start and copy, and a hash of each record in the leader's memory. Damage on a follower is found [within about an hour](one-bit-in-the-applied-index.md).
-The ledger still takes a claimed ID as proof that its winner is on record; the sum is what guards that.
+The ledger still takes a claimed ID as proof that its winner is on record; the sum is what guards that. An earlier release's claims are [checked](a-vanished-record.md).

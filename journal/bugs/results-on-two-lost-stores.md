@@ -17,10 +17,6 @@ Whatever those stores have at a later start wins. The doubt ends when written-of
 Nor does one whose disk never got the ledger's ID, which had passed for emptied. A change of leader just after an all-clear can still cast doubt needlessly.
 The simulation was taught to excuse that. A reviewer found this weaker, so the excuse is gone and the bug is open.
 
-**Cost.** Events that really were incomplete, in the blocks in doubt, end as dead time and are not quarantined. A store that is party to a doubt takes no writes for one round after each start.
+**Cost.** A store that is party to a doubt takes no writes for one round after each start.
 
-**Not covered.** An old disk that lacks only parcels which the ledger had not yet heard of shows no loss. A verdict under a mask that reached back still stands, and the whole result is kept on its store.
-Both have tests in `open_test.go`, which are expected to fail. Each was tried again, and its remedy was worse:
-
-- Such an old disk looks exactly like a sound one after a power cut. Counting every restart as a loss passes the test, but then every power cut turns released `incomplete` events into dead time.
-- Counting masked verdicts as dead time in blocks in doubt passes the other. But if the stores never return, which is the likelier case, that throws away events that could have been saved, most of which never had a whole result.
+**Not covered** at first: [verdicts that lack boards](verdicts-in-doubt.md), and [old disks that show no loss](old-disks-in-two-racks.md).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
@@ -26,7 +27,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.repairQueue = &repairQueue{due: queue[repairEntry]{before: repairEntry.before}}
 	l.segments = &segments{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, repairQueue: l.repairQueue,
-		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{},
+		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{}, deferring: map[*seg]struct{}{},
 	}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
 	l.leases = &leases{
@@ -46,7 +47,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.claims = &claims{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, orders: l.orders, tasks: l.tasks, segments: l.segments, volumes: l.volumes,
 		deletions: l.deletions, blocks: l.blocks, rounds: l.rounds,
-		unsaved: map[*fill]struct{}{},
+		unsaved: map[*fill]struct{}{}, inherited: map[*fill]ids.Set{},
 	}
 	l.mirrors = &mirrors{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,

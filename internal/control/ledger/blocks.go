@@ -101,7 +101,7 @@ func (bl *blocks) makeWay(k blockKey, won ids.Set) {
 	}
 }
 
-const resultsReturned = "a store has brought back results that it lacked"
+const resultsReturned = "results that it lacked have returned, or are no longer deferred"
 
 // reopen undoes the closing of a block. Its archive becomes one of its results.
 func (bl *blocks) reopen(f *fill, b *block, why string) {

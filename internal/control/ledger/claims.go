@@ -18,9 +18,10 @@ type offer struct {
 	sent        []api.Part // with the block numbers in the segment's sheets
 	parts       []api.Part // with the ledger's block numbers, which differ in a late run
 	since       time.Time
-	provisional bool   // some part has provisional verdicts
-	broughtBack bool   // a store that had been written off returned with it
-	firstRun    uint32 // the oldest fill among its parts; set only if it is provisional
+	provisional bool       // some part has provisional verdicts
+	broughtBack bool       // a store that had been written off returned with it
+	deferred    []api.Part // see deferred.go
+	firstRun    uint32     // the oldest fill among its parts; set only if it is provisional
 }
 
 // byBlock groups IDs by the block that they are in.
@@ -61,6 +62,7 @@ type claims struct {
 
 	lastProvisional uint64             // serial of the newest offer with a provisional part
 	unsaved         map[*fill]struct{} // fills whose claimed IDs have grown since the last commit
+	inherited       map[*fill]ids.Set  // see unaccounted.go
 }
 
 // undecided is the IDs of a part that no segment has claimed. IDs that readers have been shown as dead time are left
@@ -141,31 +143,40 @@ func (cl *claims) relocate() {
 // settle accepts or dismisses an offer, if that can be decided now. Only a segment on two racks wins anything, so by
 // the time a loser is deleted, the segments that beat it are durable.
 func (cl *claims) settle(s *seg) {
+	cl.freeUnaccounted(s.offer)
 	switch cl.placeStrays(s.offer); {
 	case !cl.canWin(s.offer):
-		cl.dismiss(s)
+		cl.dismiss(s, s.offer)
 	case !cl.canClaim(s):
 	case !s.offer.provisional && s.onTwoRacks(replica.usable):
 		cl.claim([]*seg{s})
 	}
 }
 
-// claim lets the offers win the IDs that are still free. It goes grade by grade, so a better verdict in any of these
-// offers beats a worse one.
-func (cl *claims) claim(offers []*seg) {
+// claim lets offered segments win the IDs that are still free.
+func (cl *claims) claim(offered []*seg) {
+	offers := make([]*offer, len(offered))
+	for i, s := range offered {
+		cl.placeStrays(s.offer)
+		offers[i] = s.offer
+	}
+	for i, won := range cl.winAll(offers) {
+		cl.accept(offered[i], won)
+	}
+}
+
+// winAll returns the IDs that each offer wins. It goes grade by grade, so a better verdict in any of them beats a worse one.
+func (cl *claims) winAll(offers []*offer) []byBlock {
 	won := make([]byBlock, len(offers))
 	for i := range won {
-		cl.placeStrays(offers[i].offer)
 		won[i] = byBlock{}
 	}
 	for grade := range parcel.Grades {
-		for i, s := range offers {
-			cl.win(s.offer, grade, won[i])
+		for i, o := range offers {
+			cl.win(o, grade, won[i])
 		}
 	}
-	for i, s := range offers {
-		cl.accept(s, won[i])
-	}
+	return won
 }
 
 // win claims the free IDs in an offer's parts of one grade, and adds them to won. It updates each fill's claimed set
@@ -192,8 +203,8 @@ func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
 }
 
 func (cl *claims) accept(s *seg, won byBlock) {
-	if len(won) == 0 {
-		cl.dismiss(s)
+	if s.Deferred = cl.unclaimed(s.offer.deferred); len(won)+len(s.Deferred) == 0 {
+		cl.dismiss(s, s.offer)
 		return
 	}
 	for _, p := range s.offer.parts {
@@ -206,21 +217,28 @@ func (cl *claims) accept(s *seg, won byBlock) {
 			s.Lost[p.Run] = all
 		}
 	}
-	s.Blocks, s.WonSum = won.keys(), won.sum()
+	if s.Blocks, s.WonSum = won.keys(), won.sum(); len(won) == 0 {
+		s.makeIdle()
+	}
 	cl.segments.endOffer(s)
-	for _, k := range s.Blocks {
+	cl.makeWay(won)
+	cl.noteDeferred(s.Deferred)
+	cl.segments.admit(s)
+	cl.segments.save(s)
+}
+
+func (cl *claims) makeWay(won byBlock) {
+	for _, k := range won.keys() {
 		cl.blocks.makeWay(k, won[k])
 		cl.commits.noteDecision(k)
 	}
-	cl.segments.admit(s)
-	cl.segments.save(s)
 }
 
 // dismiss ends an offer that has nothing to win, and normally deletes its segment. The segment is kept if it may be the
 // only copy of some events. That is so if the winner is destroyed, if the winner is an `incomplete` verdict that did
 // not wait for this store, or if the block was freed without them.
-func (cl *claims) dismiss(s *seg) {
-	o, holders := s.offer, make([]*store, len(s.copies))
+func (cl *claims) dismiss(s *seg, o *offer) {
+	holders := make([]*store, len(s.copies))
 	for i, c := range s.copies {
 		holders[i] = c.store
 	}
@@ -228,15 +246,20 @@ func (cl *claims) dismiss(s *seg) {
 		f := cl.fills.get(p.Run)
 		overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
 		tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
-		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && f.Doubted.Has(p.Block))
+		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && f.Doubted.Has(p.Block) || f.hidden(p))
 	}
 	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
 	}
-	if slices.ContainsFunc(o.parts, needed) {
+	inQuestion := func() bool { return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) }
+	switch {
+	case slices.ContainsFunc(o.parts, needed):
 		cl.deletions.keep(s.id, func() bool { return slices.ContainsFunc(o.parts, stillNeeded) }, holders...)
 		cl.segments.forget(s)
-	} else {
+	case inQuestion():
+		cl.deletions.keepAWhile(s.id, inQuestion, holders)
+		cl.segments.forget(s)
+	default:
 		cl.segments.discard(s)
 	}
 }

@@ -2,8 +2,8 @@ package ledger
 
 // A released result is on two racks, so the ledger can miss one only if stores in two racks have both lost it, or are
 // written off. Those stores may come back with it, or their real disks may. The blocks that they could have taken are
-// then *in doubt*. There, an ID with no whole result ends as provisional dead time, and never as `incomplete`, which is
-// a decision and could not yield. Nor is a block with such dead time freed, since it could then not be reopened.
+// then *in doubt*. There, an ID with no whole result ends as provisional dead time, and not under a verdict that lacks
+// boards, which is a decision and could not yield (deferred.go). Nor is a block with such dead time freed, since it could then not be reopened.
 
 import (
 	"fmt"
@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -73,6 +72,7 @@ func (ac *allClear) noteLoss(st *store) {
 		own.Until = st.silentAt.UTC()
 	}
 	if !dispensable {
+		ac.shake(st)
 		ac.head.Lacking = withLack(ac.head.Lacking, own)
 		own, _ = lackOf(ac.head.Lacking, st)
 	}
@@ -120,15 +120,6 @@ func (ms *members) stillLacking(f *fill) bool {
 	}) >= 2
 }
 
-// demoteInDoubt makes an offer's `incomplete` verdicts count as dead time, in the blocks that are in doubt.
-func (cl *claims) demoteInDoubt(o *offer) {
-	for i, p := range o.parts {
-		if f := cl.fills.get(p.Run); p.Grade == parcel.ProvisionalIncomplete && f.InDoubt.Has(p.Block) && cl.members.stillLacking(f) {
-			o.parts[i].Grade = parcel.ProvisionalDead
-		}
-	}
-}
-
 // endDoubts ends a fill's doubt once its stores are back, and all that they brought has been decided.
 func (cl *claims) endDoubts() {
 	for _, f := range cl.fills.list {
@@ -141,6 +132,6 @@ func (cl *claims) endDoubts() {
 }
 
 // reopenable reports whether a closed block lacks results that would still win if they turned up.
-func (f *fill) reopenable(b *block) bool {
-	return len(b.holes()) > 0 || len(b.Dead.Set) > 0 && b.Freed == nil && f.InDoubt.Has(b.Block)
+func (sg *segments) reopenable(f *fill, b *block) bool {
+	return len(b.holes()) > 0 || len(b.Dead.Set) > 0 && b.Freed == nil && (f.InDoubt.Has(b.Block) || sg.defers(keyOf(f.Number, b.Block)))
 }

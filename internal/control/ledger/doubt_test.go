@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -53,7 +54,7 @@ func inDoubt(t *testing.T, loss string, grade parcel.Grade) (r *rig, back func()
 
 func TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt(t *testing.T) {
 	for loss := range losses {
-		for _, grade := range []parcel.Grade{parcel.ProvisionalDead, parcel.ProvisionalIncomplete} {
+		for _, grade := range append(lesserGrades, parcel.ProvisionalDead) {
 			t.Run(fmt.Sprint(loss, ", grade ", grade), func(t *testing.T) {
 				r, back := inDoubt(t, loss, grade)
 				if b := r.blocks(1)[0]; b.State != api.Damaged || b.Counts.DeadTime != 100 {
@@ -61,9 +62,15 @@ func TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt(t *testing.T) {
 				}
 				r.elect()
 				back()
-				r.drain(1, 3)
-				r.drain(1, 3)
-				if counts := r.blocks(1)[0].Counts; counts.Rejected != 60 || counts.DeadTime != 40 {
+				whole := segment.ID{Kind: segment.Buffer, Name: r.names - 1, Bytes: 1}
+				if judged := r.judgedFrom(); judged[whole] != 60 {
+					t.Errorf("with them, stage two judges %v", judged)
+				}
+				var dead uint64 = 40
+				if loss == "written off" && grade != parcel.ProvisionalDead { // the doubt has ended, so the deferred verdicts count too
+					dead = 0
+				}
+				if counts := r.blocks(1)[0].Counts; counts.Rejected != 100-dead || counts.DeadTime != dead {
 					t.Errorf("with them it has %+v", counts)
 				}
 				r.wantInHistory("block reopened", "block 0")

@@ -189,7 +189,14 @@ func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
 
 func TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept(t *testing.T) {
 	r := newRig(t, 2)
-	released := r.withoutStore2(parcel.ProvisionalMasked, true)
+	r.cut(1, true)
+	released := r.park(span(0, 60), 0, 2)
+	delete(r.disks[0].files, released) // an old disk, which shows no loss and so casts no doubt
+	r.disks[0].restart()
+	r.disks[2].silent = true
+	r.park(graded(parcel.ProvisionalMasked, span(0, 100)), 1, 3)
+	r.pass(time.Minute)
+	r.stand("store-2", api.Absent)
 	r.drain(1, 3)
 	before := r.blocks(1)[0].Archive.Segment
 	r.stand("store-2", api.Present)

@@ -63,7 +63,10 @@ func (fs *fills) allClaimed() bool {
 	return !slices.ContainsFunc(fs.list, func(f *fill) bool { return !f.allClaimed() })
 }
 
-func (f *fill) allClaimed() bool { return f.final() && f.claimed.Covers(f.span()) }
+// allClaimed leaves aside the dead time of shaken blocks, or the stores would be swept for ever after a power cut.
+func (f *fill) allClaimed() bool {
+	return f.final() && (f.claimed.Covers(f.span()) || len(f.Lacks) == 0 && len(f.claimed.Missing(f.span()).Minus(f.Yielding.Set)) == 0)
+}
 
 func (fs *fills) volumes() iter.Seq[*volume] {
 	return func(yield func(*volume) bool) {

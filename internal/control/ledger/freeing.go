@@ -105,7 +105,7 @@ func (fr *freeing) checkFree(f *fill, number uint64, freed api.Freed) (*block, e
 		return nil, err
 	case b.Freed != nil && b.Freed.Segment == freed.Segment && b.Freed.SHA256 == freed.SHA256:
 		return b, nil
-	case archive == nil || archive.Gone || f.reopenable(b):
+	case archive == nil || archive.Gone || fr.segments.reopenable(f, b):
 		return nil, api.ErrConflict.With("block %d of run %d is not final, and keeps its events on the stores", inRun, run)
 	case b.Freed != nil || archive.id != freed.Segment:
 		return nil, api.ErrConflict.With("what was copied is not the archive of block %d of run %d; transfer it again", inRun, run)

@@ -30,10 +30,17 @@ func (k *keptSegment) addHolder(st *store) {
 
 // keep leaves a segment on its stores for as long as it is needed.
 func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) {
-	if dl.kept[id] == nil {
-		dl.kept[id] = &keptSegment{needed: needed, holders: holders}
+	if dl.keepAWhile(id, needed, holders) {
 		dl.history.record("ledger", "segment kept", fmt.Sprintf("%v has verdicts that no archive is known to replace", id))
 	}
+}
+
+// keepAWhile is keep with no word in the history. It reports whether the segment was not kept already.
+func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*store) (isNew bool) {
+	if isNew = dl.kept[id] == nil; isNew {
+		dl.kept[id] = &keptSegment{needed: needed, holders: holders}
+	}
+	return isNew
 }
 
 // keepsOn reports whether a store holds a kept segment that has no record, and that repair therefore cannot move.

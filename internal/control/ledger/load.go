@@ -126,6 +126,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 			return err
 		}
 	}
+	l.claims.inherit(stored)
 	return nil
 }
 
@@ -221,6 +222,9 @@ func (sg *segments) load(key string, value []byte) error {
 	}
 	misplaced := func(k blockKey) bool {
 		return sg.fills.get(k.fill()) == nil || id.Kind == segment.Archive && !sg.fills.hasBlock(k)
+	}
+	if slices.ContainsFunc(s.Deferred, func(p api.Part) bool { return misplaced(blockOf(p)) }) {
+		return errOutOfPlace
 	}
 	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || (id.Kind == segment.Result || len(s.IDs) > 0) && len(s.IDs) != len(s.Blocks) {
 		return errOutOfPlace

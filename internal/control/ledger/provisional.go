@@ -18,7 +18,10 @@ import (
 type unconfirmed struct {
 	Dead    packedSet `json:"provisional_dead,omitzero"` // IDs of open blocks; a closed block has its own
 	Doubted packedSet `json:"doubted,omitzero"`          // blocks in which `incomplete` won, or a mask that reached back
+	// Unsummed means that an earlier release has stored the fill, so that records of it may have vanished (unaccounted.go).
+	Unsummed bool `json:"unsummed,omitempty"`
 	doubt
+	shaken
 }
 
 // unanswered is the IDs of a range that have neither a claim nor provisional dead time.
@@ -102,14 +105,15 @@ func (cl *claims) settleProvisional() {
 		})
 	}
 	for _, s := range ready {
-		cl.demoteInDoubt(s.offer)
+		cl.deferInDoubt(s.offer)
 	}
 	cl.claim(ready)
 }
 
 // mayBeBeaten reports whether a better verdict than a part's may be on a store that has not offered it.
 func (cl *claims) mayBeBeaten(p api.Part) bool {
-	return p.Grade != parcel.Firm && (cl.members.lacksStore(p.Run) || cl.fills.get(p.Run).InDoubt.Has(p.Block))
+	f := cl.fills.get(p.Run)
+	return p.Grade != parcel.Firm && (cl.members.lacksStore(p.Run) || f.InDoubt.Has(p.Block) || f.Shaken.Has(p.Block))
 }
 
 // noteProvisional records the IDs that a part wins while a store is away.
@@ -119,6 +123,7 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 		return false
 	}
 	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
+	f.noteShaken(p, free)
 	if cl.fills.save(f); p.Grade != parcel.ProvisionalDead {
 		f.Doubted.Add(ids.One(p.Block))
 		return false
@@ -138,6 +143,7 @@ func (st *store) returning() bool { return st.Returned > 0 || st.LostFrom > 0 }
 // are not decided by then are kept on record, since a new leader could not tell them from later ones.
 func (cl *claims) endReturns() {
 	cl.endDoubts()
+	cl.resumeDeferred()
 	for _, st := range cl.members.stores {
 		if !st.returning() && len(st.BroughtBack) == 0 {
 			continue

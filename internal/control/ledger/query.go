@@ -128,7 +128,7 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block,
 		return api.Block{}, err
 	}
 	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, Fill: f.Number, FillBlock: number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: f.destroyed(b), Freed: b.Freed}
-	out.Block, out.Reopenable = number-r.First, f.reopenable(b)
+	out.Block, out.Reopenable = number-r.First, qu.segments.reopenable(f, b)
 	if w := f.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
 	}

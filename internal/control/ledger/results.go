@@ -148,6 +148,8 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 	switch {
 	case input.id.Kind == segment.Buffer && len(input.spoiledWon()) > 0:
 		re.segments.writeOffRest(input, written)
+	case len(input.Deferred) > 0:
+		re.segments.keepDeferred(input, written)
 	case input.id.Kind == segment.Buffer:
 		re.segments.discard(input)
 	default:

@@ -107,21 +107,7 @@ func (fs *fills) takesAny(blocks []blockKey) bool {
 
 // writeOffRest replaces a salvaged buffer segment's record with that of a destroyed one, which has won only its spoiled IDs.
 func (sg *segments) writeOffRest(old *seg, judged byBlock) {
-	won := old.spoiledWon()
-	s := &seg{id: old.id, segRecord: segRecord{Order: old.Order, Blocks: won.keys(), WonSum: won.sum()}}
-	s.Lost = map[uint32]packedSet{}
-	for fill, lost := range old.Lost {
-		s.Lost[fill] = lost
-	}
-	for k, set := range judged {
-		s.Lost[k.fill()] = packedSet{union(s.Lost[k.fill()].Clone(), set)}
-	}
-	copies := old.copies
-	sg.forget(old)
-	for _, c := range copies {
-		fresh, _ := s.attach(c.store)
-		*fresh = c
-	}
-	sg.admit(s)
-	sg.writeOff(s)
+	won, record := old.spoiledWon(), old.without(judged)
+	record.Blocks, record.WonSum = won.keys(), won.sum()
+	sg.writeOff(sg.replace(old, record))
 }

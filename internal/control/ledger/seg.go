@@ -51,6 +51,8 @@ type segRareFields struct {
 	Avoid   string               `json:"avoid,omitempty"`   // the node of the last crash
 	Gone    bool                 `json:"gone,omitempty"`    // no copy can be read
 	Salvage *api.Salvage         `json:"salvage,omitempty"` // set while it is being salvaged
+	// Deferred is the verdicts of a buffer segment that may still win once a doubt ends. Their IDs are in Lost.
+	Deferred []api.Part `json:"deferred,omitempty"`
 }
 
 // replica is one store's copy of a segment.
@@ -150,7 +152,10 @@ func (s *seg) attach(st *store) (c *replica, isNew bool) {
 }
 
 // awaitsJudging reports whether the segment holds undecided events that can be read.
-func (s *seg) awaitsJudging() bool { return !s.Gone && (s.id.Kind == segment.Buffer || s.WonSum != 0) }
+func (s *seg) awaitsJudging() bool { return !s.Gone && (s.parked() || s.WonSum != 0) }
+
+// parked reports whether it is a buffer segment that has won IDs.
+func (s *seg) parked() bool { return s.id.Kind == segment.Buffer && !s.idle() }
 
 func byOrder(a, b *seg) int { return cmp.Compare(a.Order, b.Order) }
 

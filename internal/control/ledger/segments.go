@@ -18,10 +18,11 @@ type segments struct {
 	tasks       *tasks
 	repairQueue *repairQueue
 
-	byID     map[segment.ID]*seg // accepted and offered
-	offers   map[*seg]struct{}   // those not accepted yet
-	gone     map[*seg]struct{}   // those with no copy that can be read
-	unjudged int                 // accepted buffer segments that are not gone
+	byID      map[segment.ID]*seg // accepted and offered
+	offers    map[*seg]struct{}   // those not accepted yet
+	gone      map[*seg]struct{}   // those with no copy that can be read
+	deferring map[*seg]struct{}   // those with deferred verdicts
+	unjudged  int                 // accepted buffer segments that are not gone
 }
 
 func (sg *segments) addOffer(s *seg) {
@@ -39,13 +40,16 @@ func (sg *segments) admit(s *seg) {
 	sg.byID[s.id] = s
 	if s.Gone {
 		sg.gone[s] = struct{}{}
-	} else if s.id.Kind == segment.Buffer {
+	} else if s.parked() {
 		sg.unjudged++
+	}
+	if len(s.Deferred) > 0 {
+		sg.deferring[s] = struct{}{}
 	}
 	if s.awaitsJudging() {
 		sg.tasks.add(&task{seg: s})
 	}
-	if s.id.Kind == segment.Buffer || len(s.IDs) > 0 {
+	if s.parked() || len(s.IDs) > 0 {
 		sg.fills.joinWork(s)
 	}
 	sg.repairQueue.review(s)
@@ -60,6 +64,19 @@ func (sg *segments) adopt(s *seg) {
 	}
 	sg.admit(s)
 	sg.save(s)
+}
+
+// replace gives a segment another record, and a new entry with the same copies. Tasks on the old entry are then void.
+func (sg *segments) replace(old *seg, record segRecord) *seg {
+	s, copies := &seg{id: old.id, segRecord: record}, old.copies
+	sg.forget(old)
+	for _, c := range copies {
+		fresh, _ := s.attach(c.store)
+		*fresh = c
+	}
+	sg.admit(s)
+	sg.save(s)
+	return s
 }
 
 func (sg *segments) save(s *seg) {
@@ -123,7 +140,8 @@ func (sg *segments) forget(s *seg) {
 		return
 	}
 	sg.dirty[segmentKey(s.id)] = nil
-	if delete(sg.gone, s); s.id.Kind == segment.Buffer && !s.Gone {
+	delete(sg.deferring, s)
+	if delete(sg.gone, s); s.parked() && !s.Gone {
 		sg.unjudged--
 	}
 	sg.fills.eachWork(s, func(_ *fill, w *work, _ int) {
@@ -140,10 +158,10 @@ func (sg *segments) writeOff(s *seg) {
 	sg.gone[s] = struct{}{}
 	sg.save(s)
 	sg.repairQueue.review(s)
-	switch s.id.Kind {
-	case segment.Buffer:
+	switch {
+	case s.parked():
 		sg.unjudged--
-	case segment.Archive:
+	case s.id.Kind == segment.Archive:
 		sg.fills.get(s.Blocks[0].fill()).recountDue = true
 	}
 	run, block := sg.fills.get(s.Blocks[0].fill()).place(s.Blocks[0].block())

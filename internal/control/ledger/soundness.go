@@ -15,5 +15,15 @@ func CheckRecord(key string, value []byte) error {
 	return nil
 }
 
+// Era reads from the record that has it when the last leader that was current began. A recovery makes it later still.
+func Era(key string, value []byte) (era int64, tells bool) {
+	if key != mirrorKey {
+		return 0, false
+	}
+	// A record that cannot be read has no era, and Open reports it.
+	_ = loads(func(_ string, m *mirrorRecord) error { era = m.At.Era; return nil })(key, value)
+	return era, true
+}
+
 // Confirmed reports whether the stores have shown that no later ledger exists, and have mirrored this one.
 func (l *Ledger) Confirmed() bool { return l.commits.established() }

@@ -103,8 +103,15 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 		}
 		return api.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
+	restarted := st.Boot != 0 && st.Boot != sync.Boot
 	if err := sy.membership.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return api.StoreOrders{}, err
+	}
+	if restarted {
+		sy.allClear.shake(st)
+	}
+	if restarted && sync.Ledger != "" {
+		sy.claims.noteRestart(st)
 	}
 	reply := api.StoreOrders{Ledger: sy.head.ID}
 	if sync.Seq < st.seq {

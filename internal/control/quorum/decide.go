@@ -37,6 +37,7 @@ type report struct {
 	Term uint64 `json:"term,omitempty"`
 	// Identity is nil if the member has no log, and has not yet joined a cluster.
 	Identity *identity `json:"identity,omitempty"`
+	age                // as of its last start
 	// Shrinking means that the member is defragmenting its database, or is about to.
 	Shrinking bool `json:"shrinking,omitempty"`
 }
@@ -96,7 +97,7 @@ func founding(reports []report) (best *identity) {
 // as far as a majority needs them, so that they can never be a majority by
 // themselves, and every election needs the vote of a member with the newest log.
 // The rest wait for that leader, and copy. Logs of different foundings cannot be
-// compared, so only those of one take part.
+// compared, so only those of one take part (see also era.go).
 func decide(self int, reports []report) action {
 	some := func(s state) bool {
 		return slices.ContainsFunc(reports, func(r report) bool { return r.State == s })
@@ -104,13 +105,13 @@ func decide(self int, reports []report) action {
 	if some(led) {
 		return copyState
 	}
-	id := founding(reports)
-	if id.differs(reports[self].Identity) {
+	id, earlier := founding(reports), superseded(reports)
+	if id.differs(reports[self].Identity) || earlier[self] {
 		return keepDisk
 	}
 	reports = slices.Clone(reports)
 	for i, r := range reports {
-		if id.differs(r.Identity) {
+		if id.differs(r.Identity) || earlier[i] {
 			reports[i] = report{State: damaged}
 		}
 	}

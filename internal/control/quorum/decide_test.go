@@ -3,8 +3,6 @@ package quorum
 import (
 	"slices"
 	"testing"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestDecide(t *testing.T) {
@@ -36,8 +34,29 @@ func TestDecide(t *testing.T) {
 // Releases up to 6bf5b62 derived the identity from the members' addresses, so each of their foundings has the same.
 func TestALongerLogOfAnOldReleasesEarlierFoundingTakesNoPart(t *testing.T) {
 	same := &identity{Cluster: 2}
-	earlier, current := report{State: waiting, Log: position{3, 40}, Identity: same}, report{State: waiting, Log: position{2, 90}, Identity: same}
-	openbug.Expect(t, decide(0, []report{earlier, current, current}) == useOwnDisk, "a disk of another founding passes for the newest of this one")
+	disk := func(log position, era int64) report {
+		return report{State: waiting, Log: log, Identity: same, age: age{log.Index - 1, era}}
+	}
+	current := disk(position{2, 90}, 200)
+	for name, c := range map[string]struct {
+		reports []report
+		want    []action
+	}{
+		"a later term":        {[]report{disk(position{3, 40}, 100), current, current}, []action{keepDisk, useOwnDisk, useOwnDisk}},
+		"more entries":        {[]report{disk(position{2, 500}, 100), current, current}, []action{keepDisk, useOwnDisk, useOwnDisk}},
+		"from before mirrors": {[]report{disk(position{9, 500}, 0), current, current}, []action{keepDisk, useOwnDisk, useOwnDisk}},
+		"beside an empty one": {[]report{disk(position{9, 500}, 100), current, {State: waiting}}, []action{keepDisk, useOwnDisk, useOwnDisk}},
+		"only behind":         {[]report{disk(position{2, 50}, 100), current, current}, []action{awaitLeader, useOwnDisk, useOwnDisk}},
+		"newest, and not applied": {
+			[]report{{State: waiting, Log: position{2, 95}, Identity: same, age: age{80, 100}}, current, current}, []action{useOwnDisk, useOwnDisk, awaitLeader},
+		},
+	} {
+		for i, want := range c.want {
+			if got := decide(i, c.reports); got != want {
+				t.Errorf("%s: member %d is %q, want %q", name, i, got, want)
+			}
+		}
+	}
 }
 
 // For every mix of logs and of members already voting, the members that the rule

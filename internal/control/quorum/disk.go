@@ -27,7 +27,8 @@ import (
 // disk is a member's etcd folder.
 type disk struct {
 	config config.ServerConfig
-	check  func(key string, value []byte) error // see Config.Check
+	check  func(key string, value []byte) error         // see Config.Check
+	era    func(key string, value []byte) (int64, bool) // see Config.Era
 	log    *slog.Logger
 }
 
@@ -48,7 +49,7 @@ func (m *Member) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	d := disk{config: c, check: m.config.Check, log: m.config.Log}
+	d := disk{config: c, check: m.config.Check, era: m.config.Era, log: m.config.Log}
 	if _, err := os.Stat(c.DataDir); errors.Is(err, fs.ErrNotExist) {
 		// Undo a replacement that was cut short, if there was one.
 		if err := os.Rename(d.previous(), c.DataDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -71,6 +72,9 @@ func (m *Member) inspect(d disk) (report, error) {
 		own.Identity = &identity{Cluster: log.cluster}
 		if own.Identity.Members, err = d.verify(d.config.BackendPath()); err == nil {
 			err = d.verifyApplied(log)
+		}
+		if err == nil {
+			own.age, err = d.readAge(d.config.BackendPath())
 		}
 		if err == nil {
 			return own, own.Identity.fits(m.members)
@@ -186,7 +190,8 @@ func (d disk) install(id identity, database io.Reader) (at position, err error) 
 		if err := db.Close(); err != nil {
 			return err
 		}
-		if err := writeLog(draft, id, at, max(at.Term, old.term)); err != nil || unread == nil && !foreign && old.committed <= at.Index {
+		follows := unread == nil && !foreign && old.committed <= at.Index && d.precedes(old, draft.BackendPath(), at)
+		if err := writeLog(draft, id, at, max(at.Term, old.term)); err != nil || follows {
 			return err
 		}
 		return d.setAside()
@@ -195,6 +200,20 @@ func (d disk) install(id identity, database io.Reader) (at position, err error) 
 		_ = os.RemoveAll(d.previous()) // the next replacement tries again
 	}
 	return at, err
+}
+
+// precedes reports whether the eras allow that a copy, at a position, has gone on from the member's own state.
+func (d disk) precedes(log logInfo, copyPath string, at position) bool {
+	if log.end == (position{}) || d.era == nil {
+		return true
+	}
+	if _, err := d.verify(d.config.BackendPath()); err != nil {
+		return true // its era cannot be trusted, and the log has already been compared
+	}
+	own, ownErr := d.readAge(d.config.BackendPath())
+	copied, copyErr := d.readAge(copyPath)
+	before, after := report{Log: log.end, age: own}, report{Log: at, age: copied}
+	return ownErr == nil && copyErr == nil && !before.supersedes(after) && !after.supersedes(before)
 }
 
 // setAside moves the member's folder to where nothing replaces it.

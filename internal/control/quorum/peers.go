@@ -86,7 +86,7 @@ func (m *Member) report(d disk) report {
 	if err != nil {
 		return report{State: silent}
 	}
-	return report{State: leaderless, Log: log.end, Term: log.term, Identity: before.Identity}
+	return report{State: leaderless, Log: log.end, Term: log.term, Identity: before.Identity, age: before.age}
 }
 
 func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {

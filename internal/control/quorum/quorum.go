@@ -41,6 +41,8 @@ type Config struct {
 	Log         *slog.Logger
 	// Check, if set, finds damage in one record. Databases that earlier releases wrote have no other check.
 	Check func(key string, value []byte) error
+	// Era, if set, reads the state's era from the one record that tells it. The value is nil if that record is deleted.
+	Era func(key string, value []byte) (era int64, tells bool)
 	// Confirmed, if set, reports whether this member leads with a state that is known to be the site's. Only such a
 	// state takes the place of a disk from another founding.
 	Confirmed func() bool

@@ -92,7 +92,7 @@ func (m *Member) useOwnDisk(d disk, reports []report) error {
 		return err
 	}
 	term := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Term, b.Term) }).Term
-	m.tell(report{State: leaderless, Log: own.Log, Term: term, Identity: id})
+	m.tell(report{State: leaderless, Log: own.Log, Term: term, Identity: id, age: own.age})
 	if own.Log == (position{}) {
 		return d.found(*id, term)
 	}

@@ -1,0 +1,155 @@
+package ledger
+
+// In a block that is in doubt (doubt.go), a verdict that lacks boards must not count, since a whole result may return.
+// But it may be all that is left of its event. So it is *deferred*: its ID is provisional dead time for now, and its
+// segment stays on record and on two racks. Once the doubt ends, it wins whatever no whole result has won.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func blockOf(p api.Part) blockKey { return keyOf(p.Run, p.Block) }
+
+// idle reports whether a buffer segment is on record only for its deferred verdicts. Its Lost then has all its IDs.
+func (s *seg) idle() bool { return len(s.Deferred) > 0 && s.WonSum == 0 }
+
+// makeIdle gives a record the blocks of its deferred verdicts, and nothing to judge.
+func (r *segRecord) makeIdle() {
+	blocks := byBlock{}
+	for _, p := range r.Deferred {
+		blocks.add(blockOf(p), p.IDs)
+	}
+	r.Blocks, r.WonSum = blocks.keys(), 0
+}
+
+// defers reports whether a block has deferred verdicts that can be read.
+func (sg *segments) defers(k blockKey) bool {
+	for s := range sg.deferring {
+		if !s.Gone && slices.ContainsFunc(s.Deferred, func(p api.Part) bool { return blockOf(p) == k }) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepDeferred makes a buffer segment idle, once the IDs that it had won are judged.
+func (sg *segments) keepDeferred(old *seg, judged byBlock) {
+	record := old.without(judged)
+	record.makeIdle()
+	sg.replace(old, record)
+}
+
+// deferInDoubt makes an offer's verdicts that lack boards count as dead time, in the blocks that are in doubt.
+func (cl *claims) deferInDoubt(o *offer) {
+	for i, p := range o.parts {
+		f := cl.fills.get(p.Run)
+		if p.Grade == parcel.Firm || p.Grade == parcel.ProvisionalDead || !f.InDoubt.Has(p.Block) || !cl.members.stillLacking(f) {
+			continue
+		}
+		p.IDs = cl.winnable(o, p)
+		o.deferred, o.parts[i].Grade = append(o.deferred, p), parcel.ProvisionalDead
+	}
+}
+
+// unclaimed is the rest of some parts, without the IDs that have been won.
+func (cl *claims) unclaimed(parts []api.Part) (rest []api.Part) {
+	for _, p := range parts {
+		if p.IDs = p.IDs.Minus(cl.fills.get(p.Run).claimed); len(p.IDs) > 0 {
+			rest = append(rest, p)
+		}
+	}
+	return rest
+}
+
+// noteDeferred tells the operator of the blocks that get their first deferred verdicts.
+func (cl *claims) noteDeferred(parts []api.Part) {
+	for i, p := range parts {
+		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q api.Part) bool { return blockOf(q) == blockOf(p) }) {
+			run, block := cl.fills.get(p.Run).place(p.Block)
+			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("run %d, block %d: events that lack boards are dead time while their whole results may return; "+
+				"they count once the stores are back, or after `kestrel block close` on the damaged block", run, block))
+		}
+	}
+}
+
+// resumeDeferred lets deferred verdicts win in the blocks whose doubt has ended.
+func (cl *claims) resumeDeferred() {
+	if len(cl.segments.deferring) == 0 {
+		return
+	}
+	all, waiting := slices.SortedFunc(maps.Keys(cl.segments.deferring), byOrder), cl.contestedBlocks()
+	var ready []*seg
+	var offers []*offer
+	for _, s := range all {
+		if s.Gone || !s.idle() {
+			continue
+		}
+		o := &offer{broughtBack: true}
+		for _, p := range cl.unclaimed(s.Deferred) {
+			if k := blockOf(p); cl.fills.get(p.Run).InDoubt.Has(p.Block) || waiting[k] || !cl.volumes.unfiled(k) {
+				o.deferred = append(o.deferred, p)
+			} else {
+				o.parts = append(o.parts, p)
+			}
+		}
+		if len(o.parts) > 0 || len(o.deferred) == 0 {
+			ready, offers = append(ready, s), append(offers, o)
+		}
+	}
+	for i, won := range cl.winAll(offers) {
+		cl.resume(ready[i], offers[i].deferred, won)
+	}
+}
+
+// contestedBlocks is the blocks in which an offer or a deferred verdict may be the better one, and cannot win yet.
+func (cl *claims) contestedBlocks() map[blockKey]bool {
+	contested := map[blockKey]bool{}
+	for s := range cl.segments.deferring {
+		for _, p := range s.Deferred {
+			contested[blockOf(p)] = contested[blockOf(p)] || !s.Gone && (!s.idle() || !s.onTwoRacks(replica.usable))
+		}
+	}
+	for s := range cl.segments.offers {
+		for _, p := range s.offer.parts {
+			if slices.ContainsFunc(s.copies, replica.usable) && len(cl.winnable(s.offer, p)) > 0 {
+				contested[blockOf(p)] = true
+			}
+		}
+	}
+	return contested
+}
+
+// resume gives an idle segment the IDs that it has won. It keeps the verdicts that are still deferred.
+func (cl *claims) resume(old *seg, deferred []api.Part, won byBlock) {
+	record := old.without(nil)
+	switch record.Deferred = deferred; {
+	case len(won) > 0:
+		for k, set := range won {
+			record.Lost[k.fill()] = packedSet{record.Lost[k.fill()].Minus(set)}
+		}
+		record.Blocks, record.WonSum = won.keys(), won.sum()
+		cl.makeWay(won)
+	case len(deferred) > 0:
+		record.makeIdle()
+	default:
+		cl.dismiss(old, &offer{parts: old.Deferred})
+		return
+	}
+	cl.segments.replace(old, record)
+}
+
+// without is the record of a buffer segment in which some IDs no longer count, and which has nothing to judge.
+func (s *seg) without(judged byBlock) segRecord {
+	r := segRecord{Order: s.Order}
+	r.Lost, r.Deferred = map[uint32]packedSet{}, s.Deferred
+	maps.Copy(r.Lost, s.Lost)
+	for k, set := range judged {
+		r.Lost[k.fill()] = packedSet{union(r.Lost[k.fill()].Clone(), set)}
+	}
+	return r
+}

@@ -1,0 +1,64 @@
+package ledger
+
+// A store that restarts with an old disk shows no loss if it lacks only parcels of which the ledger had not heard. It
+// looks exactly like a sound store after a power cut. So when stores in two racks restart or are lost before one sweep has ended, the
+// blocks that had begun are *shaken*. That must cost nothing if the disks are sound, so every verdict counts there as
+// usual, and the blocks can be freed. But their dead time claims no IDs, and yields to a result that a store has at a
+// later start. And a whole result that comes too late to beat a lesser verdict is kept.
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// shaken is the part of a fill's record that says where old disks may hide released results.
+type shaken struct {
+	Shaken   packedSet `json:"shaken,omitzero"`   // blocks
+	Yielding packedSet `json:"yielding,omitzero"` // the IDs in them that became dead time
+	Lesser   packedSet `json:"lesser,omitzero"`   // those won by a verdict that lacks boards
+}
+
+// shake is called for a store that may have lost parcels. It shakes the blocks that have begun, if a store in another rack
+// may have lost some too.
+func (ac *allClear) shake(st *store) {
+	partner := func(o *store) bool {
+		return o.Node.Rack != st.Node.Rack && slices.Contains(ac.head.Unswept, o.Node.Index)
+	}
+	if !slices.ContainsFunc(ac.members.stores, partner) {
+		return
+	}
+	for _, f := range ac.fills.list {
+		if reached := ac.fills.reached(f) + doubtMargin; reached > 0 && !f.drained() && !f.allClaimed() {
+			f.Shaken.Add(ids.Range{First: f.firstOpen, End: uint64(reached/f.Block) + 1})
+			ac.fills.save(f)
+		}
+	}
+}
+
+// noteShaken records the IDs that a provisional part wins in a shaken block.
+func (f *fill) noteShaken(p api.Part, free ids.Set) {
+	switch {
+	case !f.Shaken.Has(p.Block):
+	case p.Grade != parcel.ProvisionalDead:
+		f.Lesser.AddSet(free)
+	default:
+		f.Yielding.AddSet(free)
+	}
+}
+
+// noteRestart has a store that restarts with files treated as returning, if they could beat dead time.
+func (cl *claims) noteRestart(st *store) {
+	if slices.ContainsFunc(cl.fills.list, func(f *fill) bool { return len(f.Yielding.Minus(f.claimed)) > 0 }) {
+		st.Returned = cl.fills.newestNumber()
+		cl.members.save(st.member)
+		cl.orders.revise()
+	}
+}
+
+// hidden reports whether a part is a whole result that old disks may have hidden while a lesser verdict won.
+func (f *fill) hidden(p api.Part) bool {
+	return p.Grade == parcel.Firm && slices.ContainsFunc(p.IDs, f.Lesser.Overlaps)
+}

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// onOldDisks closes block 0 with verdicts of a grade, while old disks hide the released result on its first 60 IDs.
+func onOldDisks(t *testing.T, grade parcel.Grade) (r *rig, released segment.ID, back func()) {
+	r = newRig(t, 2)
+	r.cut(1, true)
+	released = r.park(span(0, 60), 0, 2) // the ledger never hears of it
+	hidden := r.disks[0].files[released]
+	for _, d := range []*disk{r.disks[0], r.disks[2]} {
+		delete(d.files, released)
+		d.restart()
+	}
+	r.park(graded(grade, span(0, 100)), 1, 3)
+	r.drain(1, 3)
+	r.drain(1, 3)
+	return r, released, func() {
+		for _, d := range []*disk{r.disks[0], r.disks[2]} {
+			d.files[released] = &file{parts: hidden.parts}
+			d.restart()
+		}
+		r.drain(1, 3)
+		r.drain(1, 3)
+	}
+}
+
+func TestAWholeResultReturnsToOldDisksThatShowedNoLoss(t *testing.T) {
+	r, _, back := onOldDisks(t, parcel.ProvisionalDead)
+	r.elect()
+	back()
+	if counts := r.blocks(1)[0].Counts; counts.Rejected != 60 || counts.DeadTime != 40 {
+		t.Errorf("the block has %+v", counts)
+	}
+	r.wantInHistory("block reopened", "block 0")
+}
+
+func TestAWholeResultThatOldDisksHidIsNotDeletedForALesserOne(t *testing.T) {
+	r, released, back := onOldDisks(t, parcel.ProvisionalIncomplete)
+	back()
+	r.elect()
+	r.pass(2 * reviewKeptEvery)
+	r.wantOn(released, 0, 2)
+	r.wantInHistory("segment kept", released.String())
+}
+
+func TestDeadTimeAfterAPowerCutYieldsToNoLateAttemptAndCanBeFreed(t *testing.T) {
+	r, _, _ := onOldDisks(t, parcel.ProvisionalDead)
+	late := r.park(span(0, 100), 1, 3)
+	r.drain(1, 3)
+	r.pass(time.Second)
+	r.wantOn(late)
+	r.wantStates(api.Damaged)
+	r.must(r.freeFirstBlock())
+	if !r.fills.allClaimed() {
+		t.Error("the stores would be swept after every restart")
+	}
+}

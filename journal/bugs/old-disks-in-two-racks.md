@@ -1,0 +1,19 @@
+# Old disks in two racks hid released results
+
+If two stores came back with snapshots that lacked only parcels of which the ledger had not heard, those events became dead time for good. The results were deleted when the real disks returned.
+
+**Found by** the fixer of [results on two lost stores](results-on-two-lost-stores.md).
+
+**Cause.** Dead time yielded only where a store was known to lack files. Such a disk looks exactly like a sound one after a power cut.
+
+**Fix.** The loss cannot be seen, so nothing final rests on its absence. When stores in two racks restart or are lost before one sweep has ended, the blocks that had begun are *shaken* (`olddisks.go`).
+Their dead time claims no IDs, and yields to whatever a store has at a later start. Unlike blocks in doubt, they need no operator, and can be freed.
+
+**Tests.** `olddisks_test.go`.
+
+**What failed.** Letting dead time yield to any segment in an inventory needed no record, but a late attempt then passed for a result that was brought back, after a change of leader.
+
+**Cost.** Once a site has such dead time, as after a power cut under beam, a store takes no writes for one round after each start. That dead time is listed under its block's menu and level, not its slice's.
+
+**Still open.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
+No rule can do better: the ledger hears the same from sound disks after any power cut, so it would have to defer all such verdicts until an operator vouched for the disks.

@@ -1,0 +1,16 @@
+# In a block in doubt, a masked verdict beat a whole result, and `incomplete` events were thrown away
+
+While both stores of a whole result were lost, a verdict under a mask that reached back won for good. An `incomplete` verdict counted as dead time, and its segment, with the fragments for quarantine, was deleted.
+
+**Found by** the fixer of [results on two lost stores](results-on-two-lost-stores.md), and the second form by the simulation.
+
+**Cause.** An offer had only two ends: it won, or it was deleted. So the choice was between overruling a whole result that might return, and throwing away an event that might have no other.
+
+**Fix.** There is a third. In a block in doubt, every verdict that lacks boards is *deferred* (`deferred.go`). Its ID is provisional dead time, and its segment stays on record, where repair keeps it on two racks.
+The segment's whole verdicts are judged at once. When the doubt ends, by the stores' return or by `block close`, the deferred verdicts win what no whole result has won, and the block opens again. It cannot be freed before that.
+`history` names each such block under `verdicts deferred`.
+
+**Tests.** `deferred_test.go`, and the masked cases of `TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt`. That test expected `incomplete` events to stay dead time after the stores' return, and now expects them to count.
+`TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept` asserted the first bug. It checks the same path with an old disk, which casts no doubt.
+
+**Cost.** Such segments keep their room in the buffer until the doubt ends. If the disks were emptied, that takes one `block close` for each block. A segment's record has one more field.
