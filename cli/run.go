@@ -97,10 +97,11 @@ func newRunStopCommand(o *options) *cobra.Command {
 		Long:  "End the fill at a block boundary, and wait until its last run has ended. Stage two goes on with its backlog.",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			run, err := c.Control.StopRun(cmd.Context(), 0)
+			stop := api.AsOneCommand(cmd.Context())
+			run, err := c.Control.StopRun(stop, 0)
 			for errors.Is(err, api.ErrNotReady) && cmd.Context().Err() == nil { // the run's end needs the stores too
 				notice(cmd, "%v", err)
-				run, err = c.Control.StopRun(cmd.Context(), 0)
+				run, err = c.Control.StopRun(stop, 0)
 			}
 			if errors.Is(err, api.ErrNotFound) {
 				return o.sayNothingToDo(cmd, api.None{}, err.Error())

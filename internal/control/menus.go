@@ -197,7 +197,7 @@ func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
 	if err != nil {
 		return api.Menu{}, err
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
 		if ref.Default {
 			return lg.OfferMenu(c.who, version, now)
 		}

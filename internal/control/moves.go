@@ -53,7 +53,7 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 			moved.Variants = append(moved.Variants, api.Variant{From: moved.From[i], To: m.Version})
 		}
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Moved, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Moved, error) {
 		from := map[string][]string{}
 		for i, m := range deciding {
 			lg.PutMenu(c.who, m, now)

@@ -2,8 +2,10 @@ package control
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -40,6 +42,7 @@ type caller struct {
 	who string
 	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
 	changed *atomic.Bool
+	command string // the same in all tries of one command, or empty
 }
 
 func (s *server) routes() http.Handler {
@@ -121,7 +124,12 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 		if err := decode(body, &request); err != nil {
 			return nil, api.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		c := caller{r.Context(), describe(peer, r), new(atomic.Bool)}
+		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool)}
+		if token := r.Header.Get(api.CommandHeader); len(token) > maxTokenBytes {
+			return nil, api.ErrInvalid.With("%s may have at most %d bytes", api.CommandHeader, maxTokenBytes)
+		} else if token != "" {
+			c.command = fmt.Sprintf("%x", sha256.Sum256([]byte(token+call.Path+string(body))))[:32]
+		}
 		reply, err := handle(l, c, request)
 		if refusal := api.ErrNotLeader; err != nil && c.changed.Load() {
 			errors.As(err, &refusal)

@@ -162,7 +162,7 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 	if failing != "" {
 		changes = append(changes, "algorithm "+failing+" keeps failing")
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
 		if err := lg.AwaitClock(now); err != nil {
 			return api.Menu{}, err
 		}

@@ -36,7 +36,7 @@ func (l *leader) stores(c caller, _ api.None) (api.StoreList, error) {
 }
 
 func (l *leader) history(c caller, query api.HistoryQuery) ([]api.Change, error) {
-	return read(l, c, func(lg *ledger.Ledger) []api.Change { return lg.History(query.After) })
+	return read(l, c, func(lg *ledger.Ledger) []api.Change { return lg.SafeHistory(query.After) })
 }
 
 func (l *leader) blocks(c caller, query api.BlockQuery) (api.BlockPage, error) {
@@ -93,13 +93,13 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 }
 
 func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
 		return lg.StopRun(c.who, request.Run, now)
 	})
 }
 
 func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
 		lg.HoldStageTwo(c.who, hold.Held, now)
 		return api.None{}, nil
 	})
@@ -111,7 +111,7 @@ func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error
 			return api.None{}, err
 		}
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, lg.SetStanding(c.who, request, now)
 	})
 }
@@ -139,7 +139,7 @@ func checkWriteOff(status api.Status, name string) error {
 }
 
 func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
 		if err := lg.AwaitFront(now); err != nil {
 			return api.Mask{}, err
 		}
@@ -174,5 +174,5 @@ func (l *leader) revoke(c caller, request api.Revocation) ([]string, error) {
 	if err := credentials.CheckUserName(request.User); err != nil {
 		return nil, api.ErrInvalid.With("%v", err)
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.Revoke(c.who, request, now) })
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.Revoke(c.who, request, now) })
 }

@@ -213,7 +213,9 @@ func (ac *allClear) storage() api.Storage {
 		Unreachable: ac.repairQueue.count[unreachable], ScrubAsked: ac.head.Scrub, Scrubbed: ac.head.Scrub,
 	}
 	for gone := range ac.segments.gone {
-		if gone.id.Kind == segment.Archive && len(gone.IDs) == 0 {
+		if gone.Freed {
+			s.GoneFreed++
+		} else if gone.id.Kind == segment.Archive && len(gone.IDs) == 0 {
 			s.GoneBlocks++
 		}
 		mayReturn := func(c replica) bool { return c.usable() || c.awaitsCheck(ac.head.Scrub) }

@@ -22,15 +22,16 @@ type answers struct {
 	fills      *fills
 	staleCheck *staleCheck
 
-	// These two fields describe the answer that is being made.
-	needed  uint64 // the commit that must be safe first
-	refusal error
+	// These fields describe the answer that is being made.
+	needed     uint64 // the commit that must be safe first
+	refusal    error
+	confirming bool // it is a command's, which may not succeed before its commit is safe
 }
 
 // Answer runs the ledger calls that make up one reply to a user or a node. The reply may be sent only if refusal is
 // nil, and only once Mirrored allows it for the commit number returned.
 func (an *answers) Answer(now time.Time, calls func()) (needed uint64, refusal error) {
-	an.now, an.needed, an.refusal = now, 0, nil
+	an.now, an.needed, an.refusal, an.confirming = now, 0, nil, false
 	calls()
 	return an.needed, an.refusal
 }
@@ -39,6 +40,7 @@ func (an *answers) Answer(now time.Time, calls func()) (needed uint64, refusal e
 // nothing, because the command may be a repeat whose first try is not safe yet, or was applied to a ledger that has
 // since proved stale.
 func (an *answers) confirm() {
+	an.confirming = true
 	if an.await(an.commits.nextCommit(), false); an.commits.stalled(an.now) && an.refusal == nil {
 		an.refusal = errUnconfirmed
 	}
@@ -64,6 +66,7 @@ func (an *answers) announce(run uint64) error {
 	if err := an.refuseUnsafeChange(); err != nil {
 		return err
 	}
+	an.confirming = true
 	an.commits.announce(run)
 	return nil
 }

@@ -12,7 +12,8 @@ type history struct {
 	fills   *fills
 	answers *answers
 
-	entries []api.Change
+	entries  []api.Change
+	commands []obeyed // the latest, oldest first
 }
 
 func (hi *history) record(who, action, detail string) {
@@ -45,6 +46,17 @@ func (hi *history) has(who, action, detail string) bool {
 func (hi *history) History(after uint64) []api.Change {
 	rest := hi.entries[min(after, uint64(len(hi.entries))):]
 	return slices.Clip(rest[:min(len(rest), api.MaxHistoryPage)])
+}
+
+// SafeHistory is History for users. Its answer waits until no recovery could take an entry back.
+func (hi *history) SafeHistory(after uint64) []api.Change {
+	hi.answers.requireCurrent()
+	if len(hi.dirty) > 0 {
+		hi.answers.awaitAll()
+	} else {
+		hi.answers.await(hi.answers.commits.At.Seq, false)
+	}
+	return hi.History(after)
 }
 
 // HistoryLen is the Seq of the last change.

@@ -61,6 +61,7 @@ func (l *Ledger) recordKinds() []recordKind {
 		{memberPrefix, loads(l.members.load)},
 		{menuPrefix, loads(func(_ string, m *api.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
 		{changePrefix, loads(func(_ string, c *api.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
+		{commandsKey, loads(func(_ string, list *[]obeyed) error { l.history.commands = *list; return nil })},
 		{fillPrefix, loads(l.fills.load)},
 		{runPrefix, loads(l.fills.loadRun)},
 		{claimedPrefix, loads(l.fills.loadClaimed)},

@@ -73,7 +73,7 @@ func (qu *queries) info(r *run) api.RunInfo {
 		case v != nil && v.Manifest == s.id:
 			lost = v.Blocks.Len() - v.Damaged.Len()
 		case v != nil && qu.segments.byID[v.Manifest].Gone: // the block is counted with its manifest
-		case s.id.Kind == segment.Archive && len(s.IDs) == 0 && f.closedWhole(k.block()):
+		case s.id.Kind == segment.Archive && len(s.IDs) == 0 && !s.Freed && f.closedWhole(k.block()):
 			lost = 1
 		}
 		info.Complete, info.Damaged = info.Complete-lost, info.Damaged+lost
@@ -138,7 +138,6 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block,
 	if out.State = api.Damaged; archive != nil {
 		if out.Archive = new(archive.source()); archive.Gone && b.Freed != nil {
 			out.Archive.Stores = nil // the destination has the verdicts as well as the events
-			return out, nil
 		} else if archive.Gone {
 			out.Gone = ids.Of(b.Range())
 			return out, nil

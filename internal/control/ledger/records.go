@@ -6,6 +6,7 @@ package ledger
 //	mirror, lineage       its last commit, what of it is not safe, and its leaders so far
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
+//	commands              the tokens of the latest commands, and their replies
 //	run/FILL              a fill, and with it its first run
 //	label/RUN             a further run of a fill, or a first run that has changed
 //	claimed/FILL/N        some of the IDs that have been won in a fill
@@ -69,6 +70,7 @@ const (
 	lostPrefix    = "lost/"
 	mirrorKey     = "mirror"
 	lineageKey    = "lineage"
+	commandsKey   = "commands"
 	replacingKey  = "replacing"
 
 	// ColdPrefix begins the keys that other packages keep in control's database. They sort after all of the ledger's

@@ -116,6 +116,10 @@ func (rc *runControl) beginNext(by origin) error {
 // nothing, since it has already ended.
 func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run, error) {
 	rc.now = now
+	if err := rc.answers.staleError(); err != nil {
+		rc.answers.awaitAll()
+		return api.Run{}, err
+	}
 	r := rc.fills.run(number)
 	if number == 0 {
 		r = currentOf(rc.fills.runs)

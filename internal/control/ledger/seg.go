@@ -51,6 +51,7 @@ type segRareFields struct {
 	Avoid   string               `json:"avoid,omitempty"`   // the node of the last crash
 	Gone    bool                 `json:"gone,omitempty"`    // no copy can be read
 	Salvage *api.Salvage         `json:"salvage,omitempty"` // set while it is being salvaged
+	Freed   bool                 `json:"freed,omitempty"`   // it is gone, and was a freed block's archive
 	// Deferred is the verdicts of a buffer segment that may still win once a doubt ends. Their IDs are in Lost.
 	Deferred []api.Part `json:"deferred,omitempty"`
 }

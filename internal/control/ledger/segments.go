@@ -162,7 +162,8 @@ func (sg *segments) writeOff(s *seg) {
 	case s.parked():
 		sg.unjudged--
 	case s.id.Kind == segment.Archive:
-		sg.fills.get(s.Blocks[0].fill()).recountDue = true
+		f := sg.fills.get(s.Blocks[0].fill())
+		f.recountDue, s.Freed = true, f.isFreed(s.Blocks[0].block())
 	}
 	run, block := sg.fills.get(s.Blocks[0].fill()).place(s.Blocks[0].block())
 	sg.history.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, run, block))

@@ -100,6 +100,7 @@ func tell[Request any](ctx context.Context, c *Client, to Call[Request, None], r
 // command makes a call that is confirmed only once it is on the stores. It repeats it
 // for a while, so that stores which are slow or restarting do not fail it.
 func command[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Reply], request Request, wait time.Duration) (Reply, error) {
+	ctx = AsOneCommand(ctx)
 	for giveUp := time.Now().Add(patience); ; {
 		reply, err := call(ctx, c, to, request, wait)
 		if !errors.Is(err, ErrNotReady) || time.Now().After(giveUp) || !pace.Sleep(ctx, 5*retryPause) {
@@ -198,6 +199,9 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	}
 	if ctx.Value(commandKey{}) != nil {
 		c.tries.number(request)
+	}
+	if token, ok := ctx.Value(tokenKey{}).(string); ok {
+		request.Header.Set(CommandHeader, token)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

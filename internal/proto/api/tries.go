@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
@@ -16,6 +17,20 @@ import (
 
 // tryHeader has the client's name and the try's number.
 const tryHeader = "Kestrel-Try"
+
+// CommandHeader has a token that is the same in all tries of one command. Control obeys only the first that succeeds.
+const CommandHeader = "Kestrel-Command"
+
+// tokenKey marks a context that has a command's token.
+type tokenKey struct{}
+
+// AsOneCommand returns a context in which a call that is made again counts as a repeat of the first.
+func AsOneCommand(ctx context.Context) context.Context {
+	if ctx.Value(tokenKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, tokenKey{}, rand.Text())
+}
 
 // clientsKept is the fewest clients whose newest try a member remembers.
 const clientsKept = 4096

@@ -1,0 +1,41 @@
+package ledger
+
+// A command whose answer is lost is sent again. By then a colleague may have undone it, or begun the next run. So the
+// ledger remembers the latest commands that it has obeyed, in the commit that has their effect.
+
+import (
+	"encoding/json"
+	"slices"
+)
+
+// commandsKept is far more commands than operators give while one of them is being repeated.
+const commandsKept = 256
+
+// obeyed is a command that has had its effect.
+type obeyed struct {
+	Token string          `json:"token"`
+	Reply json.RawMessage `json:"reply"`
+	// Confirmed means that its reply is refused while its commit cannot become safe.
+	Confirmed bool `json:"confirmed,omitempty"`
+}
+
+// Once calls act, unless it has succeeded for this token before. It then returns what act returned that time, which
+// must be small. An empty token is never a repeat.
+func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply Reply, err error) {
+	hi, an := l.history, l.answers
+	if at := slices.IndexFunc(hi.commands, func(c obeyed) bool { return c.Token == token }); at >= 0 {
+		if an.awaitAll(); hi.commands[at].Confirmed {
+			an.confirm()
+		}
+		return reply, json.Unmarshal(hi.commands[at].Reply, &reply)
+	}
+	before := hi.HistoryLen()
+	reply, err = act()
+	// These errors differ only by identity. A write-off acts even on a ledger that refuses to answer.
+	acted := an.refusal == nil || an.refusal == errUnconfirmed || an.refusal != errUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
+	if err == nil && token != "" && acted {
+		hi.commands = append(hi.commands[max(len(hi.commands)+1-commandsKept, 0):], obeyed{token, mustJSON(reply), an.confirming})
+		hi.dirty[commandsKey] = &hi.commands
+	}
+	return reply, err
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
+	r := newRig(t, 2)
+	stop := func() api.Run {
+		run, err := Once(r.Ledger, "token", func() (api.Run, error) { return r.StopRun("op", 0, r.clock) })
+		r.must(err)
+		return run
+	}
+	stop()
+	r.end(0)
+	r.elect()
+	r.pass(2 * time.Second)
+	r.start("two")
+	r.pass(time.Second)
+	if run := stop(); run.Number != 1 || r.Runs()[1].Stop {
+		t.Errorf("the repeat is answered with run %d, and the runs are %+v", run.Number, r.Runs())
+	}
+}
+
+func TestAStaleLedgerRecordsNoStopAndTellsNoHistory(t *testing.T) {
+	r := newRig(t, 2)
+	backup := r.backup()
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	r.Ledger, r.stored = nil, backup
+	r.elect()
+	r.pass(time.Second)
+	before := r.HistoryLen()
+	if _, err := r.StopRun("op", 0, r.clock); !errors.Is(err, api.ErrConflict) || r.HistoryLen() != before {
+		t.Errorf("the stop gave %v, and the history has %+v", err, r.History(before))
+	}
+	if _, refusal := r.answer(func() { r.SafeHistory(0) }); !errors.Is(refusal, api.ErrConflict) {
+		t.Errorf("asking for the history gave %v", refusal)
+	}
+}
+
+func TestARepeatIsConfirmedOnlyIfTheCommandActedAndIsSafe(t *testing.T) {
+	r := newRig(t, 2)
+	r.PutMenu("op", api.Menu{Version: "v2", Name: "second", Text: []byte("name: second")}, r.clock)
+	r.pass(time.Second)
+	acts := 0
+	switchTo := func(version string) error {
+		_, refusal := r.Answer(r.clock, func() {
+			_, _ = Once(r.Ledger, version, func() (api.None, error) { // like a handler that leaves its refusal to Answer
+				acts++
+				_, _ = r.SwitchMenu("op", version, r.clock)
+				return api.None{}, nil
+			})
+		})
+		return refusal
+	}
+	r.must(switchTo("v2"))
+	r.silence(1, 2, 4, 5)
+	if err := switchTo("v2"); !errors.Is(err, api.ErrNotReady) || acts != 1 {
+		t.Fatalf("with one rack, the repeat gave %v after %d acts", err, acts)
+	}
+	if err := switchTo("v1"); !errors.Is(err, api.ErrNotReady) {
+		t.Fatalf("with one rack, a new switch gave %v", err)
+	}
+	for _, d := range r.disks {
+		d.silent = false
+	}
+	r.pass(2 * time.Second)
+	if r.must(switchTo("v1")); r.head.Menu != "v1" {
+		t.Error("a command that was refused passed for one that was obeyed")
+	}
+}

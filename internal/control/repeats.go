@@ -1,0 +1,29 @@
+package control
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// obey is like durably, for the step at which a command takes effect. A repeat of that command only gets its reply.
+func obey[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Reply, error)) (Reply, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (Reply, error) {
+		return ledger.Once(lg, c.command, func() (Reply, error) { return fn(lg, now) })
+	})
+}
+
+// obeyMenu is obey for a command that returns a stored menu, of which only the version is remembered.
+func obeyMenu(l *leader, c caller, fn func(*ledger.Ledger, time.Time) (api.Menu, error)) (api.Menu, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (m api.Menu, err error) {
+		version, err := ledger.Once(lg, c.command, func() (_ string, err error) {
+			m, err = fn(lg, now)
+			return m.Version, err
+		})
+		if err != nil || m.Version == version {
+			return m, err
+		}
+		return lg.Menu(version)
+	})
+}
