@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -94,6 +95,8 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 	limit := int64(api.MaxRequestBytes)
 	if call.Access == api.ForReaders {
 		limit = maxReaderBytes
+	} else if call.Path == api.CallCommit.Path { // it is as large as its block's counts, and only nodes may send it
+		limit = math.MaxInt64
 	}
 	decode := api.DecodeRequest
 	if call.Access == api.ForNodes { // one of another release must be understood well enough to be refused by name

@@ -17,5 +17,7 @@ The ledger records each such segment, and never claims or deletes it. Orders lis
 
 **Cost.** The ledger has a new kind of record, `lost/`. Those segments keep their room in the buffer, and their store cannot be emptied by `node retire`. A lost run's unreleased fragments are dropped.
 
-**Not done.** The number itself can still be used again: nothing that answers knows it, and no gap is sure to be wide enough.
+**Not done.** The number itself can still be used again: nothing that answers knows it, and no gap is sure to be wide enough (`TestARecoveryThatLosesDataUsesNoRunsNumberAgain`, expected to fail).
+A site that took no further run, and one that took a thousand of which only silent nodes know, give the recovery the same reports, so it must choose the same next number for both.
+Only numbers drawn from a clock would avoid that, and users' runs count from 1. Without `--lose-data` or `--new-site`, control waits for those nodes instead.
 A tag in each segment's name would have told the runs apart too, but a builder that lacked the newest orders would then have written released results that never counted.

@@ -49,6 +49,7 @@ type fencedStore struct {
 
 	mu      sync.Mutex // makes commits follow each other, as their sums do
 	records *tally     // nil until the first Load
+	parts   partCounts
 }
 
 func raiseFence(term context.Context, end context.CancelCauseFunc, server *etcdserver.EtcdServer) (*fencedStore, error) {
@@ -90,11 +91,15 @@ func (s *fencedStore) load(ctx context.Context, end string) (map[string][]byte, 
 	}
 	records := reply.Responses[0].GetResponseRange().Kvs
 	all, staged := make(map[string][]byte, len(records)), map[string][]byte{}
-	s.records = newTally(len(records))
+	s.records, s.parts = newTally(len(records)), partCounts{}
 	for _, kv := range records {
 		key := strings.TrimPrefix(string(kv.Key), dataPrefix)
 		if s.records.put(key, kv.Value); strings.HasPrefix(key, stagedPrefix) {
 			staged[key] = kv.Value
+		} else if record, isPart := recordOfPart(key); isPart { // they come in order
+			if s.parts[record]++; record < end {
+				all[record] = append(all[record], kv.Value...)
+			}
 		} else if key < end {
 			all[key] = kv.Value
 		}
@@ -133,11 +138,15 @@ func valueOf(response *pb.ResponseOp) []byte {
 }
 
 func (s *fencedStore) Get(ctx context.Context, key string) ([]byte, error) {
-	reply, err := s.fenced(ctx, []*pb.RequestOp{rangeOp(&pb.RangeRequest{Key: []byte(dataPrefix + key), Serializable: true})})
+	reply, err := s.fenced(ctx, []*pb.RequestOp{rangeOp(&pb.RangeRequest{Key: []byte(dataPrefix + key), Serializable: true}), partsOf(key)})
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", key, err)
 	}
-	return valueOf(reply.Responses[0]), nil
+	value := valueOf(reply.Responses[0])
+	for _, part := range reply.Responses[1].GetResponseRange().Kvs {
+		value = append(value, part.Value...)
+	}
+	return value, nil
 }
 
 func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, deletes []string) error {
@@ -151,11 +160,11 @@ func (s *fencedStore) Commit(ctx context.Context, puts map[string][]byte, delete
 	ops := make([]*pb.RequestOp, 0, len(puts)+len(deletes)+1)
 	for _, key := range deletes {
 		if _, put := puts[key]; !put {
-			ops = append(ops, deleteOp(dataPrefix+key))
+			ops = s.parts.remove(ops, key)
 		}
 	}
 	for key, value := range puts {
-		ops = append(ops, putOp(dataPrefix+key, value))
+		ops = s.parts.put(ops, key, value)
 	}
 	var err error
 	switch pieces := cut(ops); {

@@ -103,7 +103,7 @@ func TestALaterFenceStopsEveryCall(t *testing.T) {
 		}
 	}
 	oversized := func(ctx context.Context, store Store) {
-		if store.Commit(ctx, map[string][]byte{"huge": make([]byte, MaxCommitBytes+1)}, nil) == nil {
+		if store.Commit(ctx, map[string][]byte{string(make([]byte, MaxCommitBytes+1)): {1}}, nil) == nil {
 			t.Error("an oversized commit was taken")
 		}
 	}

@@ -76,7 +76,7 @@ func (d disk) verifyRecords(revisions *bolt.Bucket) error {
 			delete(spoiled, key)
 		case isRecord:
 			records.put(key, kv.Value)
-			if delete(spoiled, key); d.check != nil && !strings.HasPrefix(key, stagedPrefix) {
+			if delete(spoiled, key); d.check != nil && !strings.HasPrefix(key, stagedPrefix) && !strings.HasPrefix(key, partPrefix) {
 				if err := d.check(key, kv.Value); err != nil {
 					spoiled[key] = err
 				}

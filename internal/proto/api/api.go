@@ -70,6 +70,6 @@ const (
 	UserHeader = "Kestrel-User"
 )
 
-// MaxRequestBytes bounds the JSON of a request. A reply is never refused for its size: it comes from control, and some
-// list all that the ledger has.
+// MaxRequestBytes bounds the JSON of a request, except a task's commit. A reply is never refused for its size: it comes
+// from control, and some list all that the ledger has.
 const MaxRequestBytes = 32 << 20
