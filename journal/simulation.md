@@ -264,7 +264,7 @@ Of 32,000 more schedules, seed 820114000 lost 30 more events with its commands, 
 ## With the excuses past the stop taken out
 
 The checker used to skip all dead time past a stop, and let a damaged block there change at will. Now every ID of a run needs a decision.
-Dead time there may stand in only for an ID that had no stored verdict when the fill's end was reported, and must yield to one that is released later. Two stops need a readout that was out of reach, where any trouble in the farm used to do.
+Dead time there may stand in only for an ID that has no stored verdict, and a closed block never changes. Two stops need a readout that was out of reach, where any trouble in the farm used to do.
 
 | Seed | What happened | Outcome |
 |---|---|---|
@@ -272,8 +272,8 @@ Dead time there may stand in only for an ID that had no stored verdict when the 
 | 113106, 116254, 121544 | An `incomplete` event ended as dead time with one rack lost. A store in another rack had restarted before it ever got the ledger's ID, and a new leader must take that for a lost disk | Open. The checker excused it for a while, and no longer does |
 | 900015204 and three more | A power cut left no trace of a fill's first IDs, so its run began later | The checker demands only IDs with a stored verdict before a run's first |
 | 900036160 | A repeated switch let a withheld change into the orders | The checker's mistake |
-| 900014093, 900022588 and four more | A readout held IDs past the reported end, and control did not hear that in time. Their block closed as dead time, and opened again for their verdicts | Open, and a limit in the promises. Always waiting 5 s for such a readout mended these seeds, but delays every run whose stores know more than its readouts, and only shortens the window. Waiting only for readouts that control hears mended none of the two that were tried |
-| 810005709, 810026446 | On a site of two readouts, one is masked and the other is then declared absent. No board is left, and the events are lost | Open. `node absent` counts a wholly masked readout as present |
+| 900014093, 900022588 and four more | A readout held IDs past the reported end, and control did not hear that in time. Their block closed as dead time, and opened again for their verdicts | [Fixed](bugs/a-block-past-the-stop-opens-again.md), and the checker no longer lets dead time yield |
+| 810005709, 810026446 | On a site of two readouts, one is masked and the other is then declared absent. No board is left, and the events are lost | [Fixed](bugs/no-board-is-left.md) |
 
 The scripts were played with 500 further seeds each, and four failed: [two of a late menu](bugs/a-late-mask-after-a-power-cut.md), and these.
 

@@ -76,7 +76,10 @@ func (d *duty) ready() (ready bool) {
 
 // nameLeftovers lists, in a heartbeat, the fills that have ended and that this readout still holds. Control replies
 // with where each of them ended.
-func (d *duty) nameLeftovers(beat *api.Heartbeat) { beat.Leftovers = d.state.Load().Leftovers() }
+func (d *duty) nameLeftovers(beat *api.Heartbeat) {
+	state := d.state.Load()
+	beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
+}
 
 // step advances the follower's time and updates its gauges until ctx ends. It passes the dispatcher's view of this
 // readout to heed.

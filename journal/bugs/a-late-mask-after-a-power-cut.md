@@ -10,7 +10,7 @@ Events that waited among those built without a mask got it, because the readouts
 
 **Test.** The script `a-late-mask-is-forgotten-in-a-power-cut`. With the saved releases alone it failed for 2 seeds of 500, and now for none.
 
-**Cost.** None. The last half second of marks is not saved, so docs/promises.md keeps a limit. With `kill` in place of `power`, the script fails for 3 seeds of 300.
+**Cost.** None. With `kill` in place of `power`, the script still failed for 3 seeds of 300.
 Counting the mask as late until the marks were a second further on was tried. Each readout then named another ID, a second dispatcher took the highest, and the mask flipped back as often as before.
 
 ## The same for menus
@@ -21,5 +21,20 @@ Counting the mask as late until the marks were a second further on was tried. Ea
 
 **Test.** The script `a-late-menu-returns-after-a-power-cut`. It and its variants with three readouts, and with `kill`, pass 400 seeds each.
 
-**Still open.** Seeds 1059 and 1384 of that script fail, 2 of a further 500. The new dispatcher gets the change from control and gives out slices before a readout has answered with its report.
-A fix would have a new dispatcher wait for answers under its own orders.
+## What those fixes left
+
+**Found by** the same two scripts with more seeds, and with `kill` and other numbers of readouts: 19 of 2,400 schedules flipped back. There were three causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A new dispatcher got the change from control, and gave out slices before any readout had it and could report | It gives out its first slice only after an answer under its own orders | `TestASuccessorGivesOutNothingUntilAReadoutHasAnsweredUnderItsOrders` |
+| A readout's report is only a bound. One that came after the change had begun was ignored by that dispatcher, and obeyed by the next | Calls say where each late change has begun, and readouts lower their reports to that | `TestASuccessorBeginsALateMaskWhereTheDispatcherDid` |
+| The last half second of marks is not saved | A mask that is known to be late stays off until the marks reach the restart, or the next boundary if that is earlier. This had failed before only for want of the second fix | `TestALateMaskStaysOffAllThatAnEarlierProcessMayHaveTold` |
+
+Now none of 4,000 fails. The script of the power cut no longer needed the results to show where the mask began, so `a-late-mask-is-forgotten-with-the-disks` checks that.
+
+**Cost.** A takeover can take one more round trip if the readouts' orders are older. After such a restart a late mask begins up to a block later.
+
+**What did not work.** Taking the saved marks, and not the saved releases, as proof that a change came late. A readout that was cut off while it was masked has such marks too, and would lift a mask that had begun in time.
+
+**Still open.** If no saved release lies past the change's place, a readout cannot tell that it came late, for that same reason. Waiting events then get it where it was ordered, among a few that were built without it. Each decision records its own mask and menu. Only a sync before every answer to the dispatcher would close this (`TestAMaskThatCameLateOnlyForUnsavedReleasesIsReported`).

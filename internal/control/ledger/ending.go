@@ -128,7 +128,11 @@ func (en *endings) settle() {
 		case f.awaitsLateIDs(en.now):
 			f.asked = 0
 		case f.asked == 0:
-			f.asked = en.rounds.ask()
+			f.asked, f.askedEarly = en.rounds.ask(), f.Settling && en.orders.mayBeHeld(f)
+		case f.askedEarly && f.hasGapPastEnd(): // it would close as dead time, and open again for that readout's events
+			if !en.orders.mayBeHeld(f) {
+				f.asked = 0
+			}
 		case en.rounds.offeredUpTo(f.Number) > f.asked && !en.claims.pendingIn(f):
 			if f.heard = true; f.Settling {
 				en.extend(f)

@@ -72,6 +72,8 @@ type fill struct {
 	// end. heard means that they have done so.
 	asked uint64
 	heard bool
+	// askedEarly means that a readout may have held some of the fill at that time.
+	askedEarly bool
 	// lateHeard is the time of the last sign that more IDs are coming for a late run.
 	lateHeard time.Time
 	// heldAt is when a readout last said that it still holds the fill, which has ended.

@@ -42,6 +42,25 @@ func (f *fill) awaitsLateIDs(now time.Time) bool {
 	return f.Settling && (held || f.lastRun().Late && now.Sub(f.lateHeard) < lateQuiet)
 }
 
+// hasGapPastEnd reports whether the fill's blocks or results reach past the readouts' end, and some IDs there have no
+// result. Only a readout that went past the end can supply those.
+func (f *fill) hasGapPastEnd() bool {
+	if !f.Settling || f.Released == nil {
+		return false
+	}
+	known := f.claimed.Clone()
+	known.AddSet(f.Dead.Set)
+	past := ids.Range{First: max(*f.Released, ids.Of(f.span(), known.Span()).Span().First), End: max(f.span().End, f.claimed.Span().End)}
+	return past.First < past.End && !known.Covers(past)
+}
+
+// mayBeHeld reports whether a readout that has a say has yet to tell that it has done with an ended fill.
+func (od *orders) mayBeHeld(f *fill) bool {
+	return slices.ContainsFunc(od.members.suppliers(od.head.Masked), func(i int) bool {
+		return od.beats.fillsEnded[i] < f.Number || slices.Contains(od.beats.leftovers[i], f.Number)
+	})
+}
+
 // lateRuns lists the fill's late runs. If the fill is finished, the list ends with the run that would be opened next.
 func (f *fill) lateRuns() (late []runRecord) {
 	first := len(f.runs)

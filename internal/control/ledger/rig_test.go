@@ -24,15 +24,17 @@ const blockIDs = 100
 type rig struct {
 	testing.TB
 	*Ledger
-	config       Config
-	stored       map[string][]byte
-	clock        time.Time
-	disks        []*disk
-	names        uint64
-	reads        int     // of manifests
-	parked       ids.Set // of run 1
-	endsAt       uint64  // the blocks after which the readouts end run 1, once all their IDs are parked
-	pageSegments int     // in a page of an inventory; 0 for all
+	config Config
+	stored map[string][]byte
+	clock  time.Time
+	disks  []*disk
+	names  uint64
+	reads  int     // of manifests
+	parked ids.Set // of run 1
+	endsAt uint64  // the blocks after which the readouts end run 1, once all their IDs are parked
+	// readoutsUnheard means that the readouts do not say by themselves which fills they know to have ended.
+	readoutsUnheard bool
+	pageSegments    int // in a page of an inventory; 0 for all
 }
 
 // disk is a model store.
@@ -135,6 +137,9 @@ func (r *rig) pass(d time.Duration) {
 		r.clock = r.clock.Add(TickPeriod)
 		if r.endsAt > 0 && r.parked.Covers(ids.Range{End: r.endsAt * blockIDs}) {
 			r.end(r.endsAt)
+		}
+		if ended := r.Orders().Epoch().Ended; !r.readoutsUnheard {
+			r.orders.beats.fillsEnded = map[int]uint32{0: ended, 1: ended}
 		}
 		r.Tick(r.clock)
 		r.flush()

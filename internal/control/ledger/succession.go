@@ -29,6 +29,8 @@ type heartbeats struct {
 	busyMachines map[string]bool
 	// leftovers has, by readout, the ended fills that it holds.
 	leftovers map[int][]uint32
+	// fillsEnded has, by readout, the last of the fills whose end it knows of.
+	fillsEnded map[int]uint32
 }
 
 // farmBeat is when a heartbeat came, and how many had come from the whole farm by then.
@@ -44,6 +46,12 @@ func (od *orders) Heard(beat *api.Heartbeat, now time.Time) {
 		if f := od.fills.get(number); f != nil {
 			f.heldAt = now
 		}
+	}
+	if beat.Node.Role == site.Readout && od.commits.current() {
+		if od.beats.fillsEnded == nil {
+			od.beats.fillsEnded = map[int]uint32{}
+		}
+		od.beats.fillsEnded[beat.Node.Index] = beat.FillsEnded
 	}
 	switch hb, index := &od.beats, beat.Node.Index; {
 	case !od.commits.current():

@@ -93,6 +93,7 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 		}
 		if !call.Brief {
 			about.Released, about.GivenUp = t.released, l.session.givenUp(t)
+			about.Begun = t.stamps.begun()
 			about.WrongHead = l.wrongHead(now, t, readout)
 		}
 		call.Fills = append(call.Fills, about)

@@ -66,8 +66,10 @@ type tracker struct {
 	readouts []follower
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
-	rate     meter
-	report   reporter
+	// answered is the newest of this node's orders under which a readout has answered, and inherited the same as of the last call of inherit.
+	answered, inherited api.Epoch
+	rate                meter
+	report              reporter
 }
 
 // follower is one readout's part in a fill.
@@ -156,6 +158,9 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
 			stop := t.observe(now, called, readout, status, p.brief)
+			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
+				t.answered = epoch
+			}
 			if !l.mayEnd(now, t, readout) {
 				continue
 			}
@@ -199,6 +204,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 // inherit adopts the readouts' reports of changes that reached other dispatchers late. It ignores a report that goes
 // beyond the vote and the clock, and that no other readout bears out, so that a wrong mark cannot postpone a change.
 func (t *tracker) inherit(now time.Time) {
+	t.inherited = t.answered
 	for i := range t.readouts {
 		for _, missed := range t.readouts[i].missed {
 			reached := max(t.vote.NextID, t.released.Span().End)

@@ -1,5 +1,7 @@
 package host
 
+import "valmont.example/kestrel/internal/proto/wire"
+
 // missedChanges says, by a change's number, how far other dispatchers went without it. Positions are blocks for menus, and IDs for masks.
 type missedChanges map[int]missedChange
 
@@ -9,6 +11,7 @@ type missedChange struct {
 	// begins is the position from which this dispatcher stamps the change, if placed is set.
 	begins uint64
 	placed bool
+	late   bool        // begins is later than the orders have said
 	order  changeOrder // that was placed
 }
 
@@ -26,9 +29,20 @@ func (all missedChanges) place(change int, order changeOrder, earliest, fixed ui
 	if c.placed && c.order == order && c.begins < fixed { // to move it now would lift it from the events in between
 		return min(max(earliest, c.until), c.begins)
 	}
+	late := c.late || max(c.until, fixed) > earliest
 	earliest = max(earliest, c.until)
-	all[change] = missedChange{c.until, max(earliest, fixed), true, order}
+	all[change] = missedChange{c.until, max(earliest, fixed), true, late, order}
 	return earliest
+}
+
+// begun lists where the changes began that came late, and that this dispatcher has stamped before a position.
+func (all missedChanges) begun(menus bool, fixed uint64) (list []wire.Missed) {
+	for change, c := range all {
+		if c.placed && c.late && c.begins < fixed {
+			list = append(list, wire.Missed{Menu: menus, Change: change, Until: c.begins})
+		}
+	}
+	return list
 }
 
 // forgetAfter forgets where the changes after the last one begin, since control has taken them back.

@@ -45,6 +45,11 @@ func (st *stamps) inherit(m wire.Missed) {
 	}
 }
 
+// begun is as in wire.FillCall.
+func (st *stamps) begun() []wire.Missed {
+	return append(st.missedMenus.begun(true, st.fixedBlock), st.missedMasks.begun(false, st.fixedID)...)
+}
+
 // followed takes in any new orders, and returns the schedule that a fill follows.
 func (l *lead) followed(t *tracker) *stamps {
 	t.stamps.marks.add(mark{t.vote.BeamNs, t.vote.NextID})
@@ -58,6 +63,12 @@ func (l *lead) followed(t *tracker) *stamps {
 }
 
 func (s *session) followed() *stamps { return s.lead.followed(s.fill) }
+
+// mayStamp reports whether a dispatcher knows enough to fix its first stamps. A readout can tell how late a change came
+// to an earlier dispatcher only once it has that change itself.
+func (l *lead) mayStamp(t *tracker) bool {
+	return t.stamps.fixedBlock > 0 || t.inherited == l.node.orders.Epoch()
+}
 
 func (st *stamps) follow(ordered *api.Schedule) {
 	st.followMenus(ordered)

@@ -40,14 +40,8 @@ func (c *checker) shown(sources []api.Source) {
 
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
-	// An ID past the readouts' end is dead time if no verdict on it was stored by then. It yields to one that is stored later.
-	forgotten := v.Reason == parcel.DeadTime && (!e.durable || e.belated) && c.mayEndShort(s.Run, id)
-	if e.forgotten && v.Reason != parcel.DeadTime {
-		e.decided = false
-	}
-	e.forgotten = forgotten || e.forgotten && e.decided
 	switch {
-	case lossOf(v) > e.worst && !e.forgotten:
+	case lossOf(v) > e.worst && (e.durable || !c.mayEndShort(s.Run, id)): // past the readouts' end, an ID of which nothing survives is dead time
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
@@ -80,10 +74,6 @@ func (c *checker) surveyed(s survey) {
 			c.w.failf("not final: run %d had more than %d blocks", run.Number, run.Blocks)
 		}
 	}
-	yielding := map[blockRef]bool{} // found first, since one block's sources may have the next block's verdicts too
-	for ref, before := range c.blocks {
-		yielding[ref] = before.State == api.Damaged && c.remembered(before)
-	}
 	for _, b := range s.blocks {
 		ref := blockRef{b.Run, b.Block}
 		before, known := c.blocks[ref]
@@ -92,7 +82,7 @@ func (c *checker) surveyed(s survey) {
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open && (!yielding[ref] || reflect.DeepEqual(b.Archive, before.Archive)):
+		case known && before.State != api.Open:
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -108,17 +98,6 @@ func (c *checker) surveyed(s survey) {
 			}
 		}
 	}
-}
-
-// remembered reports whether a verdict has since been stored on an ID that a block had as forgotten. A readout that was
-// cut off has then returned with the event, and the dead time yields.
-func (c *checker) remembered(b api.Block) bool {
-	for id := b.First; id < b.End; id++ {
-		if e := c.event(b.Run, id); e.forgotten && e.durable {
-			return true
-		}
-	}
-	return false
 }
 
 // wherever returns a closed block's record without its list of stores, which is the only part that may change. A freed
@@ -231,7 +210,7 @@ func (c *checker) finish(s survey) {
 		for id := range end {
 			if e := c.event(run.Number, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
-			} else if e.forgotten && e.released && e.worst < allLost {
+			} else if e.lost == allLost && e.released && e.worst < allLost {
 				c.w.failf("lost after release: event %d of run %d stays dead time, though a better verdict (%d) was released", id, run.Number, e.worst)
 			}
 			c.maskRecorded(run, id)

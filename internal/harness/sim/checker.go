@@ -89,13 +89,11 @@ func lossOf(v parcel.Verdict) loss {
 // history is what is known of one event.
 type history struct {
 	durable  bool // some verdict has been synced on two racks
-	belated  bool // that was only after a dispatcher had reported the fill's end
 	released bool
 	// worst is the greatest loss among the attempts that were built before the event's release. No later attempt may
 	// have a greater one.
 	worst       loss
 	decided     bool
-	forgotten   bool           // it was shown as dead time past the readouts' end, and no verdict on it was stored before that end
 	transferred bool           // it is at the destination of a `transfer --free`, so the stores need keep only its verdict
 	outcome     parcel.Outcome // that a reader was given
 	setting     parcel.Setting // likewise
@@ -179,10 +177,7 @@ func (c *checker) synced(name uint64, file []byte, rack int) {
 		}
 		before := p.racks
 		if p.racks |= 1 << rack; p.racks.two() && !before.two() {
-			_, ended := c.stops[p.sheet.Run]
-			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) {
-				e.durable, e.belated = true, e.belated || ended && !e.durable
-			})
+			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable = true })
 		}
 	}
 }

@@ -168,7 +168,8 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 func (p *process) heartbeat(seen uint64, obey func(*api.Orders)) {
 	beat := api.Heartbeat{Node: p.node}
 	if p.readout != nil {
-		beat.Leftovers = p.readout.state.Load().Leftovers()
+		state := p.readout.state.Load()
+		beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
 	}
 	if p.builder != nil {
 		beat.WroteTo = p.builder.writer.WroteTo()

@@ -108,6 +108,8 @@ type Heartbeat struct {
 	ClockNs int64 `json:"clock_ns,omitempty"`
 	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
 	Leftovers []uint32 `json:"leftovers,omitempty"`
+	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
+	FillsEnded uint32 `json:"fills_ended,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.

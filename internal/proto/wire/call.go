@@ -107,6 +107,8 @@ type FillCall struct {
 	KnownMasks, KnownMenus int
 	// Clock is the beam time by the dispatcher's clock.
 	Clock api.ClockReading
+	// Begun says where this dispatcher has begun the changes that came late. A successor must not begin them later.
+	Begun []Missed
 }
 
 // Status answers a Call.
@@ -193,7 +195,7 @@ func (c *Call) Append(dst []byte) []byte {
 		for i := range c.Fills {
 			f := &c.Fills[i]
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
-			b = f.GivenUp.Append(f.Released.Append(b))
+			b = appendMissed(f.GivenUp.Append(f.Released.Append(b)), f.Begun)
 		}
 		return b
 	})
@@ -208,7 +210,7 @@ func DecodeCall(body []byte) (c Call, err error) {
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		c.Fills = append(c.Fills, FillCall{
 			FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), WrongHead: f.Number(),
-			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(),
+			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(), Begun: f.missed(),
 		})
 	}
 	return c, errors.Join(f.err(), err)
@@ -221,10 +223,8 @@ func (s *Status) Append(dst []byte) []byte {
 		b = appendNumbers(b, uint64(max(s.Quiet, 0)), bit(s.Left), uint64(len(s.Fills)))
 		for i := range s.Fills {
 			f := &s.Fills[i]
-			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age), uint64(len(f.Missed)))
-			for _, missed := range f.Missed {
-				b = appendNumbers(b, bit(missed.Menu), uint64(missed.Change), missed.Until)
-			}
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age))
+			b = appendMissed(b, f.Missed)
 			b = appendNumbers(b, f.NextID, uint64(f.BeamNs), f.Filled, bit(f.Ended), f.FromBlock, uint64(len(f.Boundaries)))
 			b = f.Released.Append(appendNumbers(b, f.Boundaries...))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
@@ -242,12 +242,25 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag(), Clock: f.clock()})
 		fill := &s.Fills[len(s.Fills)-1]
-		for n := f.Length(); n > 0 && !f.Bad; n-- {
-			fill.Missed = append(fill.Missed, Missed{f.flag(), f.count(), f.Number()})
-		}
+		fill.Missed = f.missed()
 		f.progress(&fill.FillProgress)
 	}
 	return s, errors.Join(f.err(), err)
+}
+
+func appendMissed(dst []byte, list []Missed) []byte {
+	dst = appendNumbers(dst, uint64(len(list)))
+	for _, m := range list {
+		dst = appendNumbers(dst, bit(m.Menu), uint64(m.Change), m.Until)
+	}
+	return dst
+}
+
+func (f *fields) missed() (list []Missed) {
+	for n := f.Length(); n > 0 && !f.Bad; n-- {
+		list = append(list, Missed{f.flag(), f.count(), f.Number()})
+	}
+	return list
 }
 
 func (f *fields) progress(p *FillProgress) {

@@ -165,7 +165,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		if fill := f.state.fill(about.Number); fill == nil || wire.FillIDOf(&fill.Run) != about.FillID {
 			continue
 		}
-		f.recallTold(about.FillID)
+		f.recallTold(now, about.FillID)
 		if followed && about.WrongHead != 0 {
 			f.wrongHead = &WrongHead{Fill: about.Number, NextID: about.WrongHead}
 		}

@@ -47,12 +47,36 @@ func (all toldByKnown) before(change int, tenure uint64) uint64 {
 	return 0
 }
 
+// begun records where a dispatcher has begun a change. What was told beyond that has not all been given out without it.
+func (all toldByKnown) begun(m wire.Missed, unsure *ids.Range) {
+	for known, t := range all {
+		if known < m.Change {
+			all[known] = told{t.tenure, min(t.until, m.Until), min(t.earlier, m.Until)}
+		}
+	}
+	unsure.End = min(unsure.End, m.Until)
+}
+
 // toldOfFill gives positions as IDs for the changes of mask, and as blocks for those of menu.
 type toldOfFill struct {
 	masks, menus toldByKnown
 	// unsureIDs is from an earlier process's last saved release to its last saved mark. unsureBlocks is the same in blocks,
 	// and includes the block that the mark is in or begins.
 	unsureIDs, unsureBlocks ids.Range
+	// That process may have told of marks that it never saved, but of none from the beam time unsavedUntil on. So
+	// unsureIDs grows with the marks until then, unless a dispatcher has begun lateMask, the change that its releases lacked.
+	unsavedUntil time.Duration
+	lateMask     int
+}
+
+// followMarks extends unsureIDs over what an earlier process may have told.
+func (t *toldOfFill) followMarks(progress *wire.FillProgress) {
+	if t.unsavedUntil > 0 {
+		t.unsureIDs.End = max(t.unsureIDs.End, progress.NextID)
+	}
+	if time.Duration(progress.BeamNs) >= t.unsavedUntil {
+		t.unsavedUntil = 0
+	}
 }
 
 // lateUntil is how far a change came late, given how far dispatchers were told without it. If it was late for the
@@ -66,7 +90,7 @@ func lateUntil(told uint64, unsure ids.Range) uint64 {
 
 // recallTold stands in for what an earlier process had told of a fill, once its buffer is open. The releases that it saved
 // were of events that had been built with no more changes than its saved orders had.
-func (f *Follower) recallTold(id wire.FillID) {
+func (f *Follower) recallTold(now time.Time, id wire.FillID) {
 	saved, due := f.unrecalled[id]
 	if !due {
 		return
@@ -78,6 +102,7 @@ func (f *Follower) recallTold(id wire.FillID) {
 		boundaries := f.Buffers.RecalledBoundaries(id.Number)
 		blocks, _ := slices.BinarySearch(boundaries, all.unsureIDs.First)
 		all.unsureBlocks = ids.Range{First: uint64(blocks), End: uint64(len(boundaries))}
+		all.unsavedUntil = min(time.Duration(len(boundaries))*saved.Block, now.Sub(saved.StartOn(now))) // boundaries are saved at once
 		all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)
 		all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)
 	}
@@ -102,9 +127,22 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 		all.masks.note(max(len(open.Masks), about.KnownMasks), about.Tenure, progress.NextID)
 		all.menus.note(max(open.MenuChanges(), about.KnownMenus), about.Tenure, blocksBegun(progress.BeamNs, open.Block))
 	}
+	all.followMarks(progress)
+	for _, m := range about.Begun {
+		if m.Menu {
+			all.menus.begun(m, &all.unsureBlocks)
+		} else {
+			all.masks.begun(m, &all.unsureIDs)
+			all.unsavedUntil = 0
+		}
+	}
 	for i, change := range open.Masks {
-		if id := all.masks.before(i+1, about.Tenure); id > change.Begins() {
-			missed = append(missed, wire.Missed{Change: i + 1, Until: lateUntil(id, all.unsureIDs)})
+		id := all.masks.before(i+1, about.Tenure)
+		if id > change.Begins() && id == all.unsureIDs.First && all.lateMask == 0 {
+			all.lateMask = i + 1
+		}
+		if until := lateUntil(id, all.unsureIDs); id > change.Begins() || all.lateMask == i+1 && until > change.Begins() {
+			missed = append(missed, wire.Missed{Change: i + 1, Until: until})
 		}
 	}
 	for _, change := range open.Menus {

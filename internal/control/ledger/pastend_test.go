@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+)
+
+// readout-1 went past the stop, and was cut off again when only some of those IDs had been built.
+func TestAGapPastTheReadoutsEndWaitsForTheReadoutThatMayHoldIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*rig)
+		dead uint64
+	}{
+		"it returns": {then: func(r *rig) { r.park(graded(parcel.ProvisionalIncomplete, span(250, 280)), 4, 5) }},
+		"it has lost them": {dead: 30, then: func(r *rig) {
+			r.Heard(&api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FillsEnded: 1}, r.clock)
+		}},
+		"it is recorded as absent": {dead: 30, then: func(r *rig) { r.stand("readout-1", api.Absent) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.readoutsUnheard = true
+			r.park(append(span(0, 250), span(280, 300)...), 0, 1)
+			r.report(api.BlockReport{Run: 1, Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
+			r.Heard(&api.Heartbeat{Node: site.Node{Role: site.Readout}, FillsEnded: 1}, r.clock)
+			r.pass(time.Minute)
+			r.drainLate()
+			if run := r.Runs()[0]; run.Ended || run.Damaged > 0 {
+				t.Fatalf("the run has not waited: %+v", run)
+			}
+			c.then(r)
+			r.drainLate()
+			if run := r.wantRuns(ids.Range{End: 300})[0]; !run.Drained || run.Totals.DeadTime != c.dead {
+				t.Errorf("the run is %+v", run)
+			}
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package follower
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// restarted is a buffer with an ID in each 10 ms, whose earlier process had saved its releases up to 110 and its marks up to 120.
+type restarted struct {
+	unreleased
+	nextID uint64
+}
+
+func (*restarted) RecalledBoundaries(uint32) []uint64 { return []uint64{0, 100} }
+func (b *restarted) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
+	return wire.FillProgress{NextID: b.nextID, BeamNs: int64(b.nextID) * 1e7, Released: ids.Of(ids.Range{End: 110}), Load: wire.Load{Recalled: 120}}, true
+}
+
+// afterRestart starts a readout at 1.5 s, and gives it a mask that was due at an ID. ask moves its marks on and makes a call.
+func afterRestart(due uint64) (ask func(nextID uint64, about wire.FillCall) []wire.Missed) {
+	run, b := api.Run{Number: 1, Start: time.Unix(1e9, 0), Block: time.Second}, &restarted{}
+	now := run.Start.Add(1500 * time.Millisecond)
+	saved := api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}}
+	f := New(now, Config{Buffer: 2 * time.Second, Buffers: b}, State{Orders: saved, Fills: []Fill{{Run: run}}})
+	f.Obey(api.Orders{Version: 2, Run: &run, Open: []api.OpenRun{{Run: run, Schedule: api.Schedule{Masks: []api.MaskChange{{FromID: due, Boards: parcel.SetOf(1)}}}}}})
+	return func(nextID uint64, about wire.FillCall) []wire.Missed {
+		b.nextID, about.FillID = nextID, wire.FillIDOf(&run)
+		return f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}}).Fills[0].Missed
+	}
+}
+
+func TestALateMaskStaysOffAllThatAnEarlierProcessMayHaveTold(t *testing.T) {
+	ask := afterRestart(50)
+	for _, step := range [][2]uint64{{100, 120}, {130, 130}, {152, 152}, {190, 152}} {
+		if got := ask(step[0], wire.FillCall{Tenure: 1}); !slices.Equal(got, []wire.Missed{{Change: 1, Until: step[1]}}) {
+			t.Errorf("with its marks at %d it reports %+v, want %d", step[0], got, step[1])
+		}
+	}
+}
+
+// The readout cannot tell this from a mask that began in time while it was cut off.
+func TestAMaskThatCameLateOnlyForUnsavedReleasesIsReported(t *testing.T) {
+	openbug.Expect(t, len(afterRestart(115)(152, wire.FillCall{Tenure: 1})) == 0, "waiting events get the mask from its ordered ID, though some after that were built without it")
+}
+
+func TestASuccessorBeginsALateMaskWhereTheDispatcherDid(t *testing.T) {
+	ask := afterRestart(50)
+	ask(140, wire.FillCall{Tenure: 1})
+	ask(145, wire.FillCall{Tenure: 1, Begun: []wire.Missed{{Change: 1, Until: 135}}})
+	if got := ask(160, wire.FillCall{Tenure: 2}); !slices.Equal(got, []wire.Missed{{Change: 1, Until: 135}}) {
+		t.Errorf("the successor hears %+v", got)
+	}
+}
