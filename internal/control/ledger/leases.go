@@ -20,6 +20,7 @@ type lease struct {
 	node     string
 	expires  time.Time
 	gone     ids.Set // the IDs that an archive task was told have no verdict
+	partial  bool    // as in its api.Task
 	step     api.Step
 	progress uint64
 	advanced time.Time // when progress last changed
@@ -119,7 +120,7 @@ func (ls *leases) grant(t *task, out *api.Task, node string) *api.Task {
 		t.bytes += input.Segment.Bytes
 	}
 	held := &lease{
-		task: t, number: out.Lease, node: node, expires: ls.now.Add(api.LeaseLife), gone: out.Gone, advanced: ls.now,
+		task: t, number: out.Lease, node: node, expires: ls.now.Add(api.LeaseLife), gone: out.Gone, partial: out.Partial, advanced: ls.now,
 		began: ls.now, due: ls.now.Add(ls.speedOf(node, t.job()).timeFor(t.bytes)), milestones: []milestone{{at: ls.now}},
 	}
 	ls.byNumber[out.Lease], t.holders = held, append(t.holders, held)
@@ -141,18 +142,24 @@ func (ls *leases) takeBack(held *lease) {
 
 // isForOthers reports whether a task must go to another node than the one that asks.
 func (ls *leases) isForOthers(request api.LeaseRequest, t *task, out *api.Task) bool {
-	return ls.refuses(request, t, out.Moves) || t.seg != nil && t.seg.Avoid == request.Node && !out.OneNode ||
+	return ls.refuses(request, t, out) || t.seg != nil && t.seg.Avoid == request.Node && !out.OneNode ||
 		out.OneNode && ls.witnesses.useless(request.Node, ls.now) ||
 		t.stalledOn == request.Node && ls.now.Sub(t.stalledAt) < api.LeaseWait
 }
 
-// refuses reports whether a task needs a menu that the node cannot run.
-func (ls *leases) refuses(request api.LeaseRequest, t *task, moves []api.Move) bool {
-	at := firstRefused(t.menus, request.Refused, moves)
-	if at >= 0 {
-		ls.refused[t.menus[at]] = ls.now
+// refuses reports whether a task needs a menu that the node cannot run. If no node can run all of the task's menus, one
+// that can run some does its part, and out is marked so.
+func (ls *leases) refuses(request api.LeaseRequest, t *task, out *api.Task) bool {
+	at := firstRefused(t.menus, request.Refused, out.Moves)
+	if at < 0 {
+		return false
 	}
-	return at >= 0
+	ls.refused[t.menus[at]] = ls.now
+	runnable := slices.DeleteFunc(slices.Clone(t.menus), func(menu string) bool { return slices.Contains(request.Refused, menu) })
+	if out.Partial = len(runnable) > 0 && len(ls.listWitnesses(t.menus, out.Moves)) == 0; out.Partial {
+		out.OneNode = len(out.Crashes) > 0 && ls.oneWitness(runnable, out.Moves)
+	}
+	return !out.Partial
 }
 
 // describeTask returns the message that gives a task to a node, and the task's input segments. It returns nil if the

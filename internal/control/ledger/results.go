@@ -115,7 +115,7 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 		return nil, api.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
 	}
 	for _, p := range commit.Suspects {
-		if held.seg == nil || held.seg.id.Kind != segment.Buffer || len(p.IDs.Minus(written[keyOf(p.Run, p.Block)])) > 0 {
+		if held.seg == nil || held.seg.id.Kind != segment.Buffer && !held.partial || len(p.IDs.Minus(written[keyOf(p.Run, p.Block)])) > 0 {
 			return nil, api.ErrInvalid.With("%v may not leave %v undecided", commit.Segment, p.IDs)
 		}
 	}

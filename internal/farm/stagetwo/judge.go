@@ -2,6 +2,7 @@ package stagetwo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,6 +34,8 @@ type judging struct {
 	boards   map[uint32]int // by run
 	verdicts map[api.EventRef]judge.Judged
 	crashes  crashesError
+	alone    byRun        // the suspects that have killed or held up a process
+	left     map[int]bool // the sheets whose menus this node cannot run
 }
 
 func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
@@ -79,19 +82,29 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 		return nil, err
 	}
 	j.input = input{Source: source, held: heldBy(j.sheets), shadowed: shadowed(all, source.Lost)}
-	undecided, j.menus = byRun{}, make([]*menu.Menu, len(j.sheets))
+	undecided, j.menus, j.alone, j.left = byRun{}, make([]*menu.Menu, len(j.sheets)), byRun{}, map[int]bool{}
+	for i := 0; j.task.Suspects && i < len(all); i++ { // a panic harms no other event, so it needs no process of its own
+		j.alone.add(all[i].Run, all[i].Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect && v.Failed.Empty() }))
+	}
+	var refusal error
 	for i, s := range j.sheets {
 		waiting := s.Undecided()
 		if len(waiting) == 0 {
 			continue
 		}
-		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); err != nil {
+		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); j.task.Partial && errors.As(err, new(refusalError)) {
+			j.left[i], refusal = true, err
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if !j.task.Suspects { // suspects wait for a task of their own
 			waiting = waiting.Minus(s.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect }))
 		}
 		undecided.add(s.Run, waiting)
+	}
+	if refusal != nil && !slices.ContainsFunc(j.menus, func(m *menu.Menu) bool { return m != nil }) {
+		return nil, refusal
 	}
 	return undecided, nil
 }
@@ -105,9 +118,7 @@ func (j *judging) produce(ctx context.Context, undecided byRun, add func(judge.C
 		if j.boards[run] == 0 {
 			j.boards[run] = j.sheets[i].Boards(e)
 		}
-		v, _ := j.sheets[i].Find(e.ID)
-		alone := j.task.Suspects && v.Failed.Empty() // a panic harms no other event, so it needs no process of its own
-		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: alone})
+		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: j.alone[run].Has(e.ID)})
 	})
 }
 
@@ -125,7 +136,11 @@ func (j *judging) consume(judged judge.Judged) {
 }
 
 func (j *judging) decide() (decided []parcel.Sheet, err error) {
-	for _, s := range j.sheets {
+	for i, s := range j.sheets {
+		if j.left[i] {
+			decided = append(decided, s)
+			continue
+		}
 		of := func(id uint64) judge.Judged { return j.verdicts[api.EventRef{Run: s.Run, ID: id}] }
 		if len(s.Undecided()) > 0 {
 			s.JudgedBy(program.ID())

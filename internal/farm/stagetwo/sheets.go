@@ -41,7 +41,7 @@ func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 		for i := range all {
 			all[i] = all[i].Restrict(all[i].Undecided())
 			for j := range all[i].Verdicts {
-				if v := &all[i].Verdicts[j]; !v.Late {
+				if v := &all[i].Verdicts[j]; !v.Late && v.Reason == parcel.Suspect {
 					v.Reason = parcel.Parked // as it was when stage two set it aside
 				}
 			}

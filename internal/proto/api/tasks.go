@@ -62,6 +62,9 @@ type Task struct {
 	Crashes  []Crash `json:"crashes,omitempty"` // what earlier leases on this segment reported
 	Moves    []Move  `json:"moves,omitempty"`
 	OneNode  bool    `json:"one_node,omitempty"` // no second farm node is alive and able to run the task
+	// Partial means that no one node can run all of the segment's menus. This one leaves the events of those that it
+	// cannot run undecided, as it does suspects.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Source is a segment, where to read it, and which of its verdicts count.
