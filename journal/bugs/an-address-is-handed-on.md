@@ -16,3 +16,6 @@ The fourth tester of the operator's tools found the later edit (`old_address_is_
 **Tests.** `TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty`, `TestAnAddressThatStoresHaveLeftMayGoToAnotherMachine`, `TestAStoresFolderHasOneProcessAtATime`.
 
 **Cost.** That refusal, also for a new store in a folder that two hosts share. Making its folder lets it start.
+
+**Not covered.** If the empty machine calls from the old address first, it is the store's replacement, as the manual promises. The real disk is then refused, and its data counts as lost until the other is stopped.
+`node_mismatch` now says which to stop (`TestTheOperatorIsToldWhichOfTwoDisksStartedEmpty`).

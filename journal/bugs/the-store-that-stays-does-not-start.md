@@ -9,7 +9,7 @@ And a retired store with a read-only disk still had its segments, so it kept the
 
 **Fix.** `--index` also finds the listed port that the store would take. Control tells a retired store when nothing on its disk is needed. If one neighbour with segments has lost its port, the process then starts again as that store.
 
-**Tests.** `TestTheStoreThatStaysIsStartedByItsOwnNumber`, `TestARetiredStoreThatKeepsItsSegmentsGivesItsPortToItsNeighbour`.
+**Tests.** `TestTheStoreThatStaysIsStartedByItsOwnNumber`, `TestARetiredStoreThatKeepsItsSegmentsGivesItsPortToItsNeighbour`, `TestARetiredStoreIsToldWhenItCanBeSwitchedOff`.
 
 **Cost.** One more field in a store's orders.
 

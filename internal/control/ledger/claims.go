@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -251,7 +252,9 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
 	}
-	inQuestion := func() bool { return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) }
+	inQuestion := func() bool {
+		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
+	}
 	switch {
 	case slices.ContainsFunc(o.parts, needed):
 		cl.deletions.keep(s.id, func() bool { return slices.ContainsFunc(o.parts, stillNeeded) }, holders...)
@@ -262,4 +265,15 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 	default:
 		cl.segments.discard(s)
 	}
+}
+
+// resultAtRisk reports whether a result or archive that may have replaced a part is not known to be on two racks.
+func (cl *claims) resultAtRisk(p api.Part) bool {
+	if p.Grade == parcel.ProvisionalDead {
+		return false
+	}
+	if w := cl.fills.get(p.Run).open[p.Block]; w != nil {
+		return slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind != segment.Buffer && s.danger > leaving })
+	}
+	return !cl.fills.get(p.Run).takes(p.Block) && cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
 }

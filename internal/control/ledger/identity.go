@@ -214,6 +214,9 @@ func (ms *members) checkDisk(sync api.StoreSync) error {
 	listed, was := ms.listedAt(node) != nil, cmp.Or(m.RanAt, m.Node.DataAddr())
 	leftBehind := sync.Ledger != "" && m.MovedAt.Era != 0 && mirrorwire.Later(sync.Mirror.Mark, sync.Mirror.Copy).Compare(m.MovedAt) <= 0
 	switch {
+	case m.store.live && m.store.begun && m.Changed != 0 && sync.Ledger != "":
+		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them. The one at %[2]s has started with an empty or old disk before: "+
+			"if the data is at %[3]s, stop the one at %[2]s, and move its folder away", node.Name(), was, node.DataAddr())
 	case m.store.live && m.store.begun:
 		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), was, node.DataAddr())
 	case leftBehind && !listed && m.Standing != api.Absent:

@@ -16,6 +16,9 @@ import (
 // reviewKeptEvery is how often the reasons for keeping segments are checked.
 const reviewKeptEvery = 5 * time.Second
 
+// firstReviewWithin is when a newly kept segment is checked. Many wait only for one repair, and take the buffer's room.
+const firstReviewWithin = 500 * time.Millisecond
+
 // keptSegment is a segment that stays on its stores, which need not offer it again for now.
 type keptSegment struct {
 	needed  func() bool // the reason for keeping it still holds
@@ -39,6 +42,9 @@ func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) 
 func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*store) (isNew bool) {
 	if isNew = dl.kept[id] == nil; isNew {
 		dl.kept[id] = &keptSegment{needed: needed, holders: holders}
+		if sooner := dl.now.Add(firstReviewWithin - reviewKeptEvery); sooner.Before(dl.keptReviewed) {
+			dl.keptReviewed = sooner
+		}
 	}
 	return isNew
 }

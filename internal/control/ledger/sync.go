@@ -296,6 +296,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 
 func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
 	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == api.Retired || st.returning()
+	reply.Emptied = st.Emptied
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), api.MaxOffers)]
 	sy.filing.orderDraft(st, reply)

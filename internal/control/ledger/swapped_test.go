@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestAnInputThatReturnsIsNotDeletedWhileItsResultIsInQuestion(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		r := newRig(t, 1)
+		parked := r.park(span(0, 100), 0, 2)
+		r.pass(time.Second)
+		if closed {
+			r.cut(1, false)
+		}
+		putBack := r.unmount(0, 1)
+		r.pass(10 * time.Second)
+		r.drain(0, 1)
+		if holders := r.holders(parked); len(holders) > 0 {
+			t.Fatalf("the input is still on %v", holders)
+		}
+		putBack()
+		r.disks[1].silent = true
+		r.pass(2 * time.Second)
+		r.disks[1].silent = false
+		if r.pass(time.Minute); len(r.holders(parked)) == 0 {
+			t.Errorf("the result went with the interim disks, and the input was deleted; block closed: %v", closed)
+		}
+	}
+}
+
+func TestARetiredStoreIsToldWhenItCanBeSwitchedOff(t *testing.T) {
+	r := newRig(t, 1)
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	r.stand("store-1", api.Retired)
+	if r.call(r.disks[1]).Emptied {
+		t.Error("it is told before its data has moved")
+	}
+	if r.pass(time.Minute); !r.call(r.disks[1]).Emptied {
+		t.Error("it is never told")
+	}
+}
