@@ -161,7 +161,7 @@ func (l *leader) recover(c caller, request api.Recover) (api.Recovery, error) {
 }
 
 func (l *leader) closeBlock(c caller, request api.CloseBlock) (api.None, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
 		return api.None{}, lg.CloseBlock(c.who, request, now)
 	})
 }

@@ -186,9 +186,17 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			delete(reports, st.Node.Index) // it fell silent before its later mirror was read, so it counts as unheard
 		}
 	}
+	running, own := r.counterparts(found, reports), reports
+	reports = map[int]storeReport{}
 	for _, st := range found.members.stores { // only the running ledger knows which stores have been calling
-		if at, known := r.members.storeIndex(st.Node.Index); known || r.commits.stalled(r.now) {
-			st.live = known && r.members.stores[at].live
+		twin := running[st.Node.Index]
+		if twin != nil || r.commits.stalled(r.now) {
+			st.live = twin != nil && twin.live
+		}
+	}
+	for index, twin := range running {
+		if word, heard := own[twin.Node.Index]; heard {
+			reports[index] = word
 		}
 	}
 	missing, back := found.staleCheck.unheard(reports, true), r.goesBack(found)
@@ -230,6 +238,23 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	puts, deletes := found.Changes()
 	r.records = records
 	Batch{puts, deletes}.Apply(r.records)
+}
+
+// counterparts returns the running ledger's stores by the numbers that they have in one that was found. A disk with data
+// brings its number. An empty one has only this ledger's guess, and is known by its address.
+func (r *recovery) counterparts(found *Ledger, reports map[int]storeReport) map[int]*store {
+	byNumber := map[int]*store{}
+	for _, st := range r.members.stores {
+		index := st.Node.Index
+		word, heard := reports[index]
+		if there := found.members.listedAt(st.Node); heard && !word.knowsLedger() && there != nil {
+			index = there.Node.Index
+		}
+		if byNumber[index] == nil || word.knowsLedger() || heard && !reports[byNumber[index].Node.Index].knowsLedger() {
+			byNumber[index] = st
+		}
+	}
+	return byNumber
 }
 
 // goOnAfter moves a recovered ledger past every term and commit that any store has heard of. forgotten is

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 )
 
 func TestAnInputThatReturnsIsNotDeletedWhileItsResultIsInQuestion(t *testing.T) {
@@ -42,4 +43,23 @@ func TestARetiredStoreIsToldWhenItCanBeSwitchedOff(t *testing.T) {
 	if r.pass(time.Minute); !r.call(r.disks[1]).Emptied {
 		t.Error("it is never told")
 	}
+}
+
+func TestRecoveryKnowsEmptyDisksByTheirAddresses(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.relist(site.Store, "a new b newer c d e f")
+	r.restore(nil)
+	r.pass(time.Second)
+	r.startEmpty(1, "new")
+	r.startEmpty(3, "newer")
+	r.pass(2 * SilentAfter)
+	for range 20 {
+		if _, err := r.Recover("op", api.Recover{}, r.clock); err != nil || r.Recovered() != nil {
+			r.must(err)
+			return
+		}
+		r.pass(TickPeriod)
+	}
+	t.Errorf("with every store running, the recovery waits for %v", r.recovery.awaited)
 }
