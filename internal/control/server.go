@@ -104,7 +104,9 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 	}
 	answer := func(w http.ResponseWriter, r *http.Request) (any, error) {
 		peer := credentials.Peer(r.TLS)
-		if !allowed(call.Access, peer) {
+		if peer.Role == "" {
+			return nil, api.ErrForbidden.With("these credentials have ended, or name no role; get new ones with `kestrel site user`")
+		} else if !allowed(call.Access, peer) {
 			return nil, api.ErrForbidden.With("%s credentials may not call %s", peer.Role, call.Path)
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))

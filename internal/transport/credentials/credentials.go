@@ -170,12 +170,17 @@ func (s *Set) ClientTLS() *tls.Config {
 }
 
 // Peer returns who is at the other end of a connection. It is the zero Identity,
-// which may do nothing, unless the peer's certificate was verified.
+// which may do nothing, unless the peer's certificate was verified. A user's must also still be valid,
+// since a connection can stay open for ever.
 func Peer(state *tls.ConnectionState) Identity {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}
 	}
-	return identityOf(state.VerifiedChains[0][0])
+	leaf := state.VerifiedChains[0][0]
+	if peer := identityOf(leaf); peer.Role == Node || !time.Now().After(leaf.NotAfter) {
+		return peer
+	}
+	return Identity{}
 }
 
 func identityOf(c *x509.Certificate) Identity {
