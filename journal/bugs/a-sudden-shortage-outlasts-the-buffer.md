@@ -34,4 +34,18 @@ Seconds of beam that were dead in 12 s, on the rig of 480 readouts:
 **Still open.** A readout that falls to 0.12 of the beam costs 1.4 s of it, with or without a spill; the test is expected to fail. The slices that it has before the first late result shows are already too many.
 Taking them back does not help if their grants are already in its queue, and fewer in flight would cost a healthy site its rate.
 
+**On four real cores** the rest remains too:
+
+| Case | Dead time |
+|---|---|
+| `starved_readout.py` | 6,195 events in one run of three, and none in the others. One run before the change had none |
+| The same at twice the rate, two runs each | 10,988 and 38,654 before; 0 and 12,751 now. The cores were full before the fault began |
+| The same at 20,250 on three cores, with and without a spill | 11,309 and 0; then 0 and 0, with 92 events `incomplete` beside the spill |
+| A crowded machine, with and without a spill | 0 and 0 at 25,000 events/s; 97,071 and 96,280 at 39,000 |
+| The stores' links limited to about what the protected streams need, at 8,000 events/s | 12,636 before and 10,026 now. The site delivered about 96% of the beam, so half of that was more than the shortfall |
+
+In the failed runs that were traced, the starved readout delivered less than the beam even at the top level for over a second, and waiting for the first prescale had used half of the buffer. An earlier first prescale would gain about 0.2 s there, and shed more elsewhere; it was not built.
+
+B15's own case needs 32 cores, and was not run. At 130% of bare sockets its protected streams park about 1.1 GB/s before packing. Three direct writers got 1.37 GB/s from this disk, so that case is near the disk's limit, and past it if that figure is for one copy.
+
 **Cost.** A call has one more field.
