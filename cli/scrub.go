@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ func newScrubCommand(o *options) *cobra.Command {
 			}
 			if storage.Gone > 0 {
 				return fmt.Errorf("%d of %d segments have no readable copy; `kestrel history` names them", storage.Gone, storage.Segments)
+			} else if storage.GoneFreed > 0 {
+				return errors.New(storage.FreedLoss())
 			}
 			return o.say(cmd, storage, "all %d segments are intact on two racks", storage.Segments)
 		}),

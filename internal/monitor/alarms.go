@@ -43,6 +43,9 @@ func storageAlarms(o *observation) {
 	o.raiseIf(o.Storage.Gone > 0, api.Critical, "data_destroyed",
 		o.Storage.Loss(),
 		"Keep the stores' disks as they are. `kestrel history` names the segments and their blocks.")
+	o.raiseIf(o.Storage.GoneFreed > 0, api.Warning, "decisions_off_site",
+		o.Storage.FreedLoss(),
+		"Keep that destination, from which readers now get them. `kestrel history` names the blocks.")
 	// The ledger takes control's own absence for the stores' silence, until they call again, so no alarm begins
 	// meanwhile. One that was raised must go on, since its end tells the crew that another rack may be taken down.
 	credible := func(name string) bool {

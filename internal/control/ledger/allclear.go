@@ -214,7 +214,7 @@ func (ac *allClear) storage() api.Storage {
 	}
 	for gone := range ac.segments.gone {
 		if gone.Freed {
-			s.GoneFreed++
+			s.Gone, s.GoneFreed = s.Gone-1, s.GoneFreed+1
 		} else if gone.id.Kind == segment.Archive && len(gone.IDs) == 0 {
 			s.GoneBlocks++
 		}

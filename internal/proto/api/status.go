@@ -150,7 +150,7 @@ type Storage struct {
 	Unreachable     int `json:"unreachable"`      // of those, with no intact copy on any live store
 	Gone            int `json:"gone"`             // with every copy destroyed
 	GoneBlocks      int `json:"gone_blocks"`      // of those, the archives of closed blocks
-	// GoneFreed counts, apart from GoneBlocks, those of freed blocks. Their destination still has all that they held.
+	// GoneFreed counts the destroyed archives of freed blocks, which are not in Gone. Their destination still has all that they held.
 	GoneFreed int `json:"gone_freed,omitempty"`
 	// Unchecked counts the older archives that control has yet to look at after a store's silence or inventory. Until
 	// it has, the counts above may be too low.
@@ -165,12 +165,15 @@ type Storage struct {
 
 // Loss says in words what is gone.
 func (s Storage) Loss() string {
-	if s.GoneFreed > 0 && s.GoneFreed == s.Gone {
-		return fmt.Sprintf("%d freed blocks have no copy of their decisions on the stores, and only their destination has them now", s.Gone)
-	} else if s.GoneBlocks == 0 {
+	if s.GoneBlocks == 0 {
 		return fmt.Sprintf("%d segments have no readable copy left, or only part of one", s.Gone)
 	}
 	return fmt.Sprintf("%d segments have no readable copy left, and with them all that %d closed blocks had decided and saved", s.Gone, s.GoneBlocks)
+}
+
+// FreedLoss says in words what only a destination has.
+func (s Storage) FreedLoss() string {
+	return fmt.Sprintf("%d freed blocks have no copy of their decisions on the stores, and only their destination has them now", s.GoneFreed)
 }
 
 // Sound reports whether the given scrub, and all repair, are finished.
