@@ -81,6 +81,7 @@ func (sd *schedules) noteLate(f *fill, report api.BlockReport) {
 		last := f.firstOpen - 1
 		late.Masks, late.Menus = dueFrom(late.Masks, f.endOfClosed(last)), dueFrom(late.Menus, f.marked(last)+1)
 	}
+	late.Masks = slices.DeleteFunc(slices.Clone(late.Masks), func(d api.Delay) bool { return f.inClosedBlock(d.Due) })
 	sd.delay(f, late)
 }
 
@@ -117,6 +118,9 @@ func (sd *schedules) noteJudged(f *fill, block uint64, setting parcel.Setting, j
 		under := judged.Within(ids.Range{First: change.Begins(), End: until})
 		reachable, until = reachable.Union(change.Boards), change.Begins()
 		if len(under) == 0 || change.Boards.Minus(setting.Masked).Empty() && setting.Masked.Minus(reachable).Empty() {
+			continue
+		}
+		if under = sd.explainEarly(f, block, at, setting.Masked, under); len(under) == 0 {
 			continue
 		}
 		if next := lastIndex(s.Masks[:at], func(c api.MaskChange) bool { return c.Boards == setting.Masked }) + 1; next > 0 || setting.Masked.Empty() {
