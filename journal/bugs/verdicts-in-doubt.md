@@ -10,7 +10,10 @@ While both stores of a whole result were lost, a verdict under a mask that reach
 The segment's whole verdicts are judged at once. When the doubt ends, by the stores' return or by `block close`, the deferred verdicts win what no whole result has won, and the block opens again. It cannot be freed before that.
 `history` names each such block under `verdicts deferred`.
 
-**Tests.** `deferred_test.go`, and the masked cases of `TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt`. That test expected `incomplete` events to stay dead time after the stores' return, and now expects them to count.
+The simulation's doubts were also needless. The all-clear was shown a tick before its sweep was on record as ended, so the next loss could be paired with the earlier ones. It now waits for that.
+And a new leader took a store that had never got the ledger's ID for an emptied one. That is now in the store's record.
+
+**Tests.** `TestALossAfterTheAllClearCastsNoDoubt`, `TestANewLeaderKnowsWhichStoreNeverLearntItsLedger`, `deferred_test.go`, and the masked cases of `TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt`. That test expected `incomplete` events to stay dead time after the stores' return, and now expects them to count.
 `TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept` asserted the first bug. It checks the same path with an old disk, which casts no doubt.
 
 **Cost.** Such segments keep their room in the buffer until the doubt ends. If the disks were emptied, that takes one `block close` for each block. A segment's record has one more field.

@@ -141,3 +141,30 @@ func TestAStoreThatNeverLearntItsLedgerDoesNotCountAsEmptied(t *testing.T) {
 	r.pass(2 * time.Second)
 	r.wantWinners(0, only)
 }
+
+func TestANewLeaderKnowsWhichStoreNeverLearntItsLedger(t *testing.T) {
+	r := newRig(t, 2)
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "new", Rack: 1})
+	r.call(r.disks[6]) // the reply is lost
+	r.elect()
+	r.disks[6].restart()
+	r.disks[0].wipe()
+	r.cut(1, false)
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 5)
+	r.pass(2 * time.Second)
+	r.wantWinners(0, only)
+}
+
+func TestALossAfterTheAllClearCastsNoDoubt(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, false)
+	r.disks[0].wipe()
+	for r.pass(TickPeriod); !r.Status(r.clock).Storage.AllClear(0); {
+		r.pass(TickPeriod)
+	}
+	r.elect()
+	r.disks[2].wipe()
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
+	r.pass(2 * time.Second)
+	r.wantWinners(0, only)
+}

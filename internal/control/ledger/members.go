@@ -30,6 +30,8 @@ type memberRecord struct {
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
 	Boot      uint64 `json:"boot,omitempty"`
 	Unsettled uint32 `json:"unsettled,omitempty"`
+	// Untied means that the store's last call lacked the ledger's ID, so another such call does not show that its disk was emptied.
+	Untied bool `json:"untied,omitempty"`
 	// Changed is the fill that was newest when the store last started with an empty or old disk.
 	Changed uint32 `json:"changed,omitempty"`
 	// Overruled is the fill that was newest when an operator last wrote the store off while verdicts were waiting for

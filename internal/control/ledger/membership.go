@@ -187,7 +187,7 @@ func (mb *membership) greet(st *store, boot uint64, tied bool) error {
 		if st.Boot != boot {
 			st.restarted = mb.next()
 		}
-		empty := !tied && !st.untied && st.Boot != 0
+		empty := !tied && !st.Untied && st.Boot != 0
 		unproven := st.Boot != boot && !empty && !mb.allClear.dispensable(st)
 		mb.noteBoot(st, boot, empty)
 		mb.commits.dropMirror(st)
@@ -195,7 +195,10 @@ func (mb *membership) greet(st *store, boot uint64, tied bool) error {
 		st.session = session{begun: true, unproven: unproven, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
 		mb.members.askInventory(st)
 	}
-	st.untied = !tied
+	if st.Untied == tied {
+		st.Untied = !tied
+		mb.members.save(st.member)
+	}
 	return nil
 }
 

@@ -25,8 +25,6 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  api.Room
-	// untied means that its last call lacked the ledger's ID, so another such call does not show that its disk was emptied.
-	untied bool
 	// silentAt is when this leader noticed the store's silence, or zero while it is live.
 	silentAt time.Time
 	// writtenAt is when a farm node last said that the store takes its parcels, although it is silent.
