@@ -12,8 +12,9 @@ Their dead time claims no IDs, and yields to whatever a store has at a later sta
 **Tests.** `olddisks_test.go`.
 
 **What failed.** Letting dead time yield to any segment in an inventory needed no record, but a late attempt then passed for a result that was brought back, after a change of leader.
+Keeping every whole result that lost to a lesser verdict in a shaken block also kept late attempts for ever, in 2 of 7,000 simulated schedules. Now it must have come with a store's start.
 
-**Cost.** Once a site has such dead time, as after a power cut under beam, a store takes no writes for one round after each start. That dead time is listed under its block's menu and level, not its slice's.
+**Cost.** Once a site has such dead time or verdicts that lack boards, as after a power cut under beam, a store takes no writes for one round after each start. That dead time is listed under its block's menu and level, not its slice's.
 
 **Still open.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
 No rule can do better: the ledger hears the same from sound disks after any power cut, so it would have to defer all such verdicts until an operator vouched for the disks.

@@ -252,8 +252,11 @@ func (ac *allClear) storage() api.Storage {
 	}
 	ac.volumes.countFiled(&s)
 	unknown := ac.unswept()
+	if !ac.members.allInventoried() {
+		unknown = max(unknown, 1)
+	}
 	// A sweep must be on record as ended first, or a loss just after the all-clear would be paired with the earlier ones.
-	if !ac.members.allInventoried() || len(ac.head.Lacking) > 0 {
+	if len(ac.head.Lacking) > 0 {
 		unknown = max(unknown, 1)
 	}
 	// What befell one store may have befallen its whole rack, and the others count as live for some seconds yet.

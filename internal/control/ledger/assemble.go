@@ -37,7 +37,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.deletions = &deletions{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases,
-		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{}, ofLostRuns: map[segment.ID]bool{},
+		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{}, forGood: map[segment.ID]bool{},
 	}
 	l.blocks = &blocks{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, menus: l.menus, tasks: l.tasks, segments: l.segments,

@@ -247,7 +247,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		f := cl.fills.get(p.Run)
 		overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
 		tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
-		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && f.Doubted.Has(p.Block) || f.hidden(p))
+		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && f.Doubted.Has(p.Block))
 	}
 	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
@@ -256,6 +256,9 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
 	}
 	switch {
+	case o.broughtBack && slices.ContainsFunc(o.parts, cl.hidden):
+		cl.deletions.keepForGood(s.id, holders...)
+		cl.segments.forget(s)
 	case slices.ContainsFunc(o.parts, needed):
 		cl.deletions.keep(s.id, func() bool { return slices.ContainsFunc(o.parts, stillNeeded) }, holders...)
 		cl.segments.forget(s)

@@ -51,7 +51,7 @@ type deletions struct {
 
 	kept         map[segment.ID]*keptSegment
 	keptReviewed time.Time
-	ofLostRuns   map[segment.ID]bool // see keepIfOfLostRun
+	forGood      map[segment.ID]bool // see keepForGood
 }
 
 func (dl *deletions) note(why string, id segment.ID, st *store) {

@@ -38,6 +38,14 @@ func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) 
 	}
 }
 
+// keepForGood keeps a buffer segment for a reason that a new leader could not find out, and so puts it on record.
+func (dl *deletions) keepForGood(id segment.ID, holders ...*store) {
+	if !dl.forGood[id] {
+		dl.forGood[id], dl.dirty[lostPrefix+id.String()] = true, id
+	}
+	dl.keep(id, func() bool { return true }, holders...)
+}
+
 // keepAWhile is keep with no word in the history. It reports whether the segment was not kept already.
 func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*store) (isNew bool) {
 	if isNew = dl.kept[id] == nil; isNew {

@@ -103,13 +103,10 @@ func (dl *deletions) keepIfOfLostRun(st *store, o api.Offer) bool {
 		f := dl.fills.get(p.Run)
 		return st.LostFrom > 0 && p.Run >= st.LostFrom || f == nil && dl.commits.Lossy || f != nil && f.lost()
 	}
-	if !dl.ofLostRuns[o.Segment] {
-		if !slices.ContainsFunc(o.Parts, lost) {
-			return false
-		}
-		dl.ofLostRuns[o.Segment], dl.dirty[lostPrefix+o.Segment.String()] = true, o.Segment
+	if !dl.forGood[o.Segment] && !slices.ContainsFunc(o.Parts, lost) {
+		return false
 	}
-	dl.keep(o.Segment, func() bool { return true }, st)
+	dl.keepForGood(o.Segment, st)
 	return true
 }
 

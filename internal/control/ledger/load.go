@@ -68,7 +68,7 @@ func (l *Ledger) recordKinds() []recordKind {
 		{reachPrefix, loads(l.fills.loadReach)},
 		{volumePrefix, loads(l.volumes.load)},
 		{blockPrefix, loads(l.fills.loadBlock)},
-		{lostPrefix, loads(func(_ string, id *segment.ID) error { l.deletions.ofLostRuns[*id] = true; return nil })},
+		{lostPrefix, loads(func(_ string, id *segment.ID) error { l.deletions.forGood[*id] = true; return nil })},
 	}
 }
 

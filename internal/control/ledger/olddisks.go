@@ -49,9 +49,9 @@ func (f *fill) noteShaken(p api.Part, free ids.Set) {
 	}
 }
 
-// noteRestart has a store that restarts with files treated as returning, if they could beat dead time.
+// noteRestart has a store that restarts with files treated as returning, if they could be better than what has counted.
 func (cl *claims) noteRestart(st *store) {
-	if slices.ContainsFunc(cl.fills.list, func(f *fill) bool { return len(f.Yielding.Minus(f.claimed)) > 0 }) {
+	if slices.ContainsFunc(cl.fills.list, func(f *fill) bool { return len(f.Yielding.Minus(f.claimed))+len(f.Lesser.Set) > 0 }) {
 		st.Returned = cl.fills.newestNumber()
 		cl.members.save(st.member)
 		cl.orders.revise()
@@ -59,6 +59,6 @@ func (cl *claims) noteRestart(st *store) {
 }
 
 // hidden reports whether a part is a whole result that old disks may have hidden while a lesser verdict won.
-func (f *fill) hidden(p api.Part) bool {
-	return p.Grade == parcel.Firm && slices.ContainsFunc(p.IDs, f.Lesser.Overlaps)
+func (cl *claims) hidden(p api.Part) bool {
+	return p.Grade == parcel.Firm && slices.ContainsFunc(p.IDs, cl.fills.get(p.Run).Lesser.Overlaps)
 }
