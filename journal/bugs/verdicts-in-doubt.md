@@ -11,9 +11,9 @@ The segment's whole verdicts are judged at once. When the doubt ends, by the sto
 `history` names each such block under `verdicts deferred`.
 
 The simulation's doubts were also needless. The all-clear was shown a tick before its sweep was on record as ended, so the next loss could be paired with the earlier ones. It now waits for that.
-And a new leader took a store that had never got the ledger's ID for an emptied one. That is now in the store's record.
+And a new leader took a store that had never got the ledger's ID for an emptied one. That is now in the store's record. Nor did it know which stores had long been silent at an earlier loss, which that loss now lists.
 
-**Tests.** `TestALossAfterTheAllClearCastsNoDoubt`, `TestANewLeaderKnowsWhichStoreNeverLearntItsLedger`, `deferred_test.go`, and the masked cases of `TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt`. That test expected `incomplete` events to stay dead time after the stores' return, and now expects them to count.
+**Tests.** `TestALossAfterTheAllClearCastsNoDoubt`, the two `TestANewLeaderKnows…`, `deferred_test.go`, and the masked cases of `TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt`. That test expected `incomplete` events to stay dead time after the stores' return, and now expects them to count.
 `TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept` asserted the first bug. It checks the same path with an old disk, which casts no doubt.
 
 **Cost.** Such segments keep their room in the buffer until the doubt ends. If the disks were emptied, that takes one `block close` for each block. A segment's record has one more field.

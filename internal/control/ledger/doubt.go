@@ -24,6 +24,8 @@ type lack struct {
 	// Away means that it is only written off, so its return settles the matter. Nothing proves that a store which has
 	// lost files has them all again.
 	Away bool `json:"away,omitempty"`
+	// Spared is the stores that were dispensable at the time, and so share none of what it lacks. A new leader could not tell.
+	Spared []int `json:"spared,omitempty"`
 }
 
 func lackOf(list []lack, st *store) (_ lack, found bool) {
@@ -39,6 +41,7 @@ func withLack(list []lack, more lack) []lack {
 	if at < 0 {
 		return append(list, more)
 	}
+	list[at].Spared = slices.DeleteFunc(slices.Clone(list[at].Spared), func(index int) bool { return !slices.Contains(more.Spared, index) })
 	if list[at].Away = list[at].Away && more.Away; more.Until.After(list[at].Until) {
 		list[at].Until = more.Until
 	}
@@ -71,6 +74,11 @@ func (ac *allClear) noteLoss(st *store) {
 	if own.Away && !st.silentAt.IsZero() {
 		own.Until = st.silentAt.UTC()
 	}
+	for _, other := range ac.members.stores {
+		if other != st && other.Standing != api.Absent && ac.dispensable(other) {
+			own.Spared = append(own.Spared, other.Node.Index)
+		}
+	}
 	if !dispensable {
 		ac.shake(st)
 		ac.head.Lacking = withLack(ac.head.Lacking, own)
@@ -85,7 +93,7 @@ func (ac *allClear) noteLoss(st *store) {
 			continue
 		}
 		for _, partner := range ac.members.stores {
-			if other, lacks := lackOf(ac.head.Lacking, partner); lacks && partner.Node.Rack != st.Node.Rack {
+			if other, lacks := lackOf(ac.head.Lacking, partner); lacks && partner.Node.Rack != st.Node.Rack && !slices.Contains(other.Spared, st.Node.Index) {
 				ac.castDoubt(f, own, other)
 			}
 		}

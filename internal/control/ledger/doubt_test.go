@@ -168,3 +168,17 @@ func TestALossAfterTheAllClearCastsNoDoubt(t *testing.T) {
 	r.pass(2 * time.Second)
 	r.wantWinners(0, only)
 }
+
+func TestANewLeaderKnowsWhichStoreWasLongSilentAtALoss(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(1, false)
+	r.silence(0)
+	r.writeOn(time.Minute, 1, 2)
+	r.disks[2].wipe()
+	r.pass(TickPeriod)
+	r.elect()
+	r.disks[0].wipe()
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
+	r.pass(2 * time.Second)
+	r.wantWinners(0, only)
+}
