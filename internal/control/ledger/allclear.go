@@ -197,9 +197,9 @@ func (ac *allClear) noteEmptied() {
 		if st.Standing != api.Retired || st.Emptied || st.segments() > 0 {
 			continue
 		}
-		drained := !st.live && ac.fills.allClaimed() || st.live && st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried && !ac.claims.deletions.keepsOn(st)
+		drained := !st.live && ac.fills.allClaimed() || st.live && st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried
 		swept := ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index)
-		if drained && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
+		if drained && !ac.claims.deletions.keepsOn(st) && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
 			st.Emptied = true
 			ac.members.save(st.member)
 		}

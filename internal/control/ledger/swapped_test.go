@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -62,4 +63,17 @@ func TestRecoveryKnowsEmptyDisksByTheirAddresses(t *testing.T) {
 		r.pass(TickPeriod)
 	}
 	t.Errorf("with every store running, the recovery waits for %v", r.recovery.awaited)
+}
+
+func TestASilentStoreWithAKeptSegmentIsNotReportedEmpty(t *testing.T) {
+	r := finishedAt(t, 200)
+	leftover := segment.ID{Kind: segment.Result, Name: 1, Bytes: 1}
+	r.write(leftover, span(200, 420), 2)
+	r.pass(time.Minute)
+	r.wantInHistory("segment kept", leftover.String())
+	r.silence(2)
+	r.stand("store-2", api.Retired)
+	if r.pass(time.Minute); r.emptied(2) {
+		t.Error("the store may be switched off, with the only copy of some verdicts")
+	}
 }
