@@ -13,6 +13,7 @@ Their dead time claims no IDs, and yields to whatever a store has at a later sta
 
 **What failed.** Letting dead time yield to any segment in an inventory needed no record, but a late attempt then passed for a result that was brought back, after a change of leader.
 Keeping every whole result that lost to a lesser verdict in a shaken block also kept late attempts for ever, in 2 of 7,000 simulated schedules. Now it must have come with a store's start.
+A late attempt that was still unoffered when its store restarted also passed for a returned result, in 2 of 6,000. So a disk whose mirror saw the dead time count brings nothing back for a minute. Files that are put back on it within that minute are deleted.
 
 **Cost.** Once a site has such dead time or verdicts that lack boards, as after a power cut under beam, a store takes no writes for one round after each start. That dead time is listed under its block's menu and level, not its slice's.
 

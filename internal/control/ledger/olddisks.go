@@ -8,10 +8,12 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // shaken is the part of a fill's record that says where old disks may hide released results.
@@ -19,7 +21,13 @@ type shaken struct {
 	Shaken   packedSet `json:"shaken,omitzero"`   // blocks
 	Yielding packedSet `json:"yielding,omitzero"` // the IDs in them that became dead time
 	Lesser   packedSet `json:"lesser,omitzero"`   // those won by a verdict that lacks boards
+	// CountedIn is the commit that last added to those IDs, and CountedAt its time.
+	CountedIn uint64    `json:"counted_in,omitempty"`
+	CountedAt time.Time `json:"counted_at,omitzero"`
 }
+
+// lateAttemptsEnd is how long after a verdict has counted other attempts at its event may still reach a store.
+const lateAttemptsEnd = time.Minute
 
 // shake is called for a store that may have lost parcels. It shakes the blocks that have begun, if a store in another rack
 // may have lost some too.
@@ -39,19 +47,26 @@ func (ac *allClear) shake(st *store) {
 }
 
 // noteShaken records the IDs that a provisional part wins in a shaken block.
-func (f *fill) noteShaken(p api.Part, free ids.Set) {
-	switch {
-	case !f.Shaken.Has(p.Block):
-	case p.Grade != parcel.ProvisionalDead:
-		f.Lesser.AddSet(free)
-	default:
+func (cl *claims) noteShaken(f *fill, p api.Part, free ids.Set) {
+	if !f.Shaken.Has(p.Block) {
+		return
+	}
+	if f.CountedIn, f.CountedAt = cl.commits.nextCommit(), cl.now.UTC(); p.Grade == parcel.ProvisionalDead {
 		f.Yielding.AddSet(free)
+	} else {
+		f.Lesser.AddSet(free)
 	}
 }
 
 // noteRestart has a store that restarts with files treated as returning, if they could be better than what has counted.
-func (cl *claims) noteRestart(st *store) {
-	if slices.ContainsFunc(cl.fills.list, func(f *fill) bool { return len(f.Yielding.Minus(f.claimed))+len(f.Lesser.Set) > 0 }) {
+// A disk whose mirror saw that count has had nothing to bring back. What is new on it just afterwards is a late attempt,
+// and later on it is a file that someone has put back.
+func (cl *claims) noteRestart(st *store, mirror mirrorwire.Report) {
+	mayBringBack := func(f *fill) bool {
+		sawIt := mirrorwire.Later(mirror.Mark, mirror.Copy).Seq >= f.CountedIn
+		return len(f.Yielding.Minus(f.claimed))+len(f.Lesser.Set) > 0 && (!sawIt || cl.now.Sub(f.CountedAt).Abs() > lateAttemptsEnd)
+	}
+	if slices.ContainsFunc(cl.fills.list, mayBringBack) {
 		st.Returned = cl.fills.newestNumber()
 		cl.members.save(st.member)
 		cl.orders.revise()

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -24,7 +25,7 @@ func onOldDisks(t *testing.T, grade parcel.Grade) (r *rig, released segment.ID, 
 	r.drain(1, 3)
 	return r, released, func() {
 		for _, d := range []*disk{r.disks[0], r.disks[2]} {
-			d.files[released] = &file{parts: hidden.parts}
+			d.files[released], d.mirror = &file{parts: hidden.parts}, &mirrortest.Memory{} // its own mirror is of no use by now
 			d.restart()
 		}
 		r.drain(1, 3)
@@ -61,5 +62,20 @@ func TestDeadTimeAfterAPowerCutYieldsToNoLateAttemptAndCanBeFreed(t *testing.T) 
 	r.must(r.freeFirstBlock())
 	if !r.fills.allClaimed() {
 		t.Error("the stores would be swept after every restart")
+	}
+}
+
+func TestWhatIsNewOnTheSameDiskIsALateAttemptOnlyJustAfterwards(t *testing.T) {
+	for after, wantDead := range map[time.Duration]uint64{0: 100, lateAttemptsEnd: 40} {
+		r, _, _ := onOldDisks(t, parcel.ProvisionalDead)
+		r.pass(after)
+		r.park(span(0, 60), 0, 2)
+		r.disks[0].restart()
+		r.disks[2].restart()
+		r.drain(1, 3)
+		r.drain(1, 3)
+		if counts := r.blocks(1)[0].Counts; counts.DeadTime != wantDead {
+			t.Errorf("after %v, the block has %+v", after, counts)
+		}
 	}
 }

@@ -123,7 +123,7 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
 		return false
 	}
 	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
-	f.noteShaken(p, free)
+	cl.noteShaken(f, p, free)
 	if cl.fills.save(f); p.Grade != parcel.ProvisionalDead {
 		f.Doubted.Add(ids.One(p.Block))
 		return false

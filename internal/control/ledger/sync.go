@@ -111,7 +111,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 		sy.allClear.shake(st)
 	}
 	if restarted && sync.Ledger != "" {
-		sy.claims.noteRestart(st)
+		sy.claims.noteRestart(st, sync.Mirror)
 	}
 	reply := api.StoreOrders{Ledger: sy.head.ID}
 	if sync.Seq < st.seq {
