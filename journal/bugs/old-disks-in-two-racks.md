@@ -19,3 +19,6 @@ A late attempt that was still unoffered when its store restarted also passed for
 
 **Still open.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
 No rule can do better: the ledger hears the same from sound disks after any power cut, so it would have to defer all such verdicts until an operator vouched for the disks.
+
+In 3 of 16,000 simulated schedules a damaged block still opens again, which the checker refuses. Two were partly traced, and seem to be late attempts that passed for results brought back, one on a rolled-back disk.
+At `aebd129` the seeds are 1100300905, 1100308878 and 1100319184.

@@ -17,3 +17,7 @@ And a new leader took a store that had never got the ledger's ID for an emptied 
 `TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept` asserted the first bug. It checks the same path with an old disk, which casts no doubt.
 
 **Cost.** Such segments keep their room in the buffer until the doubt ends. If the disks were emptied, that takes one `block close` for each block. A segment's record has one more field.
+
+**Still open.** In 3 of 16,000 simulated schedules a released masked or `incomplete` event shows as dead time, which the checker does not excuse. In each, the ledger heard of losses in two racks with no finished sweep between them:
+one was reported late, or a recovery had forgotten the sweep. It cannot rule out a whole result there. The verdicts are kept, and count after `block close`, which the simulation's operator never gives.
+At `aebd129` the seeds are 1100305709, 1100310352 and 1100312054.
