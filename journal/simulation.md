@@ -282,6 +282,17 @@ The scripts were played with 500 further seeds each, and four failed: [two of a 
 | `a-mask-is-ordered-before-it-is-mirrored`, 1283 | A readout that had just been masked ended one block after the other. [Fixed](bugs/a-stop-behind-a-masked-readout.md) |
 | `a-stop-does-not-wait-for-a-readout-that-is-cut-off`, 1081 | Two events were given up, with a slow farm and a readout cut off, though the spill had room. [Fixed](bugs/a-silent-readouts-last-word.md) |
 
+## While the last fixes landed
+
+The goal was 100,000 new schedules with no failure, and it was missed. About 88,000 ran on six states of the code, and 40 failed. None of those was traced to the dispatcher. At `8ae4543`, every script also passed 200 further seeds.
+
+| Code | Schedules | Failed | How |
+|---|---|---|---|
+| Three states up to `e2b3440` | About 33,000 | 6 | A released verdict that lacks boards ended as dead time, or was deleted for it |
+| `8ae4543` | 19,200 | 20 | The same; a whole result from a later attempt was kept for ever; a damaged block changed |
+| `ddbd3ca` | 21,600 | 10 | The same three. In 1100306371 some blocks could not be listed two minutes after a rack was wiped, which is not explained |
+| `aebd129` | 14,400 | 4 | Dead time for a released `incomplete` (1100406710, 1100408320), a damaged block that opened again (1100401942), and a mask that differed from its record (1100407501) |
+
 ## Wrong turns
 
 - The first batch hung in 230 of 2,000 schedules, and the model was at fault. It told the store's account of a segment when the file
