@@ -112,22 +112,34 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): The reference scenario on the third release and after the fixes.
 - [promises-since-the-third-release.md](promises-since-the-third-release.md): What the documents promise beyond the third release, and what they dropped.
 - [review-of-changed-tests.md](review-of-changed-tests.md): Whether each test that a fix changed is as strict as before.
+- [a-backlog-in-another-shape.md](bugs/a-backlog-in-another-shape.md): A TCP backlog in large packets, or with its marks behind it, was dead time.
 - [a-backlog-that-could-have-waited.md](bugs/a-backlog-that-could-have-waited.md): A TCP feeder's events were dropped while there was room.
+- [a-block-past-the-stop-opens-again.md](bugs/a-block-past-the-stop-opens-again.md): A block past the stop closed as dead time, and opened again.
+- [a-block-too-large-to-commit.md](bugs/a-block-too-large-to-commit.md): A block whose counts exceeded 32 MiB never closed.
+- [a-burst-of-huge-events.md](bugs/a-burst-of-huge-events.md): Part of a burst of huge events over TCP was dead time.
 - [a-change-that-had-begun-was-lifted.md](bugs/a-change-that-had-begun-was-lifted.md): A mask or menu that had begun was lifted again.
+- [a-connection-outlasts-its-certificate.md](bugs/a-connection-outlasts-its-certificate.md): An operator kept her rights after her certificate had ended.
 - [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
+- [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
 - [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.
 - [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
+- [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
+- [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
+- [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
 - [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
+- [a-joined-store-under-another-index.md](bugs/a-joined-store-under-another-index.md): A joined store started empty under another index.
+- [a-jump-in-the-last-block.md](bugs/a-jump-in-the-last-block.md): A jump of one readout's counter in the last block invented a run.
 - [a-jump-of-the-counter.md](bugs/a-jump-of-the-counter.md): A jump of the trigger's counter kept the farm busy for hours.
 - [a-lane-outlives-its-connection.md](bugs/a-lane-outlives-its-connection.md): A lane's state outlived its connection.
 - [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
 - [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
+- [a-late-readout-taken-for-a-queue.md](bugs/a-late-readout-taken-for-a-queue.md): A readout that only answered late was given less and less.
 - [a-late-try-stops-the-next-run.md](bugs/a-late-try-stops-the-next-run.md): A late try of `run stop` stopped the next run.
 - [a-leader-cut-from-one-store.md](bugs/a-leader-cut-from-one-store.md): A leader that was cut from a rack's only store led for ever.
 - [a-leader-that-nodes-could-not-reach-led-for-ever.md](bugs/a-leader-that-nodes-could-not-reach-led-for-ever.md): A leader that nodes could not reach led for ever.
@@ -135,15 +147,20 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
 - [a-manifest-on-a-bare-mount-point.md](bugs/a-manifest-on-a-bare-mount-point.md): Stores that started before their disks were mounted lost whole runs.
+- [a-mark-with-too-late-a-time.md](bugs/a-mark-with-too-late-a-time.md): One mark with too late a time stopped a ring until then.
 - [a-mask-far-ahead.md](bugs/a-mask-far-ahead.md): A mask began far ahead after a takeover.
 - [a-mask-on-a-removed-board.md](bugs/a-mask-on-a-removed-board.md): A mask on a removed board could not be lifted.
 - [a-masked-board-in-the-first-step.md](bugs/a-masked-board-in-the-first-step.md): Building in two steps judged on a masked board's hits.
 - [a-masked-readout-kept-the-duty.md](bugs/a-masked-readout-kept-the-duty.md): A masked readout that nobody could call kept the duty.
+- [a-minority-of-readouts.md](bugs/a-minority-of-readouts.md): With control and most readouts down, the rest had dead time.
 - [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
 - [a-notice-kills-an-old-feeder.md](bugs/a-notice-kills-an-old-feeder.md): A notice ended feeders that did not know it.
 - [a-panic-under-stage-twos-constants.md](bugs/a-panic-under-stage-twos-constants.md): One node's panics under stage two's constants needed no second word.
 - [a-readouts-disk-hangs.md](bugs/a-readouts-disk-hangs.md): A readout waited on its disk.
+- [a-rejected-readout-misses-the-stop.md](bugs/a-rejected-readout-misses-the-stop.md): A readout behind a firewall that rejects is fed past the stop.
+- [a-repeated-command-acts-twice.md](bugs/a-repeated-command-acts-twice.md): One `run stop` ended two fills.
 - [a-replaced-machine-ousts-the-spare.md](bugs/a-replaced-machine-ousts-the-spare.md): A replaced readout machine ousted its spare.
+- [a-restart-overflows-the-ring.md](bugs/a-restart-overflows-the-ring.md): A readout's restart while the farm was away overflowed its ring.
 - [a-round-ends-before-the-inventory.md](bugs/a-round-ends-before-the-inventory.md): A store's round ended before its inventory.
 - [a-ruinous-move-under-beam.md](bugs/a-ruinous-move-under-beam.md): A move that ruined a line needed no `--force` under beam.
 - [a-salvaged-block-replaces-a-whole-copy.md](bugs/a-salvaged-block-replaces-a-whole-copy.md): A repeated transfer replaced a whole copy by what the stores had left.
@@ -151,42 +168,59 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-short-farm-calls-lines-dead.md](bugs/a-short-farm-calls-lines-dead.md): A short farm calls healthy lines dead.
 - [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
 - [a-silent-board-switches-a-line-off.md](bugs/a-silent-board-switches-a-line-off.md): A board's short silence switched a line off.
+- [a-silent-readouts-last-word.md](bugs/a-silent-readouts-last-word.md): A silent readout's last word caused dead time.
 - [a-sound-line-switched-off.md](bugs/a-sound-line-switched-off.md): A sound line was switched off for the whole site.
 - [a-spill-fills-controls-disk.md](bugs/a-spill-fills-controls-disk.md): A spill filled control's disk.
+- [a-stale-history.md](bugs/a-stale-history.md): A stale ledger's history listed a stop that never acted.
 - [a-stepped-clock-in-the-status.md](bugs/a-stepped-clock-in-the-status.md): A stepped clock falsified the run's live time.
 - [a-stepped-clock-keeps-strays.md](bugs/a-stepped-clock-keeps-strays.md): After a step of the clock, strays could block a ring.
 - [a-stepped-clock.md](bugs/a-stepped-clock.md): A stepped clock moved a fill's beam time at the next restart.
+- [a-stop-behind-a-masked-readout.md](bugs/a-stop-behind-a-masked-readout.md): A stop was set behind a masked readout's marks.
 - [a-stop-in-the-past.md](bugs/a-stop-in-the-past.md): A stop ended a fed run in the past.
 - [a-store-is-not-who-it-is-taken-for.md](bugs/a-store-is-not-who-it-is-taken-for.md): A store was not the one it was taken for.
 - [a-store-starts-empty-beside-its-machines-data.md](bugs/a-store-starts-empty-beside-its-machines-data.md): A store started empty beside its machine's data.
 - [a-store-with-an-old-list-of-users.md](bugs/a-store-with-an-old-list-of-users.md): A store with an old list served a revoked user.
+- [a-store-writes-under-its-mount-point.md](bugs/a-store-writes-under-its-mount-point.md): A store wrote under the mount point of its disk.
 - [a-stores-old-machine-ousts-it.md](bugs/a-stores-old-machine-ousts-it.md): A store's old machine ousted it.
 - [a-successors-other-boundary.md](bugs/a-successors-other-boundary.md): A successor's boundary differed from the ledger's, and no block closed again.
+- [a-sudden-shortage-outlasts-the-buffer.md](bugs/a-sudden-shortage-outlasts-the-buffer.md): A readout or disk that suddenly slowed cost dead time that a level would have avoided.
 - [a-switch-reaches-into-the-spill.md](bugs/a-switch-reaches-into-the-spill.md): A menu switch reached back into the spill.
+- [a-takeover-falsifies-the-masks.md](bugs/a-takeover-falsifies-the-masks.md): After a takeover, a run's record put its masks where they were not.
 - [a-test-of-the-way-in-hung.md](bugs/a-test-of-the-way-in-hung.md): A test of the way in hung now and then.
+- [a-transfer-during-a-salvage.md](bugs/a-transfer-during-a-salvage.md): A transfer during a salvage unlisted a whole copy.
 - [a-useless-witness.md](bugs/a-useless-witness.md): A suspect waited for a farm node that reached no store.
+- [a-vanished-record.md](bugs/a-vanished-record.md): A record that had vanished before the upgrade cost its parked events.
 - [a-waiting-menu-called-a-loss.md](bugs/a-waiting-menu-called-a-loss.md): The banner called waiting events a loss.
 - [a-welcome-to-an-old-run.md](bugs/a-welcome-to-an-old-run.md): A welcome to an old run ended the present one.
 - [a-wide-menu-holds-up-the-beam.md](bugs/a-wide-menu-holds-up-the-beam.md): A switch to a wide menu held up the beam.
+- [an-address-is-handed-on.md](bugs/an-address-is-handed-on.md): Stores started empty when their machine's address went to another.
 - [an-empty-disk-takes-a-moving-stores-number.md](bugs/an-empty-disk-takes-a-moving-stores-number.md): An empty disk took the number of a store that was moving.
 - [an-event-that-is-never-decided.md](bugs/an-event-that-is-never-decided.md): An event was never decided.
 - [an-incomplete-verdict-beats-a-whole-one.md](bugs/an-incomplete-verdict-beats-a-whole-one.md): An `incomplete` verdict beat a released, whole result.
 - [an-indented-cut-with-a-tab.md](bugs/an-indented-cut-with-a-tab.md): A tab hid a cut that was indented too far.
+- [an-input-is-deleted-before-its-result-is-missed.md](bugs/an-input-is-deleted-before-its-result-is-missed.md): A returning input was deleted before its result was missed.
 - [an-old-mirror-excuses-silent-stores.md](bugs/an-old-mirror-excuses-silent-stores.md): An old mirror excused the stores that could know more.
+- [an-unheard-farm-writes-to-an-unheard-store.md](bugs/an-unheard-farm-writes-to-an-unheard-store.md): `scrub` passed while an unheard farm wrote to an unheard store.
 - [an-unheard-store-counts-as-swept.md](bugs/an-unheard-store-counts-as-swept.md): A store that only control could not hear counted as swept.
+- [another-name-hides-a-lossy-place.md](bugs/another-name-hides-a-lossy-place.md): Another name hid that a destination had lost files.
+- [audit-blames-a-silent-destination.md](bugs/audit-blames-a-silent-destination.md): `audit` blamed a freed run when its S3 server was down.
 - [c-header-drops-an-ended-run.md](bugs/c-header-drops-an-ended-run.md): The C header gave up the ring of a run that had ended.
 - [c-header-loses-events.md](bugs/c-header-loses-events.md): The C header gives up its ring, and hides an oversized event.
 - [columns-that-change-places.md](bugs/columns-that-change-places.md): Swapping two columns' names changed a stored menu's meaning.
 - [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
 - [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
+- [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
+- [followers-give-up-on-the-stores.md](bugs/followers-give-up-on-the-stores.md): Followers gave up when both stores of a block were away.
 - [freed-after-the-transfer-ended.md](bugs/freed-after-the-transfer-ended.md): Blocks were freed after `transfer --free` had ended.
+- [freed-blocks-called-destroyed.md](bugs/freed-blocks-called-destroyed.md): Freed blocks were called damaged when the stores lost their decisions.
 - [freeing-hides-destroyed-results.md](bugs/freeing-hides-destroyed-results.md): Freeing a block hid its destroyed results.
 - [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
 - [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
 - [late-marks-blind-the-ladder.md](bugs/late-marks-blind-the-ladder.md): Marks that lagged the clock made the beam's rate read as zero.
+- [leads-on-the-stores.md](bugs/leads-on-the-stores.md): Leads on the stores that could have lost data.
 - [leftovers-of-a-renumbered-node.md](bugs/leftovers-of-a-renumbered-node.md): What a change of numbers left behind.
 - [library-takes-a-wrong-mark.md](bugs/library-takes-a-wrong-mark.md): One wrong mark ended a feeder library's run.
 - [many-menus-spoil-the-mirror.md](bugs/many-menus-spoil-the-mirror.md): Many menus spoiled every mirror.
@@ -200,6 +234,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [nested-windows-never-parse.md](bugs/nested-windows-never-parse.md): A menu of 1 KB never finished parsing.
 - [new-entries-hold-up-control.md](bugs/new-entries-hold-up-control.md): Stores that were listed and not yet started held up control.
 - [new-entries-oust-joined-stores.md](bugs/new-entries-oust-joined-stores.md): New entries of the site file ousted stores that had joined.
+- [no-board-is-left.md](bugs/no-board-is-left.md): A mask and an absence together left no board.
+- [old-disks-in-two-racks.md](bugs/old-disks-in-two-racks.md): Old disks in two racks hid released results.
 - [older-copy-withdraws-export.md](bugs/older-copy-withdraws-export.md): An unfinished copy withdraws an export's files.
 - [one-bad-control-disk-spreads.md](bugs/one-bad-control-disk-spreads.md): One flipped bit on one control disk spread to the others.
 - [one-bad-record-destroys-its-block.md](bugs/one-bad-record-destroys-its-block.md): One bad record in a last copy cost the whole block.
@@ -210,6 +246,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [raw-names-collide.md](bugs/raw-names-collide.md): A second setting's raw file has another stream's name.
 - [readers-pass-destroyed-blocks.md](bugs/readers-pass-destroyed-blocks.md): `events` and `replay` pass over destroyed blocks.
 - [recalibration-marks-wrong-candidates.md](bugs/recalibration-marks-wrong-candidates.md): A recalibration marks the wrong candidates.
+- [recover-waits-for-stores-that-run.md](bugs/recover-waits-for-stores-that-run.md): `recover` waited for running stores, under numbers that no node had.
 - [recovery-goes-back.md](bugs/recovery-goes-back.md): A recovery went back behind a known run.
 - [repair-and-the-buffers-room.md](bugs/repair-and-the-buffers-room.md): Repair misjudged the buffer's room.
 - [repair-between-fills-keeps-the-room.md](bugs/repair-between-fills-keeps-the-room.md): A reboot between fills left two buffers full and the third empty.
@@ -220,17 +257,24 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
 - [spilled-burst-is-never-built.md](bugs/spilled-burst-is-never-built.md): A spilled burst of over 1 GiB in one slice was never built.
+- [stores-that-never-ran-are-awaited.md](bugs/stores-that-never-ran-are-awaited.md): Stores that had never run kept a run from ending.
 - [the-api-ignores-parts-of-a-call.md](bugs/the-api-ignores-parts-of-a-call.md): The API ignored or invented parts of a call.
 - [the-api-writes-off-last-copies.md](bugs/the-api-writes-off-last-copies.md): The API wrote off last copies unasked.
 - [the-export-ran-algorithms-unguarded.md](bugs/the-export-ran-algorithms-unguarded.md): The export ran users' algorithms unguarded.
 - [the-fingerprint-fatal.md](bugs/the-fingerprint-fatal.md): An algorithm that exits on the toy's events could change under its version.
+- [the-store-that-stays-does-not-start.md](bugs/the-store-that-stays-does-not-start.md): The store that was to stay did not get its machine's port.
 - [the-wrong-nodes-move-control.md](bugs/the-wrong-nodes-move-control.md): A masked readout moved control, and the last farm nodes did not.
 - [transfer-trusts-its-manifest.md](bugs/transfer-trusts-its-manifest.md): A transfer trusts its earlier work.
+- [two-histories-of-one-quorum.md](bugs/two-histories-of-one-quorum.md): A control disk from before a recovery passed for the newest.
+- [two-menus-and-no-node-for-both.md](bugs/two-menus-and-no-node-for-both.md): A segment with two menus waited for ever if no one node could run both.
 - [two-misleading-columns.md](bugs/two-misleading-columns.md): Two exported columns misled.
 - [two-nodes-share-a-number.md](bugs/two-nodes-share-a-number.md): Two nodes shared a number.
+- [two-transfers-both-free-a-run.md](bugs/two-transfers-both-free-a-run.md): Two transfers both reported that they had freed a run.
 - [up-ends-healthy-nodes.md](bugs/up-ends-healthy-nodes.md): `up` ended healthy nodes.
 - [up-forgets-the-old-cabling.md](bugs/up-forgets-the-old-cabling.md): Under `up`, the guard against recabling used the default scenario.
+- [up-restarts-nodes-with-controls-old-addresses.md](bugs/up-restarts-nodes-with-controls-old-addresses.md): `up` restarted nodes with control's old addresses.
 - [up-stops-at-one-bad-disk.md](bugs/up-stops-at-one-bad-disk.md): `up` started no node if one disk was read-only or full.
+- [verdicts-in-doubt.md](bugs/verdicts-in-doubt.md): In a block in doubt, a masked verdict beat a whole result, and `incomplete` events were thrown away.
 - [what-a-time-limit-cannot-tell.md](bugs/what-a-time-limit-cannot-tell.md): Three limits on algorithms that no fix removes.
 - [who-has-a-say-in-a-fill.md](bugs/who-has-a-say-in-a-fill.md): Masked, outvoted and late readouts decided for the whole site.
 - [wide-menus-outgrow-commits-and-requests.md](bugs/wide-menus-outgrow-commits-and-requests.md): Wide menus outgrew commits and requests.

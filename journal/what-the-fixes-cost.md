@@ -23,4 +23,14 @@ The fixes cost no processor time that shows. The stores' gain is from [their dir
 The worst residence doubled in two runs of three. The likely cause is that farm nodes now [host the dispatcher](dispatch-hosts.md), and this scenario kills and pauses them; that was not checked.
 The top rate was not measured again.
 
+The later fixes were measured in the same way, on a machine of the same kind:
+
+| | `de11cf0` | `0526de0` |
+|---|---|---|
+| Passed, with no dead time, spill or shedding | 3 of 3 | 3 of 3 |
+| Residence, median, ms | 42, 42, 40 | 42, 42, 40 |
+| 99% within, ms | 168, 68, 68 | 121, 68, 242 |
+| Worst, ms | 393, 196, 199 | 459, 194, 412 |
+| Processor time of all but the generator, s | 343, 324, 304 | 327, 323, 310 |
+
 Most costs in availability are waits and refusals that this scenario does not reach. Each [bug's entry](README.md#bugs) gives its own.
