@@ -54,3 +54,35 @@ Two testers who wrote none of them read the tests that changed from `e1becc8` to
 | The simulation excused needless doubt after a blank store's restart | Weaker. Taken out |
 | Two stops are excused by a cut towards a readout, and no longer by trouble in the farm | Stricter on the whole |
 | Five tests of the ledger were overwritten by a new one | Put back |
+
+## From `de11cf0` to `0526de0`
+
+A model that wrote none of these changes read them, and ran unit tests and the simulation. No seed, time limit or workload of a fault test was changed. Three former expected failures pass only with an easier case: the first three rows.
+Seven scripts left `faults/open.txt` with their text unchanged. They need real sites, and this review did not run them.
+
+| Change | Verdict |
+|---|---|
+| `aebd129`: old disks that return with a hidden result also lose their mirrors | **Weaker.** With the case as it was, two tests fail, and the released result is deleted. It is taken for a late attempt if it is put back within a minute of its dead time. That case is an expected failure again, in `putback_test.go` |
+| A line that dies while the farm parks: stage two now judges a tenth of the events | **An easier case**, with exact assertions. While stage two judges none, `line_dead` is still blind, as the docs say |
+| A deep backlog's lost copy: the disks now have room beside the buffer | Stricter for such disks. With no room the segment stays on one copy until stage two has judged it, which a second test asserts |
+| `TestAnAlgorithmThatOnlyPanicsNeedsASecondNodesWord` is gone | It demanded the old rule, but **a check went with it**: the package passed when one confirmed panic confirmed all. Restored as `TestASecondNodesWordOnOnePanicDoesNotConfirmTheOthers`, which fails then |
+| Held-up reports now outrank the leader's clock | **Lost the other path**, of readings that are only nearer to the marks. Both are now tried, on a first and an elected leader. The test fails if such readings need not be steady |
+| `65e0e4e`: the simulation lets no dead time past a stop yield | Stricter, except that the remaining excuse covered any verdict, where it had covered only dead time. Narrowed again; the default schedules and scripts pass |
+| `65e0e4e`: the plant of a forgotten mask has a new script, and the old script a new plant | As strict. They are caught at seeds 1 and 22 |
+| The simulated operator waits for the leader's clock, and heartbeats name ended fills | Both follow the product |
+| A result under a later mask is kept: an old disk in place of a wiped one | The old test asserted the bug. Its case is back with the right outcome, in `TestAResultBeatsALaterMaskIfAWipedDiskHasCastDoubt`, which fails without the fix |
+| A whole result that returns: masked verdicts too, and deferred ones count | Stricter, and fails without the fix. It now also demands that the verdicts which stay deferred count after `block close` |
+| A stop after a step of the clock: the dating is marked as new | Needed, and is what a takeover does. The same steps and blocks are demanded. It fails without the fix |
+| The dispatcher's rig holds the spill in calls, and waits twice for a late readout | Follows the product. Every older test also passes on the old rig. The host's tests pass if its calls never carry the hold, so that line has no test there |
+| A vanished record is of format 3; an earlier founding's disk has an era | Needed: these are what an earlier release leaves. Both gain cases |
+| An oversized key in place of an oversized value; a large commit over plain HTTP | Needed, since a value may now have any size. The commit is as large as before, but the client's time limit is not tested with it |
+| The ledger's readouts say by default that a fill has ended | Follows the product. `pastend_test.go` has the silent case |
+| The other moved tests, rigs, tables and signatures | No assertion is lost |
+
+| Change in the docs | Verdict |
+|---|---|
+| A readout behind a firewall that rejects can miss a stop | **A new exception** to the promises on stops. It is an [open bug](bugs/a-rejected-readout-misses-the-stop.md), and no fix |
+| A delay of over 0.3 s with a short farm can cause dead time; so can a readout below a sixth of the beam, where it was one that lost "nearly all" of its processor | **Weaker** than the two rules of overload were. Both were broken before, and both are open bugs |
+| A verdict that lacks boards "counts once the stores are back, or after `block close`" | **Says more than holds.** It counts by itself only if the stores were written off. After disks that were unmounted or rolled back return, it stays dead time until `block close` |
+| A step of the clocks, and a late mask, when the dispatcher and all readouts restart | Narrower exceptions than before, and still exceptions |
+| A ring may spill from 42% of `readout_buffer`; a masked feeder is waited for only while that loses nothing; a panic waits for a second node; repair may exceed `buffer_bytes` | Each changes a stated time or bound, as a fix's cost. None allows a loss |

@@ -52,21 +52,30 @@ func TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort(t *testing.T) {
 }
 
 func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
-	r := newRig(t, 2)
-	r.pass(time.Minute)
-	start := r.fills.get(1).start
-	for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
-		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: clock + 1e11}}, r.clock)
-		r.must(err)
-	}
-	for range 6 { // two dispatchers take turns, and each report takes 4 s
-		r.pass(2 * time.Second)
-		clock := int64(r.clock.Sub(start) - 4*time.Second)
-		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: clock + 1e11}}, r.clock)
-		r.must(err)
-	}
-	if off := r.fills.get(1).start.Sub(start); off != 0 {
-		t.Errorf("its beam time is off by %v", off)
+	for name, age := range map[string]func(clock int64) int64{
+		"are only nearer to the marks": func(int64) int64 { return 0 },
+		"outrank its own":              func(clock int64) int64 { return clock + 1e11 },
+	} {
+		for _, elected := range []bool{false, true} { // a first leader's dating yields to no reading for the marks' sake
+			r := newRig(t, 2)
+			if r.pass(time.Minute); elected {
+				r.elect()
+			}
+			start := r.fills.get(1).start
+			for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
+				_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
+				r.must(err)
+			}
+			for range 6 { // two dispatchers take turns, and each report takes 4 s
+				r.pass(2 * time.Second)
+				clock := int64(r.clock.Sub(start) - 4*time.Second)
+				_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
+				r.must(err)
+			}
+			if off := r.fills.get(1).start.Sub(start); off != 0 {
+				t.Errorf("elected %v: after readings that %s, its beam time is off by %v", elected, name, off)
+			}
+		}
 	}
 }
 

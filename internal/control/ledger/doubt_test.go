@@ -74,6 +74,12 @@ func TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt(t *testing.T) {
 					t.Errorf("with them it has %+v", counts)
 				}
 				r.wantInHistory("block reopened", "block 0")
+				if dead > 0 && grade != parcel.ProvisionalDead {
+					r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+					if r.judgedFrom(); r.blocks(1)[0].Counts.Rejected != 100 {
+						t.Errorf("after the operator's word it has %+v", r.blocks(1)[0].Counts)
+					}
+				}
 			})
 		}
 	}

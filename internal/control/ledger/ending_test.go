@@ -187,6 +187,20 @@ func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
 	}
 }
 
+func TestAResultBeatsALaterMaskIfAWipedDiskHasCastDoubt(t *testing.T) {
+	r := newRig(t, 2)
+	released := r.withoutStore2(parcel.ProvisionalMasked, true)
+	r.drain(1, 3)
+	r.wantStates(api.Damaged)
+	r.stand("store-2", api.Present)
+	r.disks[2].restart()
+	if judged := r.judgedFrom(); judged[released] != 60 {
+		t.Errorf("once the store is back, stage two judges %v", judged)
+	}
+	r.wantStates(api.Complete)
+	r.wantOnlyArchives()
+}
+
 func TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)

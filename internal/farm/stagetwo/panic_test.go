@@ -26,6 +26,22 @@ func TestAPanicAmongSoundEventsNeedsASecondNodesWord(t *testing.T) {
 	o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Failed: lines}, false, poison.Bytes(1, 3))
 }
 
+func TestASecondNodesWordOnOnePanicDoesNotConfirmTheOthers(t *testing.T) {
+	n, poison := start(t), toy{Fault: menutest.Panic}
+	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: poison, 5: poison}))))
+	events := []api.EventRef{{Run: 1, ID: 3}, {Run: 1, ID: 4}, {Run: 1, ID: 5}}
+	var confirmed []api.Crash
+	for _, event := range events {
+		if got := do[api.Failure](n, suspectsOf(first, confirmed...)).Crashes; !slices.Equal(got, events) {
+			t.Errorf("with %d panics confirmed it reported %v", len(confirmed), got)
+		}
+		confirmed = append(confirmed, api.Crash{EventRef: event, Nodes: []string{"farm-1"}})
+	}
+	if left := do[api.Commit](n, suspectsOf(first, confirmed...)).Suspects; len(left) > 0 {
+		t.Errorf("with all confirmed, %v are still suspects", left)
+	}
+}
+
 func TestASoundNodeDecidesAnEventOnWhichAnotherPanicked(t *testing.T) {
 	n := start(t)
 	result := n.built(1, 0, span(3, 4), parcel.Suspect, map[uint64]toy{3: wanted})

@@ -40,8 +40,10 @@ func (c *checker) shown(sources []api.Source) {
 
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
+	// Past the readouts' end, an ID of which nothing survives is dead time.
+	forgotten := v.Reason == parcel.DeadTime && !e.durable && c.mayEndShort(s.Run, id)
 	switch {
-	case lossOf(v) > e.worst && (e.durable || !c.mayEndShort(s.Run, id)): // past the readouts' end, an ID of which nothing survives is dead time
+	case lossOf(v) > e.worst && !forgotten:
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
