@@ -11,3 +11,6 @@ After a menu had added a line, `export --follow` ended with 7 of 12 files that l
 **Tests.** `TestAFollowingExportEndsWithAllColumnsInEveryFile`, `TestAFollowingExportAsksAgainForAMenuThatItCouldNotFetch`.
 
 **Cost.** Each menu that adds a chosen column makes a follower write the run so far again.
+
+**What the fix broke.** Its tester found two cases, with `new_line_ends_a_follower.py`. A follower ended if its user had moved a finished file away; that file is now written again (`TestAFollowingExportWritesAgainAFileThatWasMovedAway`).
+And it ends if earlier blocks were freed to a place that it cannot read. That is open. It exits 1 and keeps its files as `*.outdated`, as a second export would; the fix stays, since the old bug gave a wrong answer with exit status 0.

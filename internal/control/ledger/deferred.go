@@ -72,7 +72,7 @@ func (cl *claims) noteDeferred(parts []api.Part) {
 		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q api.Part) bool { return blockOf(q) == blockOf(p) }) {
 			run, block := cl.fills.get(p.Run).place(p.Block)
 			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("run %d, block %d: events that lack boards are dead time while their whole results may return; "+
-				"they count once the stores are back, or after `kestrel block close` on the damaged block", run, block))
+				"they count once written-off stores are back, and otherwise after `kestrel block close` on the damaged block", run, block))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -96,5 +97,25 @@ func TestAFollowingExportAsksAgainForAMenuThatItCouldNotFetch(t *testing.T) {
 	defer cancel()
 	if r, err := export.Run(ctx, cfg); err != nil || r.Written != 4 {
 		t.Errorf("%+v, %v", r, err)
+	}
+}
+
+func TestAFollowingExportWritesAgainAFileThatWasMovedAway(t *testing.T) {
+	c, grow := underTwoMenus(t)
+	cfg, moved := config(t, c, export.Parquet), ""
+	cfg.Follow, cfg.Columns, cfg.Progress = true, []string{"event", "line_*"}, func(f export.File) {
+		if moved == "" {
+			moved = f.Path
+			if err := os.Remove(moved); err != nil {
+				t.Error(err)
+			}
+			grow()
+		}
+	}
+	if _, err := export.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(moved); err != nil {
+		t.Error(err)
 	}
 }

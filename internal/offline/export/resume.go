@@ -268,7 +268,7 @@ func (e *exporter) setAside(f *exported) error {
 	f.aside = true
 	e.result.Outdated.Add(f.blocks)
 	for i, path := range f.paths {
-		if err := os.Rename(path, path+asideSuffix); err != nil {
+		if err := os.Rename(path, path+asideSuffix); err != nil && !errors.Is(err, os.ErrNotExist) { // its user may have moved it
 			return err
 		}
 		f.paths[i] += asideSuffix

@@ -65,3 +65,17 @@ func TestAFolderThatOnlyBeginsLikeANodesIsADestination(t *testing.T) {
 	r.want(false, 3, 0, 0)
 	r.want(false, 0, 3, 0)
 }
+
+func TestAnAlteredManifestGetsNoNewChecksumIfTheStoresCannotVouchForIt(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	altered := bytes.Replace(r.read(r.path("manifest.json")), []byte(`"end": 600`), []byte(`"end": 400`), 1)
+	r.must(os.WriteFile(r.path("manifest.json"), altered, 0o600))
+	r.WriteOff(t, 1)
+	if _, err := transfer.Run(t.Context(), r.config(false)); err == nil || !strings.Contains(err.Error(), "lost events of block 1") {
+		t.Errorf("the transfer gave %v", err)
+	}
+	if !bytes.Equal(r.read(r.path("manifest.json")), altered) {
+		t.Error("the manifest was written")
+	}
+}

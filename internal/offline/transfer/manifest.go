@@ -13,6 +13,8 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -113,8 +115,8 @@ func readManifest(ctx context.Context, from destination.Destination) (Manifest, 
 
 // earlierManifest returns what an earlier transfer of the run wrote, which is empty if there was none or it is garbled.
 func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, garbled, err error) {
-	if m, err = readManifest(ctx, t.to); errors.Is(err, errAltered) { // its entries are all checked anyway
-		garbled, err = err, nil
+	if m, err = readManifest(ctx, t.to); errors.Is(err, errAltered) {
+		garbled, err = err, t.checkMendable(ctx, err)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -125,6 +127,18 @@ func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, garbled, er
 		err = fmt.Errorf("%s in %s is of another site's run %d; choose another destination", destination.ManifestName, t.to.URL(), m.Run.Number)
 	}
 	return m, garbled, err
+}
+
+// checkMendable fails unless every entry of an altered manifest can be made again from the ledger.
+// The entry of a block that has lost events is all that says what its file holds.
+func (t *transfer) checkMendable(ctx context.Context, altered error) error {
+	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: t.run.Blocks}}, func(b api.Block) error {
+		if len(b.Gone) == 0 {
+			return nil
+		}
+		return fmt.Errorf("%w, and the stores have lost events of block %d, so its entry cannot be checked; "+
+			"restore the manifest, or correct it by hand and remove its checksum", altered, b.Block)
+	})
 }
 
 // manifest describes the folder as it is now. The caller holds t.mu.
