@@ -93,8 +93,8 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 }
 
 func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
-		return lg.StopRun(c.who, request.Run, now)
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
+		return lg.StopOnce(c.command, c.who, request.Run, now)
 	})
 }
 

@@ -11,5 +11,6 @@ If the answer to a stop was lost, or could not be confirmed, its next try stoppe
 **Tests.** `commands_test.go`, `TestARepeatedCommandDoesNotUndoAColleagues`.
 
 **Wrong at first.** A refused command could be remembered as obeyed, and the repeat of a switch did not wait to be safe.
+A stop's whole reply was remembered, beam profile and all. The tester of this fix showed with `stops_swell_the_ledger.py` that 128 stops of runs with 4,096 phases took 5.3 GiB of control's disk. Only the run's number is kept now (`TestOfAStopOnlyTheRunsNumberIsRemembered`).
 
 **Cost.** One more record. A client that sends no token is served as before.

@@ -6,6 +6,9 @@ package ledger
 import (
 	"encoding/json"
 	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // commandsKept is far more commands than operators give while one of them is being repeated.
@@ -38,4 +41,20 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 		hi.dirty[commandsKey] = &hi.commands
 	}
 	return reply, err
+}
+
+// StopOnce is StopRun under Once. Only the run's number is remembered, since its beam profile can be large.
+func (l *Ledger) StopOnce(token, who string, number uint32, now time.Time) (api.Run, error) {
+	stopped, err := Once(l, token, func() (uint32, error) {
+		run, err := l.StopRun(who, number, now)
+		return run.Number, err
+	})
+	if err != nil {
+		return api.Run{}, err
+	}
+	r, err := l.answers.findRun(stopped)
+	if err != nil {
+		return api.Run{}, err
+	}
+	return r.describe(), nil
 }

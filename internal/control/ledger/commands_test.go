@@ -11,7 +11,7 @@ import (
 func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
 	r := newRig(t, 2)
 	stop := func() api.Run {
-		run, err := Once(r.Ledger, "token", func() (api.Run, error) { return r.StopRun("op", 0, r.clock) })
+		run, err := r.StopOnce("token", "op", 0, r.clock)
 		r.must(err)
 		return run
 	}
@@ -23,6 +23,14 @@ func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
 	r.pass(time.Second)
 	if run := stop(); run.Number != 1 || r.Runs()[1].Stop {
 		t.Errorf("the repeat is answered with run %d, and the runs are %+v", run.Number, r.Runs())
+	}
+}
+
+func TestOfAStopOnlyTheRunsNumberIsRemembered(t *testing.T) {
+	r := newRig(t, 2)
+	run, err := r.StopOnce("token", "op", 0, r.clock)
+	if r.must(err); !run.Stop || string(r.history.commands[0].Reply) != "1" {
+		t.Errorf("the reply is %+v, and the ledger keeps %s", run, r.history.commands[0].Reply)
 	}
 }
 
