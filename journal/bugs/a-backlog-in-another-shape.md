@@ -11,3 +11,6 @@
 **Cost.** Such packets are written to disk twice. They may take as much room as the spill has free. A large packet whose fragments have no true beam times also waits there.
 
 **What did not work.** Giving each part the whole packet's time: the merger then takes that lane for stuck beside another. And two feeders still lost packets in a quarter of the tries, until the wait for room looked again after each change.
+
+**What the tester of the fix found.** The file kept its room while marks trailed the packets (`shelf_never_empties.py`): each packet's hole was smaller than a block of the disk. Holes now begin at the file's start (`TestAShelfThatNeverEmptiesGivesItsRoomBack`).
+Still open: after a readout's restart a lane has no last mark, so nothing is shelved, and such a backlog is partly dead time (`backlogs_with_faults.py`). Starting the lane's last mark at the buffer's head has not been tried.

@@ -9,3 +9,5 @@
 **Tests.** `TestAMarkWithTooLateATimeCostsOnlyItself`, for a ring and version 1, `TestOneMarkWhoseTimeJumpsAheadCostsOnlyItself`, and the header's check `time`.
 
 **Cost.** A feeder that runs ahead of the clock in long steps has each such mark taken one step later. Marks at boundaries are never held, since a stop waits for them.
+
+**Still open.** The tester of the fix showed with `wrong_mark_is_still_taken.py` that the next packet, if the mark's ID is too high as well, and the connection's end both accept the doubted mark with its wrong time. No fix has been tried.

@@ -11,3 +11,5 @@ A board was unmasked while a readout was cut off, and the dispatcher changed. Th
 **Test.** `TestAMaskOnRecordFollowsTheResultsOfTheFirstDispatcher`.
 
 **Cost.** None found. Where two dispatchers' results alternate, the record has the ID from which all agree; each decision has its own mask.
+
+**Still open.** In one record of the fix's tester (seed 102 of `check_all.py`), 444 events had a mask before its recorded start. By reading, results whose mask could have reached back are skipped, so only the record of an unmask is corrected. One rerun held.

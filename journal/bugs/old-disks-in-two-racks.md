@@ -22,3 +22,5 @@ No rule can do better: the ledger hears the same from sound disks after any powe
 
 In 3 of 16,000 simulated schedules a damaged block still opens again, which the checker refuses. Two were partly traced, and seem to be late attempts that passed for results brought back, one on a rolled-back disk.
 At `aebd129` the seeds are 1100300905, 1100308878 and 1100319184.
+
+**What the fix broke.** Its tester showed with `restarted_store_waits_for_control.py` that a store which is treated as returning takes no writes until control's next word, so none during an outage of control that begins just then. That is open. The fix stays, since the old bug deleted released results.

@@ -64,7 +64,8 @@ func (s *shelf) cover(id uint64, to packer) error {
 				return err
 			}
 		}
-		_ = unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, p.at, p.bytes) // otherwise the room returns with the file
+		// The hole begins at 0, since only the disk's blocks that lie wholly within it are freed.
+		_ = unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, p.at+p.bytes) // otherwise the room returns with the file
 		s.used.Add(-p.bytes)
 		if s.packets = s.packets[1:]; len(s.packets) == 0 {
 			s.clear()
