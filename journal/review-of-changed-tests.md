@@ -86,3 +86,5 @@ Seven scripts left `faults/open.txt` with their text unchanged. They need real s
 | A verdict that lacks boards "counts once the stores are back, or after `block close`" | **Says more than holds.** It counts by itself only if the stores were written off. After disks that were unmounted or rolled back return, it stays dead time until `block close` |
 | A step of the clocks, and a late mask, when the dispatcher and all readouts restart | Narrower exceptions than before, and still exceptions |
 | A ring may spill from 42% of `readout_buffer`; a masked feeder is waited for only while that loses nothing; a panic waits for a second node; repair may exceed `buffer_bytes` | Each changes a stated time or bound, as a fix's cost. None allows a loss |
+
+The planted bug "an all-clear ignores what is unclaimed" was no longer caught, since a later fix makes the all-clear wait for the sweep in a second check. It now takes out both, which gives the code that it gave before. Its script and seeds are unchanged.

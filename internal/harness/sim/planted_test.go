@@ -18,6 +18,14 @@ var plant = flag.Bool("plant", false, "build the product with each planted bug, 
 // plantedBug is an edit to the product's source. The right text must occur once in its file.
 type plantedBug struct{ name, file, right, wrong string }
 
+// An all-clear waits for the sweep in two checks, and either would hide the loss of the other. The check between them stays.
+const (
+	inventoryCheck = "\tif !ac.members.allInventoried() {\n\t\tunknown = max(unknown, 1)\n\t}\n"
+	sweepChecks    = "unknown := ac.unswept()\n" + inventoryCheck +
+		"\t// A sweep must be on record as ended first, or a loss just after the all-clear would be paired with the earlier ones.\n" +
+		"\tif len(ac.head.Lacking) > 0 {"
+)
+
 var plantedBugs = []plantedBug{
 	{"release before the second sync", "storeclient/placement/machine.go", "min(l.legs[0].acked, l.legs[1].acked)", "max(l.legs[0].acked, l.legs[1].acked)"},
 	{"both copies in one rack", "storeclient/placement/opening.go", "case g.store.Rack != a.store.Rack:", "default:"},
@@ -61,7 +69,7 @@ var plantedBugs = []plantedBug{
 	{"one mirror is enough", "control/ledger/members.go", "min(ms.racksWithout(nil), 2)", "1"},
 	{"a freed archive is replaced on one rack", "control/ledger/freeing.go", "if !s.onTwoRacks(replica.lasting) {", "if len(s.copies) == 0 {"},
 	{"a run ends where the readouts remember", "control/ledger/blocks.go", "f.reach[number] = end", "f.reach[number] = 0"},
-	{"an all-clear ignores what is unclaimed", "control/ledger/allclear.go", "unknown := ac.unswept()", "unknown := 0"},
+	{"an all-clear ignores what is unclaimed", "control/ledger/allclear.go", sweepChecks, "unknown := 0\n" + inventoryCheck + "if false {"},
 	{"a mask begins before its ID", "dispatch/host/stamp.go", "max(earliest, floor, change.Begins())", "max(earliest, floor, max(change.Begins(), 8)-8)"},
 	{"a menu changes in an open block", "dispatch/host/stamp.go", "st.menus.splice(st.fixedBlock, menus)", "menus.splice(0, menus)"},
 	{"a run ends before it is all released", "dispatch/host/lead.go", "return t.vote.Ended && t.released.Covers(all)", "return t.vote.Ended && (true || t.released.Covers(all))"},
