@@ -99,7 +99,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	result, err := export.Run(cmd.Context(), c)
 	reportFailures(cmd, result.Failures)
 	if len(result.Outdated) > 0 {
-		notice(cmd, "OUTDATED: the earlier files of blocks %s were damaged, lacked columns or results, and are withdrawn. Read those blocks again.", archive.RangesText(result.Outdated))
+		notice(cmd, "OUTDATED: the earlier files of blocks %s were damaged, lacked columns or results, and are withdrawn or replaced. Read those blocks again.", archive.RangesText(result.Outdated))
 	}
 	for _, path := range result.SetAside {
 		notice(cmd, "%s is kept until all its blocks can be exported whole.", path)
@@ -112,7 +112,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
 	}
 	if len(result.Destroyed) > 0 {
-		notice(cmd, "DESTROYED, and so not exported: blocks %s. No store has a copy.", archive.RangesText(result.Destroyed))
+		notice(cmd, "DESTROYED: blocks %s. No store has a copy, so they get no new file.", archive.RangesText(result.Destroyed))
 	}
 	if len(result.Open) > 0 {
 		notice(cmd, "Still open, and so not exported: blocks %s.", archive.RangesText(result.Open))

@@ -13,4 +13,11 @@ After a menu had added a line, `export --follow` ended with 7 of 12 files that l
 **Cost.** Each menu that adds a chosen column makes a follower write the run so far again.
 
 **What the fix broke.** Its tester found two cases, with `new_line_ends_a_follower.py`. A follower ended if its user had moved a finished file away; that file is now written again (`TestAFollowingExportWritesAgainAFileThatWasMovedAway`).
-And it ends if earlier blocks were freed to a place that it cannot read. That is open. It exits 1 and keeps its files as `*.outdated`, as a second export would; the fix stays, since the old bug gave a wrong answer with exit status 0.
+And it renamed all its files `*.outdated` and ended, if earlier blocks were freed to a place that it cannot read.
+
+**The second fix.** A table that only lacks columns is no longer set aside, by a follower or a resumed export. A wider one takes its name once it is whole, after the new blocks have been written.
+One that cannot be written again stays, and the export names its blocks and exits 1 when all else is done. One whose block the stores have lost is set aside as before, since it may be the last copy.
+The tests are in `internal/offline/export/widen_test.go`. The script passes 4 of 4 over its three triggers, and so does its control.
+For a moment, or until a block can be read, a folder now has tables with different columns. Tables are written again one at a time, though their blocks are read in parallel.
+
+**A wrong guess.** Waiting for a destination as for a store would wait for ever on one whose permissions are wrong.

@@ -80,8 +80,8 @@ type Result struct {
 	Open, Damaged, Destroyed ids.Set
 	Live                     bool // the run may yet add chosen blocks
 	Failures                 Failures
-	// Outdated holds the blocks whose files were found out of date or damaged. SetAside lists the paths to which those
-	// files were moved, if they have not yet been fully replaced.
+	// Outdated holds the blocks whose files were withdrawn or replaced, as out of date or damaged. SetAside lists the
+	// paths to which those files were moved, if they have not yet been fully replaced.
 	Outdated ids.Set
 	SetAside []string
 }
@@ -110,7 +110,9 @@ func (e *exporter) exportAll(ctx context.Context) error {
 				return err
 			}
 			// A late result may have changed a block while the others were being written.
-			if outdated, err := e.review(ctx); !outdated && err == nil || e.unlessFollowing(err) != nil {
+			if outdated, err := e.review(ctx); !outdated && err == nil {
+				return e.stillNarrow()
+			} else if e.unlessFollowing(err) != nil {
 				return err
 			}
 		}
@@ -158,6 +160,7 @@ type exporter struct {
 	marks        bool            // some say which candidates fired
 	examiner     *judge.Examiner // runs them
 	joined       *table
+	whyNarrow    error // of the last file that was passed over
 }
 
 func (e *exporter) prepare(ctx context.Context) error {
@@ -219,7 +222,7 @@ func (e *exporter) pass(ctx context.Context) error {
 	}
 	e.result.Live = !run.Ended && e.Blocks.End > run.Blocks
 	known, there := e.wanted.Within(ids.Range{End: run.Blocks}), e.there.Clone()
-	due := known.Minus(e.done)
+	due := known.Minus(e.done).Minus(e.narrow)
 	e.known = known.Len()
 	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: due.Span()}, e.Workers, func(ctx context.Context, b api.Block) (*outcome, error) {
 		if !due.Has(b.Block) {
@@ -227,10 +230,10 @@ func (e *exporter) pass(ctx context.Context) error {
 		}
 		return e.block(ctx, b, there.Has(b.Block))
 	}, e.record)
-	if errors.Is(err, errWait) {
-		return nil
+	if err != nil && !errors.Is(err, errWait) {
+		return err
 	}
-	return err
+	return e.widen(ctx)
 }
 
 // unlessFollowing lets a following export outlast an outage of control or of the stores.
@@ -264,16 +267,7 @@ func (e *exporter) record(o *outcome) error {
 		}
 		return nil
 	}
-	r.Open.Remove(block)
-	e.done.Add(block)
-	r.Destroyed.Remove(block)
-	r.Damaged.Remove(block)
-	if destroyed(o.block) {
-		r.Destroyed.Add(block)
-	} else if o.State == api.Damaged {
-		r.Damaged.Add(block)
-	}
-	if o.Resumed {
+	if e.noteDone(o.block); o.Resumed {
 		o.Path = e.files[o.Block].paths[0]
 	} else {
 		e.noteRevision(o.block)
@@ -281,11 +275,25 @@ func (e *exporter) record(o *outcome) error {
 	if o.rows != nil {
 		return e.join(o.rows)
 	}
-	return e.report(o.File)
+	return e.report(o.File, false)
+}
+
+// noteDone adds a closed block to the result.
+func (e *exporter) noteDone(b api.Block) {
+	r, block := &e.result, ids.One(b.Block)
+	r.Open.Remove(block)
+	e.done.Add(block)
+	r.Destroyed.Remove(block)
+	r.Damaged.Remove(block)
+	if destroyed(b) {
+		r.Destroyed.Add(block)
+	} else if b.State == api.Damaged {
+		r.Damaged.Add(block)
+	}
 }
 
 // report adds a file to the result, and passes it to Progress.
-func (e *exporter) report(f File) error {
+func (e *exporter) report(f File, joined bool) error {
 	if f.Of = e.known; f.Path != "" {
 		info, err := os.Stat(f.Path)
 		if err != nil {
@@ -295,7 +303,7 @@ func (e *exporter) report(f File) error {
 			e.result.Resumed++
 		} else {
 			e.result.Written += 1 + uint64(len(f.More))
-			e.hold(&exported{blocks: ids.Range{First: f.Block, End: f.Block + f.Blocks}, paths: append([]string{f.Path}, f.More...)})
+			e.hold(&exported{blocks: ids.Range{First: f.Block, End: f.Block + f.Blocks}, paths: append([]string{f.Path}, f.More...), joined: joined})
 		}
 	}
 	e.result.Events += f.Events
@@ -313,19 +321,15 @@ func (e *exporter) block(ctx context.Context, b api.Block, there bool) (*outcome
 	if o.Path = e.path(ids.One(b.Block)); e.Format == Raw {
 		return o, e.writeRaw(ctx, b, &o.File)
 	}
-	if slices.ContainsFunc(b.EveryShare(), func(s api.Share) bool { return e.menus[s.Menu] == nil }) {
+	if !e.hasMenusOf(b) {
 		o.State = api.Open // it closed after the columns were laid out
 		return o, nil
 	}
-	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
+	read, err := e.rowsOf(ctx, b)
 	if err != nil {
 		return o, err
 	}
-	read, rows, err := e.readRows(ctx, contents)
-	if err != nil {
-		return o, err
-	}
-	if read.encode(e.columns, rows); e.FileBytes > 0 {
+	if e.FileBytes > 0 {
 		o.rows = read
 		return o, nil
 	}

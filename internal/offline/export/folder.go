@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,8 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// asideSuffix is added to the name of an outdated file, so that no pattern such as *.root finds it.
+// asideSuffix is added to the name of an outdated file, so that no pattern such as *.root finds it. If that name is
+// taken, a number comes before it.
 const asideSuffix = ".outdated"
 
 // claim is a hidden file that says where a folder's files come from. It stops a resumed export from adopting files with
@@ -83,13 +85,28 @@ type exported struct {
 	blocks ids.Range
 	paths  []string // after the first come those of a block's other settings
 	joined bool
+	narrow bool // it lacked columns when it was found
 	aside  bool // it was found outdated, and its paths end in asideSuffix
+}
+
+// freeSuffix returns an ending with which none of the paths is taken.
+func freeSuffix(paths []string) string {
+	suffix := asideSuffix
+	for n := 2; slices.ContainsFunc(paths, func(path string) bool { return exists(path + suffix) }); n++ {
+		suffix = fmt.Sprint(".", n, asideSuffix)
+	}
+	return suffix
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // findFiles lists what earlier exports wrote of the run, in this stream and format.
 func (e *exporter) findFiles(ctx context.Context, run api.RunInfo) (files []*exported, _ error) {
 	entries, err := os.ReadDir(e.Dir)
-	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s([.+]\d+)?\.%s(%s)?$`,
+	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s([.+]\d+)?\.%s((?:\.\d+)?%s)?$`,
 		e.Run, regexp.QuoteMeta(e.streamSuffix()), e.Format, regexp.QuoteMeta(asideSuffix)))
 	byName := map[[3]string]*exported{}
 	for _, entry := range entries {

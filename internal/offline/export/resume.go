@@ -1,9 +1,9 @@
 package export
 
 // A closed block can change: a store that was written off returns with its results, or a whole result beats a provisional one.
-// Every such change shows in the block's counts, which its file records. So a file is current exactly if it is intact, has all
-// the columns, and has the ledger's counts. Any other is moved aside before its blocks are written again, so that no event
-// is ever in the folder twice. It is deleted only once they have been, since it may be the last copy of some events.
+// Every such change shows in the block's counts, which its file records. So a file is current exactly if it is intact and
+// has the ledger's counts. Any other is moved aside before its blocks are written again, so that no event is ever in the
+// folder twice. It is deleted only once they have been, since it may be the last copy of some events.
 
 import (
 	"bufio"
@@ -26,13 +26,15 @@ import (
 
 // holdings describes the files that the folder has of the run. The sets and keys are block numbers.
 type holdings struct {
-	files     map[uint64]*exported
-	there     ids.Set           // the blocks of those files
-	revisions map[uint64]string // of the blocks as they were exported
-	unsettled ids.Set           // exported blocks of which the ledger may have another revision
-	lacking   ids.Set           // blocks of which the stores have lost some results
-	aside     []*exported
-	strangers bool // the files may be another cluster's
+	files      map[uint64]*exported
+	there      ids.Set           // the blocks of those files
+	revisions  map[uint64]string // of the blocks as they were exported
+	unsettled  ids.Set           // exported blocks of which the ledger may have another revision
+	lacking    ids.Set           // blocks of which the stores have lost some results
+	narrow     ids.Set           // blocks whose files are current, but lack columns
+	passedOver ids.Set           // those of them that could not be written again
+	aside      []*exported
+	strangers  bool // the files may be another cluster's
 }
 
 // revision identifies the results of a closed block, given as the counts of each of its settings.
@@ -105,12 +107,15 @@ func (e *exporter) resume(ctx context.Context, run api.RunInfo) error {
 	e.strangers = slices.Contains(unclaimed, claims[0])
 	var outdated []*exported
 	for i, f := range files {
-		if f.aside || uint64(len(recorded[i])) != f.blocks.Len() || f.blocks.End > run.Blocks && !e.Reader.OfCopy || e.there.Overlaps(f.blocks) {
+		if f.aside || f.narrow && (e.strangers || len(f.paths) > 1) || uint64(len(recorded[i])) != f.blocks.Len() ||
+			f.blocks.End > run.Blocks && !e.Reader.OfCopy || e.there.Overlaps(f.blocks) {
 			outdated = append(outdated, f)
 			continue
 		}
 		e.hold(f)
-		e.unsettled.Add(f.blocks)
+		if e.unsettled.Add(f.blocks); f.narrow {
+			e.markNarrow(ids.Of(f.blocks))
+		}
 		for n, revision := range recorded[i] {
 			e.revisions[f.blocks.First+uint64(n)] = revision
 		}
@@ -141,8 +146,7 @@ func (e *exporter) concerning(files []*exported, blocks uint64) []*exported {
 	return slices.DeleteFunc(files, func(f *exported) bool { return !reach.Overlaps(f.blocks) })
 }
 
-// readRevisions returns the revisions of each file's blocks. It returns none for a file that is damaged or lacks
-// columns.
+// readRevisions returns the revisions of each file's blocks. It returns none for a file that is damaged.
 func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]string, error) {
 	sums, err := readChecksums(e.Dir)
 	if err != nil {
@@ -164,7 +168,7 @@ func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]st
 				}
 				var some []archive.Summary
 				if sums.admit(file) {
-					some = e.readSummaries(file, f.joined)
+					some = e.readSummaries(file, f)
 				}
 				if summaries = append(summaries, some...); file.Close() != nil || len(some) == 0 {
 					return nil
@@ -183,9 +187,9 @@ func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]st
 	return all, group.Wait()
 }
 
-// readSummaries returns what a file says of its blocks, or nothing if it is damaged or lacks columns.
+// readSummaries returns what a file says of its blocks, or nothing if it is damaged, and notes whether it lacks columns.
 // It checks all of a raw file, and of a table the parts that are written last.
-func (e *exporter) readSummaries(file *os.File, joined bool) (summaries []archive.Summary) {
+func (e *exporter) readSummaries(file *os.File, f *exported) (summaries []archive.Summary) {
 	defer func() {
 		if recover() != nil { // groot panics on some damaged files
 			summaries = nil
@@ -202,11 +206,11 @@ func (e *exporter) readSummaries(file *os.File, joined bool) (summaries []archiv
 	if e.Format == ROOT {
 		read = readROOTFile
 	}
-	if joined {
+	if f.joined {
 		note = blocksNote
 	}
 	names, text, err := read(file, note)
-	if !joined {
+	if !f.joined {
 		text = "[" + text + "]"
 	}
 	slices.Sort(names)
@@ -214,9 +218,10 @@ func (e *exporter) readSummaries(file *os.File, joined bool) (summaries []archiv
 		_, found := slices.BinarySearch(names, c.name)
 		return !found
 	}
-	if err != nil || json.Unmarshal([]byte(text), &summaries) != nil || slices.ContainsFunc(e.columns, lacks) {
+	if err != nil || json.Unmarshal([]byte(text), &summaries) != nil {
 		return nil
 	}
+	f.narrow = f.narrow || slices.ContainsFunc(e.columns, lacks)
 	return summaries
 }
 
@@ -226,6 +231,9 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 		err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: blocks}, func(b api.Block) error {
 			f := e.files[b.Block]
 			switch {
+			case len(b.Gone) > 0 && e.narrow.Has(b.Block): // a wider file may lack events that this one has
+				outdated = true
+				return e.outdate(f)
 			case destroyed(b) || revision(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
 				e.noteState(b)
 			case b.State == api.Open && e.Reader.OfCopy:
@@ -250,6 +258,8 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 func (e *exporter) outdate(f *exported) error {
 	e.there.Remove(f.blocks)
 	e.done.Remove(f.blocks)
+	e.narrow.Remove(f.blocks)
+	e.passedOver.Remove(f.blocks)
 	for block := f.blocks.First; block < f.blocks.End; block++ {
 		delete(e.files, block)
 	}
@@ -267,11 +277,14 @@ func (e *exporter) setAside(f *exported) error {
 	}
 	f.aside = true
 	e.result.Outdated.Add(f.blocks)
-	for i, path := range f.paths {
-		if err := os.Rename(path, path+asideSuffix); err != nil && !errors.Is(err, os.ErrNotExist) { // its user may have moved it
+	paths, suffix := f.paths, freeSuffix(f.paths)
+	f.paths = nil
+	for _, path := range paths {
+		if err := os.Rename(path, path+suffix); err == nil {
+			f.paths = append(f.paths, path+suffix)
+		} else if !errors.Is(err, os.ErrNotExist) { // its user may have moved it
 			return err
 		}
-		f.paths[i] += asideSuffix
 	}
 	return nil
 }
@@ -279,6 +292,7 @@ func (e *exporter) setAside(f *exported) error {
 // removeReplaced deletes the outdated files whose blocks all have whole new ones, and lists the others in the result.
 func (e *exporter) removeReplaced() error {
 	for _, f := range e.aside {
+		f.paths = slices.DeleteFunc(f.paths, func(path string) bool { return !exists(path) })
 		if !e.there.Covers(f.blocks) || e.lacking.Overlaps(f.blocks) {
 			e.result.SetAside = append(e.result.SetAside, f.paths...)
 			continue
@@ -288,7 +302,7 @@ func (e *exporter) removeReplaced() error {
 			return err
 		}
 		for _, path := range f.paths {
-			if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) { // a file can be outdated twice under one name
+			if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) { // two outdated files may have had the name in turn
 				return err
 			}
 		}

@@ -70,14 +70,26 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 	if err := e.finishJoined(); err != nil || !slices.ContainsFunc(e.columns, func(c column) bool { return !before[c.name] }) {
 		return err
 	}
-	for _, block := range slices.Sorted(maps.Keys(e.files)) { // they lack the new columns
-		if f := e.files[block]; f != nil {
-			if err := e.outdate(f); err != nil {
-				return err
-			}
-		}
-	}
+	e.markNarrow(e.there)
 	return nil
+}
+
+// hasMenusOf reports whether a block's menus were known when the columns were laid out.
+func (e *exporter) hasMenusOf(b api.Block) bool {
+	return !slices.ContainsFunc(b.EveryShare(), func(s api.Share) bool { return e.menus[s.Menu] == nil })
+}
+
+// rowsOf reads a block, and encodes its columns.
+func (e *exporter) rowsOf(ctx context.Context, b api.Block) (*blockRows, error) {
+	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
+	if err != nil {
+		return nil, err
+	}
+	read, rows, err := e.readRows(ctx, contents)
+	if err == nil {
+		read.encode(e.columns, rows)
+	}
+	return read, err
 }
 
 func (e *exporter) addMenu(ctx context.Context, version string) error {
@@ -138,14 +150,18 @@ func (e *exporter) finishJoined() error {
 		return nil
 	}
 	e.joined = nil
-	first := t.blocks[0]
-	f := File{Run: e.Run, Block: first.Block, Blocks: uint64(len(t.blocks)), State: api.Complete, Events: t.events, Failures: t.failures}
+	first := t.blocks[0].Block
+	path := e.path(ids.Range{First: first, End: first + uint64(len(t.blocks))})
+	if err := t.finish(path, []note{jsonNote(blocksNote, t.blocks)}); err != nil {
+		return err
+	}
+	return e.report(e.describe(t, path), true)
+}
+
+func (e *exporter) describe(t *table, path string) File {
+	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: api.Complete, Path: path, Events: t.events, Failures: t.failures}
 	if slices.ContainsFunc(t.blocks, func(s archive.Summary) bool { return s.State == api.Damaged }) {
 		f.State = api.Damaged
 	}
-	f.Path = e.path(ids.Range{First: f.Block, End: f.Block + f.Blocks})
-	if err := t.finish(f.Path, []note{jsonNote(blocksNote, t.blocks)}); err != nil {
-		return err
-	}
-	return e.report(f)
+	return f
 }
