@@ -13,4 +13,4 @@
 **What did not work.** Giving each part the whole packet's time: the merger then takes that lane for stuck beside another. And two feeders still lost packets in a quarter of the tries, until the wait for room looked again after each change.
 
 **What the tester of the fix found.** The file kept its room while marks trailed the packets (`shelf_never_empties.py`): each packet's hole was smaller than a block of the disk. Holes now begin at the file's start (`TestAShelfThatNeverEmptiesGivesItsRoomBack`).
-Still open: after a readout's restart a lane has no last mark, so nothing is shelved, and such a backlog is partly dead time (`backlogs_with_faults.py`). Starting the lane's last mark at the buffer's head has not been tried.
+It also showed that after a readout's restart a lane had no last mark, so nothing was shelved, and half of such a backlog was dead time (`backlogs_with_faults.py`). A new lane's last mark is now the buffer's head (`TestABacklogWithAllMarksBehindLosesNothingOnALaneThatIsNew`).

@@ -10,4 +10,6 @@
 
 **Cost.** A feeder that runs ahead of the clock in long steps has each such mark taken one step later. Marks at boundaries are never held, since a stop waits for them.
 
-**Still open.** The tester of the fix showed with `wrong_mark_is_still_taken.py` that the next packet, if the mark's ID is too high as well, and the connection's end both accept the doubted mark with its wrong time. No fix has been tried.
+**What the tester of the fix found.** The next packet, if the mark's ID was too high as well, and the connection's end both accepted the doubted mark with its wrong time (`wrong_mark_is_still_taken.py`). The connection's end accepted a wrong ID too.
+An early mark that an event contradicts is now left out. At a connection's end, a mark that leaps is moved back to just after the last event sent. Leaving it out there would lose the last events of a feeder that runs ahead of the clock, and closes without `end`.
+The tests are `TestAMarkThatIsWrongInTimeAndIDCostsOnlyItself` and `TestAWrongMarkBeforeABreakCostsOnlyItself`, for both versions.

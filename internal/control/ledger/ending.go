@@ -86,7 +86,7 @@ func (en *endings) noteFront(f *fill, report api.BlockReport) {
 
 // endFill records the dispatcher's report that a fill is over, so that the next fill may start.
 func (en *endings) endFill(f *fill, last *api.BlockCut, report api.BlockReport) {
-	f.Ended, f.Last, f.Released = true, last, &report.Front.NextID
+	f.Ended, f.Last, f.Released, f.Outvoted = true, last, &report.Front.NextID, report.Outvoted
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {
 		en.history.record("readout", "run cut short", fmt.Sprintf("run %d: the feeders' marks ended %v before the stop, and any later events are in no run", f.lastRun().Number, short.Round(100*time.Millisecond)))

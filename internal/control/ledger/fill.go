@@ -20,6 +20,8 @@ type ending struct {
 	// EndsAtBoundary means that the last block is known to have its full length.
 	EndsAtBoundary bool  `json:"ends_at_boundary,omitempty"`
 	Gaps           []gap `json:"gaps,omitempty"`
+	// Outvoted is the readouts whose own ends were outvoted.
+	Outvoted []int `json:"outvoted,omitempty"`
 }
 
 // gap is a range of unclaimed IDs at the start of a block whose bounds the ledger inferred from claims. The boards'

@@ -178,7 +178,7 @@ func (od *orders) late() (late []api.LateFill, lost []uint32) {
 		if f.Last != nil {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}
-		l.Released, l.AtBoundary = min(l.End, *cmp.Or(f.Released, &l.End)), f.EndsAtBoundary
+		l.Released, l.AtBoundary, l.Outvoted = min(l.End, *cmp.Or(f.Released, &l.End)), f.EndsAtBoundary, f.Outvoted
 		late = append(late, l)
 	}
 	return late, lost

@@ -81,6 +81,11 @@ func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 		})
 	}
 	report.Ended = settled && t.report.next+uint64(len(report.Blocks)) >= report.Total
+	for i := range t.readouts {
+		if f := &t.readouts[i]; report.Ended && f.Ended && f.Outvoted {
+			report.Outvoted = append(report.Outvoted, i)
+		}
+	}
 	return report
 }
 

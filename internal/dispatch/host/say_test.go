@@ -277,3 +277,20 @@ func TestMaskedReadoutsGoLastInLine(t *testing.T) {
 		t.Errorf("the line is %v", r.ledger.Orders().Succession)
 	}
 }
+
+func TestACounterThatJumpsJustBeforeTheFeedersEndInventsNoID(t *testing.T) {
+	for _, readouts := range []int{2, 3} {
+		r := newRig(t, readouts)
+		r.startRun()
+		r.run(2500 * ms)
+		end, wrong := r.machines[0].runs[1].NextID, r.machines[1].runs[1]
+		wrong.NextID, wrong.Filled = end+65536, end+65536
+		for _, m := range r.machines {
+			m.runs[1].Ended = true
+		}
+		r.run(10 * time.Second)
+		if state, _ := r.machines[1].duty.State(); len(state.Fills) > 0 || r.ids(1, all).Span().End != end {
+			t.Errorf("of %d readouts: it holds %+v, and %v were built of a fill that ends at ID %d", readouts, state.Fills, r.ids(1, all), end)
+		}
+	}
+}

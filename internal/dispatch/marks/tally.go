@@ -2,6 +2,7 @@ package marks
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -9,7 +10,7 @@ import (
 type claim struct {
 	first uint64
 	votes int
-	// inStep counts those of them that are not outvoted, and sound is 1 if one of those is not early either.
+	// inStep counts those of them that are not outvoted, and sound is 1 if one of those is not early, and has not jumped.
 	inStep, sound int
 }
 
@@ -20,6 +21,12 @@ type tally struct {
 }
 
 func (v *Vote) tally(ballots []*Ballot, block uint64) (t tally) {
+	fewest := uint64(math.MaxUint64)
+	for _, b := range ballots {
+		if ids, known := v.idsBefore(b, block); known && b.Counts() {
+			fewest = min(fewest, ids)
+		}
+	}
 	for _, b := range ballots {
 		first, known := v.boundaryIn(b, block)
 		if b.Mute || !known {
@@ -34,7 +41,8 @@ func (v *Vote) tally(ballots []*Ballot, block uint64) (t tally) {
 		}
 		c := &t.claims[at]
 		if c.votes++; !b.Outvoted {
-			if c.inStep++; !b.Early {
+			ids, _ := v.idsBefore(b, block)
+			if c.inStep++; !b.Early && !v.jumped(ids, fewest) {
 				c.sound = 1
 			}
 		}

@@ -26,7 +26,7 @@ type Ballot struct {
 	Mute bool
 	// Early means that its marks are far ahead of the clock, which counts against it in a tie.
 	Early bool
-	// Outvoted means that the readout's ID at the last boundary differs from the one with the most support.
+	// Outvoted means that the readout's ID at the last boundary, or at the end, differs from the one with the most support.
 	Outvoted bool
 }
 
@@ -39,6 +39,7 @@ type Vote struct {
 	// Boundaries is the first IDs of the blocks so far. Once ended, the last entry is the end.
 	Boundaries []uint64
 	largest    uint64 // the most IDs in a block
+	widest     uint64 // the same by any one readout that counts, since a tie goes to a counter that lags
 	// The events before BeamNs are those below NextID.
 	NextID uint64
 	BeamNs int64
@@ -70,7 +71,7 @@ func (v *Vote) Count(ballots []*Ballot) {
 	if front != nil && v.leapsTo(front.NextID) {
 		front = median(ballots)
 	}
-	if front == nil {
+	if front == nil || v.refuted(front, ballots) {
 		return
 	}
 	// No ID is taken that may lie beyond the next boundary.
@@ -111,6 +112,11 @@ func (v *Vote) decide(ballots []*Ballot) bool {
 	}
 	if v.begin(t.claims[0].first); len(t.claims) > 1 {
 		v.findOutvoted(ballots)
+	}
+	for _, b := range ballots {
+		if ids, known := v.idsBefore(b, v.Wanted()); known && b.Counts() {
+			v.widest = max(v.widest, ids)
+		}
 	}
 	return true
 }
@@ -157,10 +163,12 @@ func median(ballots []*Ballot) *Ballot {
 	if len(live) == 0 {
 		return seconded(ballots)
 	}
-	slices.SortFunc(live, func(a, b *Ballot) int {
-		return cmp.Or(cmp.Compare(a.NextID, b.NextID), cmp.Compare(a.BeamNs, b.BeamNs))
-	})
+	slices.SortFunc(live, byMark)
 	return live[(len(live)-1)/2]
+}
+
+func byMark(a, b *Ballot) int {
+	return cmp.Or(cmp.Compare(a.NextID, b.NextID), cmp.Compare(a.BeamNs, b.BeamNs))
 }
 
 func (b *Ballot) after(o *Ballot) bool {
@@ -195,6 +203,7 @@ func (v *Vote) End(ballots []*Ballot) (consistent bool) {
 	}
 	if !v.Ended { // the last boundary may outvote a readout too
 		v.findOutvoted(ballots)
+		v.outvoteEnds(ballots)
 		nextID, _ = endOf(ballots)
 	}
 	// A boundary stands even if one readout alone has marked it, since the ledger may have the block before.

@@ -164,6 +164,8 @@ type BlockReport struct {
 	Late Late `json:"late,omitzero"`
 	// Skipped is the readouts that events are being built without.
 	Skipped []int `json:"skipped,omitempty"`
+	// Outvoted comes with the end. It is the readouts whose own ends were outvoted.
+	Outvoted []int `json:"outvoted,omitempty"`
 }
 
 // MaxBlockCuts is how many new blocks the ledger takes from one report.

@@ -47,6 +47,8 @@ type LateFill struct {
 	End    uint64 `json:"end"`
 	// AtBoundary means that the last of those blocks has its full length.
 	AtBoundary bool `json:"at_boundary,omitempty"`
+	// Outvoted is the readouts whose own ends were outvoted. Their IDs from End on belong to no collision.
+	Outvoted []int `json:"outvoted,omitempty"`
 	// Every ID below Released has a result on two stores.
 	Released uint64 `json:"released"`
 }

@@ -152,3 +152,21 @@ func TestAFeederWaitsForMemoryThatAReadStillHolds(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogWithAllMarksBehindLosesNothingOnALaneThatIsNew(t *testing.T) {
+	const events, bytes = 3 * perBlock, 64 << 10
+	withMemory(t, 3<<20, func(p *piped) {
+		must(t, p.Mark(0, 0, nil, nil)) // as an earlier process did
+		p.server.Take(nil, nil)
+		p.stopAt(0)
+		c, sent := p.connect(hello2(0, 0, 0, 1)), make(chan error, 1)
+		go func() {
+			_, err := c.conn.Write(slices.Concat(p.heavy(0, events, 4, bytes),
+				mark2(3, nsOf(perBlock), perBlock), mark2(3, nsOf(2*perBlock), 2*perBlock), mark2(3, nsOf(events), events)))
+			sent <- err
+		}()
+		p.runFor(5 * time.Second)
+		p.wantRecords(events, bytes, 4)
+		must(t, <-sent)
+	})
+}

@@ -5,8 +5,12 @@ import (
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
-// maxIDJump bounds how far any ID may lie beyond the last mark.
-const maxIDJump = 1 << 32
+const (
+	// maxIDJump bounds how far any ID may lie beyond the last mark.
+	maxIDJump = 1 << 32
+	// maxUnsent bounds the IDs without any data that a connection's last mark is believed to cover.
+	maxUnsent = 1 << 10
+)
 
 // checker checks the order of what one connection sends of a run. It does no I/O.
 //
@@ -20,20 +24,20 @@ type checker struct {
 	resumed eventindex.Head
 	// shared is set if the connection is one of several lanes, and returns the ID after the highest that any has sent.
 	shared func() uint64
-	filled uint64 // the ID after the highest sent
-	leapNs int64  // how far a mark's time may lie beyond both the last mark's and the clock without being doubted
+	filled mark  // just after the highest event sent, by that event's own time
+	leapNs int64 // how far a mark's time may lie beyond both the last mark's and the clock without being doubted
 
 	// owedNs is the last boundary whose mark went back below the head, and so was not taken.
 	owedNs int64
 
 	doubted     *mark
-	filledThen  uint64
+	filledThen  mark
 	accept      func(from eventindex.Head, m mark) error
 	onWrongMark func()
 }
 
-// events checks events from first up to end, and reports whether any is new.
-func (c *checker) events(first, end uint64) (fresh bool, err error) {
+// events checks events from first up to end, of which the last is said to be at lastNs, and reports whether any is new.
+func (c *checker) events(first, end uint64, lastNs int64) (fresh bool, err error) {
 	if end <= c.resumed.NextID || c.resumed.Ended {
 		return false, nil
 	}
@@ -51,7 +55,9 @@ func (c *checker) events(first, end uint64) (fresh bool, err error) {
 	case first-head.NextID >= maxIDJump:
 		return false, board.Refuse(board.CodeLimit, "fragment of event %d: more than 2^32 beyond the last mark's ID, %d", first, head.NextID)
 	}
-	c.filled = max(c.filled, end)
+	if end > c.filled.id {
+		c.filled = mark{beamNs: lastNs + 1, id: end}
+	}
 	return true, nil
 }
 
@@ -63,9 +69,8 @@ func (c *checker) mark(m mark) error {
 	if c.resumed.Started && m.beamNs < c.resumed.BeamNs && !m.end {
 		return c.checkRepeat(m)
 	}
-	if d := c.doubted; d != nil && d.early && m.beamNs < d.beamNs { // it was no boundary, so this mark does all that it would have
-		c.doubted = nil
-		c.onWrongMark()
+	if d := c.doubted; d != nil && d.early && m.beamNs < d.beamNs {
+		c.leaveOut()
 	}
 	if err := c.settle(m.id); err != nil {
 		return err
@@ -78,8 +83,8 @@ func (c *checker) mark(m mark) error {
 		return board.Refuse(board.CodeOrder, "%v", err)
 	}
 	m.early = m.early && m.beamNs-head.BeamNs > c.leapNs && m.beamNs != c.marks.NextBoundaryNs()
-	if head.Started && !m.end && (m.early || m.id > max(c.filled, head.NextID) && (c.shared == nil || m.id > c.shared())) {
-		c.doubted, c.filledThen = &m, max(c.filled, head.NextID)
+	if head.Started && !m.end && (m.early || m.id > max(c.filled.id, head.NextID) && (c.shared == nil || m.id > c.shared())) {
+		c.doubted, c.filledThen = &m, c.filled
 		return nil
 	}
 	return c.pass(m)
@@ -111,14 +116,40 @@ func (c *checker) settle(laterID uint64) error {
 	if m == nil {
 		return nil
 	}
+	if laterID < m.id && m.early {
+		c.leaveOut()
+		return nil
+	}
 	if c.doubted = nil; laterID < m.id {
 		if c.shared == nil {
-			laterID = min(c.filledThen, laterID)
+			laterID = min(c.filledThen.id, laterID)
 		}
 		m.id = max(laterID, c.marks.Head.NextID)
 		c.onWrongMark()
 	}
 	return c.pass(*m)
+}
+
+// leaveOut drops an early mark that has proved wrong. It was no boundary, so the next mark does all that it would have.
+func (c *checker) leaveOut() {
+	c.doubted = nil
+	c.onWrongMark()
+}
+
+// breakOff settles the mark that is in doubt when the connection ends. Nothing can now confirm one that leaps inside a
+// block, and its feeder may never be back. So it counts as far as the events sent before it bear it out.
+func (c *checker) breakOff() error {
+	m, head, sent := c.doubted, c.marks.Head, c.filledThen
+	if m == nil || !m.early && (m.beamNs == c.marks.NextBoundaryNs() || m.id-max(sent.id, head.NextID) <= maxUnsent) {
+		return c.settle(board.MaxID)
+	}
+	if c.doubted = nil; m.id < sent.id { // the time of its own last event is not known
+		sent = mark{id: m.id}
+	}
+	if sent.beamNs = max(sent.beamNs, head.BeamNs+1); sent.id <= head.NextID || sent.beamNs > m.beamNs { // a ring may have been read past the mark
+		return nil
+	}
+	return c.pass(sent)
 }
 
 func (c *checker) pass(m mark) error {

@@ -104,14 +104,15 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		return joined, displaced
 	}
 	joined = &lane{Hello: h, from: board.MaxID, late: m.short}
+	m.unmark(joined)
 	m.lanes = append(m.lanes, joined)
 	slices.SortStableFunc(m.lanes, func(a, b *lane) int { return cmp.Compare(a.FirstBoard, b.FirstBoard) })
 	m.short = m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards
 	return joined, displaced
 }
 
-// unmark takes back a lane's marks beyond the head. A feeder that sends again may deal its packets to other lanes than
-// before, so they no longer say that the lane has had all of its share.
+// unmark puts a lane's last mark at the head, from where its feeder goes on. A feeder that sends again may deal its packets
+// to other lanes than before, so marks beyond the head no longer say that the lane has had all of its share.
 func (m *merger) unmark(l *lane) {
 	if l.marks, l.last = nil, nil; m.head.Started {
 		l.last = &mark{beamNs: m.head.BeamNs, id: m.head.NextID}

@@ -56,6 +56,7 @@ func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 			return &lane{}, marks, false
 		}
 	}
+	rejoins := f.hello.Lanes > 1 && slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return l.Hello == f.hello && l.last != nil })
 	l, displaced := r.merger.join(f.hello)
 	for _, old := range append(displaced, l) {
 		if other := r.feeders[old]; other != nil {
@@ -63,7 +64,6 @@ func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 		}
 		delete(r.feeders, old)
 	}
-	rejoins := l.Lanes > 1 && l.last != nil
 	for _, sibling := range r.merger.lanes {
 		if rejoins && sibling.FirstBoard == l.FirstBoard && r.feeders[sibling] == nil {
 			r.merger.unmark(sibling)

@@ -164,7 +164,7 @@ func (f *session) leave() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, st := range f.streams {
-		_ = st.checker.settle(board.MaxID) // the connection is ending anyway
+		_ = st.checker.breakOff() // the connection is ending anyway
 		st.shelf.clear()
 		st.run.leave(st.lane, f)
 	}

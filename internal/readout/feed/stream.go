@@ -138,7 +138,7 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 			p.lease.Unpin()
 		}
 	}
-	if st.checker.filled < below {
+	if st.checker.filled.id < below {
 		f.ring.starve(time.Now().Add(-st.run.buffer.Lag(beamNs)), st.run.buffer.Depth()/2)
 	}
 }
@@ -146,7 +146,7 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 // check checks a packet's place in its run, and reports whether it has anything new.
 func (f *session) check(h *board.PacketHead) (st *stream, fresh bool, err error) {
 	if st = f.streamOfPacket(h); st != nil {
-		fresh, err = st.checker.events(h.First, h.End)
+		fresh, err = st.checker.events(h.First, h.End, h.LastNs)
 	}
 	return st, fresh, err
 }
@@ -275,13 +275,19 @@ func (st *stream) place(p board.Packet, write func(data []byte) error) (placed b
 		return false, err
 	}
 	// A part of a packet ends sooner than its head says, and a mark that is implied after it must have the true time.
-	if bytes-int(p.Offsets[p.Len()-1]) >= event.MinFragmentBytes {
-		if stated := int64(le.Uint64(p.Data[bytes-event.TailBytes+8:])); stated >= p.FirstNs {
-			p.LastNs = min(p.LastNs, stated)
-		}
+	if stated := statedNs(p.Data[p.Offsets[p.Len()-1]:]); stated >= p.FirstNs {
+		p.LastNs = min(p.LastNs, stated)
 	}
 	st.add(p, lease)
 	return true, nil
+}
+
+// statedNs is the beam time in the tail of the last of some fragments, unverified, or -1 if there is none.
+func statedNs(fragments []byte) int64 {
+	if len(fragments) < event.MinFragmentBytes {
+		return -1
+	}
+	return int64(le.Uint64(fragments[len(fragments)-event.TailBytes+8:]))
 }
 
 // covered takes packets that have waited outside the inbox for a mark. They may exceed the inbox, so each is marked before

@@ -80,7 +80,7 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 	if st == nil {
 		return nil
 	}
-	if fresh, err := st.checker.events(id, id+1); !fresh {
+	if fresh, err := st.checker.events(id, id+1, statedNs(body[version1IDBytes:])); !fresh {
 		return err
 	}
 	return v.sorter.fragment(id, body[version1IDBytes:], bytes)

@@ -72,11 +72,11 @@ func (f *Follower) maskedAstray(late *api.LateFill) bool {
 	return false
 }
 
-// ranAhead reports whether the readout's event counter was past a fill's end at the fill's last boundary, or before. The
-// counter is then wrong, and its IDs belong to no collision.
+// ranAhead reports whether the readout's event counter was past a fill's end at the fill's last boundary or before, or
+// was outvoted at that end. The counter is then wrong, and its IDs belong to no collision.
 func (f *Follower) ranAhead(late *api.LateFill) bool {
-	if late.Blocks == 0 {
-		return false
+	if outvoted := slices.Contains(late.Outvoted, f.Self.Index); outvoted || late.Blocks == 0 {
+		return outvoted
 	}
 	last := late.Blocks - 1
 	if late.AtBoundary {

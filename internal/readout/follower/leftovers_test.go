@@ -49,3 +49,15 @@ func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadoutWhoseEndWasOutvotedLeavesNothingToBuild(t *testing.T) {
+	for outvoted := range 2 {
+		run := api.Run{Number: 2, Start: time.Now(), Block: time.Second}
+		f := New(run.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
+		f.Obey(api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
+		f.Obey(api.Orders{Version: 2, Run: &run, Late: []api.LateFill{{OpenRun: api.OpenRun{Run: run}, Blocks: 1, End: 10, Released: 10, Outvoted: []int{outvoted}}}})
+		if state, _ := f.State(); len(state.Fills) != outvoted {
+			t.Errorf("readout %d was outvoted, and readout 0 holds %+v", outvoted, state.Fills)
+		}
+	}
+}
