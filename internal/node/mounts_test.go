@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,5 +80,41 @@ func TestAFoldersMountPointIsFoundThroughLinks(t *testing.T) {
 	got := []string{points.under(filepath.Join(link, "store-0")), points.under(point), points.under(point + "2")}
 	if want := []string{point, point, "/"}; !slices.Equal(got, want) {
 		t.Errorf("the mount points are %q, want %q", got, want)
+	}
+}
+
+func TestAStoreWithNoNoteDoesNotStartWhereTheMachineIsMeantToMountADisk(t *testing.T) {
+	s, n, point := storeOnADisk(t, "var/kestrel")
+	if os.RemoveAll(point) != nil || os.Remove(mountNotes(s, n)[1]) != nil {
+		t.Fatal("cannot take the disk away")
+	}
+	defer func(was string) { fileSystemTable = was }(fileSystemTable)
+	fileSystemTable = filepath.Join(t.TempDir(), "fstab")
+	others := "/dev/sda1 / ext4\n/dev/sda2 none swap\n/dev/sdc " + point + "2 xfs\n#/dev/sdb " + point + " xfs\n\n"
+	if err := errors.Join(ensureFile(fileSystemTable, others), checkMounted(s, n, mountPoints{"/"})); err != nil {
+		t.Errorf("with no disk listed there: %v", err)
+	}
+	if err := errors.Join(ensureFile(fileSystemTable, others+"/dev/sdb\t"+point+"/ xfs nofail\n"), checkMounted(s, n, mountPoints{"/", point})); err != nil {
+		t.Errorf("with the disk mounted: %v", err)
+	}
+	if env, err := Start(s, n); err == nil {
+		t.Errorf("it starts: %v", env.Close())
+	} else if !strings.Contains(err.Error(), fileSystemTable) {
+		t.Error(err)
+	}
+}
+
+func TestFilesThatWereMovedOffADiskDoNotPassForALaterOne(t *testing.T) {
+	s, n, point := storeOnADisk(t, "var/kestrel/store-0")
+	mark := filepath.Join(point, mountedMark)
+	if err := noteMount(s, n, mountPoints{"/"}); err != nil {
+		t.Fatal(err)
+	}
+	covered, err := os.ReadFile(mark)
+	if err := errors.Join(err, noteMount(s, n, mountPoints{"/", point}), ensureFile(mark, string(covered))); err != nil {
+		t.Fatal(err)
+	}
+	if checkMounted(s, n, mountPoints{"/"}) == nil {
+		t.Error("it starts on the files that the disk had covered")
 	}
 }

@@ -27,6 +27,7 @@ type Env struct {
 	Dir  string // the node's own folder, which exists
 	// FormerDir is the folder that a readout at this address had under another number, if no other has taken it.
 	FormerDir   string
+	Mount       api.Mount // of a store's folder, at its start
 	Credentials *credentials.Set
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
@@ -103,7 +104,7 @@ func Start(s *site.Site, n site.Node) (_ Env, err error) {
 }
 
 // enterFolder makes the node's folder. A store takes it only with its disk mounted, and keeps others out until it leaves.
-func (e Env) enterFolder() (leave func(), _ error) {
+func (e *Env) enterFolder() (leave func(), _ error) {
 	var points mountPoints
 	if e.Node.Role == site.Store {
 		var err error
@@ -126,6 +127,7 @@ func (e Env) enterFolder() (leave func(), _ error) {
 		return nil, fmt.Errorf("folder of %s: %w", e.Node.Name(), err)
 	}
 	if points != nil {
+		e.Mount = points.mountOf(e.Dir)
 		if err := noteMount(e.Site, e.Node, points); err != nil { // credentials may well be read-only
 			e.Log.Info("cannot note in every place where the store's disk is mounted", "error", err)
 		}

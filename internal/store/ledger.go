@@ -47,7 +47,7 @@ func (s *Store) reportToLedger(ctx context.Context) {
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
-	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
+	request.Mount, request.Mirror, request.Manifests = s.Mount, s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
 		s.Renumber(*orders.Renumber)
@@ -69,6 +69,10 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 
 // ledger is the ID of the ledger that the disk belongs to, if any.
 func (s *Store) ledger() string { return *s.ledgerID.Load() }
+
+// unvetted reports whether the folder is empty, and the ledger has yet to agree that no disk is missing from it.
+// Whatever the store took until then could be hidden when that disk is mounted.
+func (s *Store) unvetted() bool { return s.ledger() == "" && s.Mount.MayBeBare() }
 
 // belongTo ties the store to the first ledger that answers, and refuses any other.
 func (s *Store) belongTo(ledger string) error {

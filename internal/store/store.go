@@ -42,7 +42,7 @@ func Run(ctx context.Context, env node.Env) error {
 	peers := storeclient.New(storeclient.ForCopies(env))
 	defer peers.Close()
 	s, err := Open(Config{
-		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), BufferBytes: env.Site.BufferBytes,
+		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), Mount: env.Mount, BufferBytes: env.Site.BufferBytes,
 		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
 		Renumber: env.Renumber, Dismissed: sync.OnceFunc(env.GiveWay),
 	})
@@ -51,10 +51,23 @@ func Run(ctx context.Context, env node.Env) error {
 	}
 	beating := s.Clock.Group()
 	defer beating.Wait()
-	beating.Go(func() { env.Heartbeats(ctx, s.Ready, nil, func(beat *api.Heartbeat) { beat.Ledger = s.ledger() }) })
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	beating.Go(func() {
+		env.Heartbeats(ctx, s.Ready, nil, func(beat *api.Heartbeat) {
+			if beat.Ledger = s.ledger(); s.unvetted() && env.Remounted() {
+				stop(errRemounted)
+			}
+		})
+	})
 	s.Serve(ctx, data, env.Credentials.Admitting(users))
+	if errors.Is(context.Cause(ctx), errRemounted) {
+		return errRemounted
+	}
 	return nil
 }
+
+var errRemounted = errors.New("a disk has been mounted over the store's empty folder; start the store again")
 
 // Ledger is the part of control that a store talks to.
 type Ledger interface {
@@ -66,6 +79,7 @@ type Config struct {
 	Node        site.Node
 	Boot        uint64
 	FS          disk.FS
+	Mount       api.Mount
 	BufferBytes int64
 	Ledger      Ledger
 	Peers       *storeclient.Client // for copies

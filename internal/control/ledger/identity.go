@@ -202,6 +202,8 @@ type whereabouts struct {
 	Left site.Node `json:"left,omitzero"`
 	// MovedAt is the last commit before it first called from there. Only the disk that moved knows of a later one.
 	MovedAt mirrorwire.Position `json:"moved_at,omitzero"`
+	// MountedAt is the mount point of its disk. Earlier releases recorded none.
+	MountedAt string `json:"mounted_at,omitempty"`
 }
 
 // checkDisk decides whether a disk may be the store of its number, if that has last run at another address. The machine

@@ -162,6 +162,7 @@ func (mb *membership) checkStanding(m *member, to api.Standing) error {
 func (mb *membership) applyStanding(st *store) {
 	if st.Standing == api.Absent {
 		mb.allClear.noteLoss(st)
+		mb.members.giveUpMount(st)
 	}
 	st.Emptied, st.refusing = false, 0
 	mb.members.unsettle(st)

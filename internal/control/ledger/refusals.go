@@ -19,14 +19,19 @@ type refusal struct {
 	name    string // that it gave
 	cause   error
 	foreign bool // it holds the data of another ledger
-	at      time.Time
+	// unmounted means that its disk may be missing.
+	unmounted bool
+	at        time.Time
 }
 
 // identify returns the store that a report comes from, or refuses it.
 func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 	ms, node := mb.members, sync.Node
 	if err := mb.checkLedger(node, sync.Ledger); err != nil {
-		return nil, mb.refuse(node, err, true)
+		return nil, mb.refuse(node, refusal{cause: err, foreign: true})
+	}
+	if err := ms.checkMount(sync); err != nil {
+		return nil, mb.refuse(node, refusal{cause: err, unmounted: true})
 	}
 	err := cmp.Or(ms.checkMachine(node), ms.checkDisk(sync))
 	if err == nil {
@@ -36,14 +41,15 @@ func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 	if errors.Is(err, api.ErrNotReady) {
 		return nil, err
 	} else if err != nil {
-		return nil, mb.refuse(node, err, false)
+		return nil, mb.refuse(node, refusal{cause: err})
 	}
 	st := ms.byName[node.Name()].store
 	if st.Node.Rack != node.Rack && !node.RackByTurn {
-		return nil, mb.refuse(node, api.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
-			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack), false)
+		return nil, mb.refuse(node, refusal{cause: api.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
+			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack)})
 	}
 	mb.noteRan(st)
+	ms.noteMount(st, sync.Mount)
 	if delete(ms.strangers, node.DataAddr()); st.refusal != nil {
 		st.refusal = nil
 		mb.orders.revise()
@@ -74,24 +80,25 @@ func (ms *members) checkMachine(node site.Node) error {
 }
 
 // refuse records a refusal, and returns its cause. The member at that address is evidently not running.
-func (mb *membership) refuse(node site.Node, cause error, foreign bool) error {
-	ms, r := mb.members, &refusal{node.Name(), cause, foreign, mb.now}
+func (mb *membership) refuse(node site.Node, r refusal) error {
+	r.name, r.at = node.Name(), mb.now
+	ms := mb.members
 	st := ms.storeFor(node)
 	if st == nil {
 		maps.DeleteFunc(ms.strangers, func(_ string, old *refusal) bool { return mb.now.Sub(old.at) > SilentAfter })
 		if ms.strangers == nil {
 			ms.strangers = map[string]*refusal{}
 		}
-		ms.strangers[node.DataAddr()] = r
-		return cause
+		ms.strangers[node.DataAddr()] = &r
+		return r.cause
 	}
 	first := st.refusal == nil
-	if st.refusal = r; first {
+	if st.refusal = &r; first {
 		st.heard = time.Time{}
 		mb.noticeSilence()
 		mb.orders.revise()
 	}
-	return cause
+	return r.cause
 }
 
 // storeFor returns the member that is expected at a store's address, or nil.

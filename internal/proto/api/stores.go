@@ -53,6 +53,7 @@ type StoreSync struct {
 	// in which case it learns that it is stale.
 	Ledger string `json:"ledger"`
 	Room   Room   `json:"room"`
+	Mount  Mount  `json:"mount,omitzero"`
 
 	Mirror    mirrorwire.Report `json:"mirror,omitzero"`
 	Manifests []Manifest        `json:"manifests,omitempty"` // answers the last reply's ReadManifests
@@ -77,6 +78,15 @@ type StoreSync struct {
 	// read all its sealed segments since that number first arrived.
 	Scrubbed uint64 `json:"scrubbed,omitempty"`
 }
+
+// Mount says where a store's folder is. It is zero if the store cannot tell.
+type Mount struct {
+	Folder string `json:"folder"` // an absolute path without links
+	Point  string `json:"point"`  // where the file system that has the folder is mounted
+}
+
+// MayBeBare reports whether the folder could lie under the mount point of a disk that is missing.
+func (m Mount) MayBeBare() bool { return m.Point != m.Folder }
 
 // Room is a store's space.
 type Room struct {
