@@ -63,6 +63,9 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 			cmd.PrintErrf("%s has %d segments left to move\n", name, left)
 		}
 		if left > 0 && wait.stuck(left+status.Storage.Unchecked, time.Now()) {
+			if !status.Nodes[at].Alive {
+				return true, fmt.Errorf("%s is silent, and may hold data that is still needed. Bring it back, or if its machine is dead, use `kestrel node absent %[1]s`", name)
+			}
 			return true, fmt.Errorf("%s must stay on, since its data is not moving: %s. It stays retired, and this command can be given again", name, repairObstacle(status))
 		}
 		return left == 0, nil

@@ -17,5 +17,5 @@ The fourth tester of the operator's tools found the later edit (`old_address_is_
 
 **Cost.** That refusal, also for a new store in a folder that two hosts share. Making its folder lets it start.
 
-**Not covered.** If the empty machine calls from the old address first, it is the store's replacement, as the manual promises. The real disk is then refused, and its data counts as lost until the other is stopped.
+**Not covered.** If the empty machine calls from the old address before control has [the new entry](an-empty-machine-at-the-old-address.md), it is the store's replacement, as the manual promises. The real disk is then refused, and its data counts as lost until the other is stopped.
 `node_mismatch` now says which to stop (`TestTheOperatorIsToldWhichOfTwoDisksStartedEmpty`).

@@ -5,7 +5,7 @@ The testers of the stores and of the operator's tools left these by reading. Tho
 | Lead | Outcome |
 |---|---|
 | A repeated `block close` ends the block's doubt, and lets it be freed | A retry of the same command is now obeyed once, like other commands; it has no test of its own. A second command is the manual's way to give that word, and the history says so. Nothing is freed without `transfer --free`, and a result that returns later is kept |
-| A silent store is retired although it holds a segment that the ledger keeps | Reproduced and fixed: it is held back like a live one (`TestASilentStoreWithAKeptSegmentIsNotReportedEmpty`). Kept segments have no record, so a leader that has never heard the store does not know of them |
+| A silent store is retired although it holds a segment that the ledger keeps | Reproduced and fixed: it is held back like a live one (`TestASilentStoreWithAKeptSegmentIsNotReportedEmpty`). For a new leader it was [fixed later](a-new-leader-retires-a-keeper.md) |
 | Blocks in doubt are estimated by the clock | Not tried. It needs stores of two racks lost, and feeders or control's clock off by over a second |
 | A store in an old mirror is excused as silent | [Fixed earlier](an-old-mirror-excuses-silent-stores.md) |
 | `node absent` on a stale ledger | `old_mirror_and_write_off.py` shows that it changes nothing |

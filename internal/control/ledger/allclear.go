@@ -191,13 +191,17 @@ func (ac *allClear) unswept() (count int) {
 // noteEmptied records which retired stores can be switched off. Such a store takes no more writes and has offered all
 // its segments, and each of those is on two racks without it. For one that cannot seal, the sweep has found the
 // other copies instead. A silent one may still take parcels from farm nodes that control cannot hear either, so it must
-// wait until every ID is claimed. The ledger knows nothing of what a returning store holds until it has said so.
+// wait until every ID is claimed, and no losing segment that it may have is needed. The ledger knows nothing of what a returning store holds until it has said so.
 func (ac *allClear) noteEmptied() {
 	for _, st := range ac.members.stores {
+		if ac.commits.established() {
+			ac.noteKeeper(st)
+		}
 		if st.Standing != api.Retired || st.Emptied || st.segments() > 0 {
 			continue
 		}
-		drained := !st.live && ac.fills.allClaimed() || st.live && st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried
+		needless := ac.fills.allClaimed() && !st.Keeps && (len(ac.segments.gone) == 0 || ac.members.unused(st))
+		drained := !st.live && needless || st.live && st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried
 		swept := ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index)
 		if drained && !ac.claims.deletions.keepsOn(st) && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
 			st.Emptied = true

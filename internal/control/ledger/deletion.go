@@ -178,7 +178,7 @@ func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
 	case dl.leases.byNumber[id.Name] != nil:
 		return false
 	case id.Name > dl.serial || id.Kind == segment.Manifest && dl.mayBeOfLostCommits(id):
-		dl.keep(id, func() bool { return true }) // it may belong to commits that this ledger has lost
+		dl.keep(id, func() bool { return true }, st) // it may belong to commits that this ledger has lost
 		return true
 	case id.Kind == segment.Manifest:
 	case !o.Described:

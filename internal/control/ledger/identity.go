@@ -230,6 +230,22 @@ func (ms *members) checkDisk(sync api.StoreSync) error {
 	return nil
 }
 
+// checkReplacement refuses an empty disk the number of a store that may have moved to a new entry of the site file.
+// A number that has been given cannot be taken back, since the records of copies use it.
+func (ms *members) checkReplacement(sync api.StoreSync) error {
+	st := ms.storeFor(sync.Node)
+	if sync.Ledger != "" || st == nil || st.RanAt == "" || st.Untied || st.Standing == api.Absent || st.Emptied {
+		return nil
+	}
+	for _, entry := range ms.stores {
+		if entry.listed && entry.Standing == api.Present && ms.unused(entry) {
+			return api.ErrConflict.With("%s has an empty disk, and its old one may have moved to %s, where no store has run yet. "+
+				"Start the store there. If that must wait, write it off for now: `kestrel node absent %s`", st.Node.Name(), entry.Node.DataAddr(), entry.Node.Name())
+		}
+	}
+	return nil
+}
+
 // noteRan records the address from which a store's call has been accepted.
 func (mb *membership) noteRan(st *store) {
 	mb.members.noteListed(st)

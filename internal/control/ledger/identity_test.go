@@ -257,8 +257,9 @@ func TestWritersAreToldOfANewStoreOnlyOnceItHasCalled(t *testing.T) {
 func TestTheOperatorIsToldWhichOfTwoDisksStartedEmpty(t *testing.T) {
 	r := newRig(t, 1)
 	r.placeStores("a b c d e f")
-	r.relist(site.Store, "a b c d e f moved")
 	r.disks[1].wipe()
+	r.pass(time.Second)
+	r.relist(site.Store, "a b c d e f moved")
 	r.pass(2 * SilentAfter)
 	_, err := r.StoreSync(api.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "moved", Port: 1}, Ledger: "test", Boot: 99}, r.clock)
 	if err == nil || !strings.Contains(err.Error(), "at b:1 has started with an empty or old disk") {

@@ -67,6 +67,18 @@ func (dl *deletions) keepsOn(st *store) bool {
 	return false
 }
 
+// noteKeeper records whether a store holds a kept segment. A new leader learns of those only from the store's offers.
+func (ac *allClear) noteKeeper(st *store) {
+	switch keeps := ac.claims.deletions.keepsOn(st); {
+	case keeps == st.Keeps:
+	case keeps || st.offered != 0 && len(st.unknown) == 0:
+		st.Keeps = keeps
+		ac.members.save(st.member)
+	case ac.rounds.asked == 0:
+		ac.rounds.ask()
+	}
+}
+
 // reviewKept sends the kept segments that are no longer needed, and the destroyed ones, through the usual checks for deletion.
 func (dl *deletions) reviewKept() {
 	if dl.now.Sub(dl.keptReviewed) < reviewKeptEvery {

@@ -46,6 +46,8 @@ type memberRecord struct {
 	LostFrom uint32 `json:"lost_from,omitempty"`
 	Silent   bool   `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
 	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
+	// Keeps means that it holds a kept segment, of which the ledger has no other record.
+	Keeps bool `json:"keeps,omitempty"`
 	whereabouts
 }
 

@@ -5,34 +5,45 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
 
-func TestAnEmptyMachineAtAMovedStoresOldAddressDoesNotKeepItOut(t *testing.T) {
-	refusal := func(emptyCallsFirst bool) error {
-		r := newRig(t, 1)
-		r.placeStores("a b c d e f")
-		r.park(span(0, 100), 0, 1)
-		r.pass(time.Second)
-		moved := r.disks[1]
-		moved.silent = true
-		r.relist(site.Store, "a b c d e f moved")
-		if r.pass(2 * SilentAfter); emptyCallsFirst {
-			r.startEmpty(1, "b")
+// relistedWithANewEntry has store 1 stop, and the site file gain an entry. An empty disk then calls from the store's address.
+func relistedWithANewEntry(t *testing.T) *rig {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.park(span(0, 100), 0, 1)
+	r.pass(time.Second)
+	r.disks[1].silent = true
+	r.relist(site.Store, "a b c d e f new")
+	r.pass(2 * SilentAfter)
+	for range 2 {
+		if _, err := r.StoreSync(api.StoreSync{Node: r.disks[1].node, Boot: 98}, r.clock); !errors.Is(err, api.ErrConflict) {
+			t.Fatalf("the empty disk is told %v", err)
 		}
 		r.pass(time.Minute)
-		moved.node.Host = "moved"
-		_, err := r.StoreSync(api.StoreSync{Node: moved.node, Ledger: moved.next.Ledger, Boot: 99, Mirror: moved.replica.Report()}, r.clock)
-		return err
 	}
-	if err := refusal(false); err != nil {
-		t.Fatalf("with nothing at its old address, the store is told %v", err)
+	return r
+}
+
+func TestAnEmptyMachineAtAMovedStoresOldAddressDoesNotKeepItOut(t *testing.T) {
+	r := relistedWithANewEntry(t)
+	r.disks[1].node.Host = "new"
+	r.disks[1].restart()
+	if r.pass(time.Second); r.startEmpty(1, "b") != 6 || len(r.Orders().Stores) != 7 {
+		t.Errorf("the stores that take writes are %v", r.Orders().Stores)
 	}
-	err := refusal(true)
-	if err != nil && !errors.Is(err, api.ErrConflict) {
-		t.Fatal(err)
+}
+
+func TestAnEmptyDiskReplacesAStoreOnceNoNewEntryCanBringIt(t *testing.T) {
+	for name, settle := range map[string]func(*rig){
+		"the new store calls": func(r *rig) { r.startEmpty(6, "new") },
+		"it is written off":   func(r *rig) { r.stand("store-6", api.Absent) },
+	} {
+		r := relistedWithANewEntry(t)
+		if settle(r); r.startEmpty(1, "b") != 1 {
+			t.Errorf("%s, and the empty disk is not store-1", name)
+		}
 	}
-	openbug.Expect(t, err != nil, "the empty machine counts as its replacement, and the disk with the data is refused")
 }

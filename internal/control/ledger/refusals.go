@@ -33,7 +33,7 @@ func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 	if err := ms.checkMount(sync); err != nil {
 		return nil, mb.refuse(node, refusal{cause: err, unmounted: true})
 	}
-	err := cmp.Or(ms.checkMachine(node), ms.checkDisk(sync))
+	err := cmp.Or(ms.checkMachine(node), ms.checkDisk(sync), ms.checkReplacement(sync))
 	if err == nil {
 		mb.followDisk(node)
 		err = mb.Join(node, mb.now)
