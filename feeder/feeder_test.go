@@ -273,3 +273,34 @@ func TestOneMarkWhoseTimeJumpsAheadCostsOnlyItself(t *testing.T) {
 		}
 	})
 }
+
+func TestATimeThatIsALittleTooLateCostsOnlyItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		wrong func(r *rig)
+		came  ids.Set
+	}{
+		"an event's": {func(r *rig) { r.must(r.Event(104, 47*ms, nil, nil)) }, ids.Set{{First: 100, End: 104}, {First: 105, End: 108}}},
+		"an event's, before a mark": {func(r *rig) {
+			r.must(r.Event(104, 47*ms, nil, nil))
+			r.must(r.Mark(14*ms, 105))
+		}, ids.Set{{First: 100, End: 104}, {First: 105, End: 108}}},
+		"a mark's": {func(r *rig) {
+			r.must(r.Mark(19*ms, 104))
+			r.write(104, 105)
+		}, ids.Set{{First: 100, End: 108}}},
+	} {
+		withRig(t, func(r *rig) {
+			r.write(100, 104)
+			c.wrong(r)
+			r.write(105, 108)
+			r.must(r.Mark(25*ms, 108))
+			var came ids.Set
+			for _, p := range r.Got().Packets {
+				came.Add(p.Range)
+			}
+			if !slices.Equal(came, c.came) || !slices.Equal(r.boundaries, []uint64{100, 103, 107}) {
+				t.Errorf("%s: %v came, and the blocks begin at %v", name, came, r.boundaries)
+			}
+		})
+	}
+}

@@ -1,33 +1,49 @@
 package feeder
 
 import (
-	"bytes"
 	"log/slog"
 	"time"
 )
 
-// leapNs is how far an event's beam time may lie ahead of both the clock and the last event without being doubted.
+// leapNs is how far a beam time may lie ahead of both the clock and the last event without being taken for a jump.
 const leapNs = int64(50 * time.Millisecond)
 
-// doubted is an event whose ID or beam time jumps ahead. If that were one bad word, and it were written, all later events
+// doubted is the newest event. If one bad word had put its ID or beam time ahead, and it were written, later events
 // would go back. So it waits for the next event or mark to show whether it is right.
 type doubted struct {
+	waiting bool
+	// steady means that it waits, and that neither its ID nor its time jumps. Only a later event can then show it wrong.
+	steady   bool
 	id       uint64
 	beamNs   int64
-	payloads [][]byte
+	payloads [][]byte // in data
+	data     []byte
 }
 
-func (r *Run) jumps(id uint64, beamNs int64) bool {
-	return id != r.nextID || r.leaps(beamNs)
+// reachedID is the lowest ID that the next event or mark may have.
+func (r *Run) reachedID() uint64 {
+	if r.doubted.steady {
+		return r.nextID + 1
+	}
+	return r.nextID
 }
 
 func (r *Run) leaps(beamNs int64) bool {
 	return beamNs-leapNs > max(r.eventNs, r.newest.ns) && beamNs-leapNs > r.Now()
 }
 
-// hold keeps a mark whose time jumps ahead until the next event or mark. The events before it are marked meanwhile.
-func (r *Run) hold(m mark) {
-	if r.held = &m; r.eventNs >= max(r.newest.ns, 0) {
+// premature reports whether a mark is to wait for the next event or mark, since its time may be too late. That costs no
+// time inside a block. One that begins a block, or ends the run, waits only if it jumps.
+func (r *Run) premature(beamNs int64) bool {
+	if beamNs < r.nextBoundaryNs() && beamNs > max(r.eventNs+1, r.newest.ns) && beamNs > r.Now() && beamNs < r.LengthNs() {
+		return true
+	}
+	return r.leaps(beamNs) && beamNs%int64(r.Block) != 0
+}
+
+// markWritten marks the events that are written, while what follows them waits.
+func (r *Run) markWritten() {
+	if r.eventNs >= max(r.newest.ns, 0) {
 		r.mark(r.eventNs+1, r.nextID)
 	}
 }
@@ -46,19 +62,27 @@ func (r *Run) release(beamNs int64) {
 }
 
 func (r *Run) doubt(id uint64, beamNs int64, payloads [][]byte) {
-	r.doubted = &doubted{id: id, beamNs: beamNs}
+	d := &r.doubted
+	*d = doubted{waiting: true, steady: id == r.nextID && !r.leaps(beamNs), id: id, beamNs: beamNs, payloads: d.payloads[:0], data: d.data[:0]}
 	for _, payload := range payloads {
-		r.doubted.payloads = append(r.doubted.payloads, bytes.Clone(payload))
+		if at := len(d.data); len(payload) > 0 {
+			d.data = append(d.data, payload...)
+			payload = d.data[at:]
+		}
+		d.payloads = append(d.payloads, payload)
+	}
+	if beamNs > r.eventNs && beamNs >= r.newest.ns+int64(markEvery) {
+		r.markWritten()
 	}
 }
 
 // settle writes the doubted event if the given ID and time follow it, and otherwise leaves it out.
 func (r *Run) settle(id uint64, beamNs int64) {
-	d := r.doubted
-	if d == nil {
+	d := &r.doubted
+	if !d.waiting {
 		return
 	}
-	if r.doubted = nil; id > d.id && beamNs >= d.beamNs {
+	if d.waiting, d.steady = false, false; id > d.id && beamNs >= d.beamNs {
 		r.event(d.id, d.beamNs, d.payloads)
 	} else {
 		slog.Warn("left out an event whose ID or beam time jumped ahead", "id", d.id, "beam_ns", d.beamNs)
@@ -68,7 +92,7 @@ func (r *Run) settle(id uint64, beamNs int64) {
 // retract corrects the newest mark if it passed over id, and nothing has followed it. The readout doubts such a mark
 // too, and corrects it in the same way if it has been sent.
 func (r *Run) retract(id uint64) {
-	if r.leap.End != r.nextID || id < r.leap.First || id >= r.leap.End {
+	if r.leap.End != r.reachedID() || id < r.leap.First || id >= r.leap.End {
 		return
 	}
 	slog.Warn("corrected a mark whose ID jumped ahead", "id", r.leap.End, "beam_ns", r.newest.ns)

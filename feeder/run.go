@@ -45,7 +45,7 @@ type Run struct {
 	nextID   uint64   // after the newest event or mark
 	eventNs  int64    // of the newest event
 	dropped  uint64
-	doubted  *doubted  // or nil
+	doubted  doubted
 	held     *mark     // or nil
 	leap     ids.Range // the IDs that the newest mark passed over
 	staged   struct {  // the events that Event has yet to put into a packet
@@ -143,7 +143,7 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 //
 // Event marks every few milliseconds and at each block's boundary. Call Mark when no event has come for as long.
 // After an error the event is left out, and the run can go on. An event that is too large is no error:
-// the readout makes it dead time, and raises an alarm that names the limit. An event whose ID or time jumps ahead is
+// the readout makes it dead time, and raises an alarm that names the limit. An event is
 // written only if the next event or mark follows it, and is otherwise left out with a line in the log.
 func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
 	if r.release(beamNs); len(payloads) == r.feeder.Boards && beamNs >= r.newest.ns {
@@ -152,14 +152,11 @@ func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
 	switch {
 	case len(payloads) != r.feeder.Boards:
 		return fmt.Errorf("feeder: event %d has %d payloads, for %d boards", id, len(payloads), r.feeder.Boards)
-	case id < r.nextID || beamNs < max(r.eventNs, r.newest.ns, 0):
-		return fmt.Errorf("feeder: event %d at %d ns goes back: the run has reached ID %d and %d ns", id, beamNs, r.nextID, max(r.eventNs, r.newest.ns, 0))
+	case id < r.reachedID() || beamNs < max(r.eventNs, r.newest.ns, 0):
+		return fmt.Errorf("feeder: event %d at %d ns goes back: the run has reached ID %d and %d ns", id, beamNs, r.reachedID(), max(r.eventNs, r.newest.ns, 0))
 	}
-	if r.settle(id, beamNs); r.jumps(id, beamNs) {
-		r.doubt(id, beamNs, payloads)
-	} else {
-		r.event(id, beamNs, payloads)
-	}
+	r.settle(id, beamNs)
+	r.doubt(id, beamNs, payloads)
 	return nil
 }
 
@@ -248,17 +245,25 @@ func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r
 // Mark says that every event before a beam time has been written, and that the next will have nextID. Nothing is built until a mark
 // covers it. Any block that has begun since the last mark is taken to begin at nextID. So a program that joins
 // a run late, and knows where the earlier blocks began, should first mark their boundaries.
-// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time jumps ahead
-// of the clock, and is no boundary's, is written only if the next follows it.
+// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead
+// of the clock, and is no boundary's, is written only if the next follows it. One that precedes the newest event is passed over.
 func (r *Run) Mark(beamNs int64, nextID uint64) error {
 	if r.release(beamNs); beamNs > r.newest.ns {
 		r.retract(nextID)
 	}
-	if beamNs <= r.eventNs || beamNs < r.newest.ns || nextID < r.nextID || beamNs == r.newest.ns && nextID != r.newest.id {
-		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.nextID, r.eventNs, r.newest.ns)
+	eventNs := r.eventNs
+	if r.doubted.steady {
+		eventNs = r.doubted.beamNs
 	}
-	if r.settle(nextID, beamNs-1); r.leaps(beamNs) && beamNs%int64(r.Block) != 0 {
-		r.hold(mark{beamNs, nextID})
+	switch {
+	case beamNs <= r.eventNs || beamNs == eventNs || beamNs < r.newest.ns || nextID < r.reachedID() || beamNs == r.newest.ns && nextID != r.newest.id:
+		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.reachedID(), eventNs, r.newest.ns)
+	case beamNs < eventNs: // the next event shows which of the two is wrong
+		return nil
+	}
+	if r.settle(nextID, beamNs-1); r.premature(beamNs) {
+		r.held = &mark{beamNs, nextID}
+		r.markWritten()
 	} else {
 		r.markOver(beamNs, nextID)
 	}

@@ -82,8 +82,8 @@ struct kestrel_feeder {
   struct kestrel_packet staged;
   uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
   char *data;
-  // An event whose ID or time jumps ahead waits here for the next event or mark, which shows whether it is right.
-  struct { int64_t start, beam_ns; uint64_t id; struct iovec *payloads; } doubted;
+  // The newest event waits here for the next event or mark, which shows whether it is right. It is steady if neither its ID nor its time jumps.
+  struct { bool waiting, steady; int64_t start, beam_ns; uint64_t id; struct iovec *payloads; } doubted;
 };
 
 static inline void kestrel_check(bool good, const char *what) {
@@ -112,6 +112,7 @@ static inline struct kestrel_feeder *kestrel_open(void) {
   struct kestrel_feeder *f = calloc(1, sizeof *f);
   kestrel_check(f && (f->data = malloc(KESTREL_MAX_EVENT_BYTES)), "memory");
   f->first_board = kestrel_setting("KESTREL_FIRST_BOARD"), f->boards = kestrel_setting("KESTREL_BOARDS");
+  kestrel_check((f->doubted.payloads = malloc(f->boards * sizeof *f->doubted.payloads + KESTREL_MAX_EVENT_BYTES)) != NULL, "memory");
   f->patience_s = 10, f->run_patience_s = 1860, f->link = -1, f->seen = kestrel_clock(CLOCK_MONOTONIC);
   uint64_t size = kestrel_setting("KESTREL_RING_BYTES") / 8 * 8;
   f->file = memfd_create("ring", MFD_CLOEXEC);
@@ -216,10 +217,18 @@ static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_
 
 // kestrel_settle writes the doubted event if the given ID and time follow it, and otherwise leaves it out.
 static inline void kestrel_settle(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns) {
-  if (!f->doubted.payloads) return;
-  if (f->doubted.start == r->start && id > f->doubted.id && beam_ns >= f->doubted.beam_ns) kestrel_write_event(f, r, f->doubted.id, f->doubted.beam_ns, f->doubted.payloads);
+  if (!f->doubted.waiting || f->doubted.start != r->start) return;
+  if (id > f->doubted.id && beam_ns >= f->doubted.beam_ns) kestrel_write_event(f, r, f->doubted.id, f->doubted.beam_ns, f->doubted.payloads);
   else fprintf(stderr, "event %ju is left out: its ID or time jumped ahead\n", (uintmax_t)f->doubted.id);
-  free(f->doubted.payloads), f->doubted.payloads = NULL;
+  f->doubted.waiting = f->doubted.steady = false;
+}
+
+// kestrel_steady reports whether a steady event of this run is waiting. Its ID is taken, and only a later event can show it wrong.
+static inline bool kestrel_steady(const struct kestrel_feeder *f, const struct kestrel_run *r) { return f->doubted.steady && f->doubted.start == r->start; }
+
+// kestrel_mark_written marks the events that are written, while what follows them waits.
+static inline void kestrel_mark_written(struct kestrel_feeder *f, struct kestrel_run *r) {
+  if (r->event_ns >= 0 && r->event_ns >= r->marked_ns) kestrel_write_mark(f, r, r->event_ns + 1, r->next_id);
 }
 
 // kestrel_retract corrects the newest mark if it passed over id, and nothing has followed it. The readout does the same if it has been sent.
@@ -250,15 +259,18 @@ static inline void kestrel_release(struct kestrel_feeder *f, struct kestrel_run 
 
 // kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
 // mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
-// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time jumps ahead of
-// the clock, and is neither a boundary's nor the run's end, is written only if the next follows it.
+// A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead of
+// the clock, and is neither a boundary's nor the run's end, is written only if the next follows it. One that precedes the newest event is passed over.
 static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
   kestrel_release(f, r, beam_ns);
-  if (beam_ns > r->marked_ns) kestrel_retract(r, next_id);
-  if (!kestrel_mark_follows(r, beam_ns, next_id)) return false;
+  bool steady = kestrel_steady(f, r);
+  if (beam_ns > r->marked_ns && !steady) kestrel_retract(r, next_id);
+  if (!kestrel_mark_follows(r, beam_ns, next_id) || (steady && (next_id == r->next_id || beam_ns == f->doubted.beam_ns))) return false;
+  if (steady && beam_ns < f->doubted.beam_ns && beam_ns != r->length_ns) return true; // the next event shows which of the two is wrong
   kestrel_settle(f, r, next_id, beam_ns - 1);
-  if (!kestrel_leaps(r, beam_ns) || beam_ns % r->block_ns == 0 || beam_ns == r->length_ns) return kestrel_mark_over(f, r, beam_ns, next_id), true;
-  if (r->event_ns >= 0 && r->event_ns >= r->marked_ns) kestrel_write_mark(f, r, r->event_ns + 1, r->next_id);
+  bool ahead = beam_ns < (int64_t)r->blocks * r->block_ns && beam_ns > r->event_ns + 1 && beam_ns > r->marked_ns && beam_ns > kestrel_now(r);
+  if (!(ahead || kestrel_leaps(r, beam_ns)) || beam_ns % r->block_ns == 0 || beam_ns == r->length_ns) return kestrel_mark_over(f, r, beam_ns, next_id), true;
+  kestrel_mark_written(f, r);
   r->held_ns = beam_ns, r->held_id = next_id;
   return true;
 }
@@ -266,22 +278,22 @@ static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r,
 // kestrel_event writes one collision: a payload for each board, in order. One with a NULL base is a board that has sent nothing.
 // It marks every few milliseconds and at each block's boundary; call kestrel_mark when no event has come for as long.
 // It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
-// An event whose ID or time jumps ahead is written only if the next event or mark follows it.
+// An event is written only if the next event or mark follows it.
 static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
   kestrel_release(f, r, beam_ns);
-  if (beam_ns >= r->marked_ns) kestrel_retract(r, id);
-  if (id < r->next_id || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
+  if (beam_ns >= r->marked_ns && !kestrel_steady(f, r)) kestrel_retract(r, id);
+  if (id < r->next_id + kestrel_steady(f, r) || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
   kestrel_settle(f, r, id, beam_ns);
-  bool follows = id == r->next_id && !kestrel_leaps(r, beam_ns);
-  if (follows || kestrel_bytes(f, payloads) > KESTREL_MAX_EVENT_BYTES) return kestrel_write_event(f, r, id, beam_ns, payloads);
-  struct iovec *copies = malloc(f->boards * sizeof *copies + kestrel_bytes(f, payloads));
-  kestrel_check(copies != NULL, "memory");
+  if (kestrel_bytes(f, payloads) > KESTREL_MAX_EVENT_BYTES) return kestrel_write_event(f, r, id, beam_ns, payloads);
+  struct iovec *copies = f->doubted.payloads;
   char *to = (char *)(copies + f->boards);
   for (int b = 0; b < f->boards; b++) {
     copies[b] = (struct iovec){payloads[b].iov_base ? to : NULL, payloads[b].iov_len};
     if (payloads[b].iov_base) to = mempcpy(to, payloads[b].iov_base, payloads[b].iov_len);
   }
-  f->doubted.start = r->start, f->doubted.id = id, f->doubted.beam_ns = beam_ns, f->doubted.payloads = copies;
+  f->doubted.start = r->start, f->doubted.id = id, f->doubted.beam_ns = beam_ns;
+  f->doubted.waiting = true, f->doubted.steady = id == r->next_id && !kestrel_leaps(r, beam_ns);
+  if (beam_ns > r->event_ns && beam_ns >= r->marked_ns + KESTREL_MARK_NS) kestrel_mark_written(f, r);
   return true;
 }
 

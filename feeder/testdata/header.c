@@ -42,6 +42,13 @@ int main(int argc, char **argv) {
     if (!written || r->marked_id != 8 || !kestrel_event(f, r, 8, 3, &payload) || r->blocks != 1) return 1;
     return !kestrel_mark(f, r, 4 | INT64_C(1) << 40, 9) || !kestrel_event(f, r, 9, 5 | INT64_C(1) << 40, &payload) || r->blocks != 1100;
   }
+  if (argc > 1 && strcmp(argv[1], "little") == 0) { // an event's time, and then a mark's, is 34 ms too late
+    struct iovec payload = {"payload", 8};
+    r->began = kestrel_clock(CLOCK_MONOTONIC) + INT64_C(3600000000000);
+    bool written = kestrel_mark(f, r, 0, 7) && kestrel_event(f, r, 7, 1 | 1 << 25, &payload) && kestrel_mark(f, r, 2, 8) && kestrel_event(f, r, 8, 2, &payload);
+    written = written && kestrel_mark(f, r, 3 | 1 << 25, 9) && kestrel_event(f, r, 9, 3, &payload);
+    return !written || !kestrel_mark(f, r, 4, 10) || r->marked_id != 10;
+  }
   if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
     f->run_count = 0;
     kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});
