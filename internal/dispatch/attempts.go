@@ -74,7 +74,7 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 	for _, m := range r.Menus {
 		d.menus[m.Menu] = m
 	}
-	fillIsFresh := r.BufferFill == 1
+	fillIsFresh := r.BufferFill == 1 || r.Recent != Rung{} // a recent slice was written for the last dispatcher
 	for _, result := range r.Results {
 		if a := d.attempts[result.Attempt]; a != nil && a.builder == b {
 			d.finish(now, a, result)

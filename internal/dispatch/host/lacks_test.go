@@ -112,3 +112,23 @@ func TestAHostThatMostOfTheFarmCannotReachGivesWayToAReadout(t *testing.T) {
 	}
 	r.finish(1)
 }
+
+func TestAHostLeavesTheDutyWithAReadoutWhileMuchOfTheFarmIsDown(t *testing.T) {
+	r := newHostedRig(t)
+	r.kill(firstHost)
+	r.kill(secondHost)
+	r.machines[0].Farm = farmOf(6)
+	r.run(time.Second)
+	r.wantDispatchers(0)
+	r.start(secondHost)
+	r.machines[secondHost].Farm = farmOf(6)
+	for range 30 * time.Second / dispatch.TickEvery {
+		if r.run(dispatch.TickEvery); r.machines[secondHost].Dispatching() {
+			t.Fatal("the host took a duty that it could not keep")
+		}
+	}
+	r.machines[0].Farm, r.machines[secondHost].Farm = farmOf(1), farmOf(1)
+	r.run(2 * time.Second)
+	r.wantDispatchers(secondHost)
+	r.finish(1)
+}

@@ -12,8 +12,8 @@
 //   - A dispatcher yields when the answers name a better one.
 //
 // A dispatcher that works is not replaced by one that is merely earlier in line, since every handover costs
-// residence. The exceptions are that a host takes the duty back from a readout, and that a watcher takes it from a
-// dispatcher that cannot reach a readout, much of the farm or control, if the watcher can.
+// residence. The exceptions are that a host takes the duty back from a readout that has the farm, and that a watcher takes
+// it from a dispatcher that cannot reach a readout, much of the farm or control, if the watcher can.
 //
 // The package has no I/O and no clock.
 package succession
@@ -202,7 +202,10 @@ func (t *Turn) satisfied(now time.Time) bool {
 	if t.rival.Standing < wire.Behind {
 		return !t.Watches() && t.rival.Place < t.place
 	}
-	replaceable := t.rival.Standing == wire.Behind || t.self.Farm && !t.rival.Farm || t.reach.wider(now)
+	// While part of the farm is away a readout outranks a host, which would only lose the duty again. If those builders
+	// are merely cut off from the readout, they ask for the host.
+	outranks := t.self.Farm && !t.rival.Farm && !t.rival.Lacks.Farm
+	replaceable := t.rival.Standing == wire.Behind || outranks || t.reach.wider(now)
 	return !replaceable || !t.mayChallenge(now)
 }
 

@@ -1,0 +1,21 @@
+package dispatch
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func TestADispatcherThatTakesOverUnderOverloadParksNothingInAFullBuffer(t *testing.T) {
+	for _, overloaded := range []bool{false, true} {
+		b := newBench(1)
+		b.fill, b.stalled[b.all[0]] = 0.9, true
+		b.Report(0, b.all[0], wire.Report{Credit: timing.Depth, BufferFill: b.fill, Recent: Rung{Early: overloaded}})
+		b.run(100 * ms)
+		// Without a recent slice, the builder's figure may be from before a pause in the beam.
+		if parks := b.given[0].ParkAfter > 0; parks == overloaded {
+			t.Errorf("overloaded: %v; the first slice parks after %v", overloaded, b.given[0].ParkAfter)
+		}
+	}
+}
