@@ -13,8 +13,6 @@ import (
 	"maps"
 	"slices"
 
-	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -65,8 +63,7 @@ func (e Entry) outlives(b api.Block) bool {
 	return e.File != "" && len(b.Gone) > 0 && (e.State == api.Complete || e.Saved > b.Counts.Saved)
 }
 
-// errGarbled marks a damaged manifest. It can safely be written afresh, since every file is then copied or verified
-// again.
+// errGarbled marks a manifest that cannot be parsed.
 var errGarbled = errors.New("is damaged")
 
 // errAltered marks a manifest that can be parsed, and has changed since it was written.
@@ -114,31 +111,18 @@ func readManifest(ctx context.Context, from destination.Destination) (Manifest, 
 }
 
 // earlierManifest returns what an earlier transfer of the run wrote, which is empty if there was none or it is garbled.
-func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, garbled, err error) {
-	if m, err = readManifest(ctx, t.to); errors.Is(err, errAltered) {
-		garbled, err = err, t.checkMendable(ctx, err)
+func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, damage, err error) {
+	if m, err = readManifest(ctx, t.to); errors.Is(err, errAltered) || errors.Is(err, errGarbled) {
+		damage, err = err, t.checkMendable(ctx, err)
 	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case damage == nil && errors.Is(err, fs.ErrNotExist):
 		return m, nil, nil
-	case errors.Is(err, errGarbled):
-		return m, err, nil
+	case errors.Is(damage, errGarbled):
 	case err == nil && (m.Run.Number != t.run.Number || !m.Run.Start.Equal(t.run.Start)):
 		err = fmt.Errorf("%s in %s is of another site's run %d; choose another destination", destination.ManifestName, t.to.URL(), m.Run.Number)
 	}
-	return m, garbled, err
-}
-
-// checkMendable fails unless every entry of an altered manifest can be made again from the ledger.
-// The entry of a block that has lost events is all that says what its file holds.
-func (t *transfer) checkMendable(ctx context.Context, altered error) error {
-	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: t.run.Blocks}}, func(b api.Block) error {
-		if len(b.Gone) == 0 {
-			return nil
-		}
-		return fmt.Errorf("%w, and the stores have lost events of block %d, so its entry cannot be checked; "+
-			"restore the manifest, or correct it by hand and remove its checksum", altered, b.Block)
-	})
+	return m, damage, err
 }
 
 // manifest describes the folder as it is now. The caller holds t.mu.

@@ -196,12 +196,9 @@ func openRun(url string, run uint32) (destination.Destination, error) {
 
 // resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
 func (t *transfer) resume(ctx context.Context) error {
-	earlier, garbled, err := t.earlierManifest(ctx) // again, now that nobody else can write it
+	earlier, damage, err := t.earlierManifest(ctx) // again, now that nobody else can write it
 	if err != nil {
 		return err
-	}
-	if garbled != nil {
-		t.Notice("%v; writing it afresh", garbled)
 	}
 	maps.Copy(t.menus, earlier.Menus)
 	for _, e := range earlier.Blocks {
@@ -209,6 +206,11 @@ func (t *transfer) resume(ctx context.Context) error {
 	}
 	for _, e := range earlier.Withdrawn {
 		t.withdrawn[e.Block] = e
+	}
+	if damage != nil {
+		if err := t.mend(ctx, damage); err != nil {
+			return err
+		}
 	}
 	_, err = t.pass(ctx, func(b api.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
 	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
