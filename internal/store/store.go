@@ -43,7 +43,7 @@ func Run(ctx context.Context, env node.Env) error {
 	defer peers.Close()
 	s, err := Open(Config{
 		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), Mount: env.Mount, BufferBytes: env.Site.BufferBytes,
-		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
+		RepairShare: repairShare(env.Site.Of(site.Store), env.Node.Rack), Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
 		Renumber: env.Renumber, Dismissed: sync.OnceFunc(env.GiveWay),
 	})
 	if err != nil {
@@ -81,6 +81,7 @@ type Config struct {
 	FS          disk.FS
 	Mount       api.Mount
 	BufferBytes int64
+	RepairShare float64 // of the buffer, which the disk must hold beside it
 	Ledger      Ledger
 	Peers       *storeclient.Client // for copies
 	Metrics     *telemetry.Set
@@ -123,6 +124,9 @@ func Open(c Config) (*Store, error) {
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
 	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, Store: c.Node.Index, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {
 		return nil, err
+	}
+	if c.RepairShare > 0 {
+		s.files.LeaveRoomForRepair(c.RepairShare)
 	}
 	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)

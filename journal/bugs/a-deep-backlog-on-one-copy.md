@@ -13,4 +13,18 @@ If no disk has that room, stage two takes the segment ahead of all others, which
 **Tests.** `repairroom_test.go`, `TestACopyBesideTheBufferTakesNoneOfItsRoom`, and the script `deep_backlog_stays_on_one_copy.py`.
 
 **Cost.** A store's parked events can exceed `buffer_bytes`. A store's report and a copy's order each have one more field.
-On disks with no room beyond the buffer, and with stage two on hold, the second copy waits for the end of the beam: no place is left that is not the beam's.
+
+## Disks with no room beside the buffer
+
+There the copies still waited for stage two. With `SHORT=1` the script lost 80,468 parked events.
+
+**Fix.** Once the loss has happened, any room is the beam's, so it is set aside before. A buffer takes only so much of its disk that the store's share of a lost rack fits beside it, and a tenth for results.
+With two racks that is its share of a lost neighbour. The share follows from the site file's stores.
+
+**Test.** `TestEveryDiskHasRoomForItsShareOfALostStoresBacklog`.
+
+**Cost.** With three racks, a disk needs 1.6 times `buffer_bytes` free. One that has just `buffer_bytes` parks 37% less, so prescales and dead time come that much sooner, also with no fault.
+
+**Not chosen.** Letting the copies take the beam's room: one rack's loss would then [cause dead time](repair-and-the-buffers-room.md), and above 65% full they would still not fit.
+
+**Limit.** The room is for one loss, among stores of like size. What does not fit, after a second loss or from a much larger store, goes to stage two first.

@@ -45,5 +45,26 @@ func (s *Files) markBeside(id segment.ID) error {
 func (s *Files) unmarkBeside(id segment.ID) { _ = s.FS.Remove(besidePath(id)) }
 
 // besideLeft is the bytes that further copies may take beside the buffer. Together they get half of what the disk has
-// beyond a full buffer. The rest is for results, without which nothing is freed.
-func (r *room) besideLeft() int64 { return max(0, r.Disk-r.Limit-r.beside) / 2 }
+// beyond a full buffer, or the room that was left for them. The rest is for results, without which nothing is freed.
+func (r *room) besideLeft() int64 {
+	reserved := min(int64(float64(r.capacity())*r.repairShare)-r.beside, r.Disk-max(r.capacity(), r.Used))
+	return max(0, (r.Disk-r.Limit-r.beside)/2, reserved)
+}
+
+// resultsShare is the room, as a share of the buffer, that results keep once repair has used all of its own.
+const resultsShare = 0.1
+
+// LeaveRoomForRepair keeps the buffer so small that the disk can hold the given share of it again, beside it.
+// That room cannot be found later: by then it is the beam's.
+func (s *Files) LeaveRoomForRepair(share float64) {
+	s.room.mu.Lock()
+	s.room.repairShare = share
+	s.room.mu.Unlock()
+	s.measureDisk()
+}
+
+func (r *room) spareForRepair() {
+	if r.repairShare > 0 {
+		r.Spared = max(0, r.Disk-int64(float64(r.Disk+r.beside)/(1+r.repairShare+resultsShare)))
+	}
+}

@@ -13,12 +13,13 @@ const (
 
 // Buffer is the bytes that a store's buffer segments take, and may take.
 type Buffer struct {
-	Limit int64 // as configured
-	Disk  int64 // what the file system could hold of them
-	Used  int64
+	Limit  int64 // as configured
+	Disk   int64 // what the file system could hold of them
+	Used   int64
+	Spared int64 // the part of Disk that is left for repair
 }
 
-func (b Buffer) capacity() int64 { return min(b.Limit, b.Disk) }
+func (b Buffer) capacity() int64 { return min(b.Limit, b.Disk-b.Spared) }
 
 func (b Buffer) left(percent int64) int64 { return max(0, b.capacity()/100*percent-b.Used) }
 

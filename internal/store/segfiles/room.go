@@ -29,8 +29,10 @@ type room struct {
 	Buffer
 	archived int64 // bytes of results and archives
 	beside   int64 // bytes of the buffer segments that lie beside the buffer
-	space    disk.Space
-	growth   growth
+	// repairShare is the room that repair may need beside the buffer, as a share of the buffer.
+	repairShare float64
+	space       disk.Space
+	growth      growth
 
 	failing   bool
 	refusal   error // the last
@@ -116,6 +118,7 @@ func (s *Files) measureDisk() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.space, r.Disk = space, max(0, r.Used+space.FreeBytes-DiskReserveBytes)
+	r.spareForRepair()
 	r.change(0)
 }
 
