@@ -73,6 +73,11 @@ func findNode(s *site.Site, asked site.Node, placed bool) (site.Node, error) {
 			return n, nil
 		}
 	}
+	if !placed {
+		if n, shifted := node.OnThisMachine(s, asked); shifted {
+			return n, nil
+		}
+	}
 	switch n, listed := s.Find(asked.Name()); {
 	case listed && !placed:
 		return n, nil

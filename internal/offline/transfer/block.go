@@ -39,22 +39,20 @@ func (t *transfer) onlyCopy(b api.Block) bool {
 // place makes sure that a closed block's file is at the destination, and has been read back from there.
 func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error) {
 	o.block, o.Entry = b, entryOf(b)
-	if b.Archive == nil {
-		return o, nil
-	}
-	source, earlier := archive.EventSource(b, *b.Archive), t.listed(b.Block)
 	if last := t.lastListed(b.Block); last.outlives(b) {
 		if err := t.verify(ctx, last); !spoiled(err) {
 			o.Entry, o.Resumed = last, true
 			return o, err
 		}
 	}
+	if b.Archive == nil {
+		return o, nil
+	}
+	source, earlier := archive.EventSource(b, *b.Archive), t.listed(b.Block)
 	o.File, o.Bytes = destination.FileName(source.Segment), source.Segment.Bytes
 	switch {
 	case b.Freed != nil:
 		o.SHA256 = b.Freed.SHA256
-	case earlier.File == o.File && len(source.Stores) == 0: // the stores have lost the block since, and the file has not
-		o.Entry = earlier
 	case earlier.File == o.File:
 		o.SHA256 = earlier.SHA256
 	default:
@@ -72,12 +70,16 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 	case o.Resumed:
 	case t.onlyCopy(b):
 		return o, fmt.Errorf("%w, and %w", errLost, err)
-	case len(source.Stores) == 0:
-		o.Entry, o.Destroyed = entryOf(b), true
-		return o, nil
+	case destroyed(b):
+		if o.Entry, o.Resumed, err = t.findUnlisted(ctx, b); !o.Resumed {
+			o.Entry, o.Destroyed = entryOf(b), true
+		}
+		return o, err
 	default:
 		if o.SHA256, err = t.copy(ctx, b, source); err == nil {
 			err = t.verify(ctx, o.Entry)
+		} else if b.Gone.Covers(b.Range()) && errors.Is(err, segment.ErrDamaged) { // it had only dead time
+			o.Entry, o.Destroyed, err = entryOf(b), true, nil
 		}
 	}
 	if t.Free && b.Final() {

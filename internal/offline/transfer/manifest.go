@@ -58,11 +58,6 @@ func entryOf(b api.Block) Entry {
 	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Saved: b.Counts.Saved, Record: &b}
 }
 
-// outlives reports whether the entry's file has what the stores have lost of the block since it was copied.
-func (e Entry) outlives(b api.Block) bool {
-	return e.File != "" && len(b.Gone) > 0 && (e.State == api.Complete || e.Saved > b.Counts.Saved)
-}
-
 // errGarbled marks a manifest that cannot be parsed.
 var errGarbled = errors.New("is damaged")
 

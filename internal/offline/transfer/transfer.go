@@ -197,6 +197,9 @@ func openRun(url string, run uint32) (destination.Destination, error) {
 // resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
 func (t *transfer) resume(ctx context.Context) error {
 	earlier, damage, err := t.earlierManifest(ctx) // again, now that nobody else can write it
+	if err == nil && damage == nil {
+		err = t.checkLedgerKnows(ctx, earlier)
+	}
 	if err != nil {
 		return err
 	}

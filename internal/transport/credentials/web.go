@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -71,9 +72,33 @@ func Renew(dir string, webHosts ...string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		renameio.WriteFile(filepath.Join(dir, authorityFile), rootPEM, 0o600, renameio.WithExistingPermissions()),
-		renameio.WriteFile(filepath.Join(dir, webFile), append(certificate, key...), 0o600))
+	return errors.Join(replace(dir, authorityFile, rootPEM, 0o777), replace(dir, webFile, append(certificate, key...), 0o770))
+}
+
+// replace writes a file that the nodes read, whoever runs the command. It keeps its owner and the allowed part of its
+// mode, and a new one gets those of the nodes' certificate.
+func replace(dir, name string, data []byte, allowed fs.FileMode) error {
+	old, err := os.Stat(filepath.Join(dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		old, err = os.Stat(filepath.Join(dir, Node.file()))
+	}
+	if err != nil {
+		return err
+	}
+	f, err := renameio.NewPendingFile(filepath.Join(dir, name), renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Cleanup() }() // it is left only after another error
+	owner := old.Sys().(*syscall.Stat_t)
+	if f.Chown(int(owner.Uid), int(owner.Gid)) != nil { // only root gives a file away
+		_ = f.Chown(-1, int(owner.Gid)) // and only a member to a group
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Chmod(old.Mode().Perm()&allowed)); err != nil {
+		return err
+	}
+	return f.CloseAtomicallyReplace()
 }
 
 // WebTLS is ServerTLS for the control room. It reads that certificate at each

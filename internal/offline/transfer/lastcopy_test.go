@@ -1,0 +1,97 @@
+package transfer_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// zero destroys a block's archive in place, so that the ledger still names its stores.
+func (r rig) zero(block int) {
+	b := r.Block(block)
+	for which := range b.Archive.Stores {
+		r.must(os.WriteFile(r.Path(block, which), make([]byte, b.Archive.Segment.Bytes), 0o600))
+	}
+	b.State, b.Gone = api.Damaged, ids.Of(b.Range())
+	r.Set(b)
+}
+
+func (r rig) wantReadable(block int, saved uint64) {
+	r.Helper()
+	copied, err := transfer.Open(r.Context(), "file://"+r.to, 1)
+	r.must(err)
+	defer copied.Close()
+	page, err := copied.Ledger.Blocks(r.Context(), api.BlockQuery{Run: 1})
+	r.must(err)
+	if b := page.Blocks[block]; len(b.Gone) > 0 || b.Counts.Saved != saved || len(b.Archive.Stores) == 0 {
+		r.Errorf("the copy has %d of %d saved events, and %v are gone", b.Counts.Saved, saved, b.Gone)
+	}
+}
+
+func TestALedgerThatHasLostBlocksDoesNotRewriteTheirManifest(t *testing.T) {
+	for name, forget := range map[string]func(*api.RunInfo, []api.Block) []api.Block{
+		"fewer blocks": func(run *api.RunInfo, blocks []api.Block) []api.Block { run.Blocks = 1; return blocks[:1] },
+		"other IDs":    func(_ *api.RunInfo, blocks []api.Block) []api.Block { blocks[2].End--; return blocks },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.want(false, 3, 0, 0)
+			before := r.read(r.path("manifest.json"))
+			r.Edit(forget)
+			if r.wantRefused("the ledger has lost"); !bytes.Equal(r.read(r.path("manifest.json")), before) {
+				t.Error("the manifest was written")
+			}
+		})
+	}
+}
+
+func TestACompleteFileIsNotReplacedByDeadTime(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	whole := r.WriteOff(t, 1)
+	b := r.Block(1)
+	b.Gone = nil // a recovered ledger does not know that there were results
+	r.Set(b)
+	r.want(false, 0, 3, 0)
+	r.wantReadable(1, whole.Counts.Saved)
+}
+
+func TestTheFileOfADamagedBlockOutlivesItsArchive(t *testing.T) {
+	r := newRig(t)
+	b := r.Block(1)
+	b.State = api.Damaged
+	r.Set(b)
+	r.want(false, 3, 0, 0)
+	r.zero(1)
+	r.want(false, 0, 3, 0)
+	r.wantReadable(1, b.Counts.Saved)
+}
+
+func TestALastCopyThatNoManifestListsIsListedIfItIsIntact(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	r.spoil(2)
+	before := r.manifest().Blocks[1]
+	r.must(os.Remove(r.path("manifest.json")))
+	r.zero(1)
+	r.zero(2)
+	if got, err := r.transfer(false); err != nil || got.Destroyed.Len() != 1 || !got.Destroyed.Has(2) {
+		t.Fatalf("%+v, %v", got, err)
+	}
+	r.wantReadable(1, before.Saved)
+	if e := r.manifest().Blocks[1]; e.State != before.State || e.SHA256 != before.SHA256 {
+		t.Errorf("the entry was %+v, and is %+v", before, e)
+	}
+}
+
+func TestAnArchiveThatIsDestroyedInPlaceDoesNotFailATransfer(t *testing.T) {
+	r := newRig(t)
+	r.zero(0)
+	if got, err := r.transfer(true); err != nil || got.Freed != 2 || !got.Destroyed.Has(0) {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
