@@ -105,17 +105,21 @@ func (b *bucket) readLock(ctx context.Context) (h holder, etag string, err error
 	return h, etag, err
 }
 
-// writeLock writes the lock unless it has changed from the given version.
-func (b *bucket) writeLock(ctx context.Context, h holder, etag string) error {
-	var options minio.PutObjectOptions
+// ifStill makes a write depend on a file's version, which is empty if there is no file.
+func ifStill(etag string) (options minio.PutObjectOptions) {
 	if etag == "" {
 		options.SetMatchETagExcept("*")
 	} else {
 		options.SetMatchETag(etag)
 	}
+	return options
+}
+
+// writeLock writes the lock unless it has changed from the given version.
+func (b *bucket) writeLock(ctx context.Context, h holder, etag string) error {
 	text, err := json.Marshal(h)
 	if err == nil {
-		err = b.put(ctx, lockName, Bytes(text), options)
+		err = b.put(ctx, lockName, Bytes(text), ifStill(etag))
 	}
 	if answer, ok := errors.AsType[minio.ErrorResponse](err); ok && slices.Contains([]int{http.StatusPreconditionFailed, http.StatusConflict}, answer.StatusCode) {
 		return holder{}.busy(b.place())
@@ -155,9 +159,19 @@ func (w *bucketWriter) Unlock() {
 	_ = w.replaceLock(ctx, holder{}) // otherwise the lease runs out
 }
 
+// Put writes the manifest only over the version that it finds, since a request that was given up may still arrive after
+// later ones. Any other name has the same content each time.
 func (w *bucketWriter) Put(ctx context.Context, name string, content func(io.Writer) error) error {
+	var options minio.PutObjectOptions
+	if name == ManifestName {
+		found, err := w.client.StatObject(ctx, w.name, w.key(name), uncached())
+		if err = w.explain(name, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		options = ifStill(found.ETag)
+	}
 	if err := w.Held(ctx); err != nil {
 		return err
 	}
-	return w.put(ctx, name, content, minio.PutObjectOptions{})
+	return w.put(ctx, name, content, options)
 }

@@ -125,7 +125,7 @@ func (e *exporter) exportAll(ctx context.Context) error {
 func newExporter(c Config) *exporter {
 	return &exporter{
 		Config: c, wanted: ids.Of(c.Blocks), result: Result{Failures: Failures{}}, menus: map[string]*indexedMenu{},
-		holdings: holdings{files: map[uint64]*exported{}, revisions: map[uint64]string{}},
+		holdings: holdings{files: map[uint64]*exported{}, revisions: map[uint64]revision{}},
 	}
 }
 

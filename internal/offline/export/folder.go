@@ -87,6 +87,8 @@ type exported struct {
 	joined bool
 	narrow bool // it lacked columns when it was found
 	aside  bool // it was found outdated, and its paths end in asideSuffix
+	// had is the revisions of an outdated file's blocks, unless it is damaged.
+	had []revision
 }
 
 // freeSuffix returns an ending with which none of the paths is taken.

@@ -3,7 +3,7 @@ package export
 // A closed block can change: a store that was written off returns with its results, or a whole result beats a provisional one.
 // Every such change shows in the block's counts, which its file records. So a file is current exactly if it is intact and
 // has the ledger's counts. Any other is moved aside before its blocks are written again, so that no event is ever in the
-// folder twice. It is deleted only once they have been, since it may be the last copy of some events.
+// folder twice. It is deleted only once they have been, and with no less, since it may be the last copy of some events.
 
 import (
 	"bufio"
@@ -27,28 +27,36 @@ import (
 // holdings describes the files that the folder has of the run. The sets and keys are block numbers.
 type holdings struct {
 	files      map[uint64]*exported
-	there      ids.Set           // the blocks of those files
-	revisions  map[uint64]string // of the blocks as they were exported
-	unsettled  ids.Set           // exported blocks of which the ledger may have another revision
-	lacking    ids.Set           // blocks of which the stores have lost some results
-	narrow     ids.Set           // blocks whose files are current, but lack columns
-	passedOver ids.Set           // those of them that could not be written again
+	there      ids.Set             // the blocks of those files
+	revisions  map[uint64]revision // of the blocks as they were exported
+	unsettled  ids.Set             // exported blocks of which the ledger may have another revision
+	lacking    ids.Set             // blocks of which the stores have lost some results
+	narrow     ids.Set             // blocks whose files are current, but lack columns
+	passedOver ids.Set             // those of them that could not be written again
 	aside      []*exported
 	strangers  bool // the files may be another cluster's
 }
 
-// revision identifies the results of a closed block, given as the counts of each of its settings.
-func revision(state api.BlockState, shares []api.Share) string {
+// revision identifies the results of a closed block.
+type revision struct {
+	text           string
+	decided, saved uint64
+}
+
+// revisionOf takes the counts of each of a block's settings.
+func revisionOf(state api.BlockState, shares []api.Share) (r revision) {
 	var parts []string
 	for _, s := range shares {
+		r.decided, r.saved = r.decided+s.Counts.Rejected+s.Counts.Saved, r.saved+s.Counts.Saved
 		parts = append(parts, fmt.Sprintf("%#v %d %d %d %d", s.Setting, s.Counts.Rejected, s.Counts.Saved, s.Counts.Incomplete, s.Counts.Debug))
 	}
 	slices.Sort(parts)
-	return fmt.Sprint(state, parts)
+	r.text = fmt.Sprint(state, parts)
+	return r
 }
 
 // recordedRevision is the revision of a block that a file describes with a summary of each setting.
-func recordedRevision(summaries ...archive.Summary) string {
+func recordedRevision(summaries ...archive.Summary) revision {
 	var shares []api.Share
 	for _, s := range summaries {
 		if len(s.Shares) > 0 {
@@ -59,12 +67,12 @@ func recordedRevision(summaries ...archive.Summary) string {
 			Counts:  parcel.Counts{Rejected: s.Rejected, Saved: s.Saved, Incomplete: s.Incomplete, Debug: s.Debug},
 		})
 	}
-	return revision(summaries[0].State, shares)
+	return revisionOf(summaries[0].State, shares)
 }
 
 // noteRevision records the state in which a block is being exported.
 func (h *holdings) noteRevision(b api.Block) {
-	h.revisions[b.Block] = revision(b.State, b.EveryShare())
+	h.revisions[b.Block] = revisionOf(b.State, b.EveryShare())
 	h.noteState(b)
 }
 
@@ -109,7 +117,7 @@ func (e *exporter) resume(ctx context.Context, run api.RunInfo) error {
 	for i, f := range files {
 		if f.aside || f.narrow && (e.strangers || len(f.paths) > 1) || uint64(len(recorded[i])) != f.blocks.Len() ||
 			f.blocks.End > run.Blocks && !e.Reader.OfCopy || e.there.Overlaps(f.blocks) {
-			outdated = append(outdated, f)
+			f.had, outdated = recorded[i], append(outdated, f)
 			continue
 		}
 		e.hold(f)
@@ -147,19 +155,19 @@ func (e *exporter) concerning(files []*exported, blocks uint64) []*exported {
 }
 
 // readRevisions returns the revisions of each file's blocks. It returns none for a file that is damaged.
-func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]string, error) {
+func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]revision, error) {
 	sums, err := readChecksums(e.Dir)
 	if err != nil {
 		return nil, err
 	}
-	all := make([][]string, len(files))
+	all := make([][]revision, len(files))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(e.Workers, 1))
 	for i, f := range files {
 		group.Go(func() error {
 			var summaries []archive.Summary
 			for _, path := range f.paths {
-				if f.aside || ctx.Err() != nil {
+				if ctx.Err() != nil {
 					return ctx.Err()
 				}
 				file, err := os.Open(path)
@@ -175,7 +183,7 @@ func (e *exporter) readRevisions(ctx context.Context, files []*exported) ([][]st
 				}
 			}
 			if !f.joined {
-				all[i] = []string{recordedRevision(summaries...)}
+				all[i] = []revision{recordedRevision(summaries...)}
 				return nil
 			}
 			for _, s := range summaries {
@@ -234,7 +242,7 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 			case len(b.Gone) > 0 && e.narrow.Has(b.Block): // a wider file may lack events that this one has
 				outdated = true
 				return e.outdate(f)
-			case destroyed(b) || revision(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
+			case destroyed(b) || revisionOf(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
 				e.noteState(b)
 			case b.State == api.Open && e.Reader.OfCopy:
 			case f != nil:
@@ -261,6 +269,7 @@ func (e *exporter) outdate(f *exported) error {
 	e.narrow.Remove(f.blocks)
 	e.passedOver.Remove(f.blocks)
 	for block := f.blocks.First; block < f.blocks.End; block++ {
+		f.had = append(f.had, e.revisions[block])
 		delete(e.files, block)
 	}
 	return e.setAside(f)
@@ -289,11 +298,21 @@ func (e *exporter) setAside(f *exported) error {
 	return nil
 }
 
+// hasMore reports whether an outdated file has results that the new ones lack. A recovery can lose some without a trace.
+func (h *holdings) hasMore(f *exported) bool {
+	for n, had := range f.had {
+		if has := h.revisions[f.blocks.First+uint64(n)]; had.decided > has.decided || had.saved > has.saved {
+			return true
+		}
+	}
+	return false
+}
+
 // removeReplaced deletes the outdated files whose blocks all have whole new ones, and lists the others in the result.
 func (e *exporter) removeReplaced() error {
 	for _, f := range e.aside {
 		f.paths = slices.DeleteFunc(f.paths, func(path string) bool { return !exists(path) })
-		if !e.there.Covers(f.blocks) || e.lacking.Overlaps(f.blocks) {
+		if !e.there.Covers(f.blocks) || e.lacking.Overlaps(f.blocks) || e.hasMore(f) {
 			e.result.SetAside = append(e.result.SetAside, f.paths...)
 			continue
 		}
