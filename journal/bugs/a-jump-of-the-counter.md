@@ -13,3 +13,5 @@ The skipped IDs were fetched and built one by one, so the fill could not end, an
 **Cost.** Calls carry one more range.
 
 **What did not work.** With slices of the usual 16,384 IDs, a jump of 2^30 would still have taken ten minutes. The fill now ends 2 s after its stop.
+
+**Still open.** If a site's only readout jumps ahead, and its counter is put right later than the next message, nothing is taken until the counter passes the wrong value. No other readout can refute the jump, and it cannot be told from one that stays, so its IDs are soon dead time in blocks that are on record. The true events would need those IDs again in later blocks, and a block's range never changes. `TestEventsAreTakenOnceACounterThatJumpedAheadIsCorrected` shows it.

@@ -11,3 +11,15 @@ Packets that were sent again on another lane were dropped, a restart beside a si
 **Test.** `resend_test.go` in `internal/readout/feed`, and `TestAfterARestartEachRingsEventsAreServedWhateverTheOtherHas`.
 
 **Cost.** None.
+
+## A sibling's connection that is half open
+
+**Found by** the second tester of the feeders, by reading. A lane that was back first and sent at once met its sibling's old marks, so the packets that the feeder now dealt to that sibling were lost.
+
+**Fix.** When a lane connects again, the head waits up to 250 ms for its siblings to do so, unless that would lose events.
+
+**Tests.** `TestALaneThatIsBackFirstDoesNotMeetItsSiblingsOldMarks` and `TestALaneThatIsBackAloneGoesOnWithItsSiblingsMarks`.
+
+**Cost.** Events wait that long when one lane alone connects again. A feeder that deals otherwise and takes longer to connect its other lanes still meets their old marks.
+
+**Not taken.** Forgetting a connected sibling's marks: if it is alive, it never sends its boundaries again.

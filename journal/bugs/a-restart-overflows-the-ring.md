@@ -10,6 +10,7 @@
 
 **Cost.** With a tight ring, a standstill of the farm is spilled after 0.84 s, where it was 1.1 s.
 
-**Still open.** While a slow site goes on releasing, events are spilled at 55%, so a ring that lasts just `readout_buffer` then has room for a restart of about 42%.
+**Still open.** While a slow site goes on releasing, events are spilled at 55%, so a ring that lasts just `readout_buffer` then has room for a restart of about 42%. `TestWhileASiteIsSlowARingKeepsRoomForARestart` shows it.
 
 **What did not work.** Spilling at 43% always. The dispatcher plans by that age, and it then delivered less of what a short readout could give, and failed its own rules. Spilling early without telling it would write every event to disk just before it is fetched.
+Making the default ring 15% longer would mend only that ring, and `up` would then refuse sites that fit their machines today.

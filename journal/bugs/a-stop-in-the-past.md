@@ -13,3 +13,10 @@
 **Cost.** A feeder that lags by a steady few seconds takes as much longer to stop. A feeder that is not connected still has only 5 s after the stop.
 
 **Why those 5 s stay.** A readout cannot tell a feeder that is away from one that has finished without `end`, and the released protocol lets those rely on the stop. A longer wait only moves the edge, and holds up every stop after a feeder's death. Taking the events later would mean opening an ended fill again on all readouts, since the others have let go of their parts. `TestAStopWaitsForAFeederThatIsNotConnected` shows it.
+
+## Two more ways to the same loss
+
+**Found by** reading: the first was a lead of the tester of the feeders.
+
+- Marks that kept pace with the clock, but lagged by over 30 s, counted as slow, so the stop lay in their past. Only marks at under 90% of the clock's pace now do (`TestAStopWaitsForFeedersThatKeepPaceHoweverFarTheyLag`). Such a stop takes as long as the lag.
+- The 5 s counted from the last mark. So a feeder that had been silent for longer, as on a link that is down, lost its backlog in the moment between two connections. They now count only while no feeder is connected (`TestAStopWaitsForAFeederThatConnectsAgainAfterASilence`).

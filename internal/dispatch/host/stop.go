@@ -120,7 +120,7 @@ func (l *lead) reached(now time.Time, t *tracker) (reached time.Duration, known 
 }
 
 // crawls reports whether the feeders are slow by themselves, as in replaying a file, and would hold a stop up for long
-// or for ever. Marks that stand still, gain on the clock or are held back by the site may have a backlog behind them.
+// or for ever. Marks that stand still, keep pace with the clock or are held back by the site may have a backlog behind them.
 func (l *lead) crawls(now time.Time, t *tracker, reached time.Duration) (crawls, sure bool) {
 	asked, v := t.stopping, &t.vote
 	if asked.stalled {
@@ -133,9 +133,9 @@ func (l *lead) crawls(now time.Time, t *tracker, reached time.Duration) (crawls,
 	if asked.watched.IsZero() || waited < max(l.node.Dispatch.Timing.Buffer, 2*l.stuckAfter()) {
 		return false, false
 	}
-	const gaining = 1.1
+	const keepingPace = 0.9
 	speed := float64(reached-asked.reached) / float64(waited)
-	return speed < gaining && (asked.at-reached).Seconds() > speed*crawlPatience.Seconds() && t.released.Covers(asked.marked), true
+	return speed < keepingPace && (asked.at-reached).Seconds() > speed*crawlPatience.Seconds() && t.released.Covers(asked.marked), true
 }
 
 // allWillHear reports whether every readout that events wait for has just answered, or will hear of a stop before it takes another mark.

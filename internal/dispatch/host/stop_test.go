@@ -352,3 +352,32 @@ func TestAHostThatIsPausedAsItAnnouncesAStopCostsNoEvent(t *testing.T) {
 		r.wantAllWhole(1)
 	}
 }
+
+func TestAStopWaitsForFeedersThatKeepPaceHoweverFarTheyLag(t *testing.T) {
+	r := newSite(t, 2, 2)
+	r.startRun()
+	r.machines[0].early, r.machines[1].early = -40*time.Second, -40*time.Second
+	r.run(45 * time.Second)
+	r.stopRun()
+	if r.run(3 * time.Second); r.stopBlock(0) != 46 {
+		t.Errorf("a stop that was asked for at 45 s is set at block %d", r.stopBlock(0))
+	}
+}
+
+func TestAMaskEndsAFillWhoseReadoutDiedAfterItsEnd(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	r.stopRun()
+	for !r.machines[2].runs[1].Ended {
+		r.run(ms)
+	}
+	r.kill(2)
+	if r.run(3 * time.Second); len(r.ledger.Orders().Open) == 0 {
+		t.Fatal("the fill has not waited for the readout")
+	}
+	r.maskReadouts(2)
+	if r.run(3 * time.Second); len(r.ledger.Orders().Open) > 0 {
+		t.Error("the fill has not ended")
+	}
+}

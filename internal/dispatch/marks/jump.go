@@ -17,7 +17,7 @@ func (v *Vote) idsBefore(b *Ballot, block uint64) (ids uint64, known bool) {
 // jumped reports whether one readout has a leap more IDs in a block than another. That tells a counter which has jumped from
 // one beside a counter that lags or stands still. Until some block has had events, nothing does.
 func (v *Vote) jumped(ids, others uint64) bool {
-	return v.largest > 0 && ids > others && ids-others > max(2*v.widest, leastLeap)
+	return v.largest > 0 && ids > others && ids-others > max(2*v.widest, 2*others, leastLeap)
 }
 
 // refuted reports whether the readouts that have ended outvote a mark inside the last block. Such a readout is against

@@ -13,6 +13,9 @@ type counter func(beamNs int64) uint64
 
 func steady(beamNs int64) uint64 { return 10 * uint64(beamNs) }
 
+// ramp is a beam that grows a hundredfold at 500 ns.
+func ramp(beamNs int64) uint64 { return steady(beamNs) + 99*steady(max(beamNs-500, 0)) }
+
 func jumpsAt(atNs int64, by uint64) counter {
 	return func(beamNs int64) uint64 {
 		if beamNs >= atNs {
@@ -40,18 +43,19 @@ func TestAFillEndsWhereTheSoundCountersDo(t *testing.T) {
 		ballots []*Ballot
 		end     uint64
 	}{
-		"a jump, with two readouts":                {[]*Ballot{sound(1000), jumped(1000)}, 10000},
-		"an earlier jump, with two readouts":       {[]*Ballot{sound(1000), jumpsAt(250, jump).endedAt(1000)}, 10000},
-		"a jump, and ends inside":                  {[]*Ballot{sound(950), sound(950), jumped(950)}, 9500},
-		"a small jump, and ends inside":            {[]*Ballot{sound(950), sound(950), jumpsAt(940, 1500).endedAt(950)}, 9500},
-		"a few more events on one readout":         {[]*Ballot{sound(950), sound(950), jumpsAt(940, 4).endedAt(950)}, 9504},
-		"a jump, and two readouts that end inside": {[]*Ballot{sound(950), jumped(950)}, 9500},
-		"a jump, and a slightly later end":         {[]*Ballot{sound(950), sound(951), jumped(955)}, 9510},
-		"two jumps among five":                     {[]*Ballot{sound(950), sound(950), sound(950), jumped(950), jumped(950)}, 9500},
-		"one feeder that goes on":                  {[]*Ballot{sound(910), sound(910), sound(990)}, 9900},
-		"one counter of two that stands":           {[]*Ballot{standsFrom(150).endedAt(1000), sound(1000)}, 10000},
-		"the same, with ends inside":               {[]*Ballot{standsFrom(150).endedAt(950), sound(950)}, 9500},
-		"one counter of two that never moves":      {[]*Ballot{standsFrom(0).endedAt(950), jumped(950)}, 9500 + jump},
+		"a jump, with two readouts":                  {[]*Ballot{sound(1000), jumped(1000)}, 10000},
+		"an earlier jump, with two readouts":         {[]*Ballot{sound(1000), jumpsAt(250, jump).endedAt(1000)}, 10000},
+		"a jump, and ends inside":                    {[]*Ballot{sound(950), sound(950), jumped(950)}, 9500},
+		"a small jump, and ends inside":              {[]*Ballot{sound(950), sound(950), jumpsAt(940, 1500).endedAt(950)}, 9500},
+		"a few more events on one readout":           {[]*Ballot{sound(950), sound(950), jumpsAt(940, 4).endedAt(950)}, 9504},
+		"a jump, and two readouts that end inside":   {[]*Ballot{sound(950), jumped(950)}, 9500},
+		"a jump, and a slightly later end":           {[]*Ballot{sound(950), sound(951), jumped(955)}, 9510},
+		"two jumps among five":                       {[]*Ballot{sound(950), sound(950), sound(950), jumped(950), jumped(950)}, 9500},
+		"one feeder that goes on":                    {[]*Ballot{sound(910), sound(910), sound(990)}, 9900},
+		"one counter of two that stands":             {[]*Ballot{standsFrom(150).endedAt(1000), sound(1000)}, 10000},
+		"the same, with ends inside":                 {[]*Ballot{standsFrom(150).endedAt(950), sound(950)}, 9500},
+		"one counter of two at half speed in a ramp": {[]*Ballot{counter(func(ns int64) uint64 { return ramp(ns) / 2 }).endedAt(950), counter(ramp).endedAt(950)}, ramp(950)},
+		"one counter of two that never moves":        {[]*Ballot{standsFrom(0).endedAt(950), jumped(950)}, 9500 + jump},
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The last readout's end is heard after the others', when it alone is live.

@@ -170,3 +170,18 @@ func TestABacklogWithAllMarksBehindLosesNothingOnALaneThatIsNew(t *testing.T) {
 		must(t, <-sent)
 	})
 }
+
+func TestAPacketThatIsRepeatedInABacklogCostsNoOther(t *testing.T) {
+	const events, bytes = 3 * perBlock, 64 << 10
+	withMemory(t, 3<<20, func(p *piped) {
+		c, sent := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0)), make(chan error, 1)
+		go func() {
+			_, err := c.conn.Write(slices.Concat(p.heavy(0, events, 4, bytes), p.heavy(100, 102, 4, bytes),
+				mark2(3, nsOf(perBlock), perBlock), mark2(3, nsOf(2*perBlock), 2*perBlock), mark2(3, nsOf(events), events)))
+			sent <- err
+		}()
+		p.runFor(5 * time.Second)
+		p.wantRecords(events, bytes, 4)
+		must(t, <-sent)
+	})
+}

@@ -37,6 +37,9 @@ type lane struct {
 	// lost. Events that it skips later found no room in its ring.
 	from uint64
 	late bool // the merger has stopped waiting for this lane
+	// Until awaitedUntil, by the run's time, it may follow a sibling that has connected again. Its connection may be dead
+	// meanwhile, and its marks those of another deal of the packets, so the head stays where it is.
+	awaitedUntil time.Duration
 	// stuck means that its event counter stood still while other lanes had events. Its marks count again once they reach
 	// the head. told means that its feeder has been told so.
 	stuck, told bool

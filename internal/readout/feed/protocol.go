@@ -94,7 +94,7 @@ func (v version2) take(kind uint32, bodyBytes int) error {
 }
 
 func (version2) cover(st *stream, _ eventindex.Head, m mark) error {
-	return st.shelf.cover(m.id, covered{st, m})
+	return st.shelf.cover(st.run.reached(st.lane), m.id, covered{st, m})
 }
 
 func (version2) offer(runs []*run) ([]*run, error) {

@@ -176,3 +176,26 @@ func TestARestartedReadoutWelcomesNobodyToARunUntilItMayTakeMarks(t *testing.T) 
 		}
 	})
 }
+
+func TestALaneThatIsBackFirstDoesNotMeetItsSiblingsOldMarks(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		p.connect(hello2(0, 0, 0, 2), mark2(3, 0, 0)) // it loses its share
+		p.connect(hello2(0, 0, 1, 2), mark2(3, 0, 0), p.packet(2, 4, 4, 5), mark2(3, 10, 4))
+		p.connect(hello2(0, 0, 0, 2), p.packet(2, 4, 4, 5), mark2(3, 10, 4))
+		p.runFor(tickPeriod)
+		p.connect(hello2(0, 0, 1, 2), p.packet(0, 2, 4, 5), mark2(3, 10, 4))
+		p.wantHead(4)
+		p.want(0, 4, wholeEvents(4), 0)
+	})
+}
+
+func TestALaneThatIsBackAloneGoesOnWithItsSiblingsMarks(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		p.connect(hello2(0, 0, 0, 2), mark2(3, 0, 0))
+		p.connect(hello2(0, 0, 1, 2), mark2(3, 0, 0), p.packet(2, 4, 4, 5), mark2(3, 10, 4))
+		p.connect(hello2(0, 0, 0, 2), p.packet(0, 2, 4, 5), mark2(3, 10, 4))
+		p.runFor(p.Depth() / 4)
+		p.wantHead(4)
+		p.want(0, 4, wholeEvents(4), 0)
+	})
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // Once a stop has been requested, a run ends at its last mark if no new mark comes for this long: absentPatience if no
-// feeder is connected, and otherwise silentPatience.
+// feeder is connected all that time, and otherwise silentPatience.
 const (
 	absentPatience = 5 * time.Second
 	silentPatience = 30 * time.Second
@@ -37,6 +37,7 @@ type run struct {
 	// now is how long the process has had this run, by the server's clock.
 	now       time.Duration
 	moved     time.Duration // when the head last moved
+	fed       time.Duration // when a feeder was last connected
 	stopping  time.Duration // for how long the run has been due to end
 	confirmed bool          // it has been allowed to take a mark
 	closed    bool          // the run takes no more packets or marks
@@ -64,12 +65,19 @@ func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 		}
 		delete(r.feeders, old)
 	}
+	backFirst := l.awaitedUntil <= r.now
 	for _, sibling := range r.merger.lanes {
-		if rejoins && sibling.FirstBoard == l.FirstBoard && r.feeders[sibling] == nil {
+		if !rejoins || sibling.FirstBoard != l.FirstBoard {
+			continue
+		}
+		if r.feeders[sibling] == nil {
 			r.merger.unmark(sibling)
 		}
+		if backFirst && sibling.awaitedUntil <= r.now {
+			sibling.awaitedUntil = r.now + doubtPeriod
+		}
 	}
-	r.feeders[l] = f
+	r.feeders[l], l.awaitedUntil = f, 0
 	return l, marks, r.merger.restarted || marks.Head.Started
 }
 
@@ -87,6 +95,13 @@ func (r *run) sentTo(l *lane) (id uint64) {
 		}
 	}
 	return id
+}
+
+// reached is the ID after the newest packet of a lane.
+func (r *run) reached(l *lane) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return l.nextID
 }
 
 func (r *run) leave(l *lane, f *session) {
@@ -192,7 +207,7 @@ func (r *run) pressed() bool {
 }
 
 func (r *run) advance(pressed bool) {
-	if !r.heedStop() {
+	if !r.heedStop() || !pressed && slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return l.awaitedUntil > r.now }) {
 		return
 	}
 	if r.merger.cutOff = !r.standing.Reached; r.heedMasks != nil {
@@ -262,11 +277,13 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 	if _, hadEnded := r.buffer.Resumed(); hadEnded || r.stopBlock != 0 {
 		r.stopping += elapsed
 	}
-	patience := absentPatience
 	if len(r.feeders) > 0 {
-		patience = silentPatience
+		r.fed = r.now
 	}
-	abandoned := func() bool { return min(r.stopping, r.now-r.moved) >= patience }
+	abandoned := func() bool {
+		still := min(r.stopping, r.now-r.moved)
+		return still >= silentPatience || min(still, r.now-r.fed) >= absentPatience
+	}
 	r.advance(abandoned() || r.pressed()) // what the other lanes have sent is part of the run
 	if abandoned() {
 		r.buffer.End()

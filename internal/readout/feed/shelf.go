@@ -55,11 +55,14 @@ func (s *shelf) write(data []byte) (err error) {
 	return errors.Join(err, failed)
 }
 
-// cover packs the packets that begin below id. One that lies among them and begins later is a stray, and is dropped.
-func (s *shelf) cover(id uint64, to packer) error {
-	for slices.ContainsFunc(s.packets[:min(len(s.packets), windowPackets)], func(p shelved) bool { return p.First < id }) {
+// cover packs the packets that begin below id, given the ID after those that its lane has. A packet that begins later is a
+// stray if one of those follows it, and is dropped. A repeat shows no such thing.
+func (s *shelf) cover(reached, id uint64, to packer) error {
+	due := func(p shelved) bool { return p.First < id && p.End > reached }
+	for len(s.packets) > 0 && (s.packets[0].First < id || slices.ContainsFunc(s.packets[:min(len(s.packets), windowPackets)], due)) {
 		p := s.packets[0]
 		if p.First < id {
+			reached = max(reached, p.End)
 			if err := to.pack(p.Packet, func(data []byte) error { return s.read(data, p.at) }); err != nil {
 				return err
 			}

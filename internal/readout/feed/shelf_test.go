@@ -23,7 +23,7 @@ func TestAShelfThatNeverEmptiesGivesItsRoomBack(t *testing.T) {
 		if p.First = id; !s.put(p, 1<<30) {
 			t.Fatalf("packet %d was not shelved", id)
 		}
-		if err := s.cover(id, discarder{}); err != nil {
+		if err := s.cover(0, id, discarder{}); err != nil {
 			t.Fatal(err)
 		}
 	}

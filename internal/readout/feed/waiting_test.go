@@ -157,3 +157,15 @@ func TestALateLaneIsWaitedForNoLonger(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopWaitsForAFeederThatConnectsAgainAfterASilence(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 1, 4, 5), mark2(3, 10, 1))
+		p.stopAt(1)
+		p.runFor(2 * absentPatience)
+		must(t, c.conn.Close())
+		p.runFor(absentPatience / 2)
+		p.connect(hello2(0, 0, 0, 1), p.packet(1, 2, 4, 5), mark2(3, 20, 2))
+		p.wantHead(2)
+	})
+}
