@@ -49,6 +49,7 @@ func (bl *blocks) add(f *fill, cut api.BlockCut) {
 func (bl *blocks) close(f *fill, b *block) {
 	b.Closed = bl.now.UTC()
 	bl.closeDead(f, b)
+	bl.forgetCoverable(f, b)
 	bl.fills.saveBlock(f, b)
 	if f.GivenUp.Has(b.Block) {
 		f.GivenUp.Remove(ids.One(b.Block))
@@ -107,6 +108,7 @@ const resultsReturned = "results that it lacked have returned, or are no longer 
 func (bl *blocks) reopen(f *fill, b *block, why string) {
 	archive, decided := b.Archive, b.decided()
 	f.Dead.AddSet(b.Dead.Set)
+	f.addCoverable(decided) // their grades are forgotten
 	*b = block{BlockCut: b.BlockCut, Dead: b.Dead}
 	bl.fills.saveBlock(f, b)
 	bl.recount(f)

@@ -200,6 +200,7 @@ func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
 	}
 	for number, all := range byRun {
 		cl.add(cl.fills.get(number), all)
+		cl.noteCoverable(cl.fills.get(number), grade, all)
 	}
 }
 

@@ -12,16 +12,16 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// explainEarly takes a block's results whose mask does not fit the change at an index, which is on record for them. If a
-// later change that was already due has that mask, it moves that change's start back as far as the results allow. It
-// returns the IDs that no such change explains.
-func (sd *schedules) explainEarly(f *fill, block uint64, at int, masked parcel.Set, judged ids.Set) ids.Set {
+// explainEarly takes a block's results that lie before the change at index next, and whose mask is not the one on record
+// for them. If a change that was already due has that mask, it moves that change's start back as far as the results
+// allow. It returns the IDs that no such change explains.
+func (sd *schedules) explainEarly(f *fill, block uint64, next int, masked parcel.Set, judged ids.Set) ids.Set {
 	masks := f.Schedule.Masks
-	later := slices.IndexFunc(masks[at+1:], func(c api.MaskChange) bool { return c.Boards == masked })
+	later := slices.IndexFunc(masks[next:], func(c api.MaskChange) bool { return c.Boards == masked })
 	if later < 0 {
 		return judged
 	}
-	later += at + 1
+	later += next
 	change := masks[later]
 	due := judged.Within(ids.Range{First: change.FromID, End: change.Begins()})
 	if len(due) == 0 {
@@ -29,7 +29,7 @@ func (sd *schedules) explainEarly(f *fill, block uint64, at int, masked parcel.S
 	}
 	if tail := due[len(due)-1]; f.keepsMask(block, masked, ids.Range{First: tail.End, End: change.Begins()}) {
 		masks = slices.Clone(masks)
-		for i := at + 1; i <= later; i++ {
+		for i := next; i <= later; i++ {
 			if masks[i].BeganID = min(masks[i].Begins(), tail.First); masks[i].BeganID <= masks[i].FromID {
 				masks[i].BeganID = 0
 			}

@@ -114,16 +114,18 @@ func (sd *schedules) noteJudged(f *fill, block uint64, setting parcel.Setting, j
 	}
 	var reachable parcel.Set // the boards of a mask and of the later ones, which may reach back
 	until := uint64(math.MaxUint64)
-	for at, change := range slices.Backward(s.Masks) {
+	changes := slices.Concat([]api.MaskChange{{}}, s.Masks) // a fill begins with no mask, unless its first change is at ID 0
+	for at, change := range slices.Backward(changes) {
 		under := judged.Within(ids.Range{First: change.Begins(), End: until})
 		reachable, until = reachable.Union(change.Boards), change.Begins()
-		if len(under) == 0 || change.Boards.Minus(setting.Masked).Empty() && setting.Masked.Minus(reachable).Empty() {
+		if len(under) == 0 || change.Boards == setting.Masked {
 			continue
 		}
-		if under = sd.explainEarly(f, block, at, setting.Masked, under); len(under) == 0 {
-			continue
+		under = sd.explainEarly(f, block, at, setting.Masked, under)
+		if change.Boards.Minus(setting.Masked).Empty() && setting.Masked.Minus(reachable).Empty() {
+			under = under.Minus(f.Coverable.Set)
 		}
-		if next := lastIndex(s.Masks[:at], func(c api.MaskChange) bool { return c.Boards == setting.Masked }) + 1; next > 0 || setting.Masked.Empty() {
+		if next := lastIndex(changes[:at], func(c api.MaskChange) bool { return c.Boards == setting.Masked }); next >= 0 && len(under) > 0 {
 			late.Masks = append(late.Masks, api.Delay{Due: s.Masks[next].Begins(), Began: under.Span().End, Change: next})
 		}
 	}

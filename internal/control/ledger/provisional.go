@@ -18,6 +18,8 @@ import (
 type unconfirmed struct {
 	Dead    packedSet `json:"provisional_dead,omitzero"` // IDs of open blocks; a closed block has its own
 	Doubted packedSet `json:"doubted,omitzero"`          // blocks in which `incomplete` won, or a mask that reached back
+	// Coverable is the IDs of open blocks to which a later mask may have reached back (coveredmask.go).
+	Coverable packedSet `json:"coverable,omitzero"`
 	// Unsummed means that an earlier release has stored the fill, so that records of it may have vanished (unaccounted.go).
 	Unsummed bool `json:"unsummed,omitempty"`
 	doubt
