@@ -62,7 +62,7 @@ Seven scripts left `faults/open.txt` with their text unchanged. They need real s
 
 | Change | Verdict |
 |---|---|
-| `aebd129`: old disks that return with a hidden result also lose their mirrors | **Weaker.** With the case as it was, two tests fail, and the released result is deleted. It is taken for a late attempt if it is put back within a minute of its dead time. That case is an expected failure again, in `putback_test.go` |
+| `aebd129`: old disks that return with a hidden result also lose their mirrors | **Weaker.** With the case as it was, two tests fail, and the released result is deleted. It is taken for a late attempt if it is put back within a minute of its dead time. That is since fixed, and the tests have the case as it was |
 | A line that dies while the farm parks: stage two now judges a tenth of the events | **An easier case**, with exact assertions. While stage two judges none, `line_dead` is still blind, as the docs say |
 | A deep backlog's lost copy: the disks now have room beside the buffer | Stricter for such disks. With no room the segment stays on one copy until stage two has judged it, which a second test asserts |
 | `TestAnAlgorithmThatOnlyPanicsNeedsASecondNodesWord` is gone | It demanded the old rule, but **a check went with it**: the package passed when one confirmed panic confirmed all. Restored as `TestASecondNodesWordOnOnePanicDoesNotConfirmTheOthers`, which fails then |

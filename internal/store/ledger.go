@@ -48,6 +48,9 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
 	request.Mount, request.Mirror, request.Manifests = s.Mount, s.mirror.Report(), s.manifests
+	for i, offer := range request.Offers {
+		request.Offers[i].Inherited = s.files.Inherited(offer.Segment)
+	}
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
 		s.Renumber(*orders.Renumber)

@@ -13,3 +13,6 @@ A readout had taken IDs past the others' end. Some of those had results or block
 **Cost.** With such a gap, a readout that stays away keeps the run from finishing until it is masked or recorded as absent. The next run can start meanwhile. A run with no gap waits for nothing new.
 
 **What did not work.** Always waiting 5 s only shortened the window. Waiting only for readouts that control hears missed the one that matters. Looking only at the results missed seed 900014093, where a short-lived dispatcher had reported the blocks and built none of them.
+
+**A builder can hold such IDs too**, for as long as it is paused or the stores are full, and no wait covers that. The simulation showed it in seed 1100401942 of `71cb2be`. The block is then damaged but not final, and opens again as the manual says.
+The other way would be to throw whole events away. The simulation allows it only for a verdict that had left its builder before the block closed; `TestABlockThatALateAttemptOpensAgainWasNeverCalledFinal` shows it.

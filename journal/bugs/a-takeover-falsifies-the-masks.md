@@ -12,4 +12,14 @@ A board was unmasked while a readout was cut off, and the dispatcher changed. Th
 
 **Cost.** None found. Where two dispatchers' results alternate, the record has the ID from which all agree; each decision has its own mask.
 
-**Still open.** In one record of the fix's tester (seed 102 of `check_all.py`), 444 events had a mask before its recorded start. By reading, results whose mask could have reached back are skipped, so only the record of an unmask is corrected. One rerun held.
+## Masks that could have reached back
+
+**Found by** that fix's tester, in whose record 444 events had a mask before its recorded start, and by the simulation, where events kept a mask that the record had ended.
+
+**Cause.** The ledger passed over all results whose mask a later change could have reached back with, and all those before a fill's first change. So it corrected no mask that had begun in time, and missed a late unmask if the board was masked again afterwards.
+
+**Fix.** Any results that have the mask of a change which was due move it back. And a mask reaches back only with a verdict that is not firm, so the ledger notes those IDs at their claim, and passes over no others (`coveredmask.go`).
+
+**Tests.** `coveredmask_test.go`.
+
+**Cost.** A fill's record has one more set, which is empty once the blocks before its last mask have closed.

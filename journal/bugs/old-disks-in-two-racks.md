@@ -7,20 +7,20 @@ If two stores came back with snapshots that lacked only parcels of which the led
 **Cause.** Dead time yielded only where a store was known to lack files. Such a disk looks exactly like a sound one after a power cut.
 
 **Fix.** The loss cannot be seen, so nothing final rests on its absence. When stores in two racks restart or are lost before one sweep has ended, the blocks that had begun are *shaken* (`olddisks.go`).
-Their dead time claims no IDs, and yields to whatever a store has at a later start. Unlike blocks in doubt, they need no operator, and can be freed.
+Their dead time claims no IDs, and yields to a segment that a store has *inherited*: its parcels were on the disk when the store started. The store says so with each offer (`segfiles/inherited.go`).
+An inherited result that comes too late to beat a lesser verdict is kept. Unlike blocks in doubt, shaken ones need no operator, and can be freed.
 
-**Tests.** `olddisks_test.go`.
+**Tests.** `olddisks_test.go`, `putback_test.go`, `inherited_test.go`, `results_put_back_on_old_disks.py` and `restarted_store_waits_for_control.py`.
 
-**What failed.** Letting dead time yield to any segment in an inventory needed no record, but a late attempt then passed for a result that was brought back, after a change of leader.
-Keeping every whole result that lost to a lesser verdict in a shaken block also kept late attempts for ever, in 2 of 7,000 simulated schedules. Now it must have come with a store's start.
-A late attempt that was still unoffered when its store restarted also passed for a returned result, in 2 of 6,000. So a disk whose mirror saw the dead time count brings nothing back for a minute. Files that are put back on it within that minute are deleted.
+**What failed.** Letting dead time yield to any segment in an inventory let a late attempt pass for a returned result after each change of leader.
+The ledger then worked out for itself what a store had come back with, by having it refuse writes until it had offered all. A tester showed that a store which started just before control failed took no writes for the whole outage.
+To tell late attempts apart, a disk whose mirror had seen the dead time count brought nothing back for a minute. That deleted released results which were put back within the minute, and late attempts on rolled-back disks still passed.
 
-**Cost.** Once a site has such dead time or verdicts that lack boards, as after a power cut under beam, a store takes no writes for one round after each start. That dead time is listed under its block's menu and level, not its slice's.
+**Cost.** An offer has one more field. A late attempt that is on a store's disk at its start opens a damaged block again, or is kept beside the lesser verdict that won. Nothing tells it from a file that was put back.
+The simulation called that a changed block, or garbage, and now allows just those cases (`yielding.go`). One of them had been listed as "blocks cannot be listed", because the last survey before the deadline happened to wait for a manifest.
+Dead time in a shaken block is listed under its block's menu and level, not its slice's.
 
-**Still open.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
-No rule can do better: the ledger hears the same from sound disks after any power cut, so it would have to defer all such verdicts until an operator vouched for the disks.
-
-In 3 of 16,000 simulated schedules a damaged block still opens again, which the checker refuses. Two were partly traced, and seem to be late attempts that passed for results brought back, one on a rolled-back disk.
-At `aebd129` the seeds are 1100300905, 1100308878 and 1100319184.
-
-**What the fix broke.** Its tester showed with `restarted_store_waits_for_control.py` that a store which is treated as returning takes no writes until control's next word, so none during an outage of control that begins just then. That is open. The fix stays, since the old bug deleted released results.
+**Still open, and no fix is possible.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
+Take two histories in which control is down, the power fails everywhere, and one readout loses its fragments of an event. In the first the event's result had reached two stores, which are restored from snapshots taken just before that. In the second it was never written.
+Every disk then has the same bytes in both, and no process has survived to remember more. So the ledger must act alike. If it counts the `incomplete` verdict, that stands in the first history.
+If it waits, then after every ordinary power cut no such event is decided until an operator vouches for the disks, which breaks the promise that completion comes by itself.

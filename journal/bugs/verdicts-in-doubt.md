@@ -18,6 +18,16 @@ And a new leader took a store that had never got the ledger's ID for an emptied 
 
 **Cost.** Such segments keep their room in the buffer until the doubt ends. If the disks were emptied, that takes one `block close` for each block. A segment's record has one more field.
 
-**Still open.** In 3 of 16,000 simulated schedules a released masked or `incomplete` event shows as dead time, which the checker does not excuse. In each, the ledger heard of losses in two racks with no finished sweep between them:
-one was reported late, or a recovery had forgotten the sweep. It cannot rule out a whole result there. The verdicts are kept, and count after `block close`, which the simulation's operator never gives.
-At `aebd129` the seeds are 1100305709, 1100310352 and 1100312054.
+## Doubts that came later
+
+In 3 of 16,000 simulated schedules a released masked or `incomplete` event still showed as dead time.
+
+**Cause.** Once a store had restarted, every such verdict of the fill waited for all racks, although a sweep had long made that loss good. So with one store down they piled up undecided, and the next loss put them all in doubt.
+
+**Fix.** A sweep in which every store has taken part settles the losses before it (`settleStores` in `rounds.go`). Verdicts then count with one rack silent, as on a site that has had no loss.
+
+**Test.** `TestALossThatEveryStoreHasMadeGoodHoldsUpNoVerdict`.
+
+**What remains is no bug.** If stores in two racks come back empty, and a leader cannot tell that one of them took nothing in between, a whole result may be missing. Deferring is then what the promises ask.
+The simulation's checker knew better only because it sees all disks. It now allows dead time there if the block is marked as not final, its operator gives `block close` as the manual says, and the verdict must then count (`deferred-verdicts-never-count.txt`).
+Letting any sweep settle a loss, with a store silent, was rejected: it would rest on the farm's word that it does not write there, which comes seconds late.

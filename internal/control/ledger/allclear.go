@@ -157,6 +157,9 @@ func (ac *allClear) advanceSweep() {
 	}
 	switch {
 	case ac.fills.allClaimed() || s.offered != 0 && ac.unswept() == 0:
+		if s.offered != 0 {
+			ac.rounds.settleStores(s.asked)
+		}
 		if *s = (sweep{}); !slices.Equal(ac.head.Unswept, unheard) || ac.head.Lacking != nil {
 			ac.head.Unswept, ac.head.Lacking = unheard, nil
 			ac.saveHead()

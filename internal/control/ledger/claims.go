@@ -21,6 +21,7 @@ type offer struct {
 	since       time.Time
 	provisional bool       // some part has provisional verdicts
 	broughtBack bool       // a store that had been written off returned with it
+	inherited   bool       // a store had it when it started; see olddisks.go
 	deferred    []api.Part // see deferred.go
 	firstRun    uint32     // the oldest fill among its parts; set only if it is provisional
 }
@@ -67,11 +68,11 @@ type claims struct {
 }
 
 // undecided is the IDs of a part that no segment has claimed. IDs that readers have been shown as dead time are left
-// out, unless a store that had been written off brought the offer back.
+// out, unless the offer may have returned from lost disks.
 func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
 	f := cl.fills.get(p.Run)
 	free := p.IDs.Minus(f.claimed)
-	if b := f.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !o.broughtBack {
+	if b := f.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !o.returned(f, p.Block) {
 		return free.Minus(b.Dead.Set)
 	}
 	return free
@@ -257,7 +258,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
 	}
 	switch {
-	case o.broughtBack && slices.ContainsFunc(o.parts, cl.hidden):
+	case cl.hidden(o):
 		cl.deletions.keepForGood(s.id, holders...)
 		cl.segments.forget(s)
 	case slices.ContainsFunc(o.parts, needed):

@@ -72,7 +72,7 @@ func (ac *allClear) noteLoss(st *store) {
 	ac.noteRisk(st)
 	own := lack{Store: st.Node.Index, Until: ac.now.UTC(), Away: st.Standing == api.Absent}
 	if own.Away && !st.silentAt.IsZero() {
-		own.Until = st.silentAt.UTC()
+		own.Until = slices.MaxFunc([]time.Time{st.silentAt, st.writtenAt}, time.Time.Compare).UTC()
 	}
 	for _, other := range ac.members.stores {
 		if other != st && other.Standing != api.Absent && ac.dispensable(other) {

@@ -90,9 +90,9 @@ func TestIncompleteStillCountsIfNoWholeResultCanBeMissing(t *testing.T) {
 		lost  []int
 		block uint64
 	}{"one rack is lost": {[]int{0, 3}, 0}, "the block began after the losses": {[]int{0, 2}, 30}} {
-		r := newRig(t, 2)
+		r := newRig(t, 1)
 		r.silence(c.lost...)
-		r.pass(time.Minute)
+		r.writeOn(time.Minute, 1, 5)
 		for _, i := range c.lost {
 			r.stand(r.disks[i].node.Name(), api.Absent)
 		}
@@ -187,4 +187,20 @@ func TestANewLeaderKnowsWhichStoreWasLongSilentAtALoss(t *testing.T) {
 	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
 	r.pass(2 * time.Second)
 	r.wantWinners(0, only)
+}
+
+// Control cannot hear the two stores, and the farm goes on writing to them.
+func TestADoubtReachesAsFarAsTheWritesToAStoreThatIsWrittenOff(t *testing.T) {
+	r := newRig(t, 1)
+	r.silence(0, 2)
+	r.writeOn(time.Minute, 0, 2)
+	r.stand("store-0", api.Absent)
+	r.stand("store-2", api.Absent)
+	r.cut(61, false)
+	r.park(graded(parcel.ProvisionalIncomplete, span(60*blockIDs, 61*blockIDs)), 1, 3)
+	r.drain(1, 3)
+	if counts := r.blocks(1)[60].Counts; counts.DeadTime != blockIDs {
+		t.Errorf("the block has %+v", counts)
+	}
+	r.wantInHistory("verdicts deferred", "block 60")
 }

@@ -388,9 +388,9 @@ func TestNothingIsDeletedOnTheWordOfAVolumeThatIsInDoubt(t *testing.T) {
 
 func TestAStoreThatAProvisionalVerdictWaitsForIsNamed(t *testing.T) {
 	r := newRig(t, 2)
+	r.silence(2)
 	r.disks[0].restart()
 	r.pass(10 * time.Second)
-	r.silence(2)
 	r.head.Unswept = nil // so that no sweep waits for it
 	r.wantAwaited()
 	r.park(provisional(span(0, 100)), 0, 1)

@@ -28,6 +28,7 @@ type memberRecord struct {
 	Scrubbed uint64       `json:"scrubbed,omitempty"`
 	// Boot identifies the store's process that last called. Unsettled is the newest fill of which the store may have
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
+	// A sweep of all stores clears it.
 	Boot      uint64 `json:"boot,omitempty"`
 	Unsettled uint32 `json:"unsettled,omitempty"`
 	// Untied means that the store's last call lacked the ledger's ID, so another such call does not show that its disk was emptied.

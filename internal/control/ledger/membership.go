@@ -206,13 +206,9 @@ func (mb *membership) greet(st *store, boot uint64, tied bool) error {
 // noteBoot records which process of a store has called. A new one may have an empty or old disk.
 func (mb *membership) noteBoot(st *store, boot uint64, empty bool) {
 	if st.Boot != boot {
-		switch {
-		case empty:
+		if empty {
 			mb.members.noteChangedDisk(st)
 			mb.allClear.noteLoss(st)
-		case slices.ContainsFunc(mb.fills.list, func(f *fill) bool { return f.concerns(st) }): // it may have its real disk again
-			st.Returned = mb.fills.newestNumber()
-			mb.orders.revise()
 		}
 		if st.Boot != 0 || len(mb.fills.list) > 0 {
 			mb.allClear.noteRisk(st)

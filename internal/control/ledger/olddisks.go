@@ -3,17 +3,16 @@ package ledger
 // A store that restarts with an old disk shows no loss if it lacks only parcels of which the ledger had not heard. It
 // looks exactly like a sound store after a power cut. So when stores in two racks restart or are lost before one sweep has ended, the
 // blocks that had begun are *shaken*. That must cost nothing if the disks are sound, so every verdict counts there as
-// usual, and the blocks can be freed. But their dead time claims no IDs, and yields to a result that a store has at a
-// later start. And a whole result that comes too late to beat a lesser verdict is kept.
+// usual, and the blocks can be freed. But their dead time claims no IDs, and yields to a result that a store has *inherited*:
+// it was on the disk when the store started. And an inherited result that comes too late to beat a lesser verdict is kept.
+// Nothing tells such a result from a late attempt that a store took just before it stopped, so that is treated alike.
 
 import (
 	"slices"
-	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
-	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // shaken is the part of a fill's record that says where old disks may hide released results.
@@ -21,13 +20,9 @@ type shaken struct {
 	Shaken   packedSet `json:"shaken,omitzero"`   // blocks
 	Yielding packedSet `json:"yielding,omitzero"` // the IDs in them that became dead time
 	Lesser   packedSet `json:"lesser,omitzero"`   // those won by a verdict that lacks boards
-	// CountedIn is the commit that last added to those IDs, and CountedAt its time.
-	CountedIn uint64    `json:"counted_in,omitempty"`
-	CountedAt time.Time `json:"counted_at,omitzero"`
+	// Incomplete is those of them whose verdict lacks boards that no mask covers.
+	Incomplete packedSet `json:"incomplete,omitzero"`
 }
-
-// lateAttemptsEnd is how long after a verdict has counted other attempts at its event may still reach a store.
-const lateAttemptsEnd = time.Minute
 
 // shake is called for a store that may have lost parcels. It shakes the blocks that have begun, if a store in another rack
 // may have lost some too.
@@ -51,29 +46,27 @@ func (cl *claims) noteShaken(f *fill, p api.Part, free ids.Set) {
 	if !f.Shaken.Has(p.Block) {
 		return
 	}
-	if f.CountedIn, f.CountedAt = cl.commits.nextCommit(), cl.now.UTC(); p.Grade == parcel.ProvisionalDead {
+	switch p.Grade {
+	case parcel.ProvisionalDead:
 		f.Yielding.AddSet(free)
-	} else {
+	case parcel.ProvisionalIncomplete:
+		f.Incomplete.AddSet(free)
+		fallthrough
+	default:
 		f.Lesser.AddSet(free)
 	}
 }
 
-// noteRestart has a store that restarts with files treated as returning, if they could be better than what has counted.
-// A disk whose mirror saw that count has had nothing to bring back. What is new on it just afterwards is a late attempt,
-// and later on it is a file that someone has put back.
-func (cl *claims) noteRestart(st *store, mirror mirrorwire.Report) {
-	mayBringBack := func(f *fill) bool {
-		sawIt := mirrorwire.Later(mirror.Mark, mirror.Copy).Seq >= f.CountedIn
-		return len(f.Yielding.Minus(f.claimed))+len(f.Lesser.Set) > 0 && (!sawIt || cl.now.Sub(f.CountedAt).Abs() > lateAttemptsEnd)
-	}
-	if slices.ContainsFunc(cl.fills.list, mayBringBack) {
-		st.Returned = cl.fills.newestNumber()
-		cl.members.save(st.member)
-		cl.orders.revise()
-	}
+// returned reports whether an offer's verdicts in a block may have been out of the ledger's reach while others counted.
+func (o *offer) returned(f *fill, block uint64) bool {
+	return o.broughtBack || o.inherited && (f.Shaken.Has(block) || len(f.Lacks) > 0)
 }
 
-// hidden reports whether a part is a whole result that old disks may have hidden while a lesser verdict won.
-func (cl *claims) hidden(p api.Part) bool {
-	return p.Grade == parcel.Firm && slices.ContainsFunc(p.IDs, cl.fills.get(p.Run).Lesser.Overlaps)
+// hidden reports whether an offer has a result that old disks may have hidden while a lesser verdict won.
+func (cl *claims) hidden(o *offer) bool {
+	return slices.ContainsFunc(o.parts, func(p api.Part) bool {
+		f := cl.fills.get(p.Run)
+		beaten := [parcel.Grades]packedSet{parcel.Firm: f.Lesser, parcel.ProvisionalMasked: f.Incomplete}[p.Grade]
+		return o.returned(f, p.Block) && slices.ContainsFunc(p.IDs, beaten.Overlaps)
+	})
 }

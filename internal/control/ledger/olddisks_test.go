@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -25,7 +24,7 @@ func onOldDisks(t *testing.T, grade parcel.Grade) (r *rig, released segment.ID, 
 	r.drain(1, 3)
 	return r, released, func() {
 		for _, d := range []*disk{r.disks[0], r.disks[2]} {
-			d.files[released], d.mirror = &file{parts: hidden.parts}, &mirrortest.Memory{} // its own mirror is of no use by now
+			d.files[released] = &file{parts: hidden.parts}
 			d.restart()
 		}
 		r.drain(1, 3)
@@ -65,17 +64,19 @@ func TestDeadTimeAfterAPowerCutYieldsToNoLateAttemptAndCanBeFreed(t *testing.T) 
 	}
 }
 
-func TestWhatIsNewOnTheSameDiskIsALateAttemptOnlyJustAfterwards(t *testing.T) {
-	for after, wantDead := range map[time.Duration]uint64{0: 100, lateAttemptsEnd: 40} {
-		r, _, _ := onOldDisks(t, parcel.ProvisionalDead)
-		r.pass(after)
-		r.park(span(0, 60), 0, 2)
+func TestAStoreThatRestartsTakesWritesWithoutAnotherWordFromControl(t *testing.T) {
+	for name, begin := range map[string]func() *rig{
+		"shaken":   func() *rig { r, _, _ := onOldDisks(t, parcel.ProvisionalDead); return r },
+		"in doubt": func() *rig { r, _ := inDoubt(t, "not mounted", parcel.ProvisionalDead); return r },
+	} {
+		r := begin()
+		r.pass(2 * time.Minute)
 		r.disks[0].restart()
-		r.disks[2].restart()
-		r.drain(1, 3)
-		r.drain(1, 3)
-		if counts := r.blocks(1)[0].Counts; counts.DeadTime != wantDead {
-			t.Errorf("after %v, the block has %+v", after, counts)
+		for range 10 {
+			orders := r.call(r.disks[0])
+			if r.obey(r.disks[0], orders); orders.Retired || len(r.Orders().Stores) != len(r.disks) {
+				t.Fatalf("%s: the store is told to refuse writes: %v; writers are told of %v", name, orders.Retired, r.Orders().Stores)
+			}
 		}
 	}
 }

@@ -41,3 +41,18 @@ func TestAGapPastTheReadoutsEndWaitsForTheReadoutThatMayHoldIt(t *testing.T) {
 		})
 	}
 }
+
+// A builder had IDs past the readouts' end, and found no room for them until the run had finished.
+func TestABlockThatALateAttemptOpensAgainWasNeverCalledFinal(t *testing.T) {
+	r := newRig(t, 2)
+	r.park(append(span(0, 250), span(280, 300)...), 0, 1)
+	r.report(api.BlockReport{Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
+	r.drainLate()
+	if b := r.blocks(1)[2]; b.State != api.Damaged || b.Final() {
+		t.Fatalf("without the attempt the block is %+v", b)
+	}
+	r.park(span(250, 280), 0, 1)
+	r.drainLate()
+	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantInHistory("block reopened", "block 2")
+}

@@ -2,20 +2,62 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/format/segment"
 )
 
-// The stores keep their mirrors, so the ledger takes the released result for a late attempt.
-func TestAWholeResultThatIsSoonPutBackOnOldDisksIsNotDeleted(t *testing.T) {
-	r, released, _ := onOldDisks(t, parcel.ProvisionalDead)
+// putBack restarts two stores with one more file. They keep their mirrors, which have seen what counted without it.
+func (r *rig) putBack(id segment.ID, grade parcel.Grade) {
 	for _, d := range []*disk{r.disks[0], r.disks[2]} {
-		d.files[released] = &file{parts: span(0, 60)}
+		d.files[id] = &file{parts: graded(grade, span(0, 60))}
 		d.restart()
 	}
 	r.drain(1, 3)
 	r.drain(1, 3)
-	openbug.Expect(t, r.blocks(1)[0].Counts.Rejected != 60 && len(r.holders(released)) == 0,
-		"a result that old disks in two racks had lacked is deleted if it is put back on them within a minute of its dead time")
+}
+
+func TestAWholeResultThatIsPutBackOnOldDisksBeatsItsDeadTime(t *testing.T) {
+	for _, after := range []time.Duration{0, 2 * time.Minute} {
+		r, released, _ := onOldDisks(t, parcel.ProvisionalDead)
+		r.pass(after)
+		if r.putBack(released, parcel.Firm); r.blocks(1)[0].Counts.Rejected != 60 {
+			t.Errorf("after %v, the block has %+v", after, r.blocks(1)[0].Counts)
+		}
+	}
+}
+
+func TestAResultThatIsPutBackIsKeptIfALesserOneHasWon(t *testing.T) {
+	for _, c := range []struct {
+		won, back parcel.Grade
+		kept      bool
+	}{
+		{parcel.ProvisionalIncomplete, parcel.Firm, true},
+		{parcel.ProvisionalMasked, parcel.Firm, true},
+		{parcel.ProvisionalIncomplete, parcel.ProvisionalMasked, true},
+		{parcel.ProvisionalMasked, parcel.ProvisionalMasked, false},
+		{parcel.ProvisionalIncomplete, parcel.ProvisionalIncomplete, false},
+	} {
+		r, released, _ := onOldDisks(t, c.won)
+		r.putBack(released, c.back)
+		r.elect()
+		if r.pass(2 * reviewKeptEvery); (len(r.holders(released)) == 2) != c.kept {
+			t.Errorf("%+v: it is on the stores %v", c, r.holders(released))
+		}
+	}
+}
+
+func TestAResultThatIsPutBackAfterItsBlockWasFreedIsKeptByTheNextLeaderToo(t *testing.T) {
+	r, released, _ := onOldDisks(t, parcel.ProvisionalDead)
+	for range 100 {
+		if r.must(r.freeFirstBlock()); r.blocks(1)[0].Freed != nil {
+			break
+		}
+		r.pass(TickPeriod)
+	}
+	r.putBack(released, parcel.Firm)
+	r.elect()
+	r.pass(2 * reviewKeptEvery)
+	r.wantOn(released, 0, 2)
 }

@@ -55,6 +55,7 @@ type file struct {
 	parts              []api.Part
 	text               []byte // of a manifest
 	described, beside  bool
+	inherited          bool // it was there when the store started
 	unsettled, damaged bool
 	rotten             bool    // damaged, and the store does not know yet
 	spoiled            ids.Set // if it is rotten only in the records of these events of run 1
@@ -168,7 +169,7 @@ func (r *rig) call(d *disk) api.StoreOrders {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
 		} else if f.unsettled {
-			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Described: f.described})
+			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Described: f.described, Inherited: f.inherited})
 			if id.Kind == segment.Buffer || f.described {
 				sync.Offers[len(sync.Offers)-1].Parts = f.parts
 			}
@@ -285,7 +286,7 @@ func (d *disk) restart() {
 	d.next = api.StoreSync{Boot: d.next.Boot + 1, Ledger: d.next.Ledger, Room: d.next.Room}
 	d.inventory, d.silent, d.replica = 0, false, d.mirror.Open()
 	for _, f := range d.files {
-		f.unsettled, f.damaged = false, false
+		f.unsettled, f.damaged, f.inherited = false, false, true
 	}
 }
 

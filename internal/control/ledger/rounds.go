@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // In a *round*, a store seals and offers everything that it holds. A provisional verdict may win only after every
@@ -67,4 +69,19 @@ func (ro *rounds) offeredUpTo(run uint32) uint64 {
 		return offered[last]
 	}
 	return offered[racks[1]]
+}
+
+// settleStores is called when a sweep has ended, whose rounds were asked for at a serial. If no store was left out, the
+// other copy of whatever a store had lost has been found and copied, so that loss makes no verdict wait any more.
+func (ro *rounds) settleStores(asked uint64) {
+	leftOut := func(st *store) bool { return ro.members.mayHold(st, 0) && st.offered <= asked }
+	if slices.ContainsFunc(ro.members.stores, leftOut) {
+		return
+	}
+	for _, st := range ro.members.stores {
+		if st.Standing == api.Present && st.Unsettled != 0 {
+			st.Unsettled = 0
+			ro.members.save(st.member)
+		}
+	}
 }

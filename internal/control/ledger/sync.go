@@ -110,9 +110,6 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 	if restarted {
 		sy.allClear.shake(st)
 	}
-	if restarted && sync.Ledger != "" {
-		sy.claims.noteRestart(st, sync.Mirror)
-	}
 	reply := api.StoreOrders{Ledger: sy.head.ID}
 	if sync.Seq < st.seq {
 		return reply, nil
@@ -203,6 +200,7 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 	}
 	sy.segments.setCopy(s, st, false)
 	if s.offer != nil {
+		s.offer.inherited = s.offer.inherited || o.Inherited
 		sy.claims.settle(s)
 	}
 	return s.offer == nil

@@ -42,10 +42,10 @@ func (c *checker) shown(sources []api.Source) {
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
 	// Past the readouts' end, an ID of which nothing survives is dead time.
 	forgotten := v.Reason == parcel.DeadTime && !e.durable && c.mayEndShort(s.Run, id)
-	switch {
-	case lossOf(v) > e.worst && !forgotten:
+	switch e.yieldTo(v); {
+	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e):
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
-	case e.decided && e.outcome != v.Outcome:
+	case e.decided && e.outcome != v.Outcome, e.lost == allLost && lossOf(v) < allLost && !e.mayYield():
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
 	case e.decided && e.setting != s.Setting:
 		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %v", id, s.Run, e.setting, s.Setting)
@@ -84,7 +84,7 @@ func (c *checker) surveyed(s survey) {
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open:
+		case known && before.State != api.Open && (reflect.DeepEqual(wherever(b), wherever(before)) || !c.reopens(before)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -129,7 +129,8 @@ func (c *checker) closed(b api.Block) {
 	)
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
 		shares = append(shares, api.ShareOf(&sheet))
-		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
+		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
+			e.outrun, e.yielded = b.Reopenable && e.attempted, false
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
 				decided.Add(ids.One(id))
 			}
@@ -186,7 +187,7 @@ func (c *checker) untidy(s survey) string {
 		}
 		for id := range m.storeDisk.sealed {
 			// Nor may a segment be deleted that is in no record and cannot be read.
-			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) {
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.beatsAVerdict(id) {
 				return m.node.Name() + " keeps garbage"
 			}
 		}

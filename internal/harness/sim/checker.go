@@ -35,6 +35,7 @@ type checker struct {
 	stopAsked  map[uint32]time.Time   // by run
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
 	told       []api.RunInfo          // the runs, as a reader was last told
+	deferring  []*history             // the events that have been shown as dead time for now
 	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
 }
 
@@ -102,6 +103,7 @@ type history struct {
 	// order waits behind the operator's others, so the shifter's commands can bring it forward.
 	lacksAbsent bool
 	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
+	yields
 }
 
 func newChecker(w *world) *checker {
@@ -149,6 +151,7 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Run)
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
+		e.attempted = e.attempted || lossOf(v) < allLost
 		if e.lacksAbsent = e.lacksAbsent || len(c.absent) > 0 && lossOf(v) == fragmentsLost; !e.released {
 			e.worst = max(e.worst, lossOf(v))
 		} else if lossOf(v) > e.worst {

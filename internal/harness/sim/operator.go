@@ -23,6 +23,7 @@ type operator struct {
 	listed    []api.Block   // of a survey that is not over
 	givenUp   bool          // a recovery waits only for stores that are destroyed
 	awayUntil time.Duration // nobody reads the blocks until then
+	left      string        // to do, by the last survey that waited for no manifest
 	started   int
 	numbers   map[int]uint32 // of the runs that it has started, since a recovery may pass some over
 	given     uint64         // commands so far
@@ -298,6 +299,12 @@ func (o *operator) review(s survey, err error) {
 		o.startRun(time.Second, false)
 	}
 	unfinished := o.unfinished(s)
+	if !s.fetching {
+		o.left = unfinished
+	}
+	if o.checker.stillDefers() && o.now > o.calmAt {
+		ask(o.process, s.closeDeferred, func(api.None, error) {}) // it is given again until the verdicts count
+	}
 	switch {
 	case unfinished == "" && o.now > o.calmAt:
 		o.checker.finish(fills)
@@ -305,7 +312,7 @@ func (o *operator) review(s survey, err error) {
 			o.drawAftermath()
 		}
 	case o.now > o.calmAt+healWithin:
-		o.failf("no progress: %v after the last fault, %s", healWithin, unfinished)
+		o.failf("no progress: %v after the last fault, %s", healWithin, cmp.Or(o.left, unfinished))
 	}
 	o.after(o.between(100*time.Millisecond, 400*time.Millisecond), o.next)
 }
@@ -332,6 +339,9 @@ func (o *operator) unfinished(s survey) string {
 	}
 	if len(s.runs) < o.runs || slices.ContainsFunc(o.checker.told, func(r api.RunInfo) bool { return !r.Drained }) {
 		return "a run has not ended"
+	}
+	if o.checker.stillDefers() {
+		return "a released verdict is still deferred"
 	}
 	if o.skipsAReadout() {
 		return "a readout is still skipped"

@@ -106,6 +106,7 @@ var plantedBugs = []plantedBug{
 	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && ", "case false && "},
 	{"all provisional verdicts rank alike", "format/parcel/winners.go", "case s.Provisional && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == ProvisionalIncomplete", "case s.Provisional:\n\t\t\treturn g == ProvisionalDead"},
 	{"the last rack is not waited for", "control/ledger/rounds.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
+	{"deferred verdicts never count", "control/ledger/provisional.go", "cl.resumeDeferred()", ""},
 	{"the last rack is given up on after 10 s", "control/ledger/provisional.go", "return s.Order < offered[run]", "return s.Order < offered[run] || cl.now.Sub(s.offer.since).Seconds() >= 10 && s.Order < cl.rounds.offeredUpTo(1<<31)"},
 	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
 	{"what was never judged is called destroyed", "control/ledger/provisional.go", "*f.Released < b.End {", "false {"},

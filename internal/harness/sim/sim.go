@@ -124,6 +124,7 @@ type world struct {
 
 	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
 	lostAt   time.Duration // when they last did
+	harmed   rackSet       // the racks that ever have
 	dark     int           // the operator's run whose boards did not come back after a power cut
 	calmAt   time.Duration // when the last fault so far is over
 	// Until diskShortUntil, each store's disk has only diskRoom bytes for its buffer.

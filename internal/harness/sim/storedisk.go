@@ -135,6 +135,7 @@ func (p *process) mountStoreDisk() disk.FS {
 	if p.storeDisk.hasUnsealedParcels() {
 		p.seen["salvage"]++
 	}
+	p.checker.started(p.storeDisk)
 	return watchedDisk{p.mount(p.storeDisk.files), p.machine}
 }
 

@@ -106,6 +106,8 @@ type Offer struct {
 	Parts   []Part     `json:"parts,omitempty"` // for a buffer segment: the IDs of all its sheets
 	// Described means that Parts is filled in for another kind, as Describe asked.
 	Described bool `json:"described,omitempty"`
+	// Inherited means that its parcels were on the disk when the store started, so they may have come back with that disk.
+	Inherited bool `json:"inherited,omitempty"`
 }
 
 // Manifest is the content of a segment of that kind, which only the ledger reads.

@@ -85,6 +85,7 @@ type Files struct {
 	mu        sync.Mutex
 	sealed    map[segment.ID]bool
 	beside    map[segment.ID]bool // those of them that lie beside the buffer
+	inherited map[uint64]bool     // the names of the buffer segments that were there at the start
 	abandoned []abandoned
 	leftovers []string // that could not be removed
 }
@@ -93,6 +94,7 @@ type Files struct {
 func Open(c Config) (*Files, error) {
 	c.Clock = cmp.Or(c.Clock, pace.System)
 	s := &Files{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool), beside: make(map[segment.ID]bool)}
+	s.inherited = make(map[uint64]bool)
 	s.room.init(c.BufferBytes, c.Metrics)
 	for kind := segment.Buffer; kind.Valid(); kind++ {
 		if err := s.load(kind.String()); err != nil {
@@ -120,13 +122,16 @@ func (s *Files) load(dir string) error {
 		switch {
 		case isSealed:
 			s.enter(id, beside[id])
-			s.Observer.Found(id)
+			if s.Observer.Found(id); id.Kind == segment.Buffer {
+				s.inherited[id.Name] = true
+			}
 			if e.Bytes < id.Bytes {
 				s.MarkDamaged(id, cmp.Or(e.Damage, io.ErrUnexpectedEOF))
 			}
 		case isOpen && e.Damage != nil:
 			s.corruptOpen(file, e.Damage) // the file is kept, in case a later start can read it
 		case isOpen:
+			s.inherited[name] = true
 			s.room.add(e.Bytes)
 			s.Observer.Opened(file)
 			s.abandon(abandoned{path: file, opened: file, name: name, fileBytes: e.Bytes, charged: e.Bytes})

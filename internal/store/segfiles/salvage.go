@@ -152,6 +152,7 @@ func (s *Files) rewrite(f abandoned, found segment.Salvaged) (segment.ID, error)
 	name, purpose := f.name, Replacement
 	if found.Gaps {
 		name = s.Clock.Uint64()
+		s.inheritAs(f.name, name)
 	}
 	if f.sealed {
 		purpose = Unblocking // the ledger frees no room while a round of offers waits for this
