@@ -30,7 +30,7 @@ func (bl *blocks) add(f *fill, cut api.BlockCut) {
 	f.include(ids.One(cut.Block), cut.Range())
 	bl.commits.noteDecision(keyOf(f.Number, cut.Block))
 	bl.fills.saveBlock(f, b)
-	if r := f.runOfBlock(cut.Block); r.First == cut.Block && r.Number != r.Fill && r.Menu != cut.Menu { // the menu was switched after `run next`
+	if r := f.runOfBlock(cut.Block); r.First == cut.Block && cut.Menu != "" && r.Menu != cut.Menu { // the menu was switched before the run began
 		r.Menu = cut.Menu
 		bl.fills.saveRun(r)
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -106,7 +105,7 @@ func dueFrom(delays []api.Delay, from uint64) []api.Delay {
 func (sd *schedules) noteJudged(f *fill, block uint64, setting parcel.Setting, judged ids.Set) {
 	var late api.Late
 	s, marked := &f.Schedule, f.marked(block)
-	moved := slices.Contains(slices.Collect(maps.Values(f.runOfBlock(block).moves())), setting.Menu)
+	moved := slices.Contains(f.runOfBlock(block).ownMoves().targets(), setting.Menu)
 	if at := s.MenuAt(marked); at > 0 && s.Menus[at].Menu != setting.Menu && !moved {
 		if next := lastIndex(s.Menus[:at], func(c api.MenuChange) bool { return c.Menu == setting.Menu }) + 1; next > 0 {
 			late.Menus = []api.Delay{{Due: s.Menus[next].FromBlock, Began: marked + 1, Change: next}}

@@ -46,7 +46,7 @@ type memberRecord struct {
 	// returns with under such a number is of a lost run. It is cleared like Returned.
 	LostFrom uint32 `json:"lost_from,omitempty"`
 	Silent   bool   `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
-	Emptied  bool   `json:"emptied,omitempty"` // it is retired, and can be switched off
+	Emptied  bool   `json:"emptied,omitempty"` // it is retired and can be switched off, or has not called since it was
 	// Keeps means that it holds a kept segment, of which the ledger has no other record.
 	Keeps bool `json:"keeps,omitempty"`
 	whereabouts

@@ -164,9 +164,11 @@ func (mb *membership) applyStanding(st *store) {
 		mb.allClear.noteLoss(st)
 		mb.members.giveUpMount(st)
 	}
-	st.Emptied, st.refusing = false, 0
-	mb.members.unsettle(st)
-	mb.allClear.noteRisk(st)
+	// An emptied store that is taken back holds nothing until it calls, since no writer is told of it before.
+	st.Emptied, st.refusing = st.Emptied && st.Standing == api.Present, 0
+	if mb.members.unsettle(st); !st.Emptied {
+		mb.allClear.noteRisk(st)
+	}
 	mb.commits.dropMirror(st)
 	mb.segments.cancelCopies(st)
 	if st.Standing == api.Absent {
@@ -184,6 +186,7 @@ func (mb *membership) greet(st *store, boot uint64, tied bool) error {
 	if name := st.Node.Name(); st.Standing == api.Absent {
 		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
+	takenBack := st.Emptied && st.Standing == api.Present
 	if !st.begun || st.Boot != boot {
 		if st.Boot != boot {
 			st.restarted = mb.next()
@@ -195,6 +198,11 @@ func (mb *membership) greet(st *store, boot uint64, tied bool) error {
 		mb.endSession(st)
 		st.session = session{begun: true, unproven: unproven, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
 		mb.members.askInventory(st)
+	}
+	if takenBack {
+		st.Emptied = false
+		mb.members.save(st.member)
+		mb.orders.revise()
 	}
 	if st.Untied == tied {
 		st.Untied = !tied

@@ -18,6 +18,8 @@ type moveRecord struct {
 	Moves map[string]string `json:"moves,omitempty"`
 	// MoveEnds has, for each of those moves that has been ended, the first block that it does not cover.
 	MoveEnds map[string]uint64 `json:"move_ends,omitempty"`
+	// Former lists the menus that earlier moves had led to. Some events may have been decided under them.
+	Former []string `json:"former_moves,omitempty"`
 }
 
 // BacklogMenus lists the menus under which a run's undecided events may have been parked. Number 0 means the current
@@ -92,7 +94,7 @@ func (r *run) ownMoves() *moveRecord {
 func (r *run) moves() map[string]string { return r.ownMoves().Moves }
 
 func (m *moveRecord) clone() moveRecord {
-	c := moveRecord{map[string]string{}, map[string]uint64{}}
+	c := moveRecord{Moves: map[string]string{}, MoveEnds: map[string]uint64{}}
 	maps.Copy(c.Moves, m.Moves)
 	maps.Copy(c.MoveEnds, m.MoveEnds)
 	return c
@@ -121,7 +123,13 @@ func (m *moveRecord) end(version string, block uint64) {
 	}
 }
 
+// targets lists the menus to which events are moved, or once were.
+func (m *moveRecord) targets() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(m.Former), maps.Values(m.Moves)))))
+}
+
 func (fs *fills) saveMoves(r *run, m moveRecord) {
+	m.Former = r.ownMoves().targets()
 	if *r.ownMoves() = m; r.Number == r.Fill {
 		fs.save(r.fill)
 	} else {

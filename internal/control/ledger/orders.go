@@ -81,7 +81,7 @@ func (od *orders) revise() {
 		if st.Standing != api.Absent {
 			orders.AllStores = append(orders.AllStores, st.Node)
 		}
-		if st.Standing == api.Present && !st.returning() && st.refusal == nil && !od.members.unused(st) {
+		if st.Standing == api.Present && !st.Emptied && !st.returning() && st.refusal == nil && !od.members.unused(st) {
 			orders.Stores = append(orders.Stores, st.Node)
 		}
 	}

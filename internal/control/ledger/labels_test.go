@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestAFillsFirstRunHasTheMenuOfItsFirstBlock(t *testing.T) {
+	r := newRig(t, 1)
+	r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+	r.report(api.BlockReport{Total: 1, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v2"}}})
+	for range 2 {
+		if menu := r.Runs()[0].Menu; menu != "v2" {
+			t.Errorf("the run is listed with the menu %s", menu)
+		}
+		r.elect()
+	}
+}
+
+func TestResultsOfAMoveThatWasTakenBackShowNoLateMenu(t *testing.T) {
+	r := newRig(t, 1)
+	r.fills.get(1).Schedule.Menus = []api.MenuChange{{Menu: "v1"}, {FromBlock: 1, Menu: "v2"}}
+	r.MoveBacklog("op", 1, []string{"v1", "v2"}, "v1", r.clock)
+	r.MoveBacklog("op", 1, []string{"v1", "v2"}, "v2", r.clock)
+	r.elect()
+	f := r.fills.get(1)
+	if r.schedules.noteJudged(f, 4, parcel.Setting{Menu: "v1"}, ids.Of(ids.One(400))); f.Schedule.Menus[1].FromBlock != 1 {
+		t.Errorf("the schedule is %+v", f.Schedule.Menus)
+	}
+}
