@@ -40,6 +40,8 @@ type report struct {
 	age                // as of its last start
 	// Shrinking means that the member is defragmenting its database, or is about to.
 	Shrinking bool `json:"shrinking,omitempty"`
+	// InQuorum is as in [Member.InQuorum].
+	InQuorum bool `json:"in_quorum,omitempty"`
 }
 
 // String is for logs.

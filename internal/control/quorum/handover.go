@@ -3,6 +3,11 @@ package quorum
 import (
 	"context"
 	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // HandOver has the named member lead in place of this one. It returns when that member leads, or ctx ends. This member
@@ -18,4 +23,30 @@ func (m *Member) HandOver(ctx context.Context, to string) error {
 		}
 	}
 	return fmt.Errorf("%s is no member of the quorum", to)
+}
+
+// stuckFor is how long a leader may be outside the quorum, and how long its heir then has to take over.
+const stuckFor = 2 * time.Second
+
+// giveWayIfStuck hands over while this member leads and cannot read its own database, if another can. Raft would not
+// notice: a disk that hangs in a write of the database stops every commit before the log, so the heartbeats go on.
+func (m *Member) giveWayIfStuck(ctx context.Context, server *etcdserver.EtcdServer) {
+	for since := time.Now(); pace.Sleep(ctx, watchPause); {
+		if !leads(server) || m.InQuorum() {
+			since = time.Now()
+		} else if time.Since(since) > stuckFor {
+			m.handOverToAny(ctx)
+		}
+	}
+}
+
+func (m *Member) handOverToAny(ctx context.Context) {
+	for _, heir := range m.members {
+		try, cancel := context.WithTimeout(ctx, stuckFor)
+		done := heir != m.config.Node && m.ask(try, heir).InQuorum && !m.InQuorum() && m.HandOver(try, heir.Name()) == nil
+		if cancel(); done { // only now, since the log may be on the same disk
+			m.config.Log.Warn("gave way, since the database does not answer; the disk may hang", "to", heir.Name())
+			return
+		}
+	}
 }

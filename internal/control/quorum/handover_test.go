@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 )
@@ -28,4 +29,17 @@ func TestALeaderHandsOverToTheMemberThatItNames(t *testing.T) {
 		}
 	}
 	must(t, ctx.Err())
+}
+
+// A write of the database that hangs holds this lock. It stops every read, and none of raft's heartbeats.
+func TestALeaderWhoseDatabaseHangsGivesWay(t *testing.T) {
+	c := startTrio(t, func(*Member) {})
+	hung := c.next().leader
+	time.Sleep(2 * time.Second) // for etcd's first entries, since one that waits to be applied stops the heartbeats too
+	reads := hung.running().Backend().ReadTx().(sync.Locker)
+	reads.Lock()
+	defer reads.Unlock()
+	for leader := hung; leader == hung; { // a busy machine may have held an election of its own meanwhile
+		leader = c.next().leader
+	}
 }

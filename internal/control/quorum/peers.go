@@ -80,7 +80,7 @@ func (m *Member) report(d disk) report {
 		return before
 	}
 	if server.Lead() != 0 {
-		return report{State: led, Identity: before.Identity, Shrinking: m.shrinking.Load()}
+		return report{State: led, Identity: before.Identity, Shrinking: m.shrinking.Load(), InQuorum: m.InQuorum()}
 	}
 	log, err := d.read()
 	if err != nil {

@@ -152,6 +152,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
 	group.Go(func() error { m.doubtOften(ctx); return nil })
+	group.Go(func() error { m.giveWayIfStuck(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
 	group.Go(func() error { return m.keepRoom(ctx, d) })
 	group.Go(func() error { return m.awaitDamage(ctx, d, server) })
