@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/util/disk"
 )
 
 // pipeBytes is the size of the buffer between a block's reader and its writer.
@@ -59,7 +60,8 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 		t.withdraw(b.Block)
 	}
 	if o.SHA256 != "" {
-		if err = t.verify(ctx, o.Entry); err != nil && !spoiled(err) {
+		replaceable := !destroyed(b) && !t.onlyCopy(b) // a last copy is not given up on an error that may pass
+		if err = t.verify(ctx, o.Entry); err != nil && !spoiled(err) && (!replaceable || !unreadable(err)) {
 			return o, err
 		}
 		if o.Resumed = err == nil; !o.Resumed && (earlier.File == o.File || t.onlyCopy(b)) {
@@ -115,6 +117,12 @@ func (t *transfer) copy(ctx context.Context, b api.Block, source api.Source) (su
 
 // spoiled reports whether an error proves that a file is gone or altered, and not just out of reach.
 func spoiled(err error) bool { return errors.Is(err, errDiffers) || errors.Is(err, fs.ErrNotExist) }
+
+// unreadable reports whether a folder's disk could not give a file's bytes.
+func unreadable(err error) bool {
+	failure, ok := errors.AsType[*fs.PathError](err)
+	return ok && failure.Op == "read" && disk.Damaged(failure)
+}
 
 // checkSize fails unless a file exists and has the given size.
 func checkSize(ctx context.Context, in destination.Destination, name string, bytes int64) error {
