@@ -136,7 +136,7 @@ func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
 				delete(unchecked, spec.Name)
 			}
 		}
-		if len(shared) == 0 || old.FingerprintedBy == program.ID() {
+		if len(shared) == 0 {
 			continue
 		}
 		own, err := judge.Fingerprints(c.ctx, old)

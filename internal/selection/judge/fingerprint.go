@@ -11,13 +11,12 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
-	"valmont.example/kestrel/internal/util/program"
 )
 
 // Check fails with a [menu.ChangedError] if one of the menu's algorithms gives other
-// rows in this program than in the one that stored the menu.
+// rows here than where the menu was stored. The same executable is no proof, since it may load a model from a file.
 func Check(ctx context.Context, m *menu.Menu) error {
-	if len(m.Fingerprints) == 0 || m.FingerprintedBy == program.ID() {
+	if len(m.Fingerprints) == 0 {
 		return nil
 	}
 	own, err := Fingerprints(ctx, m)
