@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCost(root, o)
 	addUsageToArgumentErrors(root)
+	takeSingleValues(root)
 	return root
 }
 
