@@ -64,7 +64,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	flags.BoolVar(&sample.parked, "parked", false, "take it from the run's events that wait for stage two")
 	cmd.MarkFlagsMutuallyExclusive("parked", "stream")
 	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files")
-	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's or run's)")
+	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's, or the run's mean)")
 	return cmd
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,23 +34,25 @@ type sample struct {
 	suits func(was *menu.Menu) bool
 	// instead, unless nil, may give another menu than the recorded one for a sheet's cases.
 	instead func(*parcel.Sheet) *menu.Menu
-	biased  bool // some event was not saved by a blind line
+	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
+	debug  bool
+	biased bool // some event was not saved to its stream by a blind line
 }
 
-// choose picks the first saved or parked events among those offered, up to the limit. It leaves out events in debug,
-// since not all of their lines judged them.
-func (s *sample) choose(was *menu.Menu, sheet *parcel.Sheet, offered ids.Set) (chosen ids.Set) {
+// choose picks the first saved or parked events among those offered, up to the limit. They are all of one stream, or
+// of any if that is empty.
+func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offered ids.Set) (chosen ids.Set) {
 	if len(offered) == 0 || s.suits != nil && !s.suits(was) {
 		return nil
 	}
 	var blind parcel.Set
 	for i, l := range was.Lines {
-		if l.Blind {
+		if l.Blind && (stream == "" || slices.Contains(was.StreamNames(parcel.SetOf(l.Streams...)), stream)) {
 			blind = blind.Union(parcel.SetOf(i))
 		}
 	}
 	for _, v := range sheet.Verdicts {
-		if v.Reason != parcel.Saved && v.Reason != parcel.Parked {
+		if v.Reason != parcel.Saved && v.Reason != parcel.Parked && (v.Reason != parcel.Debug || !s.debug) {
 			continue
 		}
 		for _, part := range offered.Within(v.Range) {
@@ -86,7 +89,7 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run uint32
 		return err
 	}
 	choice := archive.Stream(stream)
-	if stream == archive.ParkedSample { // the others have events in debug, which do not count toward the limit
+	if stream == archive.ParkedSample { // the others have events in debug, which may not count toward the limit
 		choice = choice.First(s.left)
 	}
 	reading, ctx := errgroup.WithContext(ctx)
@@ -97,7 +100,7 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run uint32
 		},
 		func(c *archive.Contents) error {
 			for _, share := range c.Shares {
-				chosen := s.choose(share.Menu, &share.Sheet, share.Sheet.IDs())
+				chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())
 				reading.Go(func() error {
 					return s.read(ctx, share.Menu, &share.Sheet, detector.Boards, chosen, following(ctx, reader, c, choice, chosen))
 				})
@@ -166,7 +169,7 @@ func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *m
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	chosen := s.choose(was, &reader.Sheet, reader.Sheet.Held())
+	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held())
 	reading.Go(func() error {
 		if err := errors.Join(s.read(ctx, was, &reader.Sheet, reader.Header.Boards, chosen, reader.Events), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -87,11 +88,22 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint3
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := recorded(ctx, m, limit, func(s *sample) error { return s.readRun(ctx, reader, run.Number, stream) })
+	report, err := recorded(ctx, m, limit, func(s *sample) error {
+		s.debug = stream != "" // all saved events together serve to measure what the usual ones cost
+		return s.readRun(ctx, reader, run.Number, stream)
+	})
 	if report.Unbiased {
-		report.Rate = run.Rate
+		report.Rate = inputRate(run)
 	}
 	return report, err
+}
+
+// inputRate is the generator's rate, or the mean of real boards. A run of those records only the site's highest.
+func inputRate(run api.RunInfo) float64 {
+	if !run.External || run.Blocks == 0 {
+		return run.Rate
+	}
+	return float64(run.IDs.Len()) / (float64(run.Blocks) * run.Block.Seconds())
 }
 
 // Files tries a menu on up to limit events of exported raw files.
@@ -102,20 +114,25 @@ func Files(ctx context.Context, m *menu.Menu, paths []string, limit int) (Report
 // ErrEmpty means that a recorded sample holds no event to try a menu on.
 var ErrEmpty = errors.New("the sample has no saved events")
 
-// recorded is a trial on stored events. The classes are the lines that selected them.
+// recorded is a trial on stored events. The classes are the lines that selected them. Each counts for those
+// too that prescales dropped in its place.
 func recorded(ctx context.Context, m *menu.Menu, limit int, read func(*sample) error) (Report, error) {
 	t, err := New(m)
 	if err != nil {
 		return Report{}, err
 	}
-	s := &sample{left: uint64(limit), take: func(c judge.Case, v parcel.Verdict) error {
+	s := &sample{left: uint64(limit), debug: true, take: func(c judge.Case, v parcel.Verdict) error {
 		if v.Reason == parcel.Parked {
 			v.Fired = v.Passed
+		}
+		weight := 1.0
+		if !v.Fired.Empty() { // or else it is only in debug, which has no prescale
+			weight = c.Menu.Weight(v.Passed, c.Setting.Level)
 		}
 		data := <-t.idle
 		*data = append((*data)[:0], c.Data...)
 		c.Data = *data
-		t.start(ctx, data, func() Event { return Event{Case: c, Weight: 1, Classes: c.Menu.LineNames(v.Fired)} })
+		t.start(ctx, data, func() Event { return Event{Case: c, Weight: weight, Classes: c.Menu.LineNames(v.Fired)} })
 		return nil
 	}}
 	readErr := read(s)

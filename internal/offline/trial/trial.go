@@ -48,7 +48,7 @@ type Report struct {
 	Classes       []*Class  `json:"classes"`
 	// BoardBytes is the mean size of each board's fragment.
 	BoardBytes []float64 `json:"-"`
-	// Panics is the number of events that would go to debug. They count toward no line.
+	// Panics is the number of events that would go to debug. The lines that could judge them count them as usual.
 	Panics     int    `json:"panics"`
 	FirstPanic string `json:"first_panic,omitempty"`
 }
@@ -235,7 +235,9 @@ func (t *Trial) count(e Event, f finding, err error) {
 		if t.sums.Panics++; t.sums.Panics == 1 {
 			t.sums.FirstPanic = f.Failure
 		}
-		passed, fired = nil, nil
+		if t.menu.Rules == 1 { // a failure takes the event from every line
+			passed, fired = nil, nil
+		}
 	}
 	t.countLines(e.Weight, passed, fired)
 	for s, lines := range t.byStream(fired) {

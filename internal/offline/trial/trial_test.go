@@ -57,7 +57,7 @@ func TestSharesWorkedByHand(t *testing.T) {
 		{menutest.Event{Pt: []float64{15}}, 6, "signal"},    // passes hard, and fires nothing
 		{menutest.Event{Pt: []float64{3, 3}}, 4, "quiet"},   // fires soft
 		{menutest.Event{Pt: []float64{30, 3}}, 4, "signal"}, // fires both
-		{menutest.Event{Fault: menutest.Panic}, 1, "quiet"},
+		{menutest.Event{Fault: menutest.Panic}, 1, "quiet"}, // only the blind line can judge it
 	} {
 		trial.Add(t.Context(), Event{toyCase(e.Event), e.weight, []string{e.class}})
 	}
@@ -72,10 +72,10 @@ func TestSharesWorkedByHand(t *testing.T) {
 		"hard alone":        {hard.Alone, 0},
 		"soft alone":        {soft.Alone, 0.04 * 0.9},
 		"overlap":           {soft.Overlaps[0], 0.04},
-		"total":             {r.Total.Saved, 0.08 + 0.91*0.1},
-		"physics stream":    {r.Streams[1].Saved, 0.04 + 0.95*0.1},
-		"parked at level 0": {r.ParkedByLevel[0], 0.14 + 0.85*0.1},
-		"parked at level 2": {r.ParkedByLevel[2], 0.10 + 0.85*0.1 + 0.04*(1-0.9*7/8)},
+		"total":             {r.Total.Saved, 0.08 + 0.92*0.1},
+		"physics stream":    {r.Streams[1].Saved, 0.04 + 0.96*0.1},
+		"parked at level 0": {r.ParkedByLevel[0], 0.14 + 0.86*0.1},
+		"parked at level 2": {r.ParkedByLevel[2], 0.10 + 0.86*0.1 + 0.04*(1-0.9*7/8)},
 		"signal by hard":    {r.Classes[1].Lines[0], 0.4},
 		"panics":            {float64(r.Panics), 1},
 	} {
