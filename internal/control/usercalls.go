@@ -107,7 +107,8 @@ func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
 
 func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
 	if request.Standing == api.Absent && !request.LoseData {
-		if err := checkWriteOff(l.look(), request.Node); err != nil {
+		status := l.look()
+		if err := cmp.Or(checkWriteOff(status, request.Node), l.refuseLiveReadout(c.ctx, status, request.Node)); err != nil {
 			return api.None{}, err
 		}
 	}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// refuseLiveReadout refuses to record a readout as absent while the beam is being built with it, since every event would
+// be incomplete from then on.
+func (l *leader) refuseLiveReadout(ctx context.Context, status api.Status, name string) error {
+	if !inUse(status, name) || !l.roster.takesEvents(ctx, name) {
+		return ctx.Err()
+	}
+	return api.ErrConflict.With("%s is up and taking events, and every event would be incomplete without it; "+
+		"to go on without its boards use `kestrel board mask %s`, or else stop it first", name, name)
+}
+
+// inUse reports whether a node is a readout that the run needs, and that no alarm blames.
+func inUse(status api.Status, name string) bool {
+	needed := func(n api.NodeStatus) bool {
+		return n.Name == name && n.Role == site.Readout && n.Standing == api.Present && !api.AllMasked(site.Node{FirstBoard: n.FirstBoard, Boards: n.Boards}, status.Masked)
+	}
+	blames := func(a api.Alarm) bool {
+		return slices.ContainsFunc(a.Parties, func(p api.Party) bool { return p.Name == name })
+	}
+	return status.Run != nil && !status.Run.Stop && !status.Run.Ended && slices.ContainsFunc(status.Nodes, needed) && !slices.ContainsFunc(status.Alarms, blames)
+}
+
+// takesEvents awaits a readout's next two heartbeats, and reports whether it took events between them. Its earlier ones
+// would not do, since it may have been stopped just before the command.
+func (r *roster) takesEvents(ctx context.Context, name string) bool {
+	latest := func() pulse {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.nodes[name]
+	}
+	beats := []pulse{latest()}
+	for len(beats) < 3 {
+		if p := latest(); p.Heartbeat != beats[len(beats)-1].Heartbeat {
+			beats = append(beats, p)
+		} else if time.Since(p.at) > r.lateAfter || !pace.Sleep(ctx, ledger.TickPeriod) {
+			return false
+		}
+	}
+	return beats[2].Metrics.Counters["events_in"] > beats[1].Metrics.Counters["events_in"]
+}
