@@ -121,6 +121,9 @@ func printSiteSummary(o *options, cmd *cobra.Command, s *sitefile.File) error {
 
 // checkCredentials accepts a node's credentials, or a user's.
 func checkCredentials(dir string) error {
+	if err := credentials.CheckSecrets(dir); err != nil {
+		return err
+	}
 	_, err := credentials.Load(dir, credentials.Node)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		if _, userErr := credentials.LoadUser(dir); userErr == nil {

@@ -41,6 +41,9 @@ func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *a
 		Sheet:  share.Sheet,
 	}
 	front.Header.Run, front.Header.Block = c.Block.Fill, c.Block.FillBlock // as in its sheet and fragments
+	if share == &c.Shares[0] {
+		front.Header.Destroyed = c.Block.Gone.Len()
+	}
 	if c.Block.Run != c.Block.Fill {
 		front.Header.InRun = &raw.InRun{Run: c.Block.Run, Block: c.Block.Block, OffsetNs: e.offsetNs}
 	}

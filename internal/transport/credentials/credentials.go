@@ -65,7 +65,7 @@ type Set struct {
 	dir          string
 	certificate  tls.Certificate
 	authority    *x509.CertPool
-	watched      sync.Map // certificates by name
+	watched      sync.Map // of sighting, by name
 	revoked      atomic.Pointer[[]string]
 	trustedUntil atomic.Pointer[time.Time] // nil if the list needs no confirming
 }
@@ -133,14 +133,28 @@ func ReadKey(path string) ([]byte, error) {
 }
 
 func readSecret(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
+	if err := checkSecret(path); err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o006 != 0 {
-		return nil, fmt.Errorf("%s is open to every user of this machine: run chmod 600 on it", path)
-	}
 	return os.ReadFile(path)
+}
+
+func checkSecret(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o006 != 0 {
+		return fmt.Errorf("%s is open to every user of this machine: run chmod 600 on it", path)
+	}
+	return err
+}
+
+// CheckSecrets names each secret in dir that every user of the machine can read, whoever needs it.
+func CheckSecrets(dir string) (open error) {
+	for _, name := range []string{authorityKeyFile, dataKeyFile, boardKeyFile, webFile, Node.file(), Operator.file(), Reader.file()} {
+		if err := checkSecret(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			open = errors.Join(open, err)
+		}
+	}
+	return open
 }
 
 // Files names the holder's certificate with its key, and the authority's

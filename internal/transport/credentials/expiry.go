@@ -14,6 +14,15 @@ const noticePeriod = 30 * 24 * time.Hour
 // backdating is for machines whose clocks lag.
 const backdating = 24 * time.Hour
 
+// watchedFor is how long a watched certificate is reported after its holder's last call.
+const watchedFor = 24 * time.Hour
+
+// sighting is a watched certificate, and when it was last presented.
+type sighting struct {
+	certificate *x509.Certificate
+	at          time.Time
+}
+
 // Expiry is when a certificate ends.
 type Expiry struct {
 	Holder string // a user's name, or a file's
@@ -30,7 +39,7 @@ func expiryOf(holder string, c *x509.Certificate, now time.Time) Expiry {
 // programs, which unlike people would never see a warning about their own certificate.
 func (s *Set) Watch(state *tls.ConnectionState) {
 	if name := Peer(state).Name; name != "" {
-		s.watched.Store(name, state.VerifiedChains[0][0])
+		s.watched.Store(name, sighting{state.VerifiedChains[0][0], time.Now()})
 	}
 }
 
@@ -41,8 +50,10 @@ func (s *Set) Expiries(now time.Time) []Expiry {
 	if web, err := loadPair(filepath.Join(s.dir, webFile)); err == nil {
 		list = append(list, expiryOf(webFile, web.Leaf, now))
 	}
-	for name, c := range s.watched.Range {
-		list = append(list, expiryOf(name.(string), c.(*x509.Certificate), now))
+	for name, last := range s.watched.Range {
+		if last := last.(sighting); time.Since(last.at) < watchedFor {
+			list = append(list, expiryOf(name.(string), last.certificate, now))
+		}
 	}
 	return list
 }
