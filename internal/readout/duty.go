@@ -42,6 +42,7 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
 	d.follower = follower.New(time.Now(), follower.Config{
 		Self: env.Node, Calls: timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
+		Boot: thisBoot(),
 	}, state)
 	d.state.Store(&state)
 	d.takeDue.Ask()

@@ -27,9 +27,20 @@ A new leader also holds `menu switch`, `run next` and masks until a report has b
 
 **Cost.** One more number in calls and reports (wire version 4). After an election those commands wait for one report, or for 2 s if no dispatcher runs.
 
-**What is left.** If the dispatcher and all readouts restart together after a step, no process that they hear has the old time. Keeping it on the readouts' disks would help only until a machine reboots, and was not built.
-
 **A wrong guess.** Letting the older dating always win. After a power cut, the first node to boot would then impose its clock, however wrong.
+
+## When the dispatcher and all readouts restart
+
+**Found by** the developer of that fix. No process that they heard had the old time, so a stop was late by the step.
+
+**Fix.** A readout saves each fill's dating in its state file, by the kernel's clock and with the ID of the boot. Its next process on that boot takes it up, and hands it on as before.
+
+**Test.** `TestAStopLandsAtItsRequestIfAllRestartAfterAStepOfTheClock`, which was an expected failure, and `stop_after_a_step_and_restarts.py`.
+
+**Cost.** One more write of the state file for each fill. The key is optional, and an older file is read as before.
+
+**Still open.** If every readout's machine reboots as well, its own clocks are gone, and a step looks just like feeders that lag by as much (`TestAStopLandsAtItsRequestIfAllRebootAfterAStepOfTheClock`).
+A control leader that ran throughout still has the old time, but the dispatcher takes none from it. After a power cut nobody has it.
 
 ## Feeders
 

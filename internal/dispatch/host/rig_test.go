@@ -55,6 +55,7 @@ type machine struct {
 	duty    *readout.Follower
 	disk    readout.State
 	diskErr error
+	boot    readout.Boot // of its kernel, if the test gives one
 	// While diskHangs, a write of the state in written does not return.
 	diskHangs, writing bool
 	written            readout.State
@@ -175,7 +176,7 @@ func (r *rig) start(i int) {
 		Dispatch: dispatch.Config{Timing: timing.For(n, 2*time.Second), Readouts: n, EventBytes: 1000, SpillBytes: 1 << 30},
 	})
 	if i < n {
-		m.duty = readout.New(r.now, readout.Config{Self: m.Self, Calls: m.calls, Buffer: 2 * time.Second, Buffers: m}, m.disk)
+		m.duty = readout.New(r.now, readout.Config{Self: m.Self, Calls: m.calls, Buffer: 2 * time.Second, Buffers: m, Boot: m.boot}, m.disk)
 		m.Adopt(r.now, &m.disk.Orders)
 	}
 }

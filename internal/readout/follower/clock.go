@@ -18,14 +18,45 @@ type beamClock struct {
 	heard api.HeardClock
 }
 
+// Boot is one run of a machine's kernel. Its clock is never stepped, and outlives the readout's process.
+type Boot struct {
+	ID string    // empty if it is not known
+	At time.Time // on this process's monotonic clock
+}
+
+// Dating is a beamClock as it is saved, in the time since a Boot. Without it, nobody would have the old time if the
+// dispatcher and all readouts restarted after a step of the wall clocks.
+type Dating struct {
+	Boot  string        `json:"boot"`
+	Start time.Duration `json:"start_ns"`
+	Dated time.Duration `json:"dated_ns"`
+}
+
+// newClock dates a fill as an earlier process on this machine did, or else by the wall clock.
+func (f *Follower) newClock(now time.Time, fill *Fill) *beamClock {
+	if d := fill.Dating; d.Boot != "" && d.Boot == f.Boot.ID {
+		return &beamClock{start: f.Boot.At.Add(d.Start), heard: api.HeardClock{Dated: f.Boot.At.Add(d.Dated)}}
+	}
+	return &beamClock{start: fill.StartOn(now), heard: api.HeardClock{Dated: now}}
+}
+
+// keepClock puts a fill's clock in the state, unless that has it nearly as it is.
+func (f *Follower) keepClock(fill *Fill, c *beamClock) {
+	kept, d := fill.Dating, Dating{f.Boot.ID, c.start.Sub(f.Boot.At), c.heard.Dated.Sub(f.Boot.At)}
+	if d.Boot != "" && (d.Boot != kept.Boot || (d.Start-kept.Start).Abs() > api.ClockTolerance || (d.Dated-kept.Dated).Abs() > clockSlack) {
+		f.edit(fill.Number, func(fill *Fill) { fill.Dating = d })
+	}
+}
+
 // beamTime is a fill's beam time by the clock, given the dispatcher's reading if there is one, and the readout's newest mark.
 func (f *Follower) beamTime(now time.Time, fill *Fill, reading api.ClockReading, headNs int64) api.ClockReading {
 	id := wire.FillIDOf(&fill.Run)
 	if f.clocks[id] == nil {
 		maps.DeleteFunc(f.clocks, func(id wire.FillID, _ *beamClock) bool { return f.state.fill(id.Number) == nil })
-		f.clocks[id] = &beamClock{start: fill.StartOn(now), heard: api.HeardClock{Dated: now}}
+		f.clocks[id] = f.newClock(now, fill)
 	}
 	c := f.clocks[id]
 	c.start = c.heard.Start(now, c.start, reading, time.Duration(headNs), clockSlack)
+	f.keepClock(fill, c)
 	return api.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
 }

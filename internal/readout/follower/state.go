@@ -24,7 +24,8 @@ type Fill struct {
 	// Run's StopBlock is the block at whose start the fill is to end here, or 0.
 	api.Run
 	// End is set once the fill has ended here. No ID from it on is served.
-	End *uint64 `json:"end,omitempty"`
+	End    *uint64 `json:"end,omitempty"`
+	Dating Dating  `json:"dating,omitzero"`
 }
 
 func (s *State) fill(number uint32) *Fill {
@@ -66,7 +67,7 @@ func (f *Follower) adopt(orders *api.Orders) {
 		fill := Fill{Run: open.Run}
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
-			fill.StopBlock, fill.End = old.StopBlock, old.End
+			fill.StopBlock, fill.End, fill.Dating = old.StopBlock, old.End, old.Dating
 		}
 		fills = append(fills, fill)
 	}
