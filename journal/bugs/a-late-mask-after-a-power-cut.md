@@ -37,4 +37,7 @@ Now none of 4,000 fails. The script of the power cut no longer needed the result
 
 **What did not work.** Taking the saved marks, and not the saved releases, as proof that a change came late. A readout that was cut off while it was masked has such marks too, and would lift a mask that had begun in time.
 
-**Still open.** If no saved release lies past the change's place, a readout cannot tell that it came late, for that same reason. Waiting events then get it where it was ordered, among a few that were built without it. Each decision records its own mask and menu. Only a sync before every answer to the dispatcher would close this (`TestAMaskThatCameLateOnlyForUnsavedReleasesIsReported`).
+**Still open.** If no saved release lies past the change's place, a readout cannot tell that it came late, for that same reason. Waiting events then get it where it was ordered, among a few that were built without it. Each decision records its own mask and menu. The test is `TestAMaskThatCameLateOnlyForUnsavedReleasesIsReported`.
+
+No rule for the restarted readout can close this. The dispatcher may get the order just before it gives out those IDs or just after, and both leave the same bytes on every readout's disk. Either guess is wrong for one of the two.
+It takes a sync before every answer to the dispatcher, or a dispatcher that begins no change until most readouts have synced it with their marks. The first puts a disk in the path of every event, and the second lets slow disks hold up a mask that is meant to stop a loss. Neither was built.
