@@ -25,7 +25,7 @@ func newAuditCommand(o *options) *cobra.Command {
 	var chosen selection
 	var noSeed bool
 	var scenarioPath string
-	c := audit.Config{Live: true}
+	c := audit.Config{Live: true, ReadoutsWord: true}
 	cmd := &cobra.Command{
 		Use:   "audit",
 		Short: "Check a run's promises against what is on disk",
@@ -56,7 +56,7 @@ checksums and their other copy, and the saved ones are judged again.`,
 						notice(cmd, "Run %d has no record of its scenario, so its events are not made again; --scenario can give it.", run.Number)
 					}
 				}
-				c.ReadoutLost = c.ReadoutLost || readoutWasLost(c.Scenario, run)
+				c.ReadoutLost = c.ReadoutLost || readoutWasHit(c.Scenario)
 				result, err := audit.Run(cmd.Context(), c)
 				if err != nil && result.Unread == 0 {
 					return err
@@ -71,7 +71,7 @@ checksums and their other copy, and the saved ones are judged again.`,
 	flags.IntVar(&c.Shards, "shards", 1, "split the blocks between this many audits")
 	flags.IntVar(&c.Shard, "shard", 0, "which of them this is, from 0")
 	flags.IntVar(&c.Workers, "workers", 0, "processes that judge (default: one for each core)")
-	flags.BoolVar(&c.ReadoutLost, "readout-lost", false, "allow events that lack a whole readout, as after its restart")
+	flags.BoolVar(&c.ReadoutLost, "readout-lost", false, "allow events that lack a whole readout whose loss the run does not record")
 	flags.BoolVar(&noSeed, "no-seed", false, "do not make the events again")
 	flags.StringVar(&scenarioPath, "scenario", "", "scenario `file` that made a run which has no record of it")
 	cmd.MarkFlagsMutuallyExclusive("no-seed", "scenario")
@@ -98,9 +98,9 @@ func scenarioOf(s *site.Site, run api.RunInfo, path string) (_ *scenario.Scenari
 	return &sc, err
 }
 
-// readoutWasLost reports whether the ledger or the run's scenario, which may be nil, knows of a lost readout.
-func readoutWasLost(sc *scenario.Scenario, run api.RunInfo) bool {
-	return len(run.Absent) > 0 || sc != nil && slices.ContainsFunc(sc.Steps, func(step scenario.Step) bool { return step.Role == string(site.Readout) })
+// readoutWasHit reports whether a run's scenario, which may be nil, has a fault on a readout.
+func readoutWasHit(sc *scenario.Scenario) bool {
+	return sc != nil && slices.ContainsFunc(sc.Steps, func(step scenario.Step) bool { return step.Role == string(site.Readout) })
 }
 
 func printAudit(cmd *cobra.Command, o *options, r audit.Result, fromSeed bool) (err error) {

@@ -15,6 +15,7 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 			return
 		}
 		lg.Heard(&beat, now)
+		lg.NoteLacking(&beat, now)
 		orders = l.withRevocations(lg, &beat, lg.OrdersFor(beat.Seen), now)
 	})
 	if l.roster.noteFit(&beat, v.misfit, time.Now()); v.misfit != nil {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
@@ -35,6 +36,7 @@ type intake struct {
 	taking   atomic.Pointer[[]taking] // oldest first
 	ordered  atomic.Bool              // taking has been set from the orders at least once
 	releases follower.Releases
+	lacked   lacked
 	// masked holds the boards that the next run does not need. Only the heartbeats' goroutine uses it.
 	masked parcel.Set
 	// misfedSince is since when it has had a feeder on TCP while control refuses it. It is that goroutine's too.
@@ -88,10 +90,10 @@ func (in *intake) heed(regard wire.Regard, recent bool) {
 	in.boards.Heed(feed.Regard{Hurried: regard.Hurried && recent, Outvoted: regard.Outvoted, Reached: recent})
 }
 
-// amend says in a heartbeat whether there is a feeder, and marks it as not ready, with the reason, if the boards could
+// amend says in a heartbeat whether there is a feeder and which events were lacked, and marks it as not ready, with the reason, if the boards could
 // not take a run.
 func (in *intake) amend(beat *api.Heartbeat) {
-	beat.Fed = in.boards.FedOverTCP()
+	beat.Fed, beat.Lacked = in.boards.FedOverTCP(), in.lacked.all()
 	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
 		beat.Ready, beat.Obstacle = false, obstacle
 	}
@@ -166,6 +168,7 @@ func (in *intake) open(t *taking) (err error) {
 	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.runDir(t.Number))}, Run: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
+		OnLack: func(r ids.Range) { in.lacked.add(t.Number, r) },
 	})
 	return err
 }

@@ -49,7 +49,7 @@ func (qu *queries) info(r *run) api.RunInfo {
 	}
 	info := api.RunInfo{
 		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.Late,
-		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Masks: r.masks(),
+		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged,
 		Drained: r.drained(), LastClosed: r.LastClosed,
 	}

@@ -34,6 +34,8 @@ type runRecord struct {
 	Marked uint64 `json:"marked"`
 	Menu   string `json:"menu"` // of its first block
 	Late   bool   `json:"late,omitempty"`
+	// Lacking is the readouts that had nothing of some of its events, by their own word.
+	Lacking []int `json:"lacking,omitempty"`
 	origin
 	moveRecord // unless it is its fill's first run
 }

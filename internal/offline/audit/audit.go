@@ -38,9 +38,10 @@ type Config struct {
 	Run    uint32 // 0: the newest
 	// The audit takes the blocks whose number is Shard modulo Shards. Shards 0 means 1.
 	Shard, Shards int
-	// ReadoutLost allows events that lack all the boards of some readouts.
-	ReadoutLost bool
-	// Live allows a run that has not ended to have open blocks, which are left out.
+	// ReadoutLost allows events that lack all the boards of any readout. Without it, an event may lack only those
+	// of a readout that the run was built without or, if ReadoutsWord is set, that said it lacked events.
+	ReadoutLost, ReadoutsWord bool
+	// Live allows a run that is still being taken or drained. Its open blocks are left out.
 	Live bool
 	// Sample is N to judge 1 in N stage-one rejections again; 0: DefaultSample.
 	Sample  uint64
@@ -178,7 +179,7 @@ func (a *auditor) checkTiling(blocks []api.Block) (r Result) {
 		}
 		end = b.End
 	}
-	if a.Scenario != nil && len(a.Scenario.Beam) > 0 && !a.run.Stop && !a.run.Late && !a.live() && end != a.schedule.Events() {
+	if a.Scenario != nil && len(a.Scenario.Beam) > 0 && !a.run.Stop && !a.run.Late && (a.run.Ended || !a.Live) && end != a.schedule.Events() {
 		r.violate("the run's blocks end at ID %d, but the beam made %d events", end, a.schedule.Events())
 	}
 	return r
@@ -192,5 +193,7 @@ func (a *auditor) firstID(block uint64) uint64 {
 // and ignored the weights in signal files.
 func (a *auditor) unrecorded() bool { return a.run.Detector.Boards == 0 }
 
-// live reports whether the run may still be taking data, in which case open blocks are no violation.
-func (a *auditor) live() bool { return a.Live && !a.run.Ended }
+// mayLack reports whether events may lack all the boards of a readout.
+func (a *auditor) mayLack(readout int) bool {
+	return a.ReadoutLost || slices.Contains(a.run.Absent, readout) || a.ReadoutsWord && slices.Contains(a.run.Lacking, readout)
+}

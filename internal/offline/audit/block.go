@@ -41,7 +41,7 @@ type shareAudit struct {
 }
 
 func (a *auditor) auditBlock(ctx context.Context, block api.Block) (Result, error) {
-	if block.State == api.Open && a.live() {
+	if block.State == api.Open && a.Live {
 		return Result{Open: 1}, nil
 	}
 	b := &blockAudit{auditor: a, block: block}

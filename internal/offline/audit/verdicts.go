@@ -105,27 +105,30 @@ func (b *shareAudit) checkBoards(id uint64, v *parcel.Verdict) {
 	if v.Partly { // a board that was not fetched cannot be missed
 		want = want.Intersect(named)
 	}
-	switch lost := b.lostBoards(named); {
+	switch lost, unexplained := b.lostBoards(named); {
 	case named == want:
 	case named.Empty():
 		b.violate("event %d is %v, though its fragment from board %s was spoiled", id, v.Reason, archive.BoardSetText(want))
 	case named != want.Union(lost):
 		b.violate("event %d is incomplete in boards %s, but those spoiled or lost are %s", id, archive.BoardSetText(named), archive.BoardSetText(want.Union(lost)))
-	case !b.ReadoutLost:
-		b.violate("event %d lacks boards %s, all of a readout that is not known to have been lost (see --readout-lost)", id, archive.BoardSetText(lost))
+	case !unexplained.Minus(want).Empty():
+		b.violate("event %d lacks boards %s, all of a readout that is not known to have been lost (see --readout-lost)", id, archive.BoardSetText(unexplained))
 	}
 }
 
-// lostBoards returns the unmasked boards of every readout from which the event has no fragment.
-func (b *shareAudit) lostBoards(missing parcel.Set) (lost parcel.Set) {
+// lostBoards returns the unmasked boards of every readout from which the event has no fragment, and those of
+// them whose readout is not known to have lacked any.
+func (b *shareAudit) lostBoards(missing parcel.Set) (lost, unexplained parcel.Set) {
 	first, absent := 0, missing.Union(b.sheet.Masked)
-	for _, boards := range b.detector.Cabling {
+	for readout, boards := range b.detector.Cabling {
 		if absent.Has(first) {
 			if own := parcel.SetBelow(first + boards).Minus(parcel.SetBelow(first)); own.Minus(absent).Empty() {
-				lost = lost.Union(own)
+				if lost = lost.Union(own); !b.mayLack(readout) {
+					unexplained = unexplained.Union(own)
+				}
 			}
 		}
 		first += boards
 	}
-	return lost.Minus(b.sheet.Masked)
+	return lost.Minus(b.sheet.Masked), unexplained.Minus(b.sheet.Masked)
 }

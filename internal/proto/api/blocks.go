@@ -108,8 +108,9 @@ type RunInfo struct {
 	// Drained means that the run has ended and none of its blocks is open.
 	Drained    bool         `json:"drained"`
 	LastClosed time.Time    `json:"last_closed,omitzero"`
-	Totals     Totals       `json:"totals"`           // over the blocks that are not open
-	Absent     []int        `json:"absent,omitempty"` // readouts that some of the run was built without
+	Totals     Totals       `json:"totals"`            // over the blocks that are not open
+	Absent     []int        `json:"absent,omitempty"`  // readouts that some of the run was built without
+	Lacking    []int        `json:"lacking,omitempty"` // readouts that said they had nothing of some of its events
 	Masks      []MaskChange `json:"masks,omitempty"`
 	// Moves are those that apply to its undecided events.
 	Moves []Move `json:"moves,omitempty"`

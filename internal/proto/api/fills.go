@@ -25,6 +25,7 @@ func JoinRuns(runs []RunInfo) RunInfo {
 		fill.IDs.End, fill.Ended, fill.Drained = r.IDs.End, r.Ended, fill.Drained && r.Drained
 		fill.Blocks, fill.Complete, fill.Damaged = fill.Blocks+r.Blocks, fill.Complete+r.Complete, fill.Damaged+r.Damaged
 		fill.Absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(fill.Absent, r.Absent))))
+		fill.Lacking = slices.Compact(slices.Sorted(slices.Values(slices.Concat(fill.Lacking, r.Lacking))))
 		if len(fill.Masks) > 0 && (len(r.Masks) == 0 || r.Masks[0].Begins() > r.IDs.First) { // a run that begins unmasked lists no change for that
 			fill.Masks = append(slices.Clip(fill.Masks), MaskChange{FromID: r.IDs.First})
 		}

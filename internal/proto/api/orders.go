@@ -110,6 +110,8 @@ type Heartbeat struct {
 	Leftovers []uint32 `json:"leftovers,omitempty"`
 	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
 	FillsEnded uint32 `json:"fills_ended,omitempty"`
+	// Lacked is the IDs, by fill, for which a readout has answered that it has nothing. It may have a few more.
+	Lacked map[uint32]ids.Set `json:"lacked,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.

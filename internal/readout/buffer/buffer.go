@@ -43,7 +43,9 @@ type Config struct {
 	Block, Depth time.Duration
 	SpillBytes   int64
 	// Spare, if set, measures how many more bytes the disk has for this spill.
-	Spare   func() int64
+	Spare func() int64
+	// OnLack, if set, is told of the events that a Read is about to give as Lost or Overflow.
+	OnLack  func(ids.Range)
 	Metrics *telemetry.Set
 	Clock   pace.Clock // by default the system's
 }

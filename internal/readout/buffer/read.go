@@ -62,10 +62,24 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 	if err := buf.gather(marked, scratch); err != nil {
 		return err
 	}
+	buf.tellLack(r.First, scratch.index)
 	if shrunk := ring.Guard(func() { err = send(scratch.index, scratch.data) }); shrunk != nil {
 		return shrunk
 	}
 	return err
+}
+
+// tellLack passes the span of an index's missing events to OnLack.
+func (buf *Buffer) tellLack(first uint64, index []uint32) {
+	lacks := func(entry uint32) bool { return entry == wire.Lost || entry == wire.Overflow }
+	from, end := slices.IndexFunc(index, lacks), len(index)
+	if from < 0 || buf.config.OnLack == nil {
+		return
+	}
+	for !lacks(index[end-1]) {
+		end--
+	}
+	buf.config.OnLack(ids.Range{First: first + uint64(from), End: first + uint64(end)})
 }
 
 // Leading returns as much of the start of r as a piece of maxBytes needs from the spill, with some to spare. It is never
