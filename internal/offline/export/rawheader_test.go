@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"bufio"
+	"bytes"
 	"os"
 	"testing"
 
@@ -15,10 +16,9 @@ func TestARawHeaderCountsTheDestroyedEvents(t *testing.T) {
 	c.WriteOff(t, 1)
 	cfg := config(t, c, export.Raw)
 	exportAll(t, cfg)
-	file, err := os.Open(cfg.Dir + "/run000001-block000001.raw")
+	file, err := os.ReadFile(cfg.Dir + "/run000001-block000001.raw")
 	must(t, err)
-	defer file.Close()
-	r, err := raw.NewReader(bufio.NewReader(file))
+	r, err := raw.NewReader(bufio.NewReader(bytes.NewReader(file)))
 	if must(t, err); r.Header.Destroyed != 150 {
 		t.Errorf("the header is %+v", r.Header)
 	}
