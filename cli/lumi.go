@@ -26,7 +26,8 @@ func newLumiCommand(o *options) *cobra.Command {
 
 --good prints the blocks with no dead time, incomplete event or masked board instead,
 as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
-leaves out the blocks in which that line was off at any time. For CMS's tools add --cms.`,
+leaves out the blocks in which that line was off at any time, or failed on an event.
+For CMS's tools add --cms.`,
 		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --line d0 --allow masked",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -56,7 +57,7 @@ leaves out the blocks in which that line was off at any time. For CMS's tools ad
 	flags.StringSliceVar(&lines, "line", nil, "`names` of the lines to give prescales for, or that must be on in a good block")
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
-	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late")
+	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
 	return cmd
@@ -71,10 +72,9 @@ func eachExposure(ctx context.Context, r *archive.Reader, runs []api.RunInfo, q 
 	for _, run := range runs {
 		q.Run, q.Sources = run.Number, false
 		err := archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b api.Block) (lumi.Block, error) {
-			s, err := r.Summary(ctx, b, false)
-			return lumi.Of(s), err
+			return lumi.Read(ctx, r, b, lines)
 		}, func(b lumi.Block) error {
-			if b.Require(lines); run.Late {
+			if run.Late {
 				b.Flaws = append(b.Flaws, lumi.Late)
 			}
 			unknown = slices.DeleteFunc(unknown, func(line string) bool { return b.On(line) || slices.Contains(b.LinesOff, line) })
@@ -90,12 +90,16 @@ func eachExposure(ctx context.Context, r *archive.Reader, runs []api.RunInfo, q 
 	return nil
 }
 
-// printGoodList prints the list of good blocks. With warn, it names the lines that were off in some of them, whose
-// yields the list would make too low.
+// printGoodList prints the list of good blocks. With warn, it names the lines that were off in some of them, and
+// counts the failures, since the list would make those yields too low.
 func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms, warn bool) error {
 	list, seen, liveOn := lumi.GoodList{}, map[string]bool{}, map[string]uint64{}
-	var blocks, events, live, left uint64
+	failed := map[string]uint64{}
+	var blocks, events, live, debug, left uint64
 	err := each(func(b lumi.Block) error {
+		for line, n := range b.Failed {
+			failed[line] += n
+		}
 		if !b.Good(allowed) {
 			left++
 			return nil
@@ -104,7 +108,7 @@ func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms,
 			b.Block = lumi.CMSNumber(b.Block)
 		}
 		list.Add(b)
-		blocks, events, live = blocks+1, events+b.Events, live+b.Live
+		blocks, events, live, debug = blocks+1, events+b.Events, live+b.Live, debug+b.Debug
 		for line := range b.Prescales { // those that saw events
 			if seen[line] = true; b.On(line) {
 				liveOn[line] += b.Live
@@ -118,6 +122,12 @@ func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms,
 	notice(cmd, "%d good blocks have %d collisions, of which %d were live; %d blocks are left out.", blocks, events, live, left)
 	if partly := slices.DeleteFunc(slices.Sorted(maps.Keys(seen)), func(line string) bool { return liveOn[line] == live }); warn && len(partly) > 0 {
 		notice(cmd, "These lines were on in only some of them, so their yields need --line: %s.", listCell(partly))
+	}
+	if warn && debug > 0 {
+		notice(cmd, "An algorithm failed on %d of their events, so the yields of its lines need --line.", debug)
+	}
+	for _, line := range slices.Sorted(maps.Keys(failed)) {
+		notice(cmd, "Line %s failed on %d events. With --allow line_failed their blocks count, and its yield lacks those that it would have selected.", line, failed[line])
 	}
 	return printJSON(cmd, list)
 }

@@ -1,16 +1,21 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func init() { commands = append(commands, newStageTwoCommand) }
@@ -50,12 +55,14 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd.Context(), c, args[0])
 			if err == nil && !force {
-				err = o.tryMove(cmd, run, stored.Version)
+				err = o.withReader(cmd, func(reader *archive.Reader) error {
+					return tryMove(cmd.Context(), reader, run, stored.Version, func(text string) { notice(cmd, "%s", text) })
+				})
 			}
 			if err != nil {
 				return err
 			}
-			moved, err := c.Control.MoveBacklog(cmd.Context(), api.MoveBacklog{Run: run, Menu: stored.Version})
+			moved, err := c.Control.MoveBacklog(cmd.Context(), api.MoveBacklog{Run: run, Menu: stored.Version, Force: true}) // control need not try it again
 			if err != nil {
 				return err
 			}
@@ -74,37 +81,53 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 	return cmd
 }
 
+func init() { control.TryMove = tryMoveAsNode }
+
+// tryMoveAsNode is tryMove for a control node, on behalf of a caller of the API.
+func tryMoveAsNode(ctx context.Context, s *site.Site, run uint32, version string) error {
+	creds, err := credentials.Load(s.Credentials, credentials.Node)
+	if err != nil {
+		return notTried(err)
+	}
+	reader, err := archive.NewReader(ctx, s, api.NewClient(s, creds, site.Node{}), storeclient.ForReader(s, creds))
+	if err != nil {
+		return notTried(err)
+	}
+	defer reader.Close()
+	return tryMove(ctx, reader, run, version, func(string) {})
+}
+
+func notTried(err error) error {
+	return fmt.Errorf("nothing was moved, since the menu could not be tried on a sample (--force, or `force` in the API, moves without that): %w", err)
+}
+
 // tryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own.
-func (o *options) tryMove(cmd *cobra.Command, number uint32, version string) error {
-	ctx := cmd.Context()
+func tryMove(ctx context.Context, reader *archive.Reader, number uint32, version string, warn func(string)) error {
+	run, err := reader.Run(ctx, number)
+	if errors.Is(err, api.ErrNotFound) || err == nil && run.Drained { // control explains why a drained run cannot move
+		return err
+	}
+	var to *menu.Menu
 	var shift trial.Shift
-	err := o.withReader(cmd, func(reader *archive.Reader) error {
-		run, err := reader.Run(ctx, number)
-		if err != nil || run.Drained { // control explains why such a run cannot move
-			return err
-		}
-		to, err := reader.Menu(ctx, version)
-		if err == nil {
-			to, err = menu.ParseStored(to.Version, to.Text)
-		}
-		if err == nil {
-			shift, err = trial.Move(ctx, to, reader, run.Number, run.Moves...)
-		}
-		if err == nil && shift.Events == 0 {
-			notice(cmd, "Run %d has no event yet to try the move on.", run.Number)
-		}
-		return err
-	})
+	if err == nil {
+		to, err = reader.Menu(ctx, version)
+	}
+	if err == nil {
+		to, err = menu.ParseStored(to.Version, to.Text)
+	}
+	if err == nil {
+		shift, err = trial.Move(ctx, to, reader, run.Number, run.Moves...)
+	}
 	switch gross := shift.Gross(); {
-	case errors.Is(err, api.ErrNotFound):
-		return err
 	case err != nil:
-		return fmt.Errorf("nothing was moved, since the menu could not be tried on a sample (--force moves without that): %w", err)
+		return notTried(err)
+	case shift.Events == 0:
+		warn(fmt.Sprintf("Run %d has no event yet to try the move on.", run.Number))
 	case shift.Discards:
 		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
-			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force if this is meant", shift.Events, version, gross)
+			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", shift.Events, version, gross)
 	case gross != "":
-		notice(cmd, "Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", shift.Events, version, gross)
+		warn(fmt.Sprintf("Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", shift.Events, version, gross))
 	}
 	return nil
 }

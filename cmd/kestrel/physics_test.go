@@ -3,7 +3,9 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -20,7 +22,10 @@ import (
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // exported reads all the Parquet files in a folder.
@@ -84,7 +89,40 @@ func TestTheCalibrationExampleMovesThePeak(t *testing.T) {
 	if refusal := s.run("stage2 move faulty.yaml --dir data", 1); !strings.Contains(refusal, "nothing was moved") || !strings.Contains(refusal, " to 0") {
 		t.Error(refusal)
 	}
+	stored := jsonRows[api.Menu](s, "menu list")
+	if status, reply := s.moveByTheAPI(stored[len(stored)-1].Version); status != http.StatusConflict || !strings.Contains(reply, "nothing was moved") {
+		t.Errorf("the API answers a ruinous move with %d: %s", status, reply)
+	} else {
+		t.Log(reply)
+	}
 	s.run("stage2 move faulty.yaml --force --dir data", 0)
+}
+
+// moveByTheAPI moves the backlog to a stored menu as a script would, without `force`, and returns the leader's reply.
+func (s scratch) moveByTheAPI(version string) (status int, reply string) {
+	s.Helper()
+	layout, err := sitefile.Load(s.path("data/" + site.FileName))
+	if err != nil {
+		s.Fatal(err)
+	}
+	creds, err := credentials.Load(layout.Credentials, credentials.Operator)
+	if err != nil {
+		s.Fatal(err)
+	}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: creds.ClientTLS(), DisableKeepAlives: true}}
+	s.eventually("a leader's reply", func() bool {
+		return slices.ContainsFunc(layout.Of(site.Control), func(n site.Node) bool {
+			response, err := client.Post("https://"+n.TLSAddr()+api.CallMoveBacklog.Path, "application/json", strings.NewReader(`{"menu": "`+version+`"}`))
+			if err != nil {
+				return false
+			}
+			defer func() { _ = response.Body.Close() }()
+			body, err := io.ReadAll(response.Body)
+			status, reply = response.StatusCode, string(body)
+			return err == nil && status != http.StatusServiceUnavailable
+		})
+	})
+	return status, reply
 }
 
 // The line feeds two prescaled streams, and a protected search keeps some of its events whatever they draw.

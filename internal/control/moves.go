@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +12,30 @@ import (
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
 )
+
+// TryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own. Like
+// CheckForReaders, it is set by the program.
+var TryMove = func(_ context.Context, _ *site.Site, _ uint32, _ string) error { return nil }
+
+// trialTime leaves time to answer within the minute that the server gives a call.
+const trialTime = 40 * time.Second
+
+// tryMove returns the refusal of a move that is not forced, if its trial fails or takes too long.
+func (l *leader) tryMove(c caller, request api.MoveBacklog, version string) error {
+	if request.Force {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, trialTime)
+	defer cancel()
+	l.algorithms.trying.Lock()
+	defer l.algorithms.trying.Unlock()
+	if err := TryMove(ctx, l.site, request.Run, version); err != nil {
+		return api.ErrConflict.With("%v", err)
+	}
+	return nil
+}
 
 func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, error) {
 	version, err := l.runnable(c, request.Menu)
@@ -22,6 +46,7 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 	if err != nil {
 		return api.Moved{}, err
 	}
+	untried := l.tryMove(c, request, to.Version)
 	l.algorithms.moving.Lock()
 	defer l.algorithms.moving.Unlock()
 	moved := api.Moved{To: to.Version, Left: map[string]string{}}
@@ -54,6 +79,9 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 		}
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Moved, error) {
+		if untried != nil { // only here, since a repeat gets its first reply whatever the sample now shows
+			return api.Moved{}, untried
+		}
 		from := map[string][]string{}
 		for i, m := range deciding {
 			lg.PutMenu(c.who, m, now)

@@ -29,6 +29,8 @@ type algorithms struct {
 
 	// moving is held by a move and by a switch of lines, since each is worked out from what the other has done.
 	moving sync.Mutex
+	// trying is held by the trial of a move, which takes much of the machine.
+	trying sync.Mutex
 
 	warning atomic.Value // the Warning of the menu in force
 

@@ -55,6 +55,9 @@ func checkNotStopping(open []*fill) error {
 }
 
 func (rc *runControl) beginFill(who string, request api.StartRun, notReady error) error {
+	if request.External && len(request.Beam)+len(request.Faults) > 0 {
+		return api.ErrInvalid.With(`"beam" and "board_faults" steer the generator, and this run would take outside feeders; end it with a stop`)
+	}
 	if open := rc.fills.open(); len(open) > 0 {
 		return cmp.Or(checkNotStopping(open),
 			error(api.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].lastRun().Number)))

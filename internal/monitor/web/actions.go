@@ -50,8 +50,13 @@ func (r *room) routeActions(mux *http.ServeMux) {
 			if a.Run == 0 {
 				return "", api.ErrInvalid.With("name the run")
 			}
-			_, err := r.Control.StopRun(ctx, a.Run)
-			return fmt.Sprintf("Run %d stops at the end of a block.", a.Run), err
+			if _, err := r.Control.StopRun(ctx, a.Run); err != nil {
+				return "", err
+			}
+			if s, err := r.Control.Status(ctx); err == nil && s.Run != nil && s.Run.Number > a.Run && !s.Run.Stop && !s.Run.Ended {
+				return "", api.ErrConflict.With("The beam goes on: run %d has followed run %d. Press Stop again to end it.", s.Run.Number, a.Run)
+			}
+			return fmt.Sprintf("Run %d stops at the end of a block.", a.Run), nil
 		},
 		"switch": func(ctx context.Context, a action) (string, error) {
 			before, err := r.Control.Menus(ctx)

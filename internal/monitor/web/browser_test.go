@@ -3,6 +3,7 @@ package web
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,4 +120,22 @@ func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
 	l.Store(nil)
 	b.Text("letAge()")
 	b.Await("stale", has("#controls button:enabled", 0))
+}
+
+func TestStartSendsTheMenuThatItsQuestionNames(t *testing.T) {
+	t.Parallel()
+	idle := production()
+	idle.Run = nil
+	l := newLeader(idle)
+	l.noMenu = true
+	url, _ := startOwn(t, l, credentials.Operator)
+	b := browser.Open(t, url)
+	b.Await("menus", has("#menus option", 2), has("#controls[hidden]", 0))
+	b.Text("document.getElementById('start').onclick(), ''") // a click would be lost if a slow machine made the page stale
+	b.Await("start-asked", says("confirmation", "(new)?"))
+	b.Text("document.getElementById('yes').click(), ''")
+	b.Await("start-answered", says("outcome", "Run 8 starts"))
+	if got := <-l.orders; !strings.HasPrefix(got, "start new ") {
+		t.Errorf("control was told %q", got)
+	}
 }

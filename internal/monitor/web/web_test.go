@@ -68,6 +68,8 @@ type leader struct {
 	orders  chan string
 	lines   int
 	revoked atomic.Bool
+	// noMenu means that none of the stored menus is in force.
+	noMenu bool
 }
 
 func newLeader(s api.Status) *leader {
@@ -110,7 +112,7 @@ func (l *leader) Lines(context.Context) (lines []api.LineRate, _ error) {
 }
 
 func (l *leader) Menus(context.Context) ([]api.Menu, error) {
-	return []api.Menu{{Version: "old", Name: "cosmics", Off: []string{"z"}, AddedBy: "ada", Added: time.Date(2030, 3, 15, 12, 0, 0, 0, time.UTC)}, {Version: "new", Name: markup, InForce: true}}, nil
+	return []api.Menu{{Version: "old", Name: "cosmics", Off: []string{"z"}, AddedBy: "ada", Added: time.Date(2030, 3, 15, 12, 0, 0, 0, time.UTC)}, {Version: "new", Name: markup, InForce: !l.noMenu}}, nil
 }
 
 func (l *leader) StartRun(_ context.Context, r api.StartRun) (api.Run, error) {
@@ -306,5 +308,16 @@ func TestOnesOwnRoomNeedsItsSecret(t *testing.T) {
 		if got != [...]int{403, 403, 200, want} {
 			t.Errorf("a %s's room answers %v", role, got)
 		}
+	}
+}
+
+func TestAStopOfARunThatAnotherHasFollowedSaysThatTheBeamGoesOn(t *testing.T) {
+	followed := production()
+	followed.Run.Number = 8
+	url, _ := startOwn(t, newLeader(followed), credentials.Operator)
+	root, secret, _ := strings.Cut(url, "#")
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	if code := call(client, root+"do/stop", "Authorization", "Bearer "+secret); code != http.StatusConflict {
+		t.Errorf("the stop of run 7 is answered with %d while run 8 takes beam", code)
 	}
 }

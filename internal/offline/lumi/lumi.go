@@ -2,6 +2,8 @@
 package lumi
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,14 +26,16 @@ const (
 	Masked     Flaw = "masked"
 	Late       Flaw = "late"     // it is in a late run, which has only what some readout kept of its beam time
 	LineOff    Flaw = "line_off" // a line that was asked for was off, or not in the menu, for some of it
+	// LineFailed means that a line that was asked for could not judge some events, since an algorithm failed on them.
+	LineFailed Flaw = "line_failed"
 )
 
 // ParseFlaws reads the names of flaws that are to be allowed.
 func ParseFlaws(names []string) (flaws []Flaw, err error) {
 	for _, name := range names {
 		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late}, flaw) {
-			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked and late", name)
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late and line_failed", name)
 		}
 		flaws = append(flaws, flaw)
 	}
@@ -53,13 +57,16 @@ type Block struct {
 	// LinesOff lists the lines of the block's menus that were off, or missing from the menu, for some or all of the
 	// block.
 	LinesOff []string `json:"lines_off,omitempty"`
+	// Debug counts the live events on which an algorithm failed. Failed has those that each line asked for could not judge.
+	Debug  uint64            `json:"debug_events,omitempty"`
+	Failed map[string]uint64 `json:"failed_events,omitempty"`
 
 	linesOn []string // the others
 }
 
 // Of computes a block's exposure from its summary.
 func Of(s archive.Summary) Block {
-	b := Block{Run: s.Run, Block: s.Block, Events: s.Events, Prescales: map[string]float64{}, Flaws: []Flaw{}}
+	b := Block{Run: s.Run, Block: s.Block, Events: s.Events, Debug: s.Debug, Prescales: map[string]float64{}, Flaws: []Flaw{}}
 	shares := s.Shares
 	if len(shares) == 0 {
 		shares = []archive.Summary{s}
@@ -107,6 +114,37 @@ func (b *Block) Require(lines []string) {
 	if slices.ContainsFunc(lines, func(line string) bool { return !b.On(line) }) {
 		b.Flaws = append(b.Flaws, LineOff)
 	}
+}
+
+// Read computes a block's exposure, and its flaws for the yields of those lines.
+func Read(ctx context.Context, r *archive.Reader, block api.Block, lines []string) (Block, error) {
+	s, err := r.Summary(ctx, block, false)
+	if err != nil {
+		return Block{}, err
+	}
+	b := Of(s)
+	if b.Require(lines); b.Debug == 0 || len(lines) == 0 {
+		return b, nil
+	}
+	c, err := r.Read(ctx, block, archive.Stream(archive.DebugStream)) // the ledger does not count failures by line
+	if err != nil {
+		return Block{}, fmt.Errorf("which lines failed in block %d of run %d: %w", block.Block, block.Run, err)
+	}
+	b.Failed = map[string]uint64{}
+	for _, share := range c.Shares {
+		for _, v := range share.Sheet.Verdicts {
+			failed := cmp.Or(v.Failed, share.Menu.AllLines()) // under the first rules, a failure cost every line and named none
+			for _, line := range share.Menu.LineNames(failed) {
+				if slices.Contains(lines, line) {
+					b.Failed[line] += v.Len()
+				}
+			}
+		}
+	}
+	if len(b.Failed) > 0 {
+		b.Flaws = append(b.Flaws, LineFailed)
+	}
+	return b, nil
 }
 
 // On reports whether a line was on throughout the block.

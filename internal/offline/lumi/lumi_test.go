@@ -63,3 +63,24 @@ func TestABlockIsGoodForALineOnlyIfThatWasOnThroughout(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockIsNotGoodForALineThatFailedInIt(t *testing.T) {
+	c, failures := archivetest.Example(t).Serve(t), uint64(0)
+	for n := range 3 {
+		block := c.Block(n)
+		trap, err := Read(t.Context(), c.Reader, block, []string{"trap", "z"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		failures += trap.Failed["trap"]
+		if trap.Failed["trap"] != block.Counts.Debug || slices.Contains(trap.Flaws, LineFailed) != (block.Counts.Debug > 0) {
+			t.Errorf("block %d has %d events in debug, and the trap's line has %+v", n, block.Counts.Debug, trap)
+		}
+		if z, err := Read(t.Context(), c.Reader, block, []string{"z"}); err != nil || !z.Good([]Flaw{Incomplete}) {
+			t.Errorf("a line that did not fail has %+v, %v", z, err)
+		}
+	}
+	if failures == 0 {
+		t.Error("no line failed")
+	}
+}

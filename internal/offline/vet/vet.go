@@ -56,8 +56,9 @@ func Packages(ctx context.Context, dir string, patterns ...string) (findings []F
 	config.Mode = packages.NeedName | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
 	checked, err := load(config, paths)
 	for _, p := range checked {
+		r := newRules(p.TypesInfo, p.Syntax)
 		for _, file := range p.Syntax {
-			findings = append(findings, checkFile(p, file)...)
+			findings = append(findings, checkFile(p, r, file)...)
 		}
 	}
 	slices.SortFunc(findings, func(a, b Finding) int {
@@ -76,7 +77,7 @@ func load(config *packages.Config, patterns []string) ([]*packages.Package, erro
 	return loaded, err
 }
 
-func checkFile(p *packages.Package, file *ast.File) (findings []Finding) {
+func checkFile(p *packages.Package, r rules, file *ast.File) (findings []Finding) {
 	line := func(at token.Pos) int { return p.Fset.Position(at).Line }
 	hasCode, waived := map[int]bool{}, map[int]bool{}
 	for n := range ast.Preorder(file) {
@@ -93,7 +94,6 @@ func checkFile(p *packages.Package, file *ast.File) (findings []Finding) {
 			}
 		}
 	}
-	r := newRules(p.TypesInfo, file)
 	for n := range ast.Preorder(file) {
 		if problem := r.problem(n); problem != "" && !waived[line(n.Pos())] {
 			findings = append(findings, Finding{p.Fset.Position(n.Pos()).Filename, line(n.Pos()), problem})

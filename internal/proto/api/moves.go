@@ -32,6 +32,8 @@ func (m Move) Covers(s *parcel.Sheet) ids.Set {
 type MoveBacklog struct {
 	Run  uint32 `json:"run"`
 	Menu string `json:"menu"`
+	// Force skips control's trial of the menu on a sample of the backlog.
+	Force bool `json:"force,omitempty"`
 }
 
 // Moved tells what became of each menu in the backlog.

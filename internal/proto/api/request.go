@@ -40,6 +40,30 @@ func (r MoveBacklog) check() error {
 	return nil
 }
 
+func (r SetStanding) check() error {
+	if r.LoseData && (r.Standing != Absent || !strings.HasPrefix(r.Node, "store-")) {
+		return errors.New(`"lose_data" goes only with a store that is to be absent`)
+	}
+	return nil
+}
+
+func (r Recover) check() error {
+	if r.LoseData && r.NewSite {
+		return errors.New(`"new_site" asks for no recovery, so it does not go with "lose_data"`)
+	}
+	return nil
+}
+
+func (q BlockQuery) check() error {
+	switch {
+	case q.Limit < 0:
+		return errors.New(`"limit" is below zero`)
+	case q.ID != nil && q.From != 0:
+		return errors.New(`"id" finds its own block, so it does not go with "from"`)
+	}
+	return nil
+}
+
 // checkValue reads one valid value. It refuses a key that is given twice, in any case of letters, and a null in a list.
 func checkValue(d *json.Decoder, inList bool) error {
 	token, err := d.Token()

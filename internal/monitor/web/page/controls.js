@@ -65,14 +65,15 @@ export async function act(action, details, question) {
 export function offerControls(synthetic) {
   const [menus, source, board] = [field("menus"), field("source"), field("board")];
   const chosen = () => menus.querySelector(":checked")?.textContent ?? "";
-  let picked = false; // control refuses real boards a menu that nobody has chosen
+  // Control refuses real boards a menu that is in force by default. Any other menu that the question names is chosen by the answer.
+  let picked = false;
   menus.onchange = () => (picked = true);
   source.value = synthetic ? "generator" : "boards";
   new Feed(() => "menus.json", 3, drawMenus);
   byId("start").onclick = () =>
     act(
       "start",
-      { token: crypto.randomUUID(), menu: picked ? menus.value : "", boards: source.value === "boards", partial: missing !== "" },
+      { token: crypto.randomUUID(), menu: picked || menus.value !== inForce ? menus.value : "", boards: source.value === "boards", partial: missing !== "" },
       `Start a run from the ${source.value}${missing && `, without ${missing}`}, with menu ${chosen()}?`,
     );
   byId("stop").onclick = () => act("stop", { run: running }, `Stop run ${running}?`);
