@@ -48,7 +48,7 @@ func (l *leader) menu(c caller, ref api.MenuRef) (api.Menu, error) {
 }
 
 func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
-	request.Detector = api.DetectorOf(l.site)
+	request.Detector, request.Token = api.DetectorOf(l.site), cmp.Or(request.Token, c.command)
 	request.Rate, request.Block = cmp.Or(request.Rate, l.site.Rate), cmp.Or(request.Block, l.site.Block)
 	if len(request.Token) > maxTokenBytes || max(len(request.Beam), len(request.Faults)) > maxPhases {
 		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)

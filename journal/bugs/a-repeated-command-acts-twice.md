@@ -13,4 +13,7 @@ If the answer to a stop was lost, or could not be confirmed, its next try stoppe
 **Wrong at first.** A refused command could be remembered as obeyed, and the repeat of a switch did not wait to be safe.
 A stop's whole reply was remembered, beam profile and all. The tester of this fix showed with `stops_swell_the_ledger.py` that 128 stops of runs with 4,096 phases took 5.3 GiB of control's disk. Only the run's number is kept now (`TestOfAStopOnlyTheRunsNumberIsRemembered`).
 
+A start was known only by the token in its body. The tester of the record showed with `repeated_start_begins_a_fill.py` that a repeat with just the header began a second fill. The header now stands in for the token (`TestARepeatedStartWithNoTokenIsKnownByItsHeader`).
+`alarms/acknowledge` still ignores the header. Its repeat undoes no command, but can acknowledge an alarm that has worsened since.
+
 **Cost.** One more record. A client that sends no token is served as before.
