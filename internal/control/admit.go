@@ -24,6 +24,9 @@ type verdict struct {
 // admit checks who has sent a heartbeat, and lets it join or move.
 func (l *leader) admit(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) verdict {
 	node := beat.Node
+	if node.Role == site.Store {
+		l.lists.hear(beat, now)
+	}
 	if beat.Protocol != api.Protocol {
 		at, isReadout := lg.ReadoutAt(node.Name())
 		return verdict{refused: true, stranger: isReadout && !at.SameAddress(node), misfit: api.ErrInvalid.With(

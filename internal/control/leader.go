@@ -34,6 +34,7 @@ type leader struct {
 	notes      notes
 	algorithms algorithms
 	strays     strays
+	lists      lists
 	handovers  *handovers
 
 	commitWanted pace.WakeUp

@@ -80,7 +80,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
 	route(mux, s, api.CallSetStanding, (*leader).setStanding)
 	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)
-	route(mux, s, api.CallRevoke, (*leader).revoke)
+	route(mux, s, api.CallRevoke, (*leader).shutOut)
 	route(mux, s, api.CallScrub, (*leader).scrub)
 	route(mux, s, api.CallRecover, (*leader).recover)
 	route(mux, s, api.CallCloseBlock, (*leader).closeBlock)

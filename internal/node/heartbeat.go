@@ -34,9 +34,10 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 	for {
 		beat := api.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
-			Layout: layout, Revocations: revoked.own, Refused: refused, Spare: !listed, Dir: dir,
+			Layout: layout, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
 		}
-		beat.ClockNs = time.Now().UnixNano()
+		sent := time.Now()
+		beat.ClockNs = sent.UnixNano()
 		for _, add := range amend {
 			add(&beat)
 		}
@@ -62,7 +63,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 			}
 		}
 		if !errors.Is(err, api.ErrUnavailable) {
-			revoked.confirm(ctx, err != nil)
+			revoked.confirm(ctx, sent, err != nil)
 		}
 		// The jitter spreads out nodes that a power cut or an election lined up.
 		if !pace.Sleep(ctx, period*3/4+rand.N(period/4)) {

@@ -26,9 +26,9 @@ type revokedRecord struct {
 }
 
 const (
-	// A store asks a leader for the list every confirmEvery, and serves users for trustFor after the last answer. That
-	// bounds how long one that is cut off from control serves a user who has been revoked meanwhile.
-	confirmEvery, trustFor = 5 * time.Second, 30 * time.Second
+	// A store asks a leader for the list every confirmEvery, and serves users for trustFor after the heartbeat before
+	// the last answer. So a leader knows when one that is cut off has stopped.
+	confirmEvery, trustFor = 5 * time.Second, api.TrustListFor
 	// A control room has nothing new to show without a leader, and must still say that there is none.
 	trustForGood = 100 * 365 * 24 * time.Hour
 )
@@ -86,15 +86,17 @@ type revokedList struct {
 
 	own         *api.Revocations // as on the disk, or nil
 	confirmedAt time.Time
+	heeds       int64 // the RevokedAt of the list that was confirmed
 }
 
-// confirm asks for the list when that is due. Call it whenever a leader has answered a heartbeat.
+// confirm asks for the list when that is due. Call it whenever a leader has answered a heartbeat, with the time at
+// which that was sent.
 //
 // A node that control has turned down gets no orders, so it asks each time. Its disk may be another site's, so it
 // refuses the users of both lists, and does not keep the leader's.
-func (r *revokedList) confirm(ctx context.Context, turnedDown bool) {
-	asked := time.Now()
-	if !api.ServesUsers(r.Node) || !turnedDown && asked.Sub(r.confirmedAt) < confirmEvery {
+func (r *revokedList) confirm(ctx context.Context, asked time.Time, turnedDown bool) {
+	changed := r.own != nil && r.own.RevokedAt != r.heeds
+	if !api.ServesUsers(r.Node) || !turnedDown && !changed && asked.Sub(r.confirmedAt) < confirmEvery {
 		return
 	}
 	told, err := r.ask(ctx)
@@ -112,7 +114,7 @@ func (r *revokedList) confirm(ctx context.Context, turnedDown bool) {
 		both = both.Merge(api.Revocations{Revoked: told.Revoked})
 	}
 	r.Credentials.Revoke(both.Revoked)
-	if r.confirmedAt = asked; r.Node.Role == site.Store {
+	if r.confirmedAt, r.heeds = asked, told.RevokedAt; r.Node.Role == site.Store {
 		r.Credentials.TrustRevoked(asked.Add(trustFor))
 	} else {
 		r.Credentials.TrustRevoked(asked.Add(trustForGood))

@@ -54,12 +54,12 @@ func TestAStoreServesUsersOnlyWhileALeaderConfirmsItsList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var leaders *api.Revocations
 		r := startStore(t, api.Revocations{RevokedAt: 1}, &leaders)
-		if r.confirm(t.Context(), false); r.Credentials.KnowsRevoked() {
+		if r.confirm(t.Context(), time.Now(), false); r.Credentials.KnowsRevoked() {
 			t.Error("it trusts its old disk")
 		}
 		leaders = &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 2}
 		for range 100 {
-			r.confirm(t.Context(), false)
+			r.confirm(t.Context(), time.Now(), false)
 			if time.Sleep(time.Second); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), leaders.Revoked) {
 				t.Fatalf("it serves users: %v, and refuses %v", r.Credentials.KnowsRevoked(), r.Credentials.Revoked())
 			}
@@ -73,12 +73,26 @@ func TestAStoreServesUsersOnlyWhileALeaderConfirmsItsList(t *testing.T) {
 func TestAStoreThatControlRefusesFollowsRevocationsAndKeepsItsOwn(t *testing.T) {
 	leaders := &api.Revocations{RevokedAt: 2}
 	r := startStore(t, api.Revocations{Revoked: []string{"bob"}, RevokedAt: 1}, &leaders)
-	r.confirm(t.Context(), true)
+	r.confirm(t.Context(), time.Now(), true)
 	leaders = &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 3}
-	if r.confirm(t.Context(), true); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), []string{"bob", "ada"}) {
+	if r.confirm(t.Context(), time.Now(), true); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), []string{"bob", "ada"}) {
 		t.Errorf("it serves users: %v, and refuses %v", r.Credentials.KnowsRevoked(), r.Credentials.Revoked())
 	}
 	if kept, err := r.loadRevoked(); err != nil || kept.RevokedAt != 1 {
 		t.Errorf("its disk has %+v: %v", kept, err)
 	}
+}
+
+func TestAStoreTrustsItsListNoLongerThanItsLastHeartbeatTellsTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaders := &api.Revocations{RevokedAt: 1}
+		r, sent := startStore(t, *leaders, &leaders), time.Now()
+		time.Sleep(trustFor / 2)
+		if r.confirm(t.Context(), sent, false); !r.Credentials.KnowsRevoked() || r.heeds != 1 {
+			t.Fatalf("it heeds list %d, and serves users: %v", r.heeds, r.Credentials.KnowsRevoked())
+		}
+		if time.Sleep(api.TrustListFor - time.Since(sent)); r.Credentials.KnowsRevoked() {
+			t.Error("it serves users after a revocation would have been confirmed")
+		}
+	})
 }

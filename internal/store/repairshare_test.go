@@ -35,3 +35,15 @@ func TestEveryDiskHasRoomForItsShareOfALostStoresBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomThatIsLeftForRepairDoesNotMakeADiskFull(t *testing.T) {
+	memory := disktest.New()
+	memory.SetFree(segfiles.DiskReserveBytes + 80<<20)
+	s, err := Open(Config{FS: memory, BufferBytes: 1 << 30, RepairShare: 0.5, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if h := s.files.Health(s.Clock.Now()); h.Full {
+		t.Errorf("%+v", h)
+	}
+}

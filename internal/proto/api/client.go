@@ -100,8 +100,13 @@ func tell[Request any](ctx context.Context, c *Client, to Call[Request, None], r
 // command makes a call that is confirmed only once it is on the stores. It repeats it
 // for a while, so that stores which are slow or restarting do not fail it.
 func command[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Reply], request Request, wait time.Duration) (Reply, error) {
+	return commandWithin(ctx, c, to, request, wait, patience)
+}
+
+// commandWithin is command, with its own limit on the repeats.
+func commandWithin[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Reply], request Request, wait, limit time.Duration) (Reply, error) {
 	ctx = AsOneCommand(ctx)
-	for giveUp := time.Now().Add(patience); ; {
+	for giveUp := time.Now().Add(limit); ; {
 		reply, err := call(ctx, c, to, request, wait)
 		if !errors.Is(err, ErrNotReady) || time.Now().After(giveUp) || !pace.Sleep(ctx, 5*retryPause) {
 			return reply, err

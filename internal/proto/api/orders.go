@@ -116,7 +116,9 @@ type Heartbeat struct {
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
 	Revocations *Revocations `json:"revocations,omitempty"`
-	Protocol    int          `json:"protocol,omitempty"`
+	// Heeds is the RevokedAt of the leader's list that the node last had confirmed.
+	Heeds    int64 `json:"heeds,omitempty"`
+	Protocol int   `json:"protocol,omitempty"`
 	// Layout is the cabling in the node's site file.
 	Layout Layout `json:"layout,omitzero"`
 	// Ledger is the ID of the ledger that a store's disk belongs to, if any.

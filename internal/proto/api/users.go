@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/site"
 )
@@ -25,10 +26,17 @@ type Revocation struct {
 }
 
 // Revoke applies to every certificate in the user's name, and returns all the
-// revoked names. Control follows it at once, and other nodes with their next orders.
+// revoked names. Control follows it at once, and it returns once no store can serve the user.
 func (c *Client) Revoke(ctx context.Context, request Revocation) ([]string, error) {
-	return command(ctx, c, CallRevoke, request, 0)
+	return commandWithin(ctx, c, CallRevoke, request, RevokeWait, TrustListFor+patience)
 }
+
+const (
+	// TrustListFor is how long a store serves users by a list that a leader has confirmed.
+	TrustListFor = 30 * time.Second
+	// RevokeWait is how long a leader waits for the stores in one call of CallRevoke.
+	RevokeWait = 10 * time.Second
+)
 
 // Revocations is the list of the users who are to be served no more. Nodes keep copies, so that it outlasts the ledger.
 type Revocations struct {

@@ -90,7 +90,8 @@ func (s *Files) Health(now time.Time) Health {
 		r.refusedAt = now
 	}
 	refusing, measured := now.Sub(r.refusedAt) < refusalShown, h.Bytes > 0
-	diskBound := r.Disk < r.Limit && r.left(offeredPercent) < min(r.Limit/8, leastRoomBytes)
+	whole := Buffer{Limit: r.Limit, Disk: r.Disk, Used: r.Used} // the room that is left for repair is free
+	diskBound := r.Disk < r.Limit && whole.left(offeredPercent) < min(r.Limit/8, leastRoomBytes)
 	h.Full = diskBound || refusing && disk.OutOfSpace(r.refusal)
 	h.Failing = refusing && !disk.OutOfSpace(r.refusal)
 	soon := perS > 0 && h.FullInS < min(warnAhead, trustedWindows*watched).Seconds()
