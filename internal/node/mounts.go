@@ -116,7 +116,11 @@ func checkTable(s *site.Site, n site.Node, points mountPoints) error {
 		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
 			continue
 		}
-		if point := resolve(unescapeMountPoint(fields[1])); within(s.NodeDir(n), point) && len(point) > len(points.under(s.NodeDir(n))) {
+		point := filepath.Clean(unescapeMountPoint(fields[1]))
+		if slices.Contains(points, point) { // and a look at it could hang, if it is another machine's
+			continue
+		}
+		if point = resolve(point); within(s.NodeDir(n), point) && len(point) > len(points.under(s.NodeDir(n))) {
 			return fmt.Errorf("%s keeps its data under %s, where %s has a disk that is not mounted. Mount it, or an empty one if it is lost. "+
 				"To run with no disk there, take it out of %[3]s", n.Name(), point, fileSystemTable)
 		}

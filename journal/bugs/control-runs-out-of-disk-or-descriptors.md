@@ -14,3 +14,4 @@ On every node, handshakes and users' connections get only a share of the descrip
 **A first version** wanted 232 MiB to start. A tester of the fix saw that this could lock control out of a disk that it shares with full stores, which only control can empty (`TestAMemberRestartsOnANearlyFullDisk`).
 
 **Not done.** Catching etcd's fatal error would leave its goroutines holding the database, so the member could never start again.
+Having the process replace itself would only repeat what `up` and systemd do: they restart it, and it then waits for room.
