@@ -126,7 +126,7 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 		}
 		asked = judged.work(d.ladder.levels).times(events-float64(r.Unjudged)).plus(float64(r.Unjudged), unjudgedEvent)
 		done, f.newest = asked, max(f.newest, a.given)
-		if d.buffer.written += d.capacity.prices.stores(done); r.Unjudged == 0 && a.step.parking == parkNone {
+		if d.buffer.written += d.capacity.prices.stores(done); a.step.parking == parkNone {
 			d.capacity.prices.learn(done, r)
 		}
 		if d.copies.earn(d.sharedBusy); !a.backlog {

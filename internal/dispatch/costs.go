@@ -102,10 +102,15 @@ func (p *prices) stores(w work) float64 {
 	return w.events + p.parked.each()*p.parked.of(w.judged, w.kept) + p.eventBytes*w.unjudged
 }
 
-// learn takes the result of a slice whose every event was judged.
+// learn takes the result of a slice that was to be judged in full. One that was cut short counts too:
+// a price that is too low makes slices so large that every one of them is.
 func (p *prices) learn(w work, r wire.Result) {
-	p.judging.learn(float64(r.JudgingCPU), w.judged, w.examined)
-	p.parked.learn(float64(r.ParkedBytes), w.judged, w.kept)
+	if w.judged > w.unjudged {
+		p.judging.learn(float64(r.JudgingCPU), w.judged, w.examined)
+	}
+	if r.Unjudged == 0 {
+		p.parked.learn(float64(r.ParkedBytes), w.judged, w.kept)
+	}
 }
 
 // split measures which part of a cost the protected streams cause, and which part prescales can remove.

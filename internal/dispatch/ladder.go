@@ -46,7 +46,7 @@ type ladder struct {
 	spent bool
 	// overloaded means that memory and spill have stopped absorbing the shortfall.
 	overloaded bool
-	// inherited is where the last dispatcher stood. It holds until this one has measured the site, and at most until inheritedUntil.
+	// inherited is where the last dispatcher stood. It holds until this one has measured the site, or from inheritedUntil on has no long backlog.
 	inherited      Rung
 	inheritedUntil time.Duration
 }
@@ -156,16 +156,13 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 // climb computes the step from the capacities and the backlog.
 func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	l, t := &d.ladder, d.timing
-	whole, most := d.carries(step{}), 0.0
-	for _, s := range l.steps {
-		most = max(most, d.carries(s))
-	}
+	whole, most := d.carries(step{}), d.mostOf(l.steps)
 	l.short, l.spent = whole < d.rate, most < d.rate
 	working := d.capacity.workingFor(now)
 	if !l.short || working == 0 || d.capacity.settling {
 		l.shortSince = now
 	}
-	if l.inherited.Early && (d.capacity.measured || now > l.inheritedUntil) {
+	if l.inherited.Early && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
 		l.inherited, l.overloaded = Rung{}, true
 	}
 	d.weighSpill(now, b, whole)
@@ -188,9 +185,27 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	case losing:
 		l.at = d.lowestStep(math.Inf(1), most)
 	default:
-		l.at = d.lowestStep(d.rate+(coming-heldBacklog*b.room)/(t.Buffer/2).Seconds(), most)
+		// The last step soon uses up the room on which parking the busy events could go on for minutes. So it is kept for when dead time is near.
+		open := l.steps
+		if last := len(open) - 1; open[last].parking == parkAll && coming < mostBacklog*b.room {
+			open = open[:last]
+		}
+		needed := d.rate + (coming-heldBacklog*b.room)/(t.Buffer/2).Seconds()
+		// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
+		if d.buffer.fill > heldFill && d.capacity.limitOf(theFarm) != nil {
+			needed = math.Inf(1)
+		}
+		l.at = d.lowestStep(needed, d.mostOf(open))
 	}
 	d.holdSpill(b, most)
+}
+
+// mostOf is the events a second that the best of some steps carries.
+func (d *Dispatcher) mostOf(steps []step) (most float64) {
+	for _, s := range steps {
+		most = max(most, d.carries(s))
+	}
+	return most
 }
 
 // lowestStep is the first step that carries the events a second that are needed, or else the most that any step does.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/api"
@@ -52,7 +53,7 @@ func (s *sizer) learn(a *attempt, r wire.Result, judged float64) {
 		return
 	}
 	if busy := ratio(float64(r.Busy)*float64(r.Judging), float64(r.Fetching+r.Judging)); judged >= 1 {
-		s.eventJudgingNs = smooth(s.eventJudgingNs, busy/judged)
+		s.eventJudgingNs = smooth(cmp.Or(s.eventJudgingNs, busy/judged), busy/judged)
 	}
 	if !a.step.early {
 		s.eventBytes = smooth(s.eventBytes, bytes)

@@ -27,3 +27,12 @@ func TestSlicesKeepTheirSizeWhenAllFetchingIsAWait(t *testing.T) {
 		t.Errorf("a slice had %d events, and has %d after one was parked whole; the pace is %v", want, got, b.flow.pace)
 	}
 }
+
+func TestTheFirstResultSizesSlicesByTheirCost(t *testing.T) {
+	b := newBench(1)
+	b.measure(b.now, &attempt{builder: b.all[0], slice: ids.Range{End: 200}, each: wholeEvent},
+		wire.Result{Bytes: 200 * 120000, Judging: 400 * ms, Busy: 400 * ms})
+	if got := b.sliceEvents(b.all[0], wholeEvent); got != uint64(judgingTarget/(2*ms)) {
+		t.Errorf("a slice has %d events of 2 ms each", got)
+	}
+}

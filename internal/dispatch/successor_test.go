@@ -19,3 +19,18 @@ func TestADispatcherThatTakesOverUnderOverloadParksNothingInAFullBuffer(t *testi
 		}
 	}
 }
+
+func TestADispatcherThatTakesOverKeepsTheRungUntilSlowSlicesHaveShownItsCapacity(t *testing.T) {
+	for _, beam := range []bool{true, false} {
+		b := newBench(1)
+		b.stalled[b.all[0]] = true
+		b.run(10 * ms)
+		menu, last := wire.MenuCosts{Levels: make([]wire.LevelCost, 4)}, Rung{Level: 3, Early: true}
+		b.follow(menu)
+		b.Report(b.now, b.all[0], wire.Report{Credit: timing.Depth, Menus: []wire.MenuCosts{menu}, Recent: last})
+		b.beam = beam
+		if b.run(1500 * ms); (b.Ladder() == last) != beam {
+			t.Errorf("the beam goes on: %v; the rung is %+v", beam, b.Ladder())
+		}
+	}
+}

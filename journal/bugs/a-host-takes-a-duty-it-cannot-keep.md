@@ -11,10 +11,13 @@ Each attempt filled the buffer and cost up to 4 s of beam, though a prescale lev
 
 **Fixes.**
 
-1. A host leaves the duty with a readout that lacks part of the farm. If those builders live and only cannot reach the readout, they ask the host, and it takes over as before.
+1. A host leaves the duty with a readout that lacks part of the farm. Builders that live and only cannot reach that readout can build nothing until it is masked or absent.
+   That moves it back in line, so they ask the next readout, which takes over and then gives way to a host (`faults/found/record2/cut_off_builders_get_no_work.py`).
 2. A builder whose last slice was prescaled a moment ago also vouches for the buffer's fill.
 
 **Tests.** `TestAHostLeavesTheDutyWithAReadoutWhileMuchOfTheFarmIsDown` and `TestADispatcherThatTakesOverUnderOverloadParksNothingInAFullBuffer`. Both were seen to fail.
+
+The case had [more causes](parking-uses-up-the-buffer.md).
 
 **Cost.** A readout goes on dispatching for as long as a quarter of the farm is down and not retired.
 

@@ -202,8 +202,8 @@ func (t *Turn) satisfied(now time.Time) bool {
 	if t.rival.Standing < wire.Behind {
 		return !t.Watches() && t.rival.Place < t.place
 	}
-	// While part of the farm is away a readout outranks a host, which would only lose the duty again. If those builders
-	// are merely cut off from the readout, they ask for the host.
+	// While part of the farm is away a readout outranks a host, which would only lose the duty again. Builders that are merely
+	// cut off from the readout cannot work until it is masked or absent. Another readout then watches, and they ask that one.
 	outranks := t.self.Farm && !t.rival.Farm && !t.rival.Lacks.Farm
 	replaceable := t.rival.Standing == wire.Behind || outranks || t.reach.wider(now)
 	return !replaceable || !t.mayChallenge(now)
