@@ -123,7 +123,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 			})
 			if err != nil {
 				return err
-			} else if run.Ended && !drain {
+			} else if run.Ended && !drain && api.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
 			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open",

@@ -51,23 +51,7 @@ func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 	if err != nil || len(task.Moves) == 0 {
 		return sheets, err
 	}
-	return winning(moved(sheets, task.Moves), nil)
-}
-
-// moved gives each undecided verdict the menu to which its backlog has been moved. Final verdicts keep their menus.
-func moved(sheets []parcel.Sheet, moves []api.Move) (out []parcel.Sheet) {
-	for _, s := range sheets {
-		undecided := s.Undecided()
-		for _, move := range moves {
-			if moving := move.Covers(&s).Intersect(undecided); len(moving) > 0 {
-				waiting := s.Restrict(moving)
-				waiting.Menu, s = move.To, s.Restrict(s.IDs().Minus(moving))
-				out = append(out, waiting)
-			}
-		}
-		out = append(out, s)
-	}
-	return out
+	return winning(api.AfterMoves(sheets, task.Moves), nil)
 }
 
 // shadowed counts, for each event that a segment holds more than once, the

@@ -224,6 +224,7 @@ func (m *Meter) Rates(judgedPerS, savedPerS float64) []api.LineRate {
 		*r = api.LineRate{
 			Name: l.Name, Passed: judgedPerS * l.passed.sum() / max(m.judged.sum(), 1),
 			Usual: l.examined(judgedPerS) * l.Stages[0].Share(), Saved: savedPerS * l.fired.sum() / max(m.saved.sum(), 1),
+			Learning: l.Stages[0] == gaps.Series{},
 		}
 		switch {
 		case l.Off:

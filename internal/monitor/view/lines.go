@@ -32,7 +32,11 @@ func LinesOf(rates []api.LineRate) Lines {
 		return cmp.Or(rank[a.State]-rank[b.State], cmp.Compare(b.Usual, a.Usual))
 	}) {
 		states[l.State]++
-		lines.Rows = append(lines.Rows, Line{l.Name, l.State, Rate(l.Passed), Rate(l.Usual), Rate(l.Saved)})
+		usual := Rate(l.Usual)
+		if l.Learning {
+			usual = noFigure
+		}
+		lines.Rows = append(lines.Rows, Line{l.Name, l.State, Rate(l.Passed), usual, Rate(l.Saved)})
 	}
 	lines.Summary = fmt.Sprintf("%s in the menu, %s hot, %s dead", Count(len(rates)), Count(states[api.LineHot]), Count(states[api.LineDead]))
 	if off := states[api.LineOff]; off > 0 {

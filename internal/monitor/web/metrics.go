@@ -100,6 +100,9 @@ func (out exporter) flow(s api.Status) {
 func (out exporter) lines(lines []api.LineRate) {
 	for _, l := range lines {
 		for stage, perS := range map[string]float64{"stage1": l.Passed, "usual": l.Usual, "saved": l.Saved} {
+			if stage == "usual" && l.Learning {
+				continue
+			}
 			out.gauge("line_events_per_second", "Events that each line passes in stage one, usually passes there, and saves.", perS, "line", l.Name, "stage", stage)
 		}
 		if l.State != "" {

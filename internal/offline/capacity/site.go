@@ -50,17 +50,24 @@ func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number uint
 	if err != nil {
 		return err
 	}
-	decided := run.Totals.Rejected + run.Totals.Saved
-	if !run.Drained || decided == 0 {
+	if !run.Drained || run.Totals.Rejected+run.Totals.Saved == 0 {
 		return fmt.Errorf("run %d is not finished, or has no events", run.Number)
 	}
-	var mostInBlock uint64
+	var mostInBlock, judged, passed uint64
 	err = reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: archive.AllBlocks}, func(b api.Block) error {
 		mostInBlock = max(mostInBlock, b.Range().Len())
+		for _, share := range b.EveryShare() {
+			if c := share.Counts; !share.Early { // passes are counted only among whole events that every line has judged
+				judged, passed = judged+c.Rejected+c.Saved-c.Incomplete-c.Debug, passed+c.Stage1Passed
+			}
+		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	if judged == 0 {
+		return fmt.Errorf("run %d has no whole event that every line judged, so it does not show the share that passes stage one; measure on another", run.Number)
 	}
 	typical, saved, err := tryRun(ctx, reader, run)
 	if err != nil {
@@ -71,7 +78,7 @@ func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number uint
 	}
 	n.setBoards(typical.BoardBytes)
 	sc := &n.Scenario
-	sc.Rate, sc.Menu.None, sc.Menu.Stage1Pass = float64(mostInBlock)/run.Block.Seconds(), false, float64(run.Totals.Stage1Passed)/float64(decided)
+	sc.Rate, sc.Menu.None, sc.Menu.Stage1Pass = float64(mostInBlock)/run.Block.Seconds(), false, float64(passed)/float64(judged)
 	sc.Busy.Fraction, sc.Cost = 0, scenario.Cost{} // the times below are means
 	micros := func(us float64) time.Duration { return time.Duration(us * float64(time.Microsecond)) }
 	n.Stage1, n.Stage2 = micros(typical.Total.Stage1Micros), micros(saved.Total.Stage1Micros+saved.Total.Stage2Micros)

@@ -47,6 +47,6 @@ func TestARunGivesItsRateSizesAndShare(t *testing.T) {
 		t.Fatalf("the stages take %v and %v: %v", n.Stage1, n.Stage2, err)
 	}
 	near(t, "the rate", n.Scenario.Rate, run.Scenario.Rate, 0.01)
-	near(t, "the share that passes", n.Scenario.Menu.Stage1Pass, float64(totals.Stage1Passed)/900, 1e-9)
+	near(t, "the share that passes", n.Scenario.Menu.Stage1Pass, float64(totals.Stage1Passed)/float64(900-totals.Incomplete-totals.Debug), 1e-9)
 	near(t, "an event's size", float64(n.Scenario.Detector.EventBytes), float64(run.Scenario.Detector.EventBytes), 0.1)
 }

@@ -160,7 +160,8 @@ type exporter struct {
 	marks        bool            // some say which candidates fired
 	examiner     *judge.Examiner // runs them
 	joined       *table
-	whyNarrow    error // of the last file that was passed over
+	whyNarrow    error      // of the last file that was passed over
+	moves        []api.Move // of the run, for a sample of parked events
 }
 
 func (e *exporter) prepare(ctx context.Context) error {
@@ -189,6 +190,9 @@ func (e *exporter) prepare(ctx context.Context) error {
 	}
 	if err := e.Reader.CheckStream(ctx, run, e.Stream); err != nil {
 		return err
+	}
+	if e.Stream == archive.ParkedSample {
+		e.moves = run.Moves
 	}
 	if e.Format != Raw {
 		if err := e.layOut(ctx, run); err != nil {

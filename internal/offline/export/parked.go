@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -66,8 +66,15 @@ func (e *exporter) parkedRows(ctx context.Context, b api.Block, limit uint64) (r
 	if err != nil {
 		return read, err
 	}
-	// Leave out menus that came into force after the columns were laid out, or that the backlog has moved to.
-	contents.Shares = slices.DeleteFunc(contents.Shares, func(s archive.Share) bool { return e.menus[s.Sheet.Menu] == nil })
+	var shares []archive.Share
+	for _, share := range contents.Shares {
+		for _, sheet := range api.AfterMoves([]parcel.Sheet{share.Sheet}, e.moves) { // the events get the constants that will decide them
+			if m := e.menus[sheet.Menu]; m != nil { // or else it came into force after the columns were laid out
+				shares = append(shares, archive.Share{Menu: m.Menu, Digest: parcel.Digest{Sheet: sheet}})
+			}
+		}
+	}
+	contents.Shares = shares
 	read.blockRows, read.rows, err = e.readRows(ctx, contents)
 	return read, err
 }

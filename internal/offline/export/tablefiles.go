@@ -32,6 +32,9 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 	if err != nil {
 		return err
 	}
+	for _, move := range e.moves {
+		versions = append(versions, move.To)
+	}
 	for _, version := range versions {
 		if err := e.addMenu(ctx, version); err != nil {
 			return err

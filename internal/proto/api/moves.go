@@ -28,6 +28,22 @@ func (m Move) Covers(s *parcel.Sheet) ids.Set {
 	return s.IDs().Within(ids.Range{First: m.IDs.First, End: cmp.Or(m.IDs.End, math.MaxUint64)})
 }
 
+// AfterMoves gives each undecided verdict the menu to which its backlog has been moved. Final verdicts keep theirs.
+func AfterMoves(sheets []parcel.Sheet, moves []Move) (out []parcel.Sheet) {
+	for _, s := range sheets {
+		undecided := s.Undecided()
+		for _, move := range moves {
+			if moving := move.Covers(&s).Intersect(undecided); len(moving) > 0 {
+				waiting := s.Restrict(moving)
+				waiting.Menu, s = move.To, s.Restrict(s.IDs().Minus(moving))
+				out = append(out, waiting)
+			}
+		}
+		out = append(out, s)
+	}
+	return out
+}
+
 // MoveBacklog asks for a run's backlog to be decided under a stored menu. Run 0 is the newest.
 type MoveBacklog struct {
 	Run  uint32 `json:"run"`

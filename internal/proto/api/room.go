@@ -95,6 +95,8 @@ type LineRate struct {
 	Saved  float64   `json:"saved"`  // events a second, as stage two decides them
 	State  LineState `json:"state,omitempty"`
 	DeadAt int       `json:"dead_at,omitempty"` // the stage, 1 or 2, at which a dead line selects nothing
+	// Learning means that Usual is not known yet.
+	Learning bool `json:"learning,omitempty"`
 	// NeverPassed marks a dead line that is not known ever to have passed an event.
 	NeverPassed bool `json:"never_passed,omitempty"`
 }

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
+)
+
+func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	sc, dir := scenario.Default(), t.TempDir()
+	sc.Cluster.Control = 1
+	s := sitefile.Local(sc, dir)
+	must(credentials.Create(s.Credentials))
+	must(s.Save(filepath.Join(dir, site.FileName)))
+	creds, err := credentials.Load(s.Credentials, credentials.Node)
+	must(err)
+	listener, err := link.ListenTLS(s.Of(site.Control)[0].TLSAddr(), creds.ServerTLS())
+	must(err)
+	var tried atomic.Bool
+	ended := api.Run{Number: 1, Ended: true}
+	control := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var reply any = []api.RunInfo{{Run: ended}}
+		if r.URL.Path == api.CallStopRun.Path {
+			if !tried.Swap(true) {
+				panic(http.ErrAbortHandler)
+			}
+			w.Header().Set(api.UnchangedHeader, "1")
+			reply = ended
+		}
+		_ = json.NewEncoder(w).Encode(reply)
+	})}
+	go func() { _ = control.Serve(listener) }()
+	defer func() { _ = control.Close() }()
+
+	var out bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&out)
+	root.SetArgs([]string{"run", "stop", "--dir", dir})
+	if must(root.ExecuteContext(t.Context())); !strings.HasPrefix(out.String(), "run 1 has ended") {
+		t.Errorf("it says %q", &out)
+	}
+}
