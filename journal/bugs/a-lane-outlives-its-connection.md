@@ -23,3 +23,9 @@ Packets that were sent again on another lane were dropped, a restart beside a si
 **Cost.** Events wait that long when one lane alone connects again. A feeder that deals otherwise and takes longer to connect its other lanes still meets their old marks.
 
 **Not taken.** Forgetting a connected sibling's marks: if it is alive, it never sends its boundaries again.
+
+## Packets of an earlier deal
+
+**Found by** a fixer's random trial of the way in, with breaks, restarts and backlogs. Once memory was half full, a mark was implied from packets that a lane had got before its feeder connected again. Earlier packets that the feeder now dealt to that lane came too late, and were lost.
+
+**Fix.** Only packets up to the newest of the present deal imply a mark. **Test.** `TestNoMarkIsImpliedByPacketsOfAnEarlierDeal`.

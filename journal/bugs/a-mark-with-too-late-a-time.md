@@ -13,3 +13,5 @@
 **What the tester of the fix found.** The next packet, if the mark's ID was too high as well, and the connection's end both accepted the doubted mark with its wrong time (`wrong_mark_is_still_taken.py`). The connection's end accepted a wrong ID too.
 An early mark that an event contradicts is now left out. At a connection's end, a mark that leaps is moved back to just after the last event sent. Leaving it out there would lose the last events of a feeder that runs ahead of the clock, and closes without `end`.
 The tests are `TestAMarkThatIsWrongInTimeAndIDCostsOnlyItself` and `TestAWrongMarkBeforeABreakCostsOnlyItself`, for both versions.
+
+A fixer's random trial showed one more: a mark with too high an ID that trailed its events was corrected to cover all that had been sent, which moved later boundaries. Inside a block it is now left out (`TestAWrongMarkThatTrailsItsEventsMovesNoBoundary`).

@@ -185,3 +185,17 @@ func TestAPacketThatIsRepeatedInABacklogCostsNoOther(t *testing.T) {
 		must(t, <-sent)
 	})
 }
+
+func TestNoMarkIsImpliedByPacketsOfAnEarlierDeal(t *testing.T) {
+	const bytes = 64 << 10
+	withMemory(t, 3<<20, func(p *piped) {
+		time.Sleep(time.Duration(nsOf(30)))
+		p.connect(hello2(0, 0, 0, 2), mark2(3, 0, 0))
+		p.connect(hello2(0, 0, 1, 2), mark2(3, 0, 0), p.heavy(2, 3, 4, bytes), p.heavy(3, 4, 4, bytes))
+		first, second := p.connect(hello2(0, 0, 0, 2)), p.connect(hello2(0, 0, 1, 2))
+		first.send(p.heavy(2, 30, 4, bytes), mark2(3, nsOf(30), 30))
+		p.runFor(tickPeriod)
+		second.send(p.heavy(0, 2, 4, bytes), mark2(3, nsOf(30), 30))
+		p.wantRecords(30, bytes, 4)
+	})
+}

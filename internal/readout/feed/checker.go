@@ -116,7 +116,8 @@ func (c *checker) settle(laterID uint64) error {
 	if m == nil {
 		return nil
 	}
-	if laterID < m.id && m.early {
+	// A mark that trails the events sent says nothing of which it was meant to cover.
+	if laterID < m.id && (m.early || c.filledThen.beamNs > m.beamNs && m.beamNs < c.marks.NextBoundaryNs()) {
 		c.leaveOut()
 		return nil
 	}
@@ -130,7 +131,7 @@ func (c *checker) settle(laterID uint64) error {
 	return c.pass(*m)
 }
 
-// leaveOut drops an early mark that has proved wrong. It was no boundary, so the next mark does all that it would have.
+// leaveOut drops a mark that has proved wrong. It was no boundary, so the next mark does all that it would have.
 func (c *checker) leaveOut() {
 	c.doubted = nil
 	c.onWrongMark()

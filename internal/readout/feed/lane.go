@@ -33,6 +33,8 @@ type lane struct {
 	marks    []mark
 	last     *mark
 	nextID   uint64 // after the newest packet
+	// dealtTo is the ID after the packets of the feeder's present deal. Any beyond it are from before its marks were taken back.
+	dealtTo uint64
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are
 	// lost. Events that it skips later found no room in its ring.
 	from uint64
@@ -63,6 +65,7 @@ func splitsOtherwise(a, b board.Hello) bool {
 
 // add takes those of a packet's events that the lane lacks, and takes over its pin.
 func (l *lane) add(packet *eventindex.Batch) {
+	l.dealtTo = max(l.dealtTo, packet.End)
 	if l.dropStrays(packet.Range); packet.First >= l.nextID {
 		l.insert(len(l.packets), packet)
 		return
@@ -97,11 +100,17 @@ func (l *lane) unmarked() []*eventindex.Batch {
 	return l.packets[l.after(l.last.id):]
 }
 
+// markable lists the unmarked packets before which the lane has had all of its share.
+func (l *lane) markable() []*eventindex.Batch {
+	unmarked := l.unmarked()
+	return unmarked[:sort.Search(len(unmarked), func(i int) bool { return unmarked[i].End > l.dealtTo })]
+}
+
 // impliedMark returns a mark for packets that have filled half of the inbox with none. Only marked events can be spilled,
 // so a backlog with a mark at each boundary would otherwise find no room. The mark stops short of the next boundary, and
 // of the newest packet, which may be a stray.
 func (l *lane) impliedMark(block time.Duration) (m mark, due bool) {
-	unmarked := l.unmarked()
+	unmarked := l.markable()
 	if len(unmarked) < 2 || l.fill(unmarked[0]) <= 0.5 {
 		return m, false
 	}
@@ -118,7 +127,7 @@ func (l *lane) impliedMark(block time.Duration) (m mark, due bool) {
 
 // markBefore returns a mark for the packets that have arrived, given one that is about to cover them and more.
 func (l *lane) markBefore(next mark) (m mark, due bool) {
-	for _, p := range slices.Backward(l.unmarked()) {
+	for _, p := range slices.Backward(l.markable()) {
 		if p.End < next.id {
 			m = mark{beamNs: l.last.beamNs + 1, id: p.End}
 			if p.LastNs < next.beamNs-1 {

@@ -114,7 +114,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 // unmark puts a lane's last mark at the head, from where its feeder goes on. A feeder that sends again may deal its packets
 // to other lanes than before, so marks beyond the head no longer say that the lane has had all of its share.
 func (m *merger) unmark(l *lane) {
-	if l.marks, l.last = nil, nil; m.head.Started {
+	if l.marks, l.last, l.dealtTo = nil, nil, 0; m.head.Started {
 		l.last = &mark{beamNs: m.head.BeamNs, id: m.head.NextID}
 	}
 }
