@@ -98,3 +98,15 @@ P-numbers are those of the list of promises drawn up at `6bf5b62`; each is quote
 | 480 readouts at 200,000 events/s for three minutes, with a rack cut off, no loss and 0.94 s residence (P13) | Gone from the README. The runs now shown at that size build 45 to 72% in two steps, and two of three have dead time. The largest clean run is 43,000 events/s |
 | Two planned sites absorb 3.6 s and 54 s of farm outage; control's database grows 0.1 MB a fill (P216); the planner's cores were too many on many machines (P203) | The figures are gone. The planner's ceiling can be over twice too high |
 | `go test ./...` takes five minutes | About 7 on 32 cores, with `-timeout 1h` |
+
+## Since restored
+
+The docs again make these promises, each of which has a test: a loss is never silent (P168); hung farm nodes (P41); each decision records what judged it, and one dispatcher gives a block one menu (P4, P82);
+a takeover within 1 s, with control down too (P51); a refused move names the difference (P88); `menu switch` and `run start` refuse an unrunnable menu (P83); raw files replay with no cluster (P118); nothing brings freed events back.
+
+The rest stay as in the table:
+
+- **Known issues:** a late mask or menu after a restart of all readouts, events fed past a stop, and a readout that suddenly slows.
+- **Replaced on purpose, by a new promise above:** the ladder's order and thresholds, hedges, the shares of stage two, repair and readers, `run next`, `--new-site`, `board_program`, and the limits of size. A new leader keeps the lines' usual rates, and a `debug` event's tables have `failed_ALGORITHM`.
+- **Said once, and then left to another alarm:** an acknowledged loss leaves the banner but not the alarms, and under 0.1% of incomplete events are `events_lost`.
+- **Not measured again:** the figures, and the return of a wiped dispatcher (P52), which now needs no disk.

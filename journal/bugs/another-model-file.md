@@ -12,4 +12,5 @@ An algorithm loaded its model from a file, and one farm node's file differed. 24
 
 **Cost.** Each process takes the fingerprints of each menu once, in a child, before it first judges under it.
 
-**What is left.** They are taken once. A file that changes under a running node is seen by its next judging process and not by the fingerprint, so the docs say to restart the node.
+**What is left.** They are taken once. A file that changes under a running node is seen by its next judging process and not by the fingerprint, so the docs say to restart the node (`TestAModelThatChangesUnderARunningNodeIsNoticed`, an expected failure).
+Taking them in each new judging process would hold up the beam after every crash, and after each event that is set aside.

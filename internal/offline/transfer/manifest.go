@@ -48,7 +48,8 @@ type Entry struct {
 	Bytes  int64          `json:"bytes,omitempty"`
 	SHA256 string         `json:"sha256,omitempty"`
 	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
-	// the file's verdicts. Only a complete manifest has it, since an incomplete one is rewritten often.
+	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
+	// results, which their files do not show.
 	Record *api.Block `json:"record,omitempty"`
 }
 
@@ -134,7 +135,7 @@ func (t *transfer) manifest() Manifest {
 	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
 	for _, block := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[block]
-		if !m.Complete {
+		if !m.Complete && e.Record != nil && len(e.Record.Gone) == 0 {
 			e.Record = nil
 		}
 		m.Blocks = append(m.Blocks, e)
