@@ -8,13 +8,14 @@ If two stores came back with snapshots that lacked only parcels of which the led
 
 **Fix.** The loss cannot be seen, so nothing final rests on its absence. When stores in two racks restart or are lost before one sweep has ended, the blocks that had begun are *shaken* (`olddisks.go`).
 Their dead time claims no IDs, and yields to a segment that a store has *inherited*: its parcels were on the disk when the store started. The store says so with each offer (`segfiles/inherited.go`).
-An inherited result that comes too late to beat a lesser verdict is kept. Unlike blocks in doubt, shaken ones need no operator, and can be freed.
+An inherited result that comes too late to beat a lesser verdict is kept, also if its segment wins other IDs and is judged. Unlike blocks in doubt, shaken ones need no operator, and can be freed.
 
 **Tests.** `olddisks_test.go`, `putback_test.go`, `inherited_test.go`, `results_put_back_on_old_disks.py` and `restarted_store_waits_for_control.py`.
 
 **What failed.** Letting dead time yield to any segment in an inventory let a late attempt pass for a returned result after each change of leader.
 The ledger then worked out for itself what a store had come back with, by having it refuse writes until it had offered all. A tester showed that a store which started just before control failed took no writes for the whole outage.
 To tell late attempts apart, a disk whose mirror had seen the dead time count brought nothing back for a minute. That deleted released results which were put back within the minute, and late attempts on rolled-back disks still passed.
+At first only a segment that won nothing was kept. One that also won some dead time was deleted once it was judged, and so were its results for a freed block.
 
 **Cost.** An offer has one more field. A late attempt that is on a store's disk at its start opens a damaged block again, or is kept beside the lesser verdict that won. Nothing tells it from a file that was put back.
 The simulation called that a changed block, or garbage, and now allows just those cases (`yielding.go`). One of them had been listed as "blocks cannot be listed", because the last survey before the deadline happened to wait for a manifest.

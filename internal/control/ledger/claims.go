@@ -215,6 +215,9 @@ func (cl *claims) accept(s *seg, won byBlock) {
 			if s.Lost == nil {
 				s.Lost = map[uint32]packedSet{}
 			}
+			if p.IDs = lost; cl.hidden(s.offer, p) || cl.forestalled(s.offer, p, s.holders()) {
+				cl.deletions.markForGood(s.id)
+			}
 			all := s.Lost[p.Run]
 			all.AddSet(lost)
 			s.Lost[p.Run] = all
@@ -241,15 +244,9 @@ func (cl *claims) makeWay(won byBlock) {
 // only copy of some events. That is so if the winner is destroyed, if the winner is an `incomplete` verdict that did
 // not wait for this store, or if the block was freed without them.
 func (cl *claims) dismiss(s *seg, o *offer) {
-	holders := make([]*store, len(s.copies))
-	for i, c := range s.copies {
-		holders[i] = c.store
-	}
+	holders := s.holders()
 	needed := func(p api.Part) bool {
-		f := cl.fills.get(p.Run)
-		overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
-		tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
-		return p.Grade != parcel.ProvisionalDead && (cl.segments.hasGone(keyOf(p.Run, p.Block)) || tooLate || overruled && f.Doubted.Has(p.Block))
+		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Run, p.Block)) || cl.forestalled(o, p, holders)
 	}
 	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
@@ -258,7 +255,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
 	}
 	switch {
-	case cl.hidden(o):
+	case cl.deletions.forGood[s.id] || slices.ContainsFunc(o.parts, func(p api.Part) bool { return cl.hidden(o, p) }):
 		cl.deletions.keepForGood(s.id, holders...)
 		cl.segments.forget(s)
 	case slices.ContainsFunc(o.parts, needed):
@@ -270,6 +267,14 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 	default:
 		cl.segments.discard(s)
 	}
+}
+
+// forestalled reports whether a part has lost to a verdict that did not wait for its stores, or its block was freed without it.
+func (cl *claims) forestalled(o *offer, p api.Part, holders []*store) bool {
+	f := cl.fills.get(p.Run)
+	overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
+	tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
+	return p.Grade != parcel.ProvisionalDead && (tooLate || overruled && f.Doubted.Has(p.Block))
 }
 
 // resultAtRisk reports whether a result or archive that may have replaced a part is not known to be on two racks.

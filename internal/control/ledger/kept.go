@@ -40,10 +40,22 @@ func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) 
 
 // keepForGood keeps a buffer segment for a reason that a new leader could not find out, and so puts it on record.
 func (dl *deletions) keepForGood(id segment.ID, holders ...*store) {
+	dl.markForGood(id)
+	dl.keep(id, func() bool { return true }, holders...)
+}
+
+// markForGood only puts that on record, for a segment that is first to be judged on the IDs that it has won.
+func (dl *deletions) markForGood(id segment.ID) {
 	if !dl.forGood[id] {
 		dl.forGood[id], dl.dirty[lostPrefix+id.String()] = true, id
 	}
-	dl.keep(id, func() bool { return true }, holders...)
+}
+
+func (s *seg) holders() (stores []*store) {
+	for _, c := range s.copies {
+		stores = append(stores, c.store)
+	}
+	return stores
 }
 
 // keepAWhile is keep with no word in the history. It reports whether the segment was not kept already.

@@ -62,11 +62,9 @@ func (o *offer) returned(f *fill, block uint64) bool {
 	return o.broughtBack || o.inherited && (f.Shaken.Has(block) || len(f.Lacks) > 0)
 }
 
-// hidden reports whether an offer has a result that old disks may have hidden while a lesser verdict won.
-func (cl *claims) hidden(o *offer) bool {
-	return slices.ContainsFunc(o.parts, func(p api.Part) bool {
-		f := cl.fills.get(p.Run)
-		beaten := [parcel.Grades]packedSet{parcel.Firm: f.Lesser, parcel.ProvisionalMasked: f.Incomplete}[p.Grade]
-		return o.returned(f, p.Block) && slices.ContainsFunc(p.IDs, beaten.Overlaps)
-	})
+// hidden reports whether a part of an offer is a result that old disks may have hidden while a lesser verdict won.
+func (cl *claims) hidden(o *offer, p api.Part) bool {
+	f := cl.fills.get(p.Run)
+	beaten := [parcel.Grades]packedSet{parcel.Firm: f.Lesser, parcel.ProvisionalMasked: f.Incomplete}[p.Grade]
+	return o.returned(f, p.Block) && slices.ContainsFunc(p.IDs, beaten.Overlaps)
 }

@@ -50,14 +50,65 @@ func TestAResultThatIsPutBackIsKeptIfALesserOneHasWon(t *testing.T) {
 
 func TestAResultThatIsPutBackAfterItsBlockWasFreedIsKeptByTheNextLeaderToo(t *testing.T) {
 	r, released, _ := onOldDisks(t, parcel.ProvisionalDead)
-	for range 100 {
-		if r.must(r.freeFirstBlock()); r.blocks(1)[0].Freed != nil {
-			break
-		}
-		r.pass(TickPeriod)
-	}
+	r.freeFirstBlockWholly()
 	r.putBack(released, parcel.Firm)
 	r.elect()
 	r.pass(2 * reviewKeptEvery)
 	r.wantOn(released, 0, 2)
+}
+
+// Of the released result's 60 IDs, 30 have become dead time.
+func TestAResultThatWinsOnlyItsDeadTimeIsKeptForTheRest(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.disks[0].restart()
+	r.disks[2].restart()
+	r.park(append(graded(parcel.ProvisionalIncomplete, span(0, 30)), provisional(span(30, 100))...), 1, 3)
+	r.drain(1, 3)
+	released := segment.ID{Kind: segment.Buffer, Name: 99, Bytes: 1}
+	for _, d := range []*disk{r.disks[0], r.disks[2]} {
+		d.files[released] = &file{parts: span(0, 60)}
+		d.restart()
+	}
+	r.pass(time.Second)
+	for range 2 {
+		r.elect()
+		r.drain(1, 3)
+		r.pass(2 * reviewKeptEvery)
+		r.wantOn(released, 0, 2)
+	}
+	if counts := r.blocks(1)[0].Counts; counts.DeadTime != 40 {
+		t.Errorf("the block has %+v", counts)
+	}
+	r.wantInHistory("segment kept", released.String())
+}
+
+func TestAResultThatWinsInOneBlockIsKeptForAnotherThatWasFreed(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, true)
+	r.disks[0].restart()
+	r.disks[2].restart()
+	r.park(provisional(span(0, 200)), 1, 3)
+	r.drain(1, 3)
+	r.freeFirstBlockWholly()
+	released := segment.ID{Kind: segment.Buffer, Name: 99, Bytes: 1}
+	for _, d := range []*disk{r.disks[0], r.disks[2]} {
+		d.files[released] = &file{parts: span(0, 200)}
+		d.restart()
+	}
+	r.drain(1, 3)
+	r.drain(1, 3)
+	if r.wantOn(released, 0, 2); r.blocks(1)[1].Counts.Rejected != blockIDs {
+		t.Errorf("the block that was not freed has %+v", r.blocks(1)[1].Counts)
+	}
+}
+
+func (r *rig) freeFirstBlockWholly() {
+	for range 100 {
+		if r.must(r.freeFirstBlock()); r.blocks(1)[0].Freed != nil {
+			return
+		}
+		r.pass(TickPeriod)
+	}
+	r.Fatal("the block is not freed")
 }

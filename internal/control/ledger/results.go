@@ -150,6 +150,9 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 		re.segments.writeOffRest(input, written)
 	case len(input.Deferred) > 0:
 		re.segments.keepDeferred(input, written)
+	case re.deletions.forGood[input.id]:
+		re.deletions.keepForGood(input.id, input.holders()...)
+		re.segments.forget(input)
 	case input.id.Kind == segment.Buffer:
 		re.segments.discard(input)
 	default:
