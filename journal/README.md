@@ -114,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [review-of-changed-tests.md](review-of-changed-tests.md): Whether each test that a fix changed is as strict as before.
 - [a-backlog-in-another-shape.md](bugs/a-backlog-in-another-shape.md): A TCP backlog in large packets, or with its marks behind it, was dead time.
 - [a-backlog-that-could-have-waited.md](bugs/a-backlog-that-could-have-waited.md): A TCP feeder's events were dropped while there was room.
+- [a-bad-sector-at-the-destination.md](bugs/a-bad-sector-at-the-destination.md): A file with an unreadable sector at the destination was never copied again.
 - [a-block-past-the-stop-opens-again.md](bugs/a-block-past-the-stop-opens-again.md): A block past the stop closed as dead time, and opened again.
 - [a-block-too-large-to-commit.md](bugs/a-block-too-large-to-commit.md): A block whose counts exceeded 32 MiB never closed.
 - [a-burst-of-huge-events.md](bugs/a-burst-of-huge-events.md): Part of a burst of huge events over TCP was dead time.
@@ -124,6 +125,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
 - [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.
 - [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
+- [a-doubt-ends-at-a-stores-silence.md](bugs/a-doubt-ends-at-a-stores-silence.md): A doubt ended where a store fell silent, although the farm went on writing to it.
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
 - [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
@@ -132,6 +134,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
+- [a-host-takes-a-duty-it-cannot-keep.md](bugs/a-host-takes-a-duty-it-cannot-keep.md): With most of the farm dead, a host kept taking the dispatcher's duty and losing it.
 - [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
 - [a-joined-store-under-another-index.md](bugs/a-joined-store-under-another-index.md): A joined store started empty under another index.
 - [a-jump-in-the-last-block.md](bugs/a-jump-in-the-last-block.md): A jump of one readout's counter in the last block invented a run.
@@ -141,11 +144,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
 - [a-late-readout-taken-for-a-queue.md](bugs/a-late-readout-taken-for-a-queue.md): A readout that only answered late was given less and less.
 - [a-late-try-stops-the-next-run.md](bugs/a-late-try-stops-the-next-run.md): A late try of `run stop` stopped the next run.
+- [a-late-write-of-the-manifest.md](bugs/a-late-write-of-the-manifest.md): A write that landed late put a freed run's first manifest back.
 - [a-leader-cut-from-one-store.md](bugs/a-leader-cut-from-one-store.md): A leader that was cut from a rack's only store led for ever.
 - [a-leader-that-nodes-could-not-reach-led-for-ever.md](bugs/a-leader-that-nodes-could-not-reach-led-for-ever.md): A leader that nodes could not reach led for ever.
+- [a-leaders-disk-hangs.md](bugs/a-leaders-disk-hangs.md): A hung disk under control's leader stopped all of control.
 - [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
+- [a-live-readout-recorded-absent.md](bugs/a-live-readout-recorded-absent.md): `node absent` was accepted for a readout that was taking events.
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
+- [a-lost-stop-denied-its-effect.md](bugs/a-lost-stop-denied-its-effect.md): A stop whose answer was lost said "Nothing to do".
 - [a-manifest-on-a-bare-mount-point.md](bugs/a-manifest-on-a-bare-mount-point.md): Stores that started before their disks were mounted lost whole runs.
 - [a-mark-with-too-late-a-time.md](bugs/a-mark-with-too-late-a-time.md): One mark with too late a time stopped a ring until then.
 - [a-mask-far-ahead.md](bugs/a-mask-far-ahead.md): A mask began far ahead after a takeover.
@@ -154,10 +161,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-masked-readout-kept-the-duty.md](bugs/a-masked-readout-kept-the-duty.md): A masked readout that nobody could call kept the duty.
 - [a-minority-of-readouts.md](bugs/a-minority-of-readouts.md): With control and most readouts down, the rest had dead time.
 - [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
+- [a-new-leader-retires-a-keeper.md](bugs/a-new-leader-retires-a-keeper.md): A new leader let a silent store go with the only copy of some verdicts.
 - [a-notice-kills-an-old-feeder.md](bugs/a-notice-kills-an-old-feeder.md): A notice ended feeders that did not know it.
 - [a-panic-under-stage-twos-constants.md](bugs/a-panic-under-stage-twos-constants.md): One node's panics under stage two's constants needed no second word.
 - [a-readouts-disk-hangs.md](bugs/a-readouts-disk-hangs.md): A readout waited on its disk.
 - [a-rejected-readout-misses-the-stop.md](bugs/a-rejected-readout-misses-the-stop.md): A readout behind a firewall that rejects is fed past the stop.
+- [a-renewal-locks-the-nodes-out.md](bugs/a-renewal-locks-the-nodes-out.md): `site init` by root locked the nodes out of their credentials.
 - [a-repeated-command-acts-twice.md](bugs/a-repeated-command-acts-twice.md): One `run stop` ended two fills.
 - [a-replaced-machine-ousts-the-spare.md](bugs/a-replaced-machine-ousts-the-spare.md): A replaced readout machine ousted its spare.
 - [a-restart-overflows-the-ring.md](bugs/a-restart-overflows-the-ring.md): A readout's restart while the farm was away overflowed its ring.
@@ -187,7 +196,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-switch-reaches-into-the-spill.md](bugs/a-switch-reaches-into-the-spill.md): A menu switch reached back into the spill.
 - [a-takeover-falsifies-the-masks.md](bugs/a-takeover-falsifies-the-masks.md): After a takeover, a run's record put its masks where they were not.
 - [a-test-of-the-way-in-hung.md](bugs/a-test-of-the-way-in-hung.md): A test of the way in hung now and then.
+- [a-time-a-little-too-late.md](bugs/a-time-a-little-too-late.md): A beam time that was a little too late cost every event until then.
 - [a-transfer-during-a-salvage.md](bugs/a-transfer-during-a-salvage.md): A transfer during a salvage unlisted a whole copy.
+- [a-transfer-lists-less-than-its-folder-has.md](bugs/a-transfer-lists-less-than-its-folder-has.md): A repeated transfer listed less than its folder had.
 - [a-useless-witness.md](bugs/a-useless-witness.md): A suspect waited for a farm node that reached no store.
 - [a-vanished-record.md](bugs/a-vanished-record.md): A record that had vanished before the upgrade cost its parked events.
 - [a-waiting-menu-called-a-loss.md](bugs/a-waiting-menu-called-a-loss.md): The banner called waiting events a loss.
@@ -195,15 +206,20 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-wide-menu-holds-up-the-beam.md](bugs/a-wide-menu-holds-up-the-beam.md): A switch to a wide menu held up the beam.
 - [an-address-is-handed-on.md](bugs/an-address-is-handed-on.md): Stores started empty when their machine's address went to another.
 - [an-empty-disk-takes-a-moving-stores-number.md](bugs/an-empty-disk-takes-a-moving-stores-number.md): An empty disk took the number of a store that was moving.
+- [an-empty-machine-at-the-old-address.md](bugs/an-empty-machine-at-the-old-address.md): An empty machine at a moved store's old address shut the real disk out.
 - [an-event-that-is-never-decided.md](bugs/an-event-that-is-never-decided.md): An event was never decided.
+- [an-export-deletes-a-fuller-file.md](bugs/an-export-deletes-a-fuller-file.md): A resumed export deleted the only copy of a block that a recovery had cut short.
 - [an-incomplete-verdict-beats-a-whole-one.md](bugs/an-incomplete-verdict-beats-a-whole-one.md): An `incomplete` verdict beat a released, whole result.
 - [an-indented-cut-with-a-tab.md](bugs/an-indented-cut-with-a-tab.md): A tab hid a cut that was indented too far.
 - [an-input-is-deleted-before-its-result-is-missed.md](bugs/an-input-is-deleted-before-its-result-is-missed.md): A returning input was deleted before its result was missed.
 - [an-old-mirror-excuses-silent-stores.md](bugs/an-old-mirror-excuses-silent-stores.md): An old mirror excused the stores that could know more.
+- [an-outdated-file-is-overwritten.md](bugs/an-outdated-file-is-overwritten.md): An export overwrote an earlier `*.outdated` file, and listed one that was not there.
 - [an-unheard-farm-writes-to-an-unheard-store.md](bugs/an-unheard-farm-writes-to-an-unheard-store.md): `scrub` passed while an unheard farm wrote to an unheard store.
 - [an-unheard-store-counts-as-swept.md](bugs/an-unheard-store-counts-as-swept.md): A store that only control could not hear counted as swept.
+- [another-model-file.md](bugs/another-model-file.md): A node with another model file judged under the same menu version.
 - [another-name-hides-a-lossy-place.md](bugs/another-name-hides-a-lossy-place.md): Another name hid that a destination had lost files.
 - [audit-blames-a-silent-destination.md](bugs/audit-blames-a-silent-destination.md): `audit` blamed a freed run when its S3 server was down.
+- [audit-fails-with-no-promise-broken.md](bugs/audit-fails-with-no-promise-broken.md): `audit` failed with no promise broken, and excused readouts that were never lost.
 - [c-header-drops-an-ended-run.md](bugs/c-header-drops-an-ended-run.md): The C header gave up the ring of a run that had ended.
 - [c-header-loses-events.md](bugs/c-header-loses-events.md): The C header gives up its ring, and hides an oversized event.
 - [columns-that-change-places.md](bugs/columns-that-change-places.md): Swapping two columns' names changed a stored menu's meaning.
@@ -213,10 +229,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
+- [flags-that-were-misread.md](bugs/flags-that-were-misread.md): `--run 000010` was run 8, and a repeated flag lost its first value.
 - [followers-give-up-on-the-stores.md](bugs/followers-give-up-on-the-stores.md): Followers gave up when both stores of a block were away.
 - [freed-after-the-transfer-ended.md](bugs/freed-after-the-transfer-ended.md): Blocks were freed after `transfer --free` had ended.
 - [freed-blocks-called-destroyed.md](bugs/freed-blocks-called-destroyed.md): Freed blocks were called damaged when the stores lost their decisions.
 - [freeing-hides-destroyed-results.md](bugs/freeing-hides-destroyed-results.md): Freeing a block hid its destroyed results.
+- [good-blocks-hid-a-failed-line.md](bugs/good-blocks-hid-a-failed-line.md): Good blocks hid a line that had failed.
 - [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
 - [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
 - [late-marks-blind-the-ladder.md](bugs/late-marks-blind-the-ladder.md): Marks that lagged the clock made the beam's rate read as zero.
@@ -232,6 +250,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [moves-switches-and-lines.md](bugs/moves-switches-and-lines.md): A move outlived a switch, and did not outlive a line going off.
 - [names-that-clash-in-an-export.md](bugs/names-that-clash-in-an-export.md): Control took names that clash in an export.
 - [nested-windows-never-parse.md](bugs/nested-windows-never-parse.md): A menu of 1 KB never finished parsing.
+- [new-disks-of-retired-stores-cast-doubt.md](bugs/new-disks-of-retired-stores-cast-doubt.md): New disks in two retired stores made dead time.
 - [new-entries-hold-up-control.md](bugs/new-entries-hold-up-control.md): Stores that were listed and not yet started held up control.
 - [new-entries-oust-joined-stores.md](bugs/new-entries-oust-joined-stores.md): New entries of the site file ousted stores that had joined.
 - [no-board-is-left.md](bugs/no-board-is-left.md): A mask and an absence together left no board.
@@ -243,6 +262,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [one-bit-in-the-applied-index.md](bugs/one-bit-in-the-applied-index.md): One bit in etcd's applied index spread an old ledger.
 - [overlapping-spill-records.md](bugs/overlapping-spill-records.md): A second restart dropped spilled events.
 - [own-folder-skips-the-guards.md](bugs/own-folder-skips-the-guards.md): A user's own folder skips the transfer's guards.
+- [parking-uses-up-the-buffer.md](bugs/parking-uses-up-the-buffer.md): A short farm used up the buffer's room, and then had dead time.
 - [raw-names-collide.md](bugs/raw-names-collide.md): A second setting's raw file has another stream's name.
 - [readers-pass-destroyed-blocks.md](bugs/readers-pass-destroyed-blocks.md): `events` and `replay` pass over destroyed blocks.
 - [recalibration-marks-wrong-candidates.md](bugs/recalibration-marks-wrong-candidates.md): A recalibration marks the wrong candidates.
@@ -255,26 +275,34 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [revoked-users-return-with-an-empty-ledger.md](bugs/revoked-users-return-with-an-empty-ledger.md): Revoked users came back with an empty ledger.
 - [run-start-gives-up-early.md](bugs/run-start-gives-up-early.md): `run start --wait` gives up early.
 - [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
+- [small-leads-of-the-readers.md](bugs/small-leads-of-the-readers.md): Three small wrong answers: open secrets, a scraper that has gone, and a raw header.
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
 - [spilled-burst-is-never-built.md](bugs/spilled-burst-is-never-built.md): A spilled burst of over 1 GiB in one slice was never built.
 - [stores-that-never-ran-are-awaited.md](bugs/stores-that-never-ran-are-awaited.md): Stores that had never run kept a run from ending.
 - [the-api-ignores-parts-of-a-call.md](bugs/the-api-ignores-parts-of-a-call.md): The API ignored or invented parts of a call.
+- [the-api-lacked-the-commands-guards.md](bugs/the-api-lacked-the-commands-guards.md): The API took what the commands refuse.
 - [the-api-writes-off-last-copies.md](bugs/the-api-writes-off-last-copies.md): The API wrote off last copies unasked.
 - [the-export-ran-algorithms-unguarded.md](bugs/the-export-ran-algorithms-unguarded.md): The export ran users' algorithms unguarded.
 - [the-fingerprint-fatal.md](bugs/the-fingerprint-fatal.md): An algorithm that exits on the toy's events could change under its version.
+- [the-pages-questions.md](bugs/the-pages-questions.md): The page did not do what its questions said.
 - [the-store-that-stays-does-not-start.md](bugs/the-store-that-stays-does-not-start.md): The store that was to stay did not get its machine's port.
 - [the-wrong-nodes-move-control.md](bugs/the-wrong-nodes-move-control.md): A masked readout moved control, and the last farm nodes did not.
+- [three-figures-from-the-wrong-basis.md](bugs/three-figures-from-the-wrong-basis.md): Three figures had the wrong basis.
 - [transfer-trusts-its-manifest.md](bugs/transfer-trusts-its-manifest.md): A transfer trusts its earlier work.
 - [two-histories-of-one-quorum.md](bugs/two-histories-of-one-quorum.md): A control disk from before a recovery passed for the newest.
 - [two-menus-and-no-node-for-both.md](bugs/two-menus-and-no-node-for-both.md): A segment with two menus waited for ever if no one node could run both.
 - [two-misleading-columns.md](bugs/two-misleading-columns.md): Two exported columns misled.
 - [two-nodes-share-a-number.md](bugs/two-nodes-share-a-number.md): Two nodes shared a number.
 - [two-transfers-both-free-a-run.md](bugs/two-transfers-both-free-a-run.md): Two transfers both reported that they had freed a run.
+- [two-wrong-records-of-menus.md](bugs/two-wrong-records-of-menus.md): Two wrong records of menus.
+- [units-after-a-shorter-file.md](bugs/units-after-a-shorter-file.md): Units did not start again after an entry was taken out of the site file.
 - [up-ends-healthy-nodes.md](bugs/up-ends-healthy-nodes.md): `up` ended healthy nodes.
 - [up-forgets-the-old-cabling.md](bugs/up-forgets-the-old-cabling.md): Under `up`, the guard against recabling used the default scenario.
 - [up-restarts-nodes-with-controls-old-addresses.md](bugs/up-restarts-nodes-with-controls-old-addresses.md): `up` restarted nodes with control's old addresses.
 - [up-stops-at-one-bad-disk.md](bugs/up-stops-at-one-bad-disk.md): `up` started no node if one disk was read-only or full.
 - [verdicts-in-doubt.md](bugs/verdicts-in-doubt.md): In a block in doubt, a masked verdict beat a whole result, and `incomplete` events were thrown away.
+- [vet-missed-a-maps-order.md](bugs/vet-missed-a-maps-order.md): `menu vet` missed a map's order behind `maps.Keys`.
 - [what-a-time-limit-cannot-tell.md](bugs/what-a-time-limit-cannot-tell.md): Three limits on algorithms that no fix removes.
 - [who-has-a-say-in-a-fill.md](bugs/who-has-a-say-in-a-fill.md): Masked, outvoted and late readouts decided for the whole site.
 - [wide-menus-outgrow-commits-and-requests.md](bugs/wide-menus-outgrow-commits-and-requests.md): Wide menus outgrew commits and requests.
+- [wrong-rates-from-a-recorded-sample.md](bugs/wrong-rates-from-a-recorded-sample.md): `menu try` gave wrong rates on recorded events.
