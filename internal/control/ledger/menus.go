@@ -46,7 +46,7 @@ func (me *menus) Menu(prefix string) (api.Menu, error) {
 	me.answers.awaitAnnouncements(false)
 	if prefix == "" && me.head.Menu == "" {
 		me.answers.requireCurrent()
-		return api.Menu{}, api.ErrNotFound.With("no menu is in force yet")
+		return api.Menu{}, api.ErrNotFound.With("no menu is in force yet; name one, or give `kestrel menu switch MENU`")
 	}
 	if prefix == "" {
 		prefix = me.head.Menu

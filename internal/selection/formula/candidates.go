@@ -29,9 +29,9 @@ func (m Marks) or(other Marks) {
 }
 
 // Candidates marks the candidates that pass a condition. These are the members of the lists that it counts or sums, the
-// member that is highest or lowest, and both legs of pairs. A candidate must pass both sides of an `and`. A veto marks
-// nothing, whether it is written with `not` or as an upper bound on a count. The false side of an `or` marks nothing
-// either.
+// member that is highest or lowest (or all, if they are all bounded through it), and both legs of pairs. A candidate must
+// pass both sides of an `and`. A veto marks nothing, whether it is written with `not` or as an upper bound on a count.
+// The false side of an `or` marks nothing either.
 func (p *Program) Candidates() Marks {
 	marks := Marks{}
 	switch {
@@ -50,6 +50,8 @@ func (p *Program) Candidates() Marks {
 		for i, input := range p.inputs {
 			if p.op == "and" {
 				marks.And(input.Candidates())
+			} else if p.boundsAll(i) {
+				marks.or(input.inputs[0].Candidates())
 			} else if !p.binds(i) && !p.capsCount(i) {
 				marks.or(input.Candidates())
 			}
@@ -60,8 +62,18 @@ func (p *Program) Candidates() Marks {
 
 // capsCount reports whether p is a comparison that puts an upper bound on the given input, and that input is a count.
 func (p *Program) capsCount(input int) bool {
-	lesserSide := input == 0 && (p.op == "<" || p.op == "<=") || input == 1 && (p.op == ">" || p.op == ">=")
-	return lesserSide && p.inputs[input].op == "count"
+	return p.isLesser(input) && p.inputs[input].op == "count"
+}
+
+// boundsAll reports whether p is a comparison that bounds every member of a list, through the given input: the highest
+// from above, or the lowest from below.
+func (p *Program) boundsAll(input int) bool {
+	return p.isLesser(input) && p.inputs[input].op == "highest" || p.isLesser(1-input) && p.inputs[input].op == "lowest"
+}
+
+// isLesser reports whether p is a comparison, and the given input its lesser side.
+func (p *Program) isLesser(input int) bool {
+	return input == 0 && (p.op == "<" || p.op == "<=") || input == 1 && (p.op == ">" || p.op == ">=")
 }
 
 // mark traces some rows of a list back to the algorithms' candidates.
