@@ -15,4 +15,6 @@ An event may lack a whole readout only if the run names that very one. `fill` do
 
 **What is left.** As with dead time, the disks cannot show whether the readout had cause to lose those events, so the audit reports them and passes. Runs of earlier releases still need `--readout-lost`. So does one whose readout died again before control had heard of its loss.
 
+**A bug of the fix.** Readouts with old disks, asked again for a finished run's events, added themselves to its record, and `TestReadoutsWithOldDisksGiveALateRunAndChangeNoFinishedOne` failed in CI. A finished run now takes that word only if it has incomplete events for it to explain.
+
 **Wrong guesses.** The history's alarms would show an outage, but they are lost in a recovery, and missing if control was down. Adding the readout to `absent` would have let it excuse itself in `fill` too.

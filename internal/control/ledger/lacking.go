@@ -20,6 +20,9 @@ func (rc *runControl) NoteLacking(beat *api.Heartbeat, now time.Time) {
 			continue
 		}
 		for _, r := range f.runs {
+			if r.drained() && r.Totals.Incomplete == 0 { // as when a readout with an old disk is asked again
+				continue
+			}
 			if at, noted := slices.BinarySearch(r.Lacking, beat.Node.Index); !noted && !r.span().Empty() && lacked.Overlaps(r.span()) {
 				r.Lacking = slices.Insert(slices.Clone(r.Lacking), at, beat.Node.Index)
 				rc.fills.saveRun(r)
