@@ -45,6 +45,9 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 				if err != nil {
 					return err
 				}
+				if !placed {
+					n = node.BesideItsNeighbours(s.Site, n)
+				}
 				return runNode(cmd.Context(), s, n, run)
 			},
 		}

@@ -122,6 +122,19 @@ func (e Env) GiveWay() {
 	}
 }
 
+// StoresOnDisk counts the listed stores whose folders are on this store's file system, and itself.
+func (e Env) StoresOnDisk() int {
+	var own, other unix.Stat_t
+	count, d := 1, readDisks(e.Site, site.Store)
+	for _, n := range e.Site.Of(site.Store) {
+		index, ran := d.indexAt[n.DataAddr()]
+		if ran && index != e.Node.Index && unix.Stat(e.Dir, &own) == nil && unix.Stat(d.folder(index), &other) == nil && own.Dev == other.Dev {
+			count++
+		}
+	}
+	return count
+}
+
 func hostOf(address string) string {
 	host, _, _ := net.SplitHostPort(address)
 	return host
@@ -181,7 +194,7 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 		return last, nil
 	case placeIsFree && d.has(n.Index, storeData):
 		return n.Index, nil
-	case len(strays) == 1 && d.aloneHere(n) && len(joined) == 0:
+	case len(strays) == 1 && d.aloneHere(n) && len(joined) == 0 && !d.neighboursPlace(n, strays[0]):
 		return strays[0], nil
 	case ran:
 		return last, nil
@@ -192,6 +205,13 @@ func (d disks) storeIndex(n site.Node) (int, error) {
 		return 0, d.readdressedError(n, former, fresh)
 	}
 	return fresh, nil
+}
+
+// neighboursPlace reports whether another store on n's host has that place in the site file, and so takes its folder.
+func (d disks) neighboursPlace(n site.Node, index int) bool {
+	return slices.ContainsFunc(d.Of(d.role), func(other site.Node) bool {
+		return other.Index == index && other.Host == n.Host && other.Port != n.Port
+	})
 }
 
 // joinedIndex chooses the folder of a store that is not listed. Its command may give another index than its disk has,

@@ -285,3 +285,25 @@ func TestAJoinedStoreKeepsItsDiskUnderAnotherIndex(t *testing.T) {
 		t.Errorf("with a folder of its own it is %s, %v", got.Name(), err)
 	}
 }
+
+func TestAnEmptyDiskAtAnUpgradeLeavesItsNeighbourItsFolder(t *testing.T) {
+	s := listing(t.TempDir(), site.Store, "a a b")
+	s.Nodes[1].Port = 5
+	if os.MkdirAll(filepath.Join(s.Dir, "store-1", "ledger-1"), 0o700) != nil || os.Mkdir(filepath.Join(s.Dir, "store-0"), 0o700) != nil {
+		t.Fatal("cannot make the folders")
+	}
+	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 0 {
+		t.Errorf("it is %s, %v", got.Name(), err)
+	}
+}
+
+func TestStoresOnOneDiskAreCounted(t *testing.T) {
+	s := listing(t.TempDir(), site.Store, "a b c d")
+	for _, n := range s.Nodes[:3] {
+		fillDisk(t, s, n, "ledger-1")
+	}
+	s.Nodes = s.Nodes[1:] // the first is retired
+	if got := (Env{Site: s, Node: s.Nodes[0], Dir: s.NodeDir(s.Nodes[0])}).StoresOnDisk(); got != 2 {
+		t.Errorf("%d stores share the disk", got)
+	}
+}

@@ -10,7 +10,7 @@ import (
 // OnThisMachine returns the entry that a farm node or store is to run as, if its number is not one of this machine's.
 // A unit keeps its number, while places shift whenever an earlier entry is taken out of the site file.
 func OnThisMachine(s *site.Site, asked site.Node) (site.Node, bool) {
-	if asked.Role != site.Farm && asked.Role != site.Store || s.Nodes[0].Loopback() {
+	if !shifts(s, asked) {
 		return asked, false
 	}
 	return shiftedEntry(s.Of(asked.Role), asked.Index, func(host string) bool {
@@ -31,4 +31,33 @@ func shiftedEntry(entries []site.Node, index int, isLocal func(host string) bool
 		}
 	}
 	return site.Node{}, false
+}
+
+// BesideItsNeighbours returns another entry of n's host, if n's port is in use and that one's is not. A neighbour that
+// has run since before the places shifted has n's port.
+func BesideItsNeighbours(s *site.Site, n site.Node) site.Node {
+	if _, listed := s.At(n); !listed || !shifts(s, n) {
+		return n
+	}
+	return freeEntry(s.Of(n.Role), n, func(n site.Node) bool {
+		probe, err := net.Listen("tcp", n.DataAddr())
+		return err == nil && probe.Close() == nil
+	})
+}
+
+func freeEntry(entries []site.Node, n site.Node, isFree func(site.Node) bool) site.Node {
+	own := slices.DeleteFunc(slices.Clone(entries), func(other site.Node) bool {
+		return other.Host != n.Host
+	})
+	if len(own) > 1 && !isFree(n) {
+		if at := slices.IndexFunc(own, isFree); at >= 0 {
+			return own[at]
+		}
+	}
+	return n
+}
+
+// shifts reports whether a node can be found by its machine. On loopback, every entry is this machine's.
+func shifts(s *site.Site, n site.Node) bool {
+	return (n.Role == site.Farm || n.Role == site.Store) && !s.Nodes[0].Loopback()
 }

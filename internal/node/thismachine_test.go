@@ -33,3 +33,18 @@ func TestAMachinesUnitsGetOneEntryEachAfterTheFileHasChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitWhosePortANeighbourHasTakesTheFreeOne(t *testing.T) {
+	var entries []site.Node
+	for i, host := range strings.Fields("a b b c") {
+		entries = append(entries, site.Node{Index: i, Host: host})
+	}
+	for _, c := range []struct {
+		busy []int
+		want int
+	}{{nil, 2}, {[]int{1}, 2}, {[]int{2}, 1}, {[]int{1, 2}, 2}} {
+		if got := freeEntry(entries, entries[2], func(n site.Node) bool { return !slices.Contains(c.busy, n.Index) }); got.Index != c.want {
+			t.Errorf("with %v running, it takes entry %d, want %d", c.busy, got.Index, c.want)
+		}
+	}
+}

@@ -1,6 +1,27 @@
 package store
 
-import "valmont.example/kestrel/internal/site"
+import (
+	"context"
+	"time"
+
+	"valmont.example/kestrel/internal/site"
+)
+
+func (s *Store) leaveRoomForRepair() {
+	if s.StoresOnDisk != nil {
+		s.files.LeaveRoomForRepair(s.RepairShare, s.StoresOnDisk())
+	} else if s.RepairShare > 0 {
+		s.files.LeaveRoomForRepair(s.RepairShare, 1)
+	}
+}
+
+// followNeighbours counts the stores on the disk again, since some may start after this one.
+func (s *Store) followNeighbours(ctx context.Context) error {
+	if s.Clock.Wait(ctx, 5*time.Second, nil) {
+		s.leaveRoomForRepair()
+	}
+	return nil
+}
 
 // repairShare is how much a store in a rack may have to take on after one loss, as a share of what it holds. The other
 // racks share a lost one's copies. With only two racks, just a lost store can be made up for, by its neighbours.

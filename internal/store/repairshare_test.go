@@ -47,3 +47,19 @@ func TestRoomThatIsLeftForRepairDoesNotMakeADiskFull(t *testing.T) {
 		t.Errorf("%+v", h)
 	}
 }
+
+func TestStoresOnOneDiskDoNotEachCountOnItsFreeRoom(t *testing.T) {
+	const diskBytes, stores = 3 << 30, 3
+	memory := disktest.New()
+	memory.SetFree(segfiles.DiskReserveBytes + diskBytes)
+	s, err := Open(Config{
+		FS: memory, BufferBytes: 1 << 30, RepairShare: 0.5, StoresOnDisk: func() int { return stores },
+		Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if room := s.files.Room(); stores*(room.BufferBytes+room.BesideBytes) > diskBytes || room.BesideBytes < room.BufferBytes/2 {
+		t.Errorf("each has the room %+v", room)
+	}
+}

@@ -43,7 +43,8 @@ func Run(ctx context.Context, env node.Env) error {
 	defer peers.Close()
 	s, err := Open(Config{
 		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), Mount: env.Mount, BufferBytes: env.Site.BufferBytes,
-		RepairShare: repairShare(env.Site.Of(site.Store), env.Node.Rack), Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
+		RepairShare: repairShare(env.Site.Of(site.Store), env.Node.Rack), StoresOnDisk: env.StoresOnDisk,
+		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
 		Renumber: env.Renumber, Dismissed: sync.OnceFunc(env.GiveWay),
 	})
 	if err != nil {
@@ -82,11 +83,13 @@ type Config struct {
 	Mount       api.Mount
 	BufferBytes int64
 	RepairShare float64 // of the buffer, which the disk must hold beside it
-	Ledger      Ledger
-	Peers       *storeclient.Client // for copies
-	Metrics     *telemetry.Set
-	Log         *slog.Logger
-	Clock       pace.Clock // by default the system's
+	// StoresOnDisk, if set, counts the stores that share the disk's free room.
+	StoresOnDisk func() int
+	Ledger       Ledger
+	Peers        *storeclient.Client // for copies
+	Metrics      *telemetry.Set
+	Log          *slog.Logger
+	Clock        pace.Clock // by default the system's
 	// Renumber is called if the disk is empty, and the ledger knows the store's address under another index.
 	Renumber func(index int)
 	// Dismissed, if set, is called while the store is retired and can be switched off.
@@ -125,9 +128,7 @@ func Open(c Config) (*Store, error) {
 	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, Store: c.Node.Index, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {
 		return nil, err
 	}
-	if c.RepairShare > 0 {
-		s.files.LeaveRoomForRepair(c.RepairShare)
-	}
+	s.leaveRoomForRepair()
 	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
@@ -166,6 +167,9 @@ func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	running.Go(func() { s.reportToLedger(ctx) })
 	running.Go(func() { s.scrubInBackground(ctx) })
 	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub, s.checkSuspects}
+	if s.StoresOnDisk != nil {
+		chores = append(chores, s.followNeighbours)
+	}
 	for range copiers {
 		chores = append(chores, s.copyOrdered)
 	}

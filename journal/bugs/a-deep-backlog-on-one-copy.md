@@ -26,6 +26,7 @@ With two racks that is its share of a lost neighbour. The share follows from the
 **Cost.** With three racks, a disk needs 1.6 times `buffer_bytes` free. One that has just `buffer_bytes` parks 37% less, so prescales and dead time come that much sooner, also with no fault.
 
 **What failed.** At first that room counted as used, so a small disk was called full too soon, and no run started (`TestRoomThatIsLeftForRepairDoesNotMakeADiskFull`).
+And stores on one disk each counted on all its free room, so their copies took the beam's (`fixes7/repair_on_shared_disks.py`, by the tester of the fix). Each now counts on its share (`TestStoresOnOneDiskDoNotEachCountOnItsFreeRoom`).
 
 **Not chosen.** Letting the copies take the beam's room: one rack's loss would then [cause dead time](repair-and-the-buffers-room.md), and above 65% full they would still not fit.
 

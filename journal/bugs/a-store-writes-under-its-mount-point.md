@@ -26,6 +26,8 @@ No ledger knows a store that has never run, and control's disk may be the same o
 
 The mark in the folder is now rewritten at each start. Before, files that had been moved off a disk could pass for a later disk that was mounted over them, as the tester of the fixes saw by reading.
 
+**What failed.** At first a retired store that had been emptied was not checked, though it can be taken back (`fixes7/emptied_stores_under_bare_mount_points.py`, by the tester of the fix).
+
 **Tests.** `ledger/mounts_test.go`, `TestAnEmptyFolderTakesNoWriteUntilTheLedgerHasAcceptedIt`, `TestAStoreWithNoNoteDoesNotStartWhereTheMachineIsMeantToMountADisk`, `TestFilesThatWereMovedOffADiskDoNotPassForALaterOne`.
 They replace the expected failure, which asked a store to know this alone.
 

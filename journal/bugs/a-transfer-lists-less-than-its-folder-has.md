@@ -11,6 +11,8 @@ After a disaster an operator verified the copy by transferring again. That exite
 | `destroyed_blocks_stop_a_transfer.py` | The same: eight such blocks ended every transfer | The same |
 | `garbled_manifest_is_replaced.py`, with `GONE=1` | With no manifest, nothing looked for a destroyed block's file | It is read through, and listed if it is intact |
 
+**What failed.** The refusal first went by the run's length from before the lock was taken, and so met a follower that took over from another (`fixes7/follower_is_handed_over.py`, by the tester of the fix).
+
 **Tests.** `lastcopy_test.go`.
 
 **Cost.** A transfer that resumes lists the run's blocks once more.

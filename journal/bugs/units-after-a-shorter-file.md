@@ -8,6 +8,9 @@ Every later machine's `kestrel-farm@N` failed at its next start, so a reboot cou
 
 **Fix.** If that place is not on this machine, the node takes one of the machine's own entries. It chooses by the remainder, so consecutive units get one each. Control already corrects the numbers.
 
-**Test.** `TestAMachinesUnitsGetOneEntryEachAfterTheFileHasChanged`.
+**What failed.** A unit that restarted beside a neighbour from before the edit chose that one's port, as the tester of the fix showed (`fixes7/unit_restarts_after_a_shorter_file.py`). It now takes a free entry of its host.
+That tester also found an older slip: at an upgrade, a store with an empty disk took the folder of a neighbour that had not started yet (`upgrade_gives_a_store_its_neighbours_disk.py`). It now leaves a folder whose number is a neighbour's place.
 
-**Cost.** A mistyped index starts a node of that machine, where it used to fail.
+**Tests.** `thismachine_test.go`, `TestAnEmptyDiskAtAnUpgradeLeavesItsNeighbourItsFolder`.
+
+**Cost.** A mistyped or repeated index starts a node of that machine, where it used to fail.

@@ -13,7 +13,7 @@ import (
 // checkMount refuses an empty folder from which the store's disk may be missing.
 func (ms *members) checkMount(sync api.StoreSync) error {
 	st, at := ms.storeFor(sync.Node), sync.Mount
-	if st == nil || sync.Ledger != "" || !at.MayBeBare() || st.Standing == api.Absent || st.Emptied {
+	if st == nil || sync.Ledger != "" || !at.MayBeBare() || st.Standing == api.Absent {
 		return nil
 	}
 	const wayOn = "Mount its disk. If that is lost, write the store off and take it back: `kestrel node absent %[1]s`, then `kestrel node present %[1]s`"

@@ -65,3 +65,18 @@ func TestOnlyAWriteOffOfTheRefusedStoreGivesUpItsDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiredStoreDoesNotComeBackUnderItsBareMountPoint(t *testing.T) {
+	r := newRig(t, 1)
+	r.disks[1].next.Mount = api.Mount{Folder: storeFolder, Point: "/var/kestrel"}
+	r.stand("store-1", api.Retired)
+	if r.pass(time.Minute); !r.emptied(1) {
+		t.Fatal("the store is not emptied")
+	}
+	r.disks[1].silent = true
+	for _, standing := range []api.Standing{api.Retired, api.Present} {
+		if r.stand("store-1", standing); !errors.Is(r.callEmpty("/"), api.ErrConflict) {
+			t.Errorf("it is accepted while it is %s", standing)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -42,7 +43,8 @@ func (t *transfer) checkLedgerKnows(ctx context.Context, m Manifest) error {
 	if len(unknown) == 0 {
 		return nil
 	}
-	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: t.run.Blocks}}, func(b api.Block) error {
+	// The run may have grown while this transfer waited for the lock.
+	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: math.MaxUint64}}, func(b api.Block) error {
 		if e := unknown[b.Block]; e.State != api.Complete || e.First == b.First && e.End == b.End {
 			delete(unknown, b.Block)
 		}

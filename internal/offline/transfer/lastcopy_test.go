@@ -2,10 +2,14 @@ package transfer_test
 
 import (
 	"bytes"
+	"context"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -94,4 +98,26 @@ func TestAnArchiveThatIsDestroyedInPlaceDoesNotFailATransfer(t *testing.T) {
 	if got, err := r.transfer(true); err != nil || got.Freed != 2 || !got.Destroyed.Has(0) {
 		t.Errorf("%+v, %v", got, err)
 	}
+}
+
+// growing is a ledger whose run had one block when it was first asked, as while another writer holds the lock.
+type growing struct {
+	archive.Ledger
+	asked atomic.Bool
+}
+
+func (g *growing) Runs(ctx context.Context) ([]api.RunInfo, error) {
+	runs, err := g.Ledger.Runs(ctx)
+	if !g.asked.Swap(true) {
+		runs = slices.Clone(runs)
+		runs[0].Blocks = 1
+	}
+	return runs, err
+}
+
+func TestBlocksThatTheLastWriterListedMeanwhileAreNotTakenForLost(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	r.Reader.Ledger = &growing{Ledger: r.Reader.Ledger}
+	r.want(false, 0, 3, 0)
 }

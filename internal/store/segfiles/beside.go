@@ -47,24 +47,30 @@ func (s *Files) unmarkBeside(id segment.ID) { _ = s.FS.Remove(besidePath(id)) }
 // besideLeft is the bytes that further copies may take beside the buffer. Together they get half of what the disk has
 // beyond a full buffer, or the room that was left for them. The rest is for results, without which nothing is freed.
 func (r *room) besideLeft() int64 {
-	reserved := min(int64(float64(r.capacity())*r.repairShare)-r.beside, r.Disk-max(r.capacity(), r.Used))
-	return max(0, (r.Disk-r.Limit-r.beside)/2, reserved)
+	reserved := min(int64(float64(r.capacity())*r.repairShare)-r.beside, r.own()-max(r.capacity(), r.Used))
+	return max(0, (r.own()-r.Limit-r.beside)/2, reserved)
+}
+
+// own is Disk, with only this store's share of the free room.
+func (r *room) own() int64 {
+	free := max(0, r.Disk-r.Used)
+	return r.Disk - free + free/int64(max(r.stores, 1))
 }
 
 // resultsShare is the room, as a share of the buffer, that results keep once repair has used all of its own.
 const resultsShare = 0.1
 
 // LeaveRoomForRepair keeps the buffer so small that the disk can hold the given share of it again, beside it.
-// That room cannot be found later: by then it is the beam's.
-func (s *Files) LeaveRoomForRepair(share float64) {
+// That room cannot be found later: by then it is the beam's. So many stores are on the disk.
+func (s *Files) LeaveRoomForRepair(share float64, stores int) {
 	s.room.mu.Lock()
-	s.room.repairShare = share
+	s.room.repairShare, s.room.stores = share, stores
 	s.room.mu.Unlock()
 	s.measureDisk()
 }
 
 func (r *room) spareForRepair() {
 	if r.repairShare > 0 {
-		r.Spared = max(0, r.Disk-int64(float64(r.Disk+r.beside)/(1+r.repairShare+resultsShare)))
+		r.Spared = max(0, r.Disk-int64(float64(r.own()+r.beside)/(1+r.repairShare+resultsShare)))
 	}
 }

@@ -31,6 +31,7 @@ type room struct {
 	beside   int64 // bytes of the buffer segments that lie beside the buffer
 	// repairShare is the room that repair may need beside the buffer, as a share of the buffer.
 	repairShare float64
+	stores      int // that are on the disk
 	space       disk.Space
 	growth      growth
 
