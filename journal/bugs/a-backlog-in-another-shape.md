@@ -15,3 +15,4 @@
 **What the tester of the fix found.** The file kept its room while marks trailed the packets (`shelf_never_empties.py`): each packet's hole was smaller than a block of the disk. Holes now begin at the file's start (`TestAShelfThatNeverEmptiesGivesItsRoomBack`).
 It also showed that after a readout's restart a lane had no last mark, so nothing was shelved, and half of such a backlog was dead time (`backlogs_with_faults.py`). A new lane's last mark is now the buffer's head (`TestABacklogWithAllMarksBehindLosesNothingOnALaneThatIsNew`).
 One of that tester's leads was true as well: a packet that was repeated made those on disk before it look like strays, and 52 of 180 events were lost. Only a packet with new events now shows a stray (`TestAPacketThatIsRepeatedInABacklogCostsNoOther`).
+A fixer's random trial found that with several lanes, packets that waited for a mark and packets that waited for other lanes could each take half of the memory. The packets that they all waited for were then dropped. Both kinds together now stop at two thirds (`TestPacketsThatWaitLeaveRoomForThoseThatTheyWaitFor`).

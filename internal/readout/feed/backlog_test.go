@@ -199,3 +199,24 @@ func TestNoMarkIsImpliedByPacketsOfAnEarlierDeal(t *testing.T) {
 		p.wantRecords(30, bytes, 4)
 	})
 }
+
+// sendAll writes without waiting for the readout to take it.
+func (c *feeder) sendAll(messages ...[]byte) {
+	go func() { _, _ = c.conn.Write(slices.Concat(messages...)) }() // what is not sent is missed later
+	synctest.Wait()
+}
+
+func TestPacketsThatWaitLeaveRoomForThoseThatTheyWaitFor(t *testing.T) {
+	const events, bytes = 2 * perBlock, 64 << 10
+	withMemory(t, 6<<20, func(p *piped) {
+		time.Sleep(3 * p.run.Block)
+		start, marks := mark2(3, 0, 0), slices.Concat(mark2(3, nsOf(perBlock), perBlock), mark2(3, nsOf(events), events))
+		first, second, other := p.connect(hello2(4, 1, 0, 2), start), p.connect(hello2(4, 1, 1, 2), start), p.connect(hello2(5, 1, 0, 1), start)
+		other.sendAll(p.heavy(0, 44, 5, bytes), mark2(3, nsOf(44), 44))
+		second.sendAll(p.heavy(perBlock, 106, 4, bytes))
+		first.sendAll(p.heavy(0, perBlock, 4, bytes), marks)
+		second.sendAll(p.heavy(106, events, 4, bytes), marks)
+		other.sendAll(p.heavy(44, events, 5, bytes), marks)
+		p.wantRecords(events, bytes, 4, 5)
+	})
+}

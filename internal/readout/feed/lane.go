@@ -27,6 +27,7 @@ type mark struct {
 type lane struct {
 	board.Hello
 	packets []*eventindex.Batch // each of one part, pinned
+	held    int64               // the bytes of the inbox that they take
 	dropped ids.Set             // the events that it sent, and that found no room
 	// oversize holds the events that the lane sent, but that were too large to keep.
 	oversize ids.Set
@@ -84,6 +85,7 @@ func (l *lane) add(packet *eventindex.Batch) {
 
 func (l *lane) insert(at int, packet *eventindex.Batch) {
 	l.packets, l.nextID, l.from = slices.Insert(l.packets, at, packet), max(l.nextID, packet.End), min(l.from, packet.First)
+	l.held += inboxBytes(packet)
 	l.dropped.Remove(packet.Range)
 }
 
@@ -150,6 +152,7 @@ func (l *lane) dropStrays(r ids.Range) {
 		return
 	}
 	for _, stray := range l.packets[at:] {
+		l.held -= inboxBytes(stray)
 		stray.Unpin()
 	}
 	l.packets, l.nextID = slices.Delete(l.packets, at, len(l.packets)), r.First
@@ -164,6 +167,14 @@ func (l *lane) drop(r ids.Range) {
 // half to catch up.
 func (l *lane) ahead() bool {
 	return len(l.marks) > 0 && len(l.packets) > 0 && l.fill(l.packets[0]) > 0.5
+}
+
+// inboxBytes is how much of the inbox a packet of a lane takes.
+func inboxBytes(p *eventindex.Batch) int64 {
+	if !p.Parts[0].Lease.Reserved {
+		return 0
+	}
+	return int64(p.Bytes())
 }
 
 // fill is the share of its ring that a packet of the lane has held up.
@@ -193,6 +204,7 @@ func (l *lane) dropBelow(id uint64) {
 	l.dropped.Remove(ids.Range{End: id})
 	l.oversize.Remove(ids.Range{End: id})
 	for len(l.packets) > 0 && l.packets[0].End <= id {
+		l.held -= inboxBytes(l.packets[0])
 		l.packets[0].Unpin()
 		l.packets[0], l.packets = nil, l.packets[1:]
 	}

@@ -139,15 +139,18 @@ func (r *run) markBefore(l *lane, f *session, next mark) {
 	}
 }
 
-// clogged reports whether packets for which no mark can be implied hold half of the inbox, or may leave no room for one that
-// takes this share of it. A packet can need twice its size, since it never crosses the inbox's end.
-func (r *run) clogged(share float64) bool {
+// clogged reports whether packets for which no mark can be implied hold half of an inbox of this size, or may leave no room
+// for one of so many bytes. A packet can need twice its size, since it never crosses the inbox's end. Packets that wait for
+// other lanes may hold the other half, so both kinds together must leave a third for the packets that they wait for.
+func (r *run) clogged(bytes, inbox int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var held int64
 	return slices.ContainsFunc(r.merger.lanes, func(l *lane) bool {
 		r.imply(l)
 		unmarked := l.unmarked()
-		return len(unmarked) > 0 && l.fill(unmarked[0]) > min(0.5, 1-2*share)
+		held += l.held
+		return held > inbox/3*2 || len(unmarked) > 0 && l.fill(unmarked[0]) > min(0.5, 1-2*float64(bytes)/float64(inbox))
 	})
 }
 

@@ -187,16 +187,16 @@ func (f *session) readPacket(p board.Packet) error {
 
 // readPart reads a packet's data into the inbox, or onto the shelf if only a mark could make room there.
 func (st *stream) readPart(p board.Packet) error {
-	f, bytes := st.session, p.Offsets[p.Len()]
+	f, bytes := st.session, int64(p.Offsets[p.Len()])
 	f.mu.Lock()
 	queued := len(st.shelf.packets) > 0
 	f.mu.Unlock()
-	read, share := func(room []byte) error { return st.readData(p, room) }, float64(bytes)/float64(f.MemoryBytes)
-	if !queued && !st.run.clogged(share) {
+	read := func(room []byte) error { return st.readData(p, room) }
+	if !queued && !st.run.clogged(bytes, f.MemoryBytes) {
 		if placed, err := st.place(p, read); placed || err != nil {
 			return err
 		}
-		if !st.run.clogged(share) { // other lanes may have filled the inbox since the first look
+		if !st.run.clogged(bytes, f.MemoryBytes) { // other lanes may have filled the inbox since the first look
 			return st.pack(p, read)
 		}
 	}
