@@ -18,7 +18,8 @@ import (
 	"valmont.example/kestrel/internal/transport/link"
 )
 
-func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
+// stopBefore gives `run stop` to a control that loses its first answer, and lists these runs.
+func stopBefore(t *testing.T, runs ...api.RunInfo) (said string, err error) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -37,7 +38,7 @@ func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
 	var tried atomic.Bool
 	ended := api.Run{Number: 1, Ended: true}
 	control := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var reply any = []api.RunInfo{{Run: ended}}
+		var reply any = runs
 		if r.URL.Path == api.CallStopRun.Path {
 			if !tried.Swap(true) {
 				panic(http.ErrAbortHandler)
@@ -54,7 +55,18 @@ func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
 	root := newRootCommand()
 	root.SetOut(&out)
 	root.SetArgs([]string{"run", "stop", "--dir", dir})
-	if must(root.ExecuteContext(t.Context())); !strings.HasPrefix(out.String(), "run 1 has ended") {
-		t.Errorf("it says %q", &out)
+	err = root.ExecuteContext(t.Context())
+	return out.String(), err
+}
+
+func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
+	if said, err := stopBefore(t, api.RunInfo{Run: api.Run{Number: 1, Ended: true}}); err != nil || !strings.HasPrefix(said, "run 1 has ended") {
+		t.Errorf("it says %q, %v", said, err)
+	}
+}
+
+func TestAStopSaysSoIfARecoveryHasLostItsRun(t *testing.T) {
+	if said, err := stopBefore(t); err == nil || !strings.Contains(err.Error(), "no longer knows run 1") {
+		t.Errorf("it says %q, %v", said, err)
 	}
 }

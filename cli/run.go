@@ -116,6 +116,8 @@ func newRunStopCommand(o *options) *cobra.Command {
 					return false, nil // a new leader waits for the stores
 				} else if err != nil {
 					return true, err
+				} else if int(run.Number) > len(runs) {
+					return true, api.ErrNotFound.With("control no longer knows run %d, as after a recovery; see `kestrel history`", run.Number)
 				}
 				info = runs[run.Number-1]
 				undrained := func(r api.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
