@@ -28,4 +28,6 @@ Packets that were sent again on another lane were dropped, a restart beside a si
 
 **Found by** a fixer's random trial of the way in, with breaks, restarts and backlogs. Once memory was half full, a mark was implied from packets that a lane had got before its feeder connected again. Earlier packets that the feeder now dealt to that lane came too late, and were lost.
 
-**Fix.** Only packets up to the newest of the present deal imply a mark. **Test.** `TestNoMarkIsImpliedByPacketsOfAnEarlierDeal`.
+**Fix.** Only packets up to the newest of the present deal imply a mark. The others are dropped when memory is full, since they would leave the present deal no room. A feeder that does not send them again loses them.
+
+**Tests.** `TestNoMarkIsImpliedByPacketsOfAnEarlierDeal` and `TestPacketsOfAnEarlierDealGiveWay`.

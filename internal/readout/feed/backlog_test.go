@@ -220,3 +220,17 @@ func TestPacketsThatWaitLeaveRoomForThoseThatTheyWaitFor(t *testing.T) {
 		p.wantRecords(events, bytes, 4, 5)
 	})
 }
+
+func TestPacketsOfAnEarlierDealGiveWay(t *testing.T) {
+	const events, bytes = perBlock, 64 << 10
+	withMemory(t, 3<<20, func(p *piped) {
+		time.Sleep(2 * p.run.Block)
+		start, end := mark2(3, 0, 0), mark2(3, nsOf(events), events)
+		p.connect(hello2(0, 0, 0, 2), start)
+		p.connect(hello2(0, 0, 1, 2), start, p.heavy(20, 35, 4, bytes), p.heavy(35, 42, 4, bytes), p.heavy(42, 57, 4, bytes), mark2(3, nsOf(57), 57))
+		first, second := p.connect(hello2(0, 0, 0, 2)), p.connect(hello2(0, 0, 1, 2))
+		first.sendAll(p.heavy(0, events, 4, bytes), end)
+		second.sendAll(end)
+		p.wantRecords(events, bytes, 4)
+	})
+}

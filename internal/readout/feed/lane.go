@@ -151,11 +151,31 @@ func (l *lane) dropStrays(r ids.Range) {
 	if at < 0 || l.packets[at].First < r.End || l.dropped.Overlaps(r) {
 		return
 	}
-	for _, stray := range l.packets[at:] {
-		l.held -= inboxBytes(stray)
-		stray.Unpin()
+	l.dropFrom(at, r.First)
+}
+
+// dropEarlierDeal frees the inbox of the packets that lie beyond the present deal, and reports whether there were any. They
+// cannot be marked, and so not spilled, and their feeder is about to send them again.
+func (l *lane) dropEarlierDeal() bool {
+	at := sort.Search(len(l.packets), func(i int) bool { return l.packets[i].First >= l.dealtTo })
+	if at == len(l.packets) || !l.packets[at].Parts[0].Lease.Reserved {
+		return false
 	}
-	l.packets, l.nextID = slices.Delete(l.packets, at, len(l.packets)), r.First
+	nextID := l.dealtTo
+	if at > 0 {
+		nextID = max(nextID, l.packets[at-1].End)
+	}
+	l.dropFrom(at, nextID)
+	return true
+}
+
+// dropFrom unpins the packets from an index on. Those that are left end at or before nextID.
+func (l *lane) dropFrom(at int, nextID uint64) {
+	for _, p := range l.packets[at:] {
+		l.held -= inboxBytes(p)
+		p.Unpin()
+	}
+	l.packets, l.nextID = slices.Delete(l.packets, at, len(l.packets)), nextID
 }
 
 // drop notes a packet that found no room.

@@ -183,11 +183,11 @@ func (r *run) ahead(l *lane) bool {
 	return len(l.marks) > 0 && slices.ContainsFunc(r.merger.lanes, (*lane).ahead)
 }
 
-// makeWay moves packets that are in the way of one lane's next. That lane's own are not, unless they wait for other lanes.
+// makeWay drops or moves packets that are in the way of one lane's next. That lane's own are not, unless they wait for other lanes.
 func (r *run) makeWay(needy *lane) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return (l != needy || len(l.marks) > 0) && l.makeWay() })
+	return slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return l.dropEarlierDeal() || (l != needy || len(l.marks) > 0) && l.makeWay() })
 }
 
 // cramp notes that a lane has found no room. It reports whether some will come when the wait for the other lanes ends.
