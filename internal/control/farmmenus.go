@@ -19,13 +19,18 @@ import (
 // maxAsked bounds the menus that the farm is being asked about.
 const maxAsked = 16
 
-// farmMenus records which menus the leader has asked the farm to try, and the answers. One node's answer holds for
-// every node that runs the same program.
+// A node with control's own program can differ only in the files that its algorithms load. Its answer is awaited for
+// firstAnswerWait while no node has given one, and otherwise for lastAnswerWait, so that a hung node holds up no command for long.
+const firstAnswerWait, lastAnswerWait = api.MenuWait / 2, time.Second
+
+// farmMenus records which menus the leader has asked the farm to try, and the answers. Until a node has given its own,
+// that of another with the same program holds for it.
 type farmMenus struct {
 	mu      sync.Mutex
-	asked   []string             // versions, oldest first
-	news    chan struct{}        // closed when a version is added to asked
-	answers map[[2]string]string // the reason for refusing, by program and version; "" if the menu can be run
+	asked   []string                        // versions, oldest first
+	news    chan struct{}                   // closed when a version is added to asked
+	answers map[[2]string]string            // the reason for refusing, by program and version; "" if the menu can be run
+	own     map[[2]string]map[string]string // the same by node and program, and then by version, from each node's last call
 }
 
 func (f *farmMenus) ask(version string) {
@@ -47,36 +52,50 @@ func (f *farmMenus) hear(answers api.MenuAnswers) (unanswered []string, news <-c
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.answers == nil {
-		f.answers = map[[2]string]string{}
+		f.answers, f.own = map[[2]string]string{}, map[[2]string]map[string]string{}
 	}
 	if f.news == nil {
 		f.news = make(chan struct{})
 	}
+	own := map[string]string{}
+	f.own[[2]string{answers.Node, answers.Program}] = own
 	for version, refusal := range answers.Refusals {
-		f.answers[[2]string{answers.Program, version}] = refusal
+		if f.answers[[2]string{answers.Program, version}] = refusal; slices.Contains(f.asked, version) {
+			own[version] = refusal
+		}
 	}
 	return slices.DeleteFunc(slices.Clone(f.asked), func(version string) bool {
 		_, answered := answers.Refusals[version]
-		return answered || answers.Program == program.ID()
+		return answered
 	}), f.news
 }
 
 // objections groups the nodes that cannot run a menu by their reason, and lists those that have not answered. Nodes
-// that run control's own program are skipped, since control has checked the menu itself.
-func (f *farmMenus) objections(version string, programs map[string]string) (byReason map[string][]string, unanswered []string) {
+// that run control's own program need not answer, but are worth waiting for until patience after the question.
+func (f *farmMenus) objections(version string, programs map[string]string) (byReason map[string][]string, unanswered []string, patience time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	byReason = map[string][]string{}
+	byReason, longest := map[string][]string{}, firstAnswerWait
 	for _, node := range slices.Sorted(maps.Keys(programs)) {
-		switch refusal, answered := f.answers[[2]string{programs[node], version}]; {
-		case programs[node] == program.ID():
+		own, listening := f.own[[2]string{node, programs[node]}]
+		refusal, answered := own[version]
+		if answered {
+			longest = lastAnswerWait
+		} else if programs[node] != program.ID() {
+			refusal, answered = f.answers[[2]string{programs[node], version}]
+		}
+		switch {
+		case !answered && programs[node] == program.ID():
+			if listening {
+				patience = firstAnswerWait
+			}
 		case !answered:
 			unanswered = append(unanswered, node)
 		case refusal != "":
 			byReason[refusal] = append(byReason[refusal], node)
 		}
 	}
-	return byReason, unanswered
+	return byReason, unanswered, min(patience, longest)
 }
 
 func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
@@ -100,15 +119,15 @@ func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
 // askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any.
 func (l *leader) askFarm(ctx context.Context, version string) error {
 	l.algorithms.farm.ask(version)
-	for deadline := time.Now().Add(api.MenuWait); ; {
+	for asked := time.Now(); ; {
 		programs := map[string]string{}
 		farm, unheard := l.farmAtWork()
 		for _, beat := range farm {
 			programs[beat.Node.Name()] = beat.Program
 		}
-		byReason, unanswered := l.algorithms.farm.objections(version, programs)
-		heard := len(unanswered) == 0 && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
-		if !heard && time.Now().Before(deadline) {
+		byReason, unanswered, patience := l.algorithms.farm.objections(version, programs)
+		heard := len(unanswered) == 0 && time.Since(asked) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
+		if !heard && time.Since(asked) < api.MenuWait {
 			if !pace.Sleep(ctx, ledger.TickPeriod) {
 				return ctx.Err()
 			}
@@ -124,7 +143,7 @@ func (l *leader) askFarm(ctx context.Context, version string) error {
 		if len(objections) == 0 {
 			return nil
 		}
-		return api.ErrConflict.With("menu %s cannot run on %s; restart those nodes with the right program, or retire them",
+		return api.ErrConflict.With("menu %s cannot run on %s; restart those nodes with the right program and models, or retire them",
 			version, strings.Join(objections, ", nor on "))
 	}
 }

@@ -90,9 +90,9 @@ func (ms *menus) Refused() (versions []string) {
 }
 
 // answerControl tries each menu that control asks about, until ctx ends.
-func (ms *menus) answerControl(ctx context.Context) {
+func (ms *menus) answerControl(ctx context.Context, node string) {
 	for ctx.Err() == nil {
-		asked, err := ms.control.TryMenus(ctx, api.MenuAnswers{Program: program.ID(), Refusals: ms.answers()})
+		asked, err := ms.control.TryMenus(ctx, api.MenuAnswers{Node: node, Program: program.ID(), Refusals: ms.answers()})
 		for i := 0; i < len(asked) && err == nil; i++ {
 			if _, err = ms.Get(ctx, asked[i]); errors.As(err, new(refusalError)) {
 				err = nil

@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	pipelines.All[tasksAtOnce].Isolate = true
 	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: lru.New(menu.CachedMenus), refusals: map[string]string{}}
 	var running sync.WaitGroup
-	running.Go(func() { ms.answerControl(ctx) })
+	running.Go(func() { ms.answerControl(ctx, config.Node.Name()) })
 	for _, pipeline := range pipelines.All {
 		r := &Runner{Config: config, Clock: pace.System, Menus: ms, Pipeline: pipeline, Judge: pipeline.Judge}
 		running.Go(func() { r.Run(ctx) })

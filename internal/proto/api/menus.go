@@ -20,6 +20,7 @@ const MenuRefused = "menu_refused"
 
 // MenuAnswers says which menus a farm node can run.
 type MenuAnswers struct {
+	Node    string `json:"node,omitempty"`
 	Program string `json:"program"` // as in its heartbeats
 	// Refusals has an entry for each version that the node has tried: why it cannot run that menu, or "" if it can.
 	Refusals map[string]string `json:"refusals,omitempty"`
