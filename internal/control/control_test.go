@@ -72,6 +72,7 @@ type cluster struct {
 	node, operator, reader *api.Client
 	syncStates             []*syncstate.State // of the stores, which report by themselves
 	connections            atomic.Int64       // that the members have accepted
+	storesHeld             sync.RWMutex       // the stores do not call while it is locked
 }
 
 func must[T any](value T, err error) T {
@@ -110,7 +111,7 @@ func newCluster(t *testing.T) *cluster {
 	for i, n := range c.site.Of(site.Store) {
 		c.syncStates = append(c.syncStates, syncstate.New())
 		reported := c.syncStates[i]
-		running.Go(func() { storetest.Report(t.Context(), c.node, n, reported) })
+		running.Go(func() { storetest.Report(t.Context(), heldLedger{c.node, &c.storesHeld}, n, reported) })
 	}
 	return c
 }

@@ -68,6 +68,9 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	named := request.Menu != ""
 	checked, _ := l.menu(c, api.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
 	version, unrunnable := l.runnable(c, request.Menu)
+	if !request.Next { // A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
+		_, _ = read(l, c, func(lg *ledger.Ledger) api.None { lg.ProbeMirrors(); return api.None{} })
+	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
 		request, notReady := request, unrunnable
 		inForce, _ := lg.Menu("") // StartRun reports that there is none

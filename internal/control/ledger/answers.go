@@ -138,6 +138,10 @@ func (an *answers) await(seq uint64, vital bool) {
 // awaitAll makes the answer wait for all changes so far, unless the mirrors have stalled.
 func (an *answers) awaitAll() { an.await(an.commits.nextCommit(), false) }
 
+// ProbeMirrors makes a commit, and has the answer wait until that is safe or the mirrors have stalled. Either way, a
+// change that follows is not kept waiting by mirrors that are being written afresh.
+func (an *answers) ProbeMirrors() { an.awaitAll() }
+
 // awaitAnnouncements makes the answer wait until every new run, menu, mask and move is safe.
 func (an *answers) awaitAnnouncements(vital bool) {
 	seq, _ := an.commits.unsafe(0)
