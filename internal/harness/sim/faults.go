@@ -193,10 +193,11 @@ func partition(w *world, lasts time.Duration) {
 
 // replaceDisks restarts the lost rack's stores on other disks, given by store.
 func replaceDisks(w *world, down time.Duration, disks []storeDisk) {
-	w.lostAt, w.harmed = w.now+down, w.harmed|1<<w.lostRack
+	w.lostAt = w.now + down
 	crashAll(w.rack(w.lostRack), down)
 	for _, m := range w.rack(w.lostRack) {
 		m.storeDisk = disks[m.node.Index]
+		m.harm()
 	}
 }
 
@@ -208,12 +209,13 @@ func wipeRack(w *world, lasts time.Duration) {
 
 // damageRack spoils some of the segments in the lost rack, open ones too.
 func damageRack(w *world, lasts time.Duration) {
-	w.lostAt, w.harmed = max(w.lostAt+1, w.now), w.harmed|1<<w.lostRack
+	w.lostAt = max(w.lostAt+1, w.now)
 	for _, m := range w.rack(w.lostRack) {
 		if w.oneIn(2) {
 			m.crash(lasts/4, w.oneIn(2))
 		}
 		m.damage(pick(w, 1, 2, 8))
+		m.harm()
 	}
 }
 

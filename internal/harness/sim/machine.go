@@ -41,8 +41,10 @@ type machine struct {
 	rings     map[uint32]*boards
 	ringSince time.Duration
 	// entered is, by fill, the end of the IDs that the readout's present process has taken.
-	entered   map[uint32]uint64
-	storeDisk storeDisk
+	entered     map[uint32]uint64
+	storeDisk   storeDisk
+	hasStarted  bool
+	lossUnheard bool // it has lost data, and has not since finished a round for the ledger
 }
 
 // process is one start of a machine's program. Nothing scheduled in it happens once it is dead.

@@ -53,7 +53,7 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 	"wipe": func(m *machine, lasts time.Duration) {
 		if m.wipeReadout(lasts); m.node.Role == site.Store {
 			m.storeDisk, m.lostRack, m.lostAt = storeDisk{}, m.node.Rack, m.now+lasts
-			m.harmed |= 1 << m.node.Rack
+			m.harm()
 		}
 	},
 	"destroy": func(m *machine, _ time.Duration) { m.crash(0, true); m.storeDisk, m.destroyed = storeDisk{}, true },

@@ -125,8 +125,12 @@ type world struct {
 	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
 	lostAt   time.Duration // when they last did
 	harmed   rackSet       // the racks that ever have
-	dark     int           // the operator's run whose boards did not come back after a power cut
-	calmAt   time.Duration // when the last fault so far is over
+	// restarted is the racks in which a store has started again.
+	restarted rackSet
+	// lossesPaired means that a rack lost data before the ledger had heard of another's loss.
+	lossesPaired bool
+	dark         int           // the operator's run whose boards did not come back after a power cut
+	calmAt       time.Duration // when the last fault so far is over
 	// Until diskShortUntil, each store's disk has only diskRoom bytes for its buffer.
 	diskShortUntil time.Duration
 	diskRoom       int64

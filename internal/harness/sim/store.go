@@ -56,6 +56,9 @@ func (n *storeNode) StoreSync(_ context.Context, sent api.StoreSync) (api.StoreO
 	if len(sent.Offers)+len(orders.Delete)+len(orders.Copy) > 0 || orders.Round+orders.Inventory != 0 {
 		n.logf("offers %v, round %x; is to delete %v, copy %v; round %x, inventory %x", sent.Offers, sent.Offered, orders.Delete, orders.Copy, orders.Round, orders.Inventory)
 	}
+	if err == nil && !orders.Held && sent.Offered != 0 && !n.dead {
+		n.lossUnheard = false
+	}
 	if len(sent.Manifests) > 0 {
 		n.seen["manifest read"]++
 	}

@@ -135,7 +135,7 @@ func (p *process) mountStoreDisk() disk.FS {
 	if p.storeDisk.hasUnsealedParcels() {
 		p.seen["salvage"]++
 	}
-	p.checker.started(p.storeDisk)
+	p.checker.started(p.machine)
 	return watchedDisk{p.mount(p.storeDisk.files), p.machine}
 }
 

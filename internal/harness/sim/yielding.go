@@ -22,15 +22,33 @@ type yields struct {
 	attempted bool // a verdict other than dead time has left a builder
 	// outrun means that one had done so when a reader was told that the event's block may open again.
 	outrun bool
-	// atStart means that one was on the disk of a store as that started, as if it had been put back there.
+	// atStart means that one was on the disk of a store as that started, as if it had been put back there, and that
+	// stores in two racks had restarted or lost data.
 	atStart bool
 	// deferred means that it was released without some boards, and is dead time while a whole result may return.
 	deferred bool
 	yielded  bool // a reader has been given its verdict since its block was last shown as closed
 }
 
-// started is called with the disk of a store that starts.
-func (c *checker) started(d storeDisk) {
+// finalReopened counts an open bug (open_test.go), which drawn schedules would otherwise keep finding.
+const finalReopened = "final block reopened"
+
+// harm records that a store loses data. The ledger may pair that with another rack's loss only if it has yet to hear of that.
+func (m *machine) harm() {
+	unheard := func(o *machine) bool { return o.lossUnheard && o.node.Rack != m.node.Rack }
+	m.lossesPaired = m.lossesPaired || slices.ContainsFunc(m.stores, unheard)
+	m.lossUnheard, m.harmed = true, m.harmed|1<<m.node.Rack
+}
+
+// started is called with a store that starts.
+func (c *checker) started(m *machine) {
+	if m.hasStarted {
+		c.w.restarted |= 1 << m.node.Rack
+	}
+	if m.hasStarted = true; !(c.w.restarted | c.w.harmed).two() {
+		return
+	}
+	d := m.storeDisk
 	for _, entry := range d.list(segment.Buffer) {
 		file := path.Join(segment.Buffer.String(), entry.Name)
 		parcels := d.unsealedParcels(file)
@@ -56,7 +74,9 @@ func (c *checker) reopens(b api.Block) bool {
 	if b.State != api.Damaged || b.Freed != nil || !slices.ContainsFunc(dead, (*history).mayYield) {
 		return false
 	}
-	c.w.seen["block reopened"]++
+	if c.w.seen["block reopened"]++; !b.Reopenable {
+		c.w.seen[finalReopened]++
+	}
 	for _, e := range dead {
 		e.decided = e.decided && e.lost < allLost
 	}
@@ -74,10 +94,10 @@ func (e *history) yieldTo(v parcel.Verdict) {
 }
 
 // defers reports whether a released event may be dead time for now. It must have lacked boards, stores in two racks
-// must have lost their disks, and the reader must be told that its block is not final.
+// must have lost data with no all-clear in between that the ledger can trust, and the reader must be told that its block is not final.
 func (c *checker) defers(s *parcel.Sheet, v parcel.Verdict, e *history) bool {
 	if v.Reason != parcel.DeadTime || e.worst == nothingLost && len(e.covered) == 0 || !c.blocks[blockRef{s.Run, s.Block}].Reopenable ||
-		!c.w.harmed.two() {
+		!c.w.lossesPaired && (!c.w.harmed.two() || !c.w.quorum.tampered) {
 		return false
 	}
 	c.w.seen["deferred verdict"]++
