@@ -25,6 +25,7 @@ In 3 of 16,000 simulated schedules a released masked or `incomplete` event still
 **Cause.** Once a store had restarted, every such verdict of the fill waited for all racks, although a sweep had long made that loss good. So with one store down they piled up undecided, and the next loss put them all in doubt.
 
 **Fix.** A sweep in which every store has taken part settles the losses before it (`settleStores` in `rounds.go`). Verdicts then count with one rack silent, as on a site that has had no loss.
+While a [shaken](old-disks-in-two-racks.md) block is open they still wait for every rack. The tester of this fix saw that an unreleased copy on the silent rack would otherwise open it again (`TestDeadTimeThatCouldYieldWaitsForEveryRack`).
 
 **Test.** `TestALossThatEveryStoreHasMadeGoodHoldsUpNoVerdict`.
 

@@ -68,6 +68,11 @@ func (ro *rounds) offeredUpTo(run uint32) uint64 {
 	if slices.ContainsFunc(ro.members.stores, func(st *store) bool { return st.Node.Rack != last && st.Unsettled >= run }) {
 		return offered[last]
 	}
+	// Dead time in a shaken block would yield to whatever the last rack starts with, and the block would open again.
+	shaken := func(f *fill) bool { return f.Number >= run && !f.drained() && f.Shaken.Span().End > f.firstOpen }
+	if slices.ContainsFunc(ro.members.fills.list, shaken) {
+		return offered[last]
+	}
 	return offered[racks[1]]
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/api"
 )
 
 // A verdict that waits for a silent store is deferred if that store and one more then lose their disks.
@@ -24,4 +25,18 @@ func TestALossThatEveryStoreHasMadeGoodHoldsUpNoVerdict(t *testing.T) {
 		}
 		t.Run(silentSince, func(t *testing.T) { r.TB = t; r.wantWinners(0, only...) })
 	}
+}
+
+// The silent store has the only copy of an attempt that was never released. It would win the dead time at the store's start.
+func TestDeadTimeThatCouldYieldWaitsForEveryRack(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(1, false)
+	r.disks[0].restart()
+	r.disks[1].restart()
+	r.pass(3 * time.Second)
+	r.silence(2)
+	r.park(provisional(span(0, 100)), 0, 1)
+	r.drain(0, 1)
+	r.wantStates(api.Open)
+	r.wantAwaited("store-2")
 }
