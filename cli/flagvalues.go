@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,18 +13,21 @@ import (
 // leadingZeros would make pflag read a number as octal. They come with a number that is copied from a file's name.
 var leadingZeros = regexp.MustCompile(`^([-+]?)0+([0-9])`)
 
-// singleValue is the value of a flag that is not a list. It refuses a second value, which would replace the first
-// unseen, and reads 010 as ten.
+// choosers are the flags that choose data. Whoever repeats one means both values, whereas a setting is repeated to override it.
+var choosers = []string{"run", "block", "stream", "line", "from"}
+
+// singleValue is the value of a flag that is not a list. It reads 010 as ten, and a chooser refuses a second value.
 type singleValue struct {
 	pflag.Value
-	given *string
+	chooses bool
+	given   *string
 }
 
 func (v *singleValue) Set(text string) error {
 	if kind := v.Type(); strings.HasPrefix(strings.TrimPrefix(kind, "u"), "int") {
 		text = leadingZeros.ReplaceAllString(text, "$1$2")
 	}
-	if v.given != nil && *v.given != text {
+	if v.chooses && v.given != nil && *v.given != text {
 		return fmt.Errorf("it takes one value, and has %q already", *v.given)
 	}
 	v.given = &text
@@ -38,7 +42,7 @@ func takeSingleValues(cmd *cobra.Command) {
 			case pflag.SliceValue, *singleValue:
 				return
 			}
-			if f.Value = (&singleValue{Value: f.Value}); f.DefValue == "0s" {
+			if f.Value = (&singleValue{Value: f.Value, chooses: slices.Contains(choosers, f.Name)}); f.DefValue == "0s" {
 				f.DefValue = "0" // or the help would give it as a default
 			}
 		})

@@ -6,8 +6,10 @@ A run's number that was copied from a file's name gave another run, with exit st
 
 **Cause.** The flag library reads a leading zero as octal, and lets a second value replace the first.
 
-**Fix.** Every flag that is not a list drops the leading zeros of a whole number, and refuses a second value that differs (`cli/flagvalues.go`).
+**Fix.** Every flag that is not a list drops the leading zeros of a whole number. One that chooses data, such as `--run`, `--block` or `--stream`, refuses a second value that differs (`cli/flagvalues.go`).
 
-**Tests.** `TestANumberWithLeadingZerosIsDecimal`, `TestAFlagThatIsGivenTwoValuesIsRefused`.
+**Tests.** `TestANumberWithLeadingZerosIsDecimal`, `TestOnlyAFlagThatChoosesDataRefusesASecondValue`.
 
-**Cost.** A wrapper can no longer override its own flag by giving it again.
+**Cost.** A wrapper can no longer override those flags by giving them again.
+
+**Wrong guess.** At first every flag refused a second value. That broke a rig which overrides `--site`, as wrappers commonly do.
