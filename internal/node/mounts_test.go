@@ -118,3 +118,20 @@ func TestFilesThatWereMovedOffADiskDoNotPassForALaterOne(t *testing.T) {
 		t.Error("it starts on the files that the disk had covered")
 	}
 }
+
+func TestAStoreLearnsWhereItsFolderIsMounted(t *testing.T) {
+	s, n, _ := storeOnADisk(t, "elsewhere")
+	env, err := Start(s, n)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if at := env.Mount; at.Folder != s.NodeDir(n) || at.Point == "" || !within(at.Folder, at.Point) || !at.MayBeBare() || env.Remounted() {
+		t.Errorf("it is at %+v, and has moved: %v", at, env.Remounted())
+	}
+	if env.Mount.Point = env.Mount.Folder; !env.Remounted() {
+		t.Error("it does not notice another mount point")
+	}
+	if err := env.Close(); err != nil {
+		t.Error(err)
+	}
+}

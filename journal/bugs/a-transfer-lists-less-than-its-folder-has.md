@@ -13,8 +13,8 @@ After a disaster an operator verified the copy by transferring again. That exite
 
 **What failed.** The refusal first went by the run's length from before the lock was taken, and so met a follower that took over from another (`fixes7/follower_is_handed_over.py`, by the tester of the fix).
 
-**Tests.** `lastcopy_test.go`.
+**Tests.** `lastcopy_test.go`, `TestAnAlteredManifestStaysIfItHasMoreBlocksThanTheLedger`.
 
 **Cost.** A transfer that resumes lists the run's blocks once more.
 
-**Not covered.** With no manifest, a file is not found if the ledger names another archive for its block, as after a salvage. The file stays in the folder.
+**Not covered.** With no manifest, a file is not found if the ledger names another archive for its block, as after a salvage. The same holds for the blocks that a recovery has lost, if the manifest is also missing or no longer parses. The files stay in the folder.

@@ -37,6 +37,9 @@ func (t *transfer) checkMendable(ctx context.Context, damage error) error {
 
 // mend places every block, and writes no manifest meanwhile.
 func (t *transfer) mend(ctx context.Context, damage error) (err error) {
+	if uint64(len(t.entries)) > t.run.Blocks { // no entry can be trusted, but their number can
+		return notMended(damage, "it has more blocks than the ledger")
+	}
 	t.Notice("%v; writing it afresh", damage)
 	clear(t.menus)
 	for done := false; !done && err == nil; {

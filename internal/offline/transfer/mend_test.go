@@ -70,3 +70,11 @@ func TestAnAlteredManifestStaysUntilEveryBlockIsPlacedAnew(t *testing.T) {
 	r.want(false, 1, 2, 0)
 	r.open(1)
 }
+
+func TestAnAlteredManifestStaysIfItHasMoreBlocksThanTheLedger(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	defer r.alter(`"end": 600`, `"end": 400`)()
+	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block { run.Blocks = 1; return blocks[:1] })
+	r.wantRefused("more blocks than the ledger")
+}
