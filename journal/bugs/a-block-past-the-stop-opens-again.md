@@ -16,3 +16,4 @@ A readout had taken IDs past the others' end. Some of those had results or block
 
 **A builder can hold such IDs too**, for as long as it is paused or the stores are full, and no wait covers that. The simulation showed it in seed 1100401942 of `71cb2be`. The block is then damaged but not final, and opens again as the manual says.
 The other way would be to throw whole events away. The simulation allows it only for a verdict that had left its builder before the block closed; `TestABlockThatALateAttemptOpensAgainWasNeverCalledFinal` shows it.
+That is **still open**: the manual speaks of results that lost both copies, and `kestrel blocks` does not show that the block is not final (`open_test.go`).

@@ -26,7 +26,7 @@ Take two histories in which control is down, the power fails everywhere, and one
 Every disk then has the same bytes in both, and no process has survived to remember more. So the ledger must act alike. If it counts the `incomplete` verdict, that stands in the first history.
 If it waits, then after every ordinary power cut no such event is decided until an operator vouches for the disks, which breaks the promise that completion comes by itself.
 
-**Still open: a late attempt can change a block that was shown as final.** The tester of this fix showed it in the simulation, with no disk lost: a builder is paused through a power cut, writes while control is down, and the stores restart before they offer (`sim/open_test.go`).
+**Still open: a late attempt can change a block that was shown as final.** The tester of this fix showed it in the simulation and on real processes, where the code before holds, with no disk lost: a builder is paused through a power cut, writes while control is down, and the stores restart before they offer (`sim/open_test.go`).
 The damaged block gains whole events in place of dead time, and `history` says so. The code before had the same fault from a minute after the dead time on, and deleted confirmed results within that minute, so the fix stays. Three ways out were weighed, and none was built:
 
 - Call no shaken block with dead time final. Each such block would then need `block close` before it can be freed, after every power cut under beam.
