@@ -11,3 +11,6 @@ About one time in three that the leader's disk hung, the other two members never
 **Test.** `TestALeaderWhoseDatabaseHangsGivesWay`. The script held in 2 of 2 runs; 2 of their 12 hangs took the new way, and 5 s.
 
 **Cost.** A member's report has one more field. A leader whose reads stand still for 5 s for any other reason is replaced too, unless the others are as slow.
+
+**A bug of the fix.** A leader that had not read since its start got only 2 s, which is less than one attempt may take. It now has the same 5 s (`TestANewLeaderHasAsLongAsAnyToReadItsDatabase`).
+This was found by reading, after a first leader in `TestAFollowerFindsItsDamageUnasked` lost its term about 2 s after its election, in a CI run beside other load. The times fit, but that test keeps no log, and 230 repeats did not fail. So an election after a stall of the shared disk is not ruled out.

@@ -32,12 +32,19 @@ const stuckFor = 2 * time.Second
 // notice: a disk that hangs in a write of the database stops every commit before the log, so the heartbeats go on.
 func (m *Member) giveWayIfStuck(ctx context.Context, server *etcdserver.EtcdServer) {
 	for since := time.Now(); pace.Sleep(ctx, watchPause); {
-		if !leads(server) || m.InQuorum() {
+		if !leads(server) {
 			since = time.Now()
-		} else if time.Since(since) > stuckFor {
+		} else if m.stuck(since) {
 			m.handOverToAny(ctx)
 		}
 	}
+}
+
+// stuck reports whether a member that has led since then has long read nothing. Its election counts as a read.
+func (m *Member) stuck(since time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return min(time.Since(since), time.Since(m.provedAt)) > proofLife+stuckFor
 }
 
 func (m *Member) handOverToAny(ctx context.Context) {

@@ -43,3 +43,13 @@ func TestALeaderWhoseDatabaseHangsGivesWay(t *testing.T) {
 		leader = c.next().leader
 	}
 }
+
+func TestANewLeaderHasAsLongAsAnyToReadItsDatabase(t *testing.T) {
+	never := &Member{}
+	if now := time.Now(); never.stuck(now.Add(-proofLife)) || !never.stuck(now.Add(-2*proofLife)) {
+		t.Error("a leader that has never read must outlast its first attempt, and not its second")
+	}
+	if sound := (&Member{provedAt: time.Now()}); sound.stuck(time.Time{}) {
+		t.Error("a leader that has just read is stuck")
+	}
+}
