@@ -117,6 +117,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-bad-sector-at-the-destination.md](bugs/a-bad-sector-at-the-destination.md): A file with an unreadable sector at the destination was never copied again.
 - [a-block-past-the-stop-opens-again.md](bugs/a-block-past-the-stop-opens-again.md): A block past the stop closed as dead time, and opened again.
 - [a-block-too-large-to-commit.md](bugs/a-block-too-large-to-commit.md): A block whose counts exceeded 32 MiB never closed.
+- [a-bound-on-the-highest-marked-only-that.md](bugs/a-bound-on-the-highest-marked-only-that.md): An upper bound on the highest marked only that candidate.
 - [a-burst-of-huge-events.md](bugs/a-burst-of-huge-events.md): Part of a burst of huge events over TCP was dead time.
 - [a-change-that-had-begun-was-lifted.md](bugs/a-change-that-had-begun-was-lifted.md): A mask or menu that had begun was lifted again.
 - [a-connection-outlasts-its-certificate.md](bugs/a-connection-outlasts-its-certificate.md): An operator kept her rights after her certificate had ended.
@@ -129,6 +130,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
 - [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
+- [a-fill-began-behind-its-mirrors.md](bugs/a-fill-began-behind-its-mirrors.md): A fill began before the nodes could hear of it.
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
@@ -178,6 +180,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
 - [a-silent-board-switches-a-line-off.md](bugs/a-silent-board-switches-a-line-off.md): A board's short silence switched a line off.
 - [a-silent-readouts-last-word.md](bugs/a-silent-readouts-last-word.md): A silent readout's last word caused dead time.
+- [a-slow-fingerprint-stalls-the-farm.md](bugs/a-slow-fingerprint-stalls-the-farm.md): A slow fingerprint stalls the farm at a change of menu (open).
 - [a-sound-line-switched-off.md](bugs/a-sound-line-switched-off.md): A sound line was switched off for the whole site.
 - [a-spill-fills-controls-disk.md](bugs/a-spill-fills-controls-disk.md): A spill filled control's disk.
 - [a-stale-history.md](bugs/a-stale-history.md): A stale ledger's history listed a stop that never acted.
@@ -186,6 +189,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-stepped-clock.md](bugs/a-stepped-clock.md): A stepped clock moved a fill's beam time at the next restart.
 - [a-stop-behind-a-masked-readout.md](bugs/a-stop-behind-a-masked-readout.md): A stop was set behind a masked readout's marks.
 - [a-stop-in-the-past.md](bugs/a-stop-in-the-past.md): A stop ended a fed run in the past.
+- [a-stop-outlives-its-run.md](bugs/a-stop-outlives-its-run.md): `run stop` crashed if a recovery lost its run while it waited.
 - [a-store-is-not-who-it-is-taken-for.md](bugs/a-store-is-not-who-it-is-taken-for.md): A store was not the one it was taken for.
 - [a-store-starts-empty-beside-its-machines-data.md](bugs/a-store-starts-empty-beside-its-machines-data.md): A store started empty beside its machine's data.
 - [a-store-with-an-old-list-of-users.md](bugs/a-store-with-an-old-list-of-users.md): A store with an old list served a revoked user.
@@ -275,7 +279,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [revoked-users-return-with-an-empty-ledger.md](bugs/revoked-users-return-with-an-empty-ledger.md): Revoked users came back with an empty ledger.
 - [run-start-gives-up-early.md](bugs/run-start-gives-up-early.md): `run start --wait` gives up early.
 - [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
-- [small-leads-of-the-readers.md](bugs/small-leads-of-the-readers.md): Three small wrong answers: open secrets, a scraper that has gone, and a raw header.
+- [small-leads-of-the-readers.md](bugs/small-leads-of-the-readers.md): Small wrong answers: open secrets, a scraper that has gone, and destroyed events in copies.
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
 - [spilled-burst-is-never-built.md](bugs/spilled-burst-is-never-built.md): A spilled burst of over 1 GiB in one slice was never built.
 - [stores-that-never-ran-are-awaited.md](bugs/stores-that-never-ran-are-awaited.md): Stores that had never run kept a run from ending.
