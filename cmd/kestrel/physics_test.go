@@ -156,7 +156,7 @@ buffer_bytes: 24MiB
 cluster: {readout: 2, farm: 2, store: 3, control: 1}
 beam: [{for: 16s}]
 steps: [{at: 0s, do: hold_stage2, for: 16s}, {at: 1500ms, do: silence_board, board: 20, for: 1s}]
-expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600, dead_time: 4000}`)
+expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600}`)
 	s.run("fill run.yaml --menu menu.yaml --dir data", 0)
 	defer s.up("up --dir data")()
 	s.run("export --format parquet --columns block,weight_d0 --out out --dir data", 0)

@@ -244,9 +244,11 @@ func (c *capacity) farmBusy() float64 {
 	return min(ratio(c.recent.busy, c.recent.staffed)*(1-c.waiting()), 1)
 }
 
-// storesBusy compares the mean write with one so slow that its builder stops. Stores that are at their limit keep builders near that point.
+// storesBusy compares the mean write with one at stores that are at their limit. That is nearly so slow that its builder stops.
+// With many readouts, roomInFlight keeps the stores' queue shorter than that. A write that is not even late never counts as the limit.
 func (c *capacity) storesBusy() float64 {
-	return min(ratio(c.recent.writing, c.recent.slices)/(c.timing.SlowWrite()*3/4).Seconds(), 1)
+	atLimit := min(c.timing.SlowWrite()*3/4, max(c.timing.Park/2, leastLate))
+	return min(ratio(c.recent.writing, c.recent.slices)/atLimit.Seconds(), 1)
 }
 
 // readoutBusy estimates the share of its time in which the slowest readout machine works. A server

@@ -33,6 +33,13 @@ Seconds of beam that were dead in 12 s, on the rig of 480 readouts:
 
 **Still open.** A readout that falls to 0.12 of the beam costs 1.4 s of it, with or without a spill; the test is expected to fail. The slices that it has before the first late result shows are already too many.
 Taking them back does not help if their grants are already in its queue, and fewer in flight would cost a healthy site its rate.
+The same queue is why a port that falls past its limit loses more than the shortfall (B15). On the rig, 30 s at 0.9 of the need cost 5.7 s for a shortfall of 3 s; once settled, it lost the shortfall and 2% of the beam.
+`nearlimit_test.go` shows that, as an expected failure. The stores lose only their shortfall, but had [a fault of their own](slow-stores-taken-for-a-short-farm.md).
+
+| Also tried | Result |
+|---|---|
+| Holding work back at a quarter of the wait, and to an eighth as much | The fall to 0.12 lost nothing. But a light beam on a slow readout lost up to 1 s, and a port at 0.2 lost events too |
+| Judging which events can still be built by the present queue, and not by the last slices' time | 1.44 s as before, and 0.82 for 0.91 s at a fall to 0.15 |
 
 **On four real cores** the rest remains too:
 
