@@ -231,6 +231,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
+- [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
 - [flags-that-were-misread.md](bugs/flags-that-were-misread.md): `--run 000010` was run 8, and a repeated flag lost its first value.
@@ -279,6 +280,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [revoked-users-return-with-an-empty-ledger.md](bugs/revoked-users-return-with-an-empty-ledger.md): Revoked users came back with an empty ledger.
 - [run-start-gives-up-early.md](bugs/run-start-gives-up-early.md): `run start --wait` gives up early.
 - [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
+- [slow-stores-taken-for-a-short-farm.md](bugs/slow-stores-taken-for-a-short-farm.md): On a large site, slow stores were taken for a short farm, and the level fell.
 - [small-leads-of-the-readers.md](bugs/small-leads-of-the-readers.md): Small wrong answers: open secrets, a scraper that has gone, and destroyed events in copies.
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
 - [spilled-burst-is-never-built.md](bugs/spilled-burst-is-never-built.md): A spilled burst of over 1 GiB in one slice was never built.

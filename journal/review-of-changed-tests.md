@@ -88,3 +88,6 @@ Seven scripts left `faults/open.txt` with their text unchanged. They need real s
 | A ring may spill from 42% of `readout_buffer`; a masked feeder is waited for only while that loses nothing; a panic waits for a second node; repair may exceed `buffer_bytes` | Each changes a stated time or bound, as a fix's cost. None allows a loss |
 
 The planted bug "an all-clear ignores what is unclaimed" was no longer caught, since a later fix makes the all-clear wait for the sweep in a second check. It now takes out both, which gives the code that it gave before. Its script and seeds are unchanged.
+
+The tests that later fixes changed are judged by the testers of those fixes: [stores](../faults/found/fixes7/README.md), [ledger and simulation](../faults/found/fixes8/README.md), [feeders, menus and readers](../faults/found/fixes9/README.md).
+The simulation's checker (`yielding.go`) lets two open bugs pass, in which a damaged block opens again. It was narrowed after that review, and nobody else has checked it since.
