@@ -33,4 +33,12 @@ The later fixes were measured in the same way, on a machine of the same kind:
 | Worst, ms | 393, 196, 199 | 459, 194, 412 |
 | Processor time of all but the generator, s | 343, 324, 304 | 327, 323, 310 |
 
+| | `71cb2be` | `4bd0615` |
+|---|---|---|
+| Passed, with no dead time, spill or shedding | 3 of 3 | 3 of 3 |
+| Residence, median, ms | 46, 42, 42 | 44, 40, 42 |
+| 99% within, ms | 80, 80, 72 | 84, 68, 68 |
+| Worst, ms | 213, 204, 203 | 299, 195, 202 |
+| Processor time of all but the generator, s | 381, 339, 332 | 357, 324, 318 |
+
 Most costs in availability are waits and refusals that this scenario does not reach. Each [bug's entry](README.md#bugs) gives its own.
