@@ -17,8 +17,9 @@ The fixed events are 33 synthetic collisions, three of each process, in 166 KB. 
 
 A change that leaves all 33 events alone is missed. So sheets also name the programs that judged them.
 
-The text names the program that took the fingerprints, and that program skips the check. On a site that runs one executable, a switch therefore starts no process on the farm.
+The same executable is no proof, since it may load [another model](bugs/another-model-file.md). So each judging process checks the algorithms that it uses, and the beam [waits for no other check](bugs/a-slow-fingerprint-stalls-the-farm.md).
+If some events were fatal, the text lists the others under `NAME events`, and only those are run again.
 
 ## Asking the farm
 
-We first meant each heartbeat to list the node's algorithms. But a fingerprint depends on the menu's calibration and on the versions of what the algorithm needs, and a list says nothing of a menu key that an older program cannot read. So control asks nodes to try the menu itself. An answer holds for every node with that executable, and nodes that share control's are not asked.
+We first meant each heartbeat to list the node's algorithms. But a fingerprint depends on the menu's calibration and on the versions of what the algorithm needs, and a list says nothing of a menu key that an older program cannot read. So control asks nodes to try the menu itself. Until a node has answered, the answer of another with that executable holds for it.

@@ -62,7 +62,8 @@ type Spec struct {
 	Drill bool
 	// New makes an instance, which only one goroutine will use. It may take up to a minute,
 	// and that time is charged to no event. Each judging process calls it when an event
-	// first needs the algorithm, and again after the instance has panicked.
+	// first needs the algorithm, and again after the instance has panicked. It makes another
+	// instance to check the fingerprint, the first time and whenever New has read a file.
 	New func(Setup) Algorithm
 }
 

@@ -27,24 +27,31 @@ const firstAnswerWait, lastAnswerWait = api.MenuWait / 2, time.Second
 // that of another with the same program holds for it.
 type farmMenus struct {
 	mu      sync.Mutex
-	asked   []string                        // versions, oldest first
+	asked   []string // versions, oldest first
+	askedAt map[string]time.Time
 	news    chan struct{}                   // closed when a version is added to asked
 	answers map[[2]string]string            // the reason for refusing, by program and version; "" if the menu can be run
 	own     map[[2]string]map[string]string // the same by node and program, and then by version, from each node's last call
 }
 
-func (f *farmMenus) ask(version string) {
+// ask returns when the question was first put.
+func (f *farmMenus) ask(version string) time.Time {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if slices.Contains(f.asked, version) {
-		return
+	if at, ok := f.askedAt[version]; ok {
+		return at
+	} else if f.askedAt == nil {
+		f.askedAt = map[string]time.Time{}
 	}
 	f.asked = append(f.asked[max(len(f.asked)-maxAsked, 0):], version)
 	maps.DeleteFunc(f.answers, func(key [2]string, _ string) bool { return !slices.Contains(f.asked, key[1]) })
+	f.askedAt[version] = time.Now()
+	maps.DeleteFunc(f.askedAt, func(old string, _ time.Time) bool { return !slices.Contains(f.asked, old) })
 	if f.news != nil {
 		close(f.news)
 		f.news = nil
 	}
+	return f.askedAt[version]
 }
 
 // hear records a node's answers, and returns the versions that it has yet to answer for.
@@ -116,9 +123,10 @@ func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
 	}
 }
 
-// askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any.
-func (l *leader) askFarm(ctx context.Context, version string) error {
-	l.algorithms.farm.ask(version)
+// askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any. The farm gets
+// twice the time that control's own check took, over several calls if need be.
+func (l *leader) askFarm(ctx context.Context, version string, ownCheck time.Duration) error {
+	due := l.algorithms.farm.ask(version).Add(2 * ownCheck)
 	for asked := time.Now(); ; {
 		programs := map[string]string{}
 		farm, unheard := l.farmAtWork()
@@ -126,14 +134,17 @@ func (l *leader) askFarm(ctx context.Context, version string) error {
 			programs[beat.Node.Name()] = beat.Program
 		}
 		byReason, unanswered, patience := l.algorithms.farm.objections(version, programs)
-		heard := len(unanswered) == 0 && time.Since(asked) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
+		trying := len(byReason) == 0 && (len(unanswered) > 0 || patience > 0) && time.Now().Before(due)
+		heard := !trying && len(unanswered) == 0 && time.Since(asked) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
 		if !heard && time.Since(asked) < api.MenuWait {
 			if !pace.Sleep(ctx, ledger.TickPeriod) {
 				return ctx.Err()
 			}
 			continue
 		}
-		if len(unanswered) > 0 {
+		if trying {
+			return api.ErrNotReady.With("the farm is still trying menu %s, whose algorithms are slow to check; try again", version)
+		} else if len(unanswered) > 0 {
 			byReason["no answer, from a program other than control's"] = unanswered
 		}
 		var objections []string

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -40,10 +41,10 @@ func (l *leader) storeMenu(c caller, file api.MenuFile, check func(*menu.Menu) e
 	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
 		return api.Menu{}, api.ErrInvalid.With("%v", err)
 	}
-	if err := l.checkUnchanged(c, parsed); err != nil {
+	if parsed, err = l.withFingerprints(c.ctx, parsed); err != nil { // first, since that notices a model file that has changed
 		return api.Menu{}, err
 	}
-	if parsed, err = l.withFingerprints(c.ctx, parsed); err != nil {
+	if err := l.checkUnchanged(c, parsed); err != nil {
 		return api.Menu{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
@@ -59,7 +60,7 @@ func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu) (*menu.Menu
 	if err != nil {
 		return nil, refusal(ctx, err)
 	}
-	marked, err := l.algorithms.fingerprinted.of(m.Version, m.Text, func() (*menu.Menu, error) { return m.WithFingerprints(program.ID(), fingerprints) })
+	marked, err := l.algorithms.fingerprinted.of(fmt.Sprint(m.Version, fingerprints), m.Text, func() (*menu.Menu, error) { return m.WithFingerprints(program.ID(), fingerprints) })
 	return marked, refusal(ctx, err)
 }
 
@@ -186,7 +187,7 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 	} else if err != nil {
 		return "", refusal(c.ctx, err)
 	}
-	return m.Version, l.askFarm(c.ctx, m.Version)
+	return m.Version, l.askFarm(c.ctx, m.Version, judge.CheckTime(m))
 }
 
 func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {

@@ -124,7 +124,7 @@ func unrunnableAlarm(o *observation) {
 	alarm := api.Alarm{
 		Name: "menu_unrunnable", Severity: api.Warning, Parties: api.Parties(api.PartyNode, nodes...),
 		Message: fmt.Sprintf("The program of %s cannot run menu %s, which events are waiting for", someOf(nodes), someOf(slices.Sorted(maps.Keys(refused)))),
-		Action:  "They get no such work. Their logs name the algorithm that they lack, or that has changed without a new version. Restart them with the right program.",
+		Action:  "They get no such work. Their logs name the algorithm that they lack, or that has changed without a new version. Restart them with the right program and model files.",
 	}
 	if able == 0 { // the events only wait, and dead_time tells if the spill runs out
 		alarm.Severity = api.Critical

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -154,6 +155,9 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		})
 		c.locked(func(time.Duration) { delete(c.cancels, assign.Attempt) })
 		if w.record(err); errors.Is(err, fetch.ErrDeposed) {
+			c.out.Close()
+		} else if errors.As(err, new(menu.ChangedError)) { // the next connection reads the menus again, and refuses that one
+			c.menus.Store(nil)
 			c.out.Close()
 		}
 	})

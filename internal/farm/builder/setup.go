@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -84,11 +85,16 @@ func (b *Builder) knownMenu(version string, readouts []site.Node) *knownMenu {
 	return nil
 }
 
+// checkWait is how long a setup waits for its menus' fingerprints. Only a difference that is found by then saves this
+// node from taking slices that it must give back, since no judging process uses an algorithm that differs.
+const checkWait = 300 * time.Millisecond
+
 // readMenus returns a copy of a setup with all the menus that this node can run, and lists the others.
 func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, refused []string, err error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	s = &setup{Setup: partial.Setup, menus: map[string]*knownMenu{}, readouts: partial.readouts}
+	patience := checkWait
 	for version, text := range s.Menus {
 		if m := cmp.Or(partial.menus[version], c.knownMenu(version, s.readouts)); m != nil {
 			s.menus[version] = m
@@ -102,7 +108,7 @@ func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, r
 		}
 		m, err := menu.ParseStored(version, text)
 		if err == nil {
-			err = judge.Check(ctx, m)
+			err = changeFound(ctx, m, &patience)
 		}
 		if err != nil {
 			c.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
@@ -120,6 +126,18 @@ func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, r
 	slices.Sort(refused)
 	c.menus.Store(&s.menus)
 	return s, refused, nil
+}
+
+// changeFound is a [menu.ChangedError] or nil. The time that it waits is taken from patience.
+func changeFound(ctx context.Context, m *menu.Menu, patience *time.Duration) error {
+	deadline := time.Now().Add(*patience)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := judge.Check(ctx, m)
+	if *patience = time.Until(deadline); errors.As(err, new(menu.ChangedError)) {
+		return err
+	}
+	return nil
 }
 
 // takeSetup follows a setup. A wide menu takes longer to read than a builder may be silent, so one that is at work

@@ -42,10 +42,10 @@ func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 	ms.mu.Lock()
 	refusal, answered := ms.refusals[version]
 	ms.mu.Unlock()
-	if m, ok := ms.runnable.Get(version); ok && answered {
-		return m.(*menu.Menu), nil
-	} else if refusal != "" {
+	if refusal != "" {
 		return nil, refusalError{version, refusal}
+	} else if m, ok := ms.runnable.Get(version); ok && answered && judge.Check(ctx, m.(*menu.Menu)) == nil { // a model file may have changed
+		return m.(*menu.Menu), nil
 	}
 	stored, err := ms.control.Menu(ctx, version)
 	if err != nil {

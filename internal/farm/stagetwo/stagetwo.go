@@ -157,6 +157,9 @@ func (r *Runner) doLeased(ctx context.Context, task *api.Task) error {
 	}
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		failure.Menu = refusal.version
+	} else if changed, ok := errors.AsType[menu.ChangedError](err); ok {
+		failure.Menu = changed.Menu
+		_, _ = r.Menus.Get(ctx, changed.Menu) // which records the refusal
 	}
 	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), r.Control.Fail(ctx, failure))
 }

@@ -96,6 +96,7 @@ type child struct {
 	slot       *slot         // the one that it works on
 	used       func() time.Duration
 	panics     int
+	passed     map[passedCheck]bool
 
 	answerMemory []byte // of the last examination
 }
@@ -121,9 +122,10 @@ func runChild(number int) error {
 		return fmt.Errorf("map shared memory: %w", err)
 	}
 	c := &child{shared: sharedIn(memory), number: number, arena: Arena{Bytes: events}, evaluators: map[evaluatorKey]*evaluator{}}
-	c.state, c.used = &c.states[number], c.lap
+	c.state, c.used, c.passed = &c.states[number], c.lap, map[passedCheck]bool{}
 	c.Enter(noAlgorithm)
 	c.state.settingUp.Store(false) // the child before this one may have died there
+	c.state.checking.Store(false)
 	if c.idle {
 		if err := lowerPriority(); err != nil {
 			return fmt.Errorf("lower priority: %w", err)
@@ -191,7 +193,13 @@ func (c *child) SetUp(instance int, setUp func()) (wanted bool) {
 		c.state.settingUp.Store(false)
 		c.watch = startStopwatch()
 	}()
-	setUp()
+	if c.state.checking.Load() {
+		setUp()
+		return true
+	}
+	if read := reads(setUp); c.slot.task != fingerprint {
+		c.checkSelf(instance, read)
+	}
 	return !c.slot.abandoned.Load()
 }
 

@@ -4,125 +4,98 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/singleflight"
-	"k8s.io/utils/lru"
+	"strconv"
+	"strings"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// Check fails with a [menu.ChangedError] if one of the menu's algorithms gives other
-// rows here than where the menu was stored. The same executable is no proof, since it may load a model from a file.
-func Check(ctx context.Context, m *menu.Menu) error {
-	if len(m.Fingerprints) == 0 {
-		return nil
-	}
-	own, err := Fingerprints(ctx, m)
-	if err != nil {
-		return err
-	}
-	if changed := m.Changed(own); len(changed) > 0 {
-		return changed[0]
-	}
-	return nil
-}
-
-// fingerprintsKept can be generous, since a menu's fingerprints take a few hundred bytes and are slow to make.
-const fingerprintsKept = 1024
-
-var (
-	fingerprinting singleflight.Group
-	fingerprinted  = lru.New(fingerprintsKept) // by menu version
-)
-
-// Fingerprints hashes each algorithm's output on fixed events, in a child, once for
-// each menu. The caller must not change the map.
-func Fingerprints(ctx context.Context, m *menu.Menu) (map[string]string, error) {
-	if known, ok := fingerprinted.Get(m.Version); ok {
-		return known.(map[string]string), nil
-	}
-	// The work goes on if the caller gives up, so that the next caller need not start again.
-	select {
-	case r := <-fingerprinting.DoChan(m.Version, func() (any, error) { return takeFingerprints(context.WithoutCancel(ctx), m) }):
-		if r.Err != nil {
-			return nil, fmt.Errorf("take the fingerprints of menu %s: %w", m.Version, r.Err)
-		}
-		return r.Val.(map[string]string), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-func takeFingerprints(ctx context.Context, m *menu.Menu) (_ map[string]string, err error) {
-	arena, err := NewArena(1) // the child has the events already
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, arena.Close()) }()
-	pool, err := newPool(PoolConfig{Arena: arena, Workers: 1, Quiet: true}, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, pool.Close()) }()
-	all := map[string]string{}
-	for i, spec := range m.Algorithms {
-		if all[spec.Name], err = pool.fingerprint(ctx, m, i); err != nil {
-			return nil, err
-		}
-	}
-	fingerprinted.Add(m.Version, all)
-	return all, nil
-}
-
-// A fingerprint's entry has the algorithm in the low half of its ID. The high half is 0 for all the events together,
-// or else the place of one of them plus 1.
-const placeShift = 32
-
 // mostHangs is after how many hangs the rest of the fixed events, or of the examples, is left out.
 const mostHangs = 2
 
+// mostPlacesBytes bounds a fingerprint's Events, and leaves room for over 10,000 examples.
+const mostPlacesBytes = 64 << 10
+
+// printer takes the fingerprints of a menu's algorithms, in a child that it starts when it needs one.
+type printer struct {
+	menu  *menu.Menu
+	arena *Arena
+	pool  *Pool
+}
+
+func (p *printer) close() (err error) {
+	if p.pool != nil {
+		err = p.pool.Close()
+	}
+	if p.arena != nil {
+		err = errors.Join(err, p.arena.Close())
+	}
+	return err
+}
+
 // fingerprint takes one algorithm's. If it ends its process, as it may on the fixed events of a detector that is not
 // its own, it is given the events one at a time, so that a death hides only one event's rows.
-func (p *Pool) fingerprint(ctx context.Context, m *menu.Menu, algorithm int) (string, error) {
-	r, err := p.hash(ctx, m, uint64(algorithm))
-	if err != nil || r.death == alive {
-		return fmt.Sprintf("%016x", r.fingerprint), err
+func (p *printer) fingerprint(ctx context.Context, algorithm int) (menu.Fingerprint, error) {
+	if f, err := p.over(ctx, algorithm, ""); err != nil || f.Binding() {
+		return f, err
 	}
-	var survived []byte
+	var survived []string
 	var fixedHangs, exampleHangs int
-	for place := 0; exampleHangs < mostHangs; place++ {
-		hangs := &exampleHangs
+	for place, room := 0, mostPlacesBytes; exampleHangs < mostHangs; place++ {
+		hangs, word := &exampleHangs, strconv.Itoa(place)
 		if place < menu.FixedEvents {
 			if hangs = &fixedHangs; fixedHangs == mostHangs {
 				continue
 			}
 		}
-		if r, err = p.hash(ctx, m, uint64(algorithm)|uint64(place+1)<<placeShift); err != nil {
-			return "", err
-		} else if r.noSuchEvent || r.death != alive && r.culprit == noAlgorithm { // the second is Spec.Examples itself
+		r, err := p.hash(ctx, algorithm, word)
+		if err != nil {
+			return menu.Fingerprint{}, err
+		} else if room -= len(word) + 1; room < 0 || r.noSuchEvent || r.death != alive && r.culprit == noAlgorithm { // the last is Spec.Examples itself
 			break
 		}
 		switch r.death {
 		case alive:
-			survived = fmt.Appendf(survived, "%d %x\n", place, r.fingerprint)
+			survived = append(survived, word)
 		case hung:
 			*hangs++
 		default:
 		}
 	}
 	if len(survived) == 0 {
-		return menu.FatalFingerprint, nil
+		return menu.Fingerprint{Hash: menu.FatalFingerprint}, nil
 	}
-	return fmt.Sprintf("%016x", xxh3.Hash(survived)), nil
+	return p.over(ctx, algorithm, strings.Join(survived, " "))
 }
 
-// hash has a child do one fingerprint's entry. A death from outside counts only if it happens every time.
-func (p *Pool) hash(ctx context.Context, m *menu.Menu, id uint64) (last result, err error) {
-	b := Batch{Menu: m, Boards: menu.FixedBoards, IDs: []uint64{id}, fingerprints: true, alone: true, onResult: func(_ int, r *result) { last = *r }}
+// over takes a fingerprint that has the given Events.
+func (p *printer) over(ctx context.Context, algorithm int, places string) (menu.Fingerprint, error) {
+	r, err := p.hash(ctx, algorithm, places)
+	if err != nil || r.death != alive || r.noSuchEvent {
+		return menu.Fingerprint{Hash: menu.FatalFingerprint}, err
+	}
+	return menu.Fingerprint{Hash: formatHash(r.fingerprint), Events: places}, nil
+}
+
+func formatHash(hash uint64) string { return fmt.Sprintf("%016x", hash) }
+
+// hash has the child do one fingerprint's entry. A death from outside counts only if it happens every time.
+func (p *printer) hash(ctx context.Context, algorithm int, places string) (last result, err error) {
+	if p.pool == nil {
+		if p.arena, err = NewArena(1); err != nil { // the child has the events already
+			return last, err
+		}
+		if p.pool, err = newPool(PoolConfig{Arena: p.arena, Workers: 1, Quiet: true}, 0); err != nil {
+			return last, err
+		}
+	}
+	b := Batch{
+		Menu: p.menu, Boards: menu.FixedBoards, IDs: []uint64{uint64(algorithm)}, fingerprints: true, places: places, alone: true,
+		onResult: func(_ int, r *result) { last = *r },
+	}
 	for range maxBlamelessTries {
-		if _, err = p.run(ctx, b, make([]parcel.Outcome, 1)); err != nil || last.death != killed {
+		if _, err = p.pool.run(ctx, b, make([]parcel.Outcome, 1)); err != nil || last.death != killed {
 			break
 		}
 	}
@@ -131,12 +104,14 @@ func (p *Pool) hash(ctx context.Context, m *menu.Menu, id uint64) (last result, 
 
 // fingerprint is the child's side of hash.
 func (c *child) fingerprint(ev *evaluator, e *entry) {
-	algorithm, exists := int(uint32(e.id)), true
-	if place := int(e.id>>placeShift) - 1; place < 0 {
-		e.fingerprint = ev.Fingerprint(algorithm)
-	} else {
-		e.fingerprint, exists = ev.FingerprintOn(algorithm, place)
-	}
-	e.noSuchEvent = !exists
+	hash, exist := ev.hash(int(e.id), string(c.slot.places[:c.slot.placesBytes]))
+	e.fingerprint, e.noSuchEvent = hash, !exist
 	c.Enter(noAlgorithm)
+}
+
+func (ev *evaluator) hash(algorithm int, places string) (hash uint64, exist bool) {
+	if places == "" {
+		return ev.Fingerprint(algorithm), true
+	}
+	return ev.FingerprintOn(algorithm, places)
 }

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/program"
@@ -15,31 +15,102 @@ import (
 
 const modelVariable = "KESTREL_TEST_MODEL"
 
+// Both algorithms give the length of a file, which only some tests' children have.
 func init() {
-	model, _ := os.ReadFile(os.Getenv(modelVariable)) // only one test's children have it
-	trigger.Register(trigger.Spec{Name: "modelled", Version: 1, Stage: 1, Columns: []string{"x"}, New: func(trigger.Setup) trigger.Algorithm {
+	load := func() trigger.Algorithm {
+		model, _ := os.ReadFile(os.Getenv(modelVariable))
 		return trigger.Func(func(_ *trigger.Input, out *trigger.Table) { out.Add(float64(len(model))) })
-	}})
+	}
+	loaded := load()
+	trigger.Register(trigger.Spec{Name: "modelled", Version: 1, Stage: 1, Columns: []string{"x"}, New: func(trigger.Setup) trigger.Algorithm { return loaded }})
+	trigger.Register(trigger.Spec{Name: "modelled_in_new", Version: 1, Stage: 1, Columns: []string{"x"}, New: func(trigger.Setup) trigger.Algorithm { return load() }})
+}
+
+// newModel gives a function that writes the model file. Nothing is known of it yet.
+func newModel(t *testing.T) (write func(text string)) {
+	path := filepath.Join(t.TempDir(), "model")
+	t.Setenv(modelVariable, path)
+	forgetFingerprints()
+	t.Cleanup(forgetFingerprints)
+	return func(text string) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// stored is a menu with one line, as control stores it and a farm node checks it.
+func stored(t *testing.T, requirement string) *menu.Menu {
+	t.Helper()
+	m := menutest.Parse(t, "{name: m, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: ["+requirement+"]}]}")
+	own, err := Fingerprints(t.Context(), m)
+	if err == nil {
+		m, err = m.WithFingerprints(program.ID(), own)
+	}
+	if err == nil {
+		err = Check(t.Context(), m)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// stageOneOf judges one event as the beam's are.
+func (r *rig) stageOneOf(m *menu.Menu) (parcel.Reason, error) {
+	b, out := r.load(toy{}), make([]parcel.Outcome, 1)
+	b.Menu, b.Full = m, false
+	_, err := r.Judge(r.t.Context(), b, out)
+	return out[0].Reason, err
 }
 
 func TestAModelThatChangesUnderARunningNodeIsNoticed(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "model")
-	t.Setenv(modelVariable, path)
-	m := menutest.Parse(t, menutest.Text+"  - {name: l, stream: extra, stage1: [{algorithm: modelled}]}")
-	before, err := Fingerprints(t.Context(), m)
-	if err == nil {
-		m, err = m.WithFingerprints(program.ID(), before)
+	write := newModel(t)
+	m := stored(t, "{algorithm: modelled, cuts: [x == 0]}")
+	before := newRig(t, PoolConfig{Workers: 1})
+	write("retrained")
+	if got, err := before.stageOneOf(m); got != parcel.Parked || err != nil {
+		t.Errorf("a process that has the old model gave %v and %v", got, err)
 	}
-	if err = errors.Join(err, os.WriteFile(path, []byte("retrained"), 0o600)); err != nil {
-		t.Fatal(err)
+	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Unjudged || !errors.As(err, new(menu.ChangedError)) {
+		t.Errorf("a process that has the new model gave %v and %v", got, err)
 	}
-	checked := Check(t.Context(), m)
-	fingerprinted.Remove(m.Version) // as a restart does
-	defer fingerprinted.Remove(m.Version)
 	if err := Check(t.Context(), m); !errors.As(err, new(menu.ChangedError)) {
-		t.Fatalf("after a restart the check gave %v", err)
+		t.Errorf("the check then gave %v", err)
 	}
-	openbug.Expect(t, checked == nil, "the next judging process loads the new model, and judges under the old version")
+}
+
+func TestAModelThatALaterSetUpLoadsIsNoticed(t *testing.T) {
+	write := newModel(t)
+	write("first")
+	first, next := stored(t, "{algorithm: modelled_in_new, cuts: [x < 6]}"), stored(t, "{algorithm: modelled_in_new, cuts: [x < 7]}")
+	r := newRig(t, PoolConfig{Workers: 1})
+	if got, err := r.stageOneOf(first); got != parcel.Parked || err != nil {
+		t.Fatalf("got %v and %v", got, err)
+	}
+	write("retrained")
+	if got, err := r.stageOneOf(next); got != parcel.Unjudged || !errors.As(err, new(menu.ChangedError)) {
+		t.Errorf("got %v and %v", got, err)
+	}
+}
+
+func TestAProcessWithAnOutdatedModelIsReplaced(t *testing.T) {
+	write := newModel(t)
+	r := newRig(t, PoolConfig{Workers: 2})
+	write("retrained")
+	if got, err := r.stageOneOf(stored(t, "{algorithm: modelled, cuts: [x == 9]}")); got != parcel.Parked || err != nil {
+		t.Errorf("got %v and %v", got, err)
+	}
+}
+
+func TestControlSeesThatAModelHasChangedSinceAnEarlierMenu(t *testing.T) {
+	write := newModel(t)
+	first := stored(t, "{algorithm: modelled, cuts: [x == 0]}")
+	write("retrained")
+	stored(t, "{algorithm: modelled, cuts: [x == 9]}")
+	if own, err := Fingerprints(t.Context(), first); err != nil || len(first.Changed(own)) != 1 {
+		t.Errorf("got %v and %v", own, err)
+	}
 }
 
 func TestTheSameExecutableWithAnotherModelIsRefused(t *testing.T) {

@@ -74,7 +74,9 @@ type Batch struct {
 	alone        bool       // the child does nothing else, and gets its full time
 	repeated     bool       // the events have been counted before
 	fatal        parcel.Set // instances that fail without running
+	unchecked    parcel.Set // algorithms whose fingerprints the children do not check
 	fingerprints bool       // the IDs name algorithms to take the fingerprints of
+	places       string     // those fingerprints' Events
 	papers       []int64    // unless empty, the number of a question about each of at most ChunkEvents events
 	reader       *worker    // unless nil, the child that is only to read the menu
 	onResult     func(i int, r *result)
@@ -194,7 +196,8 @@ func (p *Pool) Close() error {
 
 // Judge spreads the batch over idle workers, oldest batch first, and sets
 // out[i] for IDs[i]. An event that killed its child, or held it up for too long,
-// is Suspect. cpu is the time that the judged events took. It fails if Check does.
+// is Suspect. cpu is the time that the judged events took. It fails with a [menu.ChangedError]
+// before it would use an algorithm that is not the menu's.
 //
 // When ctx ends Judge returns promptly, with no error, and what was not judged
 // is Unjudged. However it returns, the batch's place in the arena may be reused.
@@ -215,12 +218,7 @@ func (p *Pool) Judge(ctx context.Context, b Batch, out []parcel.Outcome) (cpu ti
 	if initial.Reason.Final() {
 		return 0, nil
 	}
-	if err := Check(ctx, b.Menu); ctx.Err() != nil {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return p.run(ctx, b, out)
+	return p.runChecked(ctx, b, out)
 }
 
 // run gives a batch to the children, a slot at a time.

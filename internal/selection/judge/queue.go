@@ -108,7 +108,9 @@ func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 	defer q.mu.Unlock()
 	q.idle, w.dead = without(q.idle, w), true
 	if j := w.job; j != nil {
-		if !j.left {
+		if r.death == differed {
+			j.claimed, j.err = true, errDiffered
+		} else if !j.left {
 			run = j.slot.run
 			if id, blamed = j.slot.finishFor(w.number, r); !blamed && r.death != frozen {
 				j.deaths++

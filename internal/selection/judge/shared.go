@@ -33,7 +33,9 @@ type childState struct {
 	running  atomic.Int64  // the last instance to start on its current entry, or one of those below
 	// settingUp means that the running algorithm is in its Spec.New.
 	settingUp atomic.Bool
-	_         [108]byte // a cache line of its own
+	// checking means that the child is on a fingerprint's events, and not on its entry.
+	checking atomic.Bool
+	_        [104]byte // a cache line of its own
 }
 
 const (
@@ -84,6 +86,10 @@ type slot struct {
 	fatalBytes int
 	fatal      [parcel.MaxMember/8 + 1]byte // a set of instances
 
+	uncheckedBytes, placesBytes int
+	unchecked                   [parcel.MaxMember/8 + 1]byte // a set of algorithms
+	places                      [mostPlacesBytes]byte
+
 	costs   slotCosts
 	entries [slotEntries]entry
 	sets    [slotSetBytes]byte
@@ -130,7 +136,7 @@ func (s *slot) post(b *Batch) (events int) {
 	s.next.Store(0)
 	s.count, s.task, s.run, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Run, b.Boards, b.OffsetsAt
 	s.level, s.early, s.widths, s.fatalBytes = b.Setting.Level, b.Setting.Early, widthsOf(b.Menu), copy(s.fatal[:], b.fatal)
-	s.alone = b.alone
+	s.alone, s.uncheckedBytes, s.placesBytes = b.alone, copy(s.unchecked[:], b.unchecked), copy(s.places[:], b.places)
 	var version [len(s.version)]byte
 	if copy(version[:], b.Menu.Version); version != s.version {
 		s.version, s.textBytes = version, copy(s.text[:], b.Menu.Text)

@@ -40,6 +40,7 @@ const (
 	setAside       // at a lower limit
 	frozen         // stopped from outside, so its event is not to blame
 	killed         // from outside, or for want of memory
+	differed       // from the menu's fingerprint, so its event is not to blame
 )
 
 // stall measures how long a child has been in one algorithm.
@@ -129,7 +130,7 @@ func (p *Pool) watch() {
 func (p *Pool) look(a assignment) (ran bool) {
 	pid, state := a.process.Pid, &p.shared.states[a.number]
 	// These are read before the progress word, so that time is never charged to what began after it was spent.
-	running, settingUp, cpu := state.running.Load(), state.settingUp.Load(), cpuOf(pid)
+	running, settingUp, checking, cpu := state.running.Load(), state.settingUp.Load(), state.checking.Load(), cpuOf(pid)
 	ran = a.stall.look(state.progress.Load(), cpu, func() processState { return stateOf(pid) })
 	algorithm := ""
 	if m := a.batch.Menu; running >= 0 && len(m.Algorithms) > 0 { // it may still show the last batch's
@@ -144,7 +145,7 @@ func (p *Pool) look(a assignment) (ran bool) {
 			}
 		}
 	case running == readingMenu: // reading a menu always ends, and a new child would have to do it again
-	case settingUp && a.stall.used < SetUpLimit:
+	case settingUp && a.stall.used < SetUpLimit, checking && a.stall.used < CPULimit:
 	case a.stall.used >= CPULimit:
 		p.limits.noteHang(algorithm)
 		a.kill(hung)

@@ -100,6 +100,10 @@ func (p *Pool) serve(w *worker) {
 	}
 	p.config.Metrics.Counter("judge_deaths").Add(1)
 	r := result{reason: parcel.Suspect, death: w.deathBy(exit), culprit: int32(max(p.shared.states[w.number].running.Load(), noAlgorithm))}
+	if p.shared.states[w.number].checking.Load() && (r.death == crashed || r.death == hung) {
+		r.death = differed
+		forgetFingerprints()
+	}
 	if run, id, blamed := p.queue.died(w, r); blamed && r.death != frozen && !p.config.Quiet {
 		slog.Warn("an event killed or held up its judging process", "run", run, "id", id, "exit", exit)
 	}

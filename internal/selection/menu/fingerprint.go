@@ -1,6 +1,7 @@
 package menu
 
 import (
+	"bytes"
 	"cmp"
 	_ "embed"
 	"encoding/binary"
@@ -54,6 +55,42 @@ func columnsFingerprint(spec *trigger.Spec) (key, value string) {
 	return spec.Name + " columns", strings.Join(spec.Columns, " ")
 }
 
+// Fingerprint is what an algorithm gives on the fixed events and its examples.
+type Fingerprint struct {
+	Hash string
+	// Events is empty if Hash covers them all. If some killed or hung the process, it has the places of the others.
+	Events string
+}
+
+// FingerprintIn finds an algorithm's fingerprint in a map like a menu's Fingerprints.
+func FingerprintIn(fingerprints map[string]string, algorithm string) Fingerprint {
+	return Fingerprint{fingerprints[algorithm], fingerprints[algorithm+" events"]}
+}
+
+// AddTo is the reverse of FingerprintIn.
+func (f Fingerprint) AddTo(fingerprints map[string]string, algorithm string) {
+	if fingerprints[algorithm] = f.Hash; f.Events != "" {
+		fingerprints[algorithm+" events"] = f.Events
+	}
+}
+
+// Binding reports whether the fingerprint says anything of the algorithm's rows.
+func (f Fingerprint) Binding() bool { return f.Hash != "" && f.Hash != FatalFingerprint }
+
+// Basis is all in the menu on which an algorithm's fingerprint depends: its version and constants, and those of the
+// algorithms that it needs.
+func (m *Menu) Basis(algorithm int) xxh3.Uint128 {
+	var text []byte
+	for _, i := range m.withNeeds(m.Algorithms[algorithm].Name) {
+		spec := &m.Algorithms[i]
+		text = fmt.Appendf(text, "%s %d\n", spec.Name, spec.Version)
+		for _, name := range slices.Sorted(maps.Keys(spec.Calibration)) {
+			text = fmt.Appendf(text, "%s = %v\n", name, m.Calibration[name])
+		}
+	}
+	return xxh3.Hash128(text)
+}
+
 // FatalFingerprint is the fingerprint of an algorithm that killed or hung its process on every event tried. It
 // says nothing about the algorithm's rows. Earlier releases also gave it for one such event, or a set-up of over 2 s.
 const FatalFingerprint = "fatal"
@@ -76,7 +113,7 @@ type ChangedError struct {
 
 func (e ChangedError) Error() string {
 	return fmt.Sprintf("version %d of algorithm %s gives other rows in this program than when menu %s was stored; "+
-		"put it back as it was, and register the change as a new version", e.Version, e.Algorithm, e.Menu)
+		"put it and any model file back as they were on control then, and register the change as a new version", e.Version, e.Algorithm, e.Menu)
 }
 
 // Changed lists the algorithms whose stored fingerprints differ from the given ones. It leaves out an algorithm that
@@ -110,7 +147,7 @@ const (
 )
 
 func parseFixedEvents() (events []event.Event) {
-	for rest := fixedEvents; len(rest) > 0; {
+	for rest := bytes.Clone(fixedEvents); len(rest) > 0; {
 		end := 4 + binary.LittleEndian.Uint32(rest)
 		e, _ := event.Parse(rest[4:end], 1, uint64(len(events)), FixedBoards)
 		events, rest = append(events, e), rest[end:]
@@ -129,39 +166,46 @@ func (ts *tables) examples(algorithm int) []event.Event {
 // the events on which it fails. The hash ignores how much work the algorithm does, so an algorithm may be made faster.
 // The algorithm runs in this process, and may kill or hang it.
 func (ts *tables) Fingerprint(algorithm int) uint64 {
-	return ts.hashRows(algorithm, append(parseFixedEvents(), ts.examples(algorithm)...))
-}
-
-// FingerprintOn is Fingerprint for just one of those events, if there are so many.
-func (ts *tables) FingerprintOn(algorithm, place int) (hash uint64, exists bool) {
-	events := parseFixedEvents()
-	if place >= len(events) {
-		events = append(events, ts.examples(algorithm)...)
-	}
-	if place >= len(events) {
-		return 0, false
-	}
-	return ts.hashRows(algorithm, events[place:place+1]), true
-}
-
-func (ts *tables) hashRows(algorithm int, events []event.Event) uint64 {
-	var own tables
 	var text []byte
-	for _, e := range events {
-		if own.menu == nil || own.boards != len(e.Offsets) {
-			own = newTables(ts.menu, len(e.Offsets))
-			own.Supervisor = ts.Supervisor
-		}
-		own.Load(&e)
-		if t := own.stages[0].tables[algorithm]; own.fill(t) {
-			for _, value := range t.Values {
-				// Hash the number's text and not its bits, because a NaN has different bits on different processors.
-				text = append(strconv.AppendFloat(text, value, 'x', -1, 64), ' ')
-			}
-		} else {
-			text = append(text, "failed"...)
-		}
-		text = append(text, '\n')
+	var own tables
+	for _, e := range append(parseFixedEvents(), ts.examples(algorithm)...) {
+		text = ts.appendRows(text, &own, algorithm, &e)
 	}
 	return xxh3.Hash(text)
+}
+
+// FingerprintOn is Fingerprint for just some of those events, given as in [Fingerprint.Events]. It fails if there are not so many.
+func (ts *tables) FingerprintOn(algorithm int, places string) (hash uint64, exist bool) {
+	var text []byte
+	var own tables
+	events := parseFixedEvents()
+	for word := range strings.FieldsSeq(places) {
+		place, err := strconv.Atoi(word)
+		if place >= FixedEvents && len(events) == FixedEvents {
+			events = append(events, ts.examples(algorithm)...)
+		}
+		if err != nil || place < 0 || place >= len(events) {
+			return 0, false
+		}
+		text = fmt.Appendf(text, "%d %x\n", place, xxh3.Hash(ts.appendRows(nil, &own, algorithm, &events[place])))
+	}
+	return xxh3.Hash(text), true
+}
+
+// appendRows runs an algorithm on an event, in tables that judge no real events.
+func (ts *tables) appendRows(text []byte, own *tables, algorithm int, e *event.Event) []byte {
+	if own.menu == nil || own.boards != len(e.Offsets) {
+		*own = newTables(ts.menu, len(e.Offsets))
+		own.Supervisor = ts.Supervisor
+	}
+	own.Load(e)
+	t := own.stages[0].tables[algorithm]
+	if !own.fill(t) {
+		return append(text, "failed\n"...)
+	}
+	for _, value := range t.Values {
+		// Hash the number's text and not its bits, because a NaN has different bits on different processors.
+		text = append(strconv.AppendFloat(text, value, 'x', -1, 64), ' ')
+	}
+	return append(text, '\n')
 }

@@ -1,0 +1,51 @@
+package control
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/program"
+)
+
+func TestTheFarmGetsTheTimeThatASlowCheckTakes(t *testing.T) {
+	sc := scenario.Default()
+	sc.Cluster = scenario.Cluster{Readout: 1, Farm: 1, Store: 3, Control: 1, Racks: 3}
+	s := sitefile.Local(sc, t.TempDir()).Site
+	const ownCheck = 8 * time.Second
+	for answerAfter, want := range map[time.Duration]error{10 * time.Second: api.ErrConflict, time.Hour: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			began, node := time.Now(), s.Of(site.Farm)[0]
+			l := &leader{roster: newRoster(len(s.Nodes), began), commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp()}
+			l.term.Ledger = must(ledger.Open(ledger.Config{Nodes: s.Nodes, NewID: "id"}, nil, began))
+			call := func() {
+				answers := api.MenuAnswers{Node: node.Name(), Program: program.ID()}
+				if time.Since(began) >= answerAfter {
+					answers.Refusals = map[string]string{"v": "other rows"}
+				}
+				l.roster.hear(api.Heartbeat{Node: node, Program: program.ID()}, time.Now())
+				l.algorithms.farm.hear(answers)
+			}
+			call()
+			go func() {
+				for pace.Sleep(t.Context(), time.Second) {
+					call()
+				}
+			}()
+			err := l.askFarm(t.Context(), "v", ownCheck)
+			for errors.Is(err, api.ErrNotReady) {
+				err = l.askFarm(t.Context(), "v", ownCheck)
+			}
+			if !errors.Is(err, want) || time.Since(began) > 2*ownCheck+api.MenuWait {
+				t.Errorf("after %v, with a refusal due in %v, the answer is %v", time.Since(began), answerAfter, err)
+			}
+		})
+	}
+}
