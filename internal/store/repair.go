@@ -79,6 +79,9 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 		return s.strip(ctx, order)
 	}
 	id, intact := order.Segment, false
+	if order.Inherited {
+		s.files.Inherit(id)
+	}
 	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
 		if err := r.Verify(); err != nil {
 			return err

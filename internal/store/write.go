@@ -35,8 +35,9 @@ func (c *session) append(request storewire.Request) error {
 	if err != nil {
 		return c.refuse(err)
 	}
+	fences := c.syncState.Fences()
 	if err = c.reply(storewire.OK, 0); err == nil {
-		a := appender{session: c, open: open, life: request.Life, idleFrom: c.Clock.Now()}
+		a := appender{session: c, open: open, life: request.Life, fences: fences, idleFrom: c.Clock.Now()}
 		err = c.refuse(a.run())
 	}
 	if _, err := open.Seal(); err != nil && !errors.Is(err, segfiles.ErrEmpty) {
@@ -52,6 +53,7 @@ type appender struct {
 	life   time.Duration // from the first byte
 	endsAt time.Time     // zero until that has come
 	graced bool
+	fences uint64 // how many the store had had when the writer was told of the segment
 
 	acked    int64
 	syncedAt time.Time // when the last sync began
@@ -94,8 +96,12 @@ func (a *appender) run() error {
 
 // take accounts for n new bytes, and returns an error if the segment must end.
 func (a *appender) take(now time.Time, n int) error {
-	if a.endsAt.IsZero() && a.syncState.Retired() { // a retired store may already have told the ledger that it is empty
-		return storewire.Ended
+	if a.endsAt.IsZero() {
+		a.open.Announce() // so a round that begins after the check waits for the segment
+		// A retired store may already have told the ledger that it is empty, and a fenced one that it has offered all.
+		if a.syncState.Retired() || a.syncState.Fences() != a.fences {
+			return storewire.Ended
+		}
 	}
 	if a.open.Taken() == a.acked {
 		a.dirtyAt = now

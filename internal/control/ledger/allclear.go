@@ -18,7 +18,7 @@ import (
 // hold, and then waits for those offers to get their second copies.
 type sweep struct {
 	// from is when the sweep begins, or zero if there is no sweep. The delay lets a parcel whose first copy was on the
-	// lost store reach its second store.
+	// lost store reach its second store. One that comes later still is refused there (api.StoreOrders.Fence).
 	from    time.Time
 	asked   uint64 // serial at which the stores were asked to offer all
 	offered uint64 // serial at which they had finished doing so
@@ -73,6 +73,9 @@ func (ac *allClear) beginSweep() {
 		ac.sweep = sweep{from: ac.now.Add(placement.MaxPatience)}
 	}
 }
+
+// fences reports whether a round counts towards the sweep.
+func (s sweep) fences(round uint64) bool { return s.asked != 0 && round > s.asked }
 
 // noteRisk withdraws the all-clear, because a store may have lost copies.
 func (ac *allClear) noteRisk(st *store) {
@@ -206,7 +209,7 @@ func (ac *allClear) noteEmptied() {
 		needless := ac.fills.allClaimed() && !st.Keeps && (len(ac.segments.gone) == 0 || ac.members.unused(st))
 		drained := !st.live && needless || st.live && st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried
 		swept := ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index)
-		if drained && !ac.claims.deletions.keepsOn(st) && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
+		if drained && !ac.claims.deletions.needs(st) && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
 			st.Emptied = true
 			ac.members.save(st.member)
 		}

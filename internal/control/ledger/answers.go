@@ -117,6 +117,13 @@ func (an *answers) Mirrored(needed uint64, now time.Time) (give, wait bool) {
 	return needed <= an.commits.safe().Seq, an.commits.Stale == "" && !an.commits.stalled(now)
 }
 
+// HeldUp says that the leader itself could not serve the stores for a while, which is no sign that their mirrors have stalled.
+func (an *answers) HeldUp(d time.Duration, now time.Time) {
+	if an.commits.moved = an.commits.moved.Add(d); an.commits.moved.After(now) {
+		an.commits.moved = now
+	}
+}
+
 // Stale says why the ledger must be recovered, or is empty.
 func (an *answers) Stale() string { return an.commits.Stale }
 

@@ -246,8 +246,9 @@ func (cl *claims) makeWay(won byBlock) {
 func (cl *claims) dismiss(s *seg, o *offer) {
 	holders := s.holders()
 	needed := func(p api.Part) bool {
-		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Run, p.Block)) || cl.forestalled(o, p, holders)
+		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Run, p.Block))
 	}
+	forGood := func(p api.Part) bool { return cl.hidden(o, p) || cl.forestalled(o, p, holders) }
 	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
 	}
@@ -255,7 +256,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
 	}
 	switch {
-	case cl.deletions.forGood[s.id] || slices.ContainsFunc(o.parts, func(p api.Part) bool { return cl.hidden(o, p) }):
+	case cl.deletions.forGood[s.id] || slices.ContainsFunc(o.parts, forGood):
 		cl.deletions.keepForGood(s.id, holders...)
 		cl.segments.forget(s)
 	case slices.ContainsFunc(o.parts, needed):

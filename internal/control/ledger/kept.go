@@ -23,12 +23,9 @@ const firstReviewWithin = 500 * time.Millisecond
 type keptSegment struct {
 	needed  func() bool // the reason for keeping it still holds
 	holders []*store    // the stores that have it; empty if the segment has a record, which names them
-}
 
-func (k *keptSegment) addHolder(st *store) {
-	if !slices.Contains(k.holders, st) {
-		k.holders = append(k.holders, st)
-	}
+	offeredIn map[*store]uint64 // the session in which a holder has offered it since it was kept
+	refuser   *store            // the store that last failed to copy it
 }
 
 // keep leaves a segment on its stores for as long as it is needed.
@@ -61,7 +58,7 @@ func (s *seg) holders() (stores []*store) {
 // keepAWhile is keep with no word in the history. It reports whether the segment was not kept already.
 func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*store) (isNew bool) {
 	if isNew = dl.kept[id] == nil; isNew {
-		dl.kept[id] = &keptSegment{needed: needed, holders: holders}
+		dl.kept[id] = &keptSegment{needed: needed, holders: holders, offeredIn: map[*store]uint64{}}
 		if sooner := dl.now.Add(firstReviewWithin - reviewKeptEvery); sooner.Before(dl.keptReviewed) {
 			dl.keptReviewed = sooner
 		}
@@ -69,7 +66,7 @@ func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*st
 	return isNew
 }
 
-// keepsOn reports whether a store holds a kept segment that has no record, and that repair therefore cannot move.
+// keepsOn reports whether a store holds a kept segment that has no record.
 func (dl *deletions) keepsOn(st *store) bool {
 	for _, k := range dl.kept {
 		if slices.Contains(k.holders, st) {

@@ -119,6 +119,7 @@ type repairs struct {
 	later     timers[*seg]
 	underBeam bool
 	spreadAt  time.Time // when manifests were last spread
+	movedAt   time.Time // when kept segments were last moved
 }
 
 // step orders copies and deletions, for the most endangered segments first.
@@ -149,6 +150,7 @@ func (rp *repairs) step() {
 	rp.tasks.reorder()
 	rp.recheckGone()
 	rp.spreadManifests()
+	rp.moveKept()
 }
 
 // recheckGone has each store that holds a damaged copy of a destroyed segment read it again, after each of its
@@ -273,6 +275,9 @@ func (rp *repairs) trim(s *seg) {
 }
 
 func (rp *repairs) takeCopyFailure(st *store, failure api.CopyFailure) {
+	if k := rp.deletions.kept[failure.Segment]; st.endKeptCopy(failure.Segment) && k != nil {
+		k.refuser = st
+	}
 	s := rp.segments.byID[failure.Segment]
 	if s == nil || s.copier != st {
 		return

@@ -274,7 +274,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 				}
 			}
 		default:
-			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, beside: order.Beside}
+			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, beside: order.Beside, inherited: order.Inherited}
 			return
 		}
 	}

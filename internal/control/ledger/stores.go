@@ -63,6 +63,8 @@ type session struct {
 	toDelete map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
 	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
 	copying  []*seg
+	// keptCopies is the orders to copy kept segments (keptmove.go).
+	keptCopies []api.CopyOrder
 
 	doomedBytes int64 // of the buffer segments in toDelete
 }

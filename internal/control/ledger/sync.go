@@ -175,11 +175,12 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 }
 
 func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
+	st.endKeptCopy(o.Segment)
 	s := sy.segments.known(st, o.Segment)
 	switch {
 	case s != nil:
 	case sy.deletions.kept[o.Segment] != nil:
-		sy.deletions.kept[o.Segment].addHolder(st)
+		sy.deletions.kept[o.Segment].takeOffer(st)
 		return true
 	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
 		return false // the store will offer it again
@@ -269,6 +270,9 @@ func (sy *storeSync) finishInventory(st *store) {
 func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 	s := sy.segments.known(st, id)
 	delete(st.unknown, id)
+	if k := sy.deletions.kept[id]; k != nil {
+		delete(k.offeredIn, st)
+	}
 	switch {
 	case s != nil && s.offer == nil:
 		sy.segments.setCopy(s, st, true)
@@ -300,8 +304,13 @@ func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
 	sy.filing.orderDraft(st, reply)
 	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
-		reply.Copy = append(reply.Copy, api.CopyOrder{Segment: s.id, From: s.otherHolders(st), Unblocks: s.offer != nil, Beside: s.copyBeside})
+		order := api.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside}
+		if o := s.offer; o != nil { // the next leader may hear of it only from this copy
+			order.Unblocks, order.Inherited = true, o.inherited || o.broughtBack
+		}
+		reply.Copy = append(reply.Copy, order)
 	}
+	reply.Copy = append(reply.Copy, st.keptCopies...)
 	sy.freeing.orderReplacements(st, reply)
 	if !st.inventoried {
 		reply.Inventory = st.inventory
@@ -313,7 +322,7 @@ func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
 		st.round, st.asked = sy.next(), sy.now
 	}
 	if st.offered != st.round {
-		reply.Round = st.round
+		reply.Round, reply.Fence = st.round, sy.allClear.sweep.fences(st.round)
 	}
 	if st.Scrubbed < sy.head.Scrub {
 		reply.Scrub = sy.head.Scrub

@@ -29,6 +29,8 @@ type Term struct {
 	Ledger *ledger.Ledger
 
 	busy, over bool
+	lastRan    time.Time     // when the owner last gave the time
+	busyFor    time.Duration // how long the commit has taken so far
 	// A call waits for the next commit, then for that one's outcome, and then for the mirrors.
 	next, committing, held []*call
 }
@@ -57,8 +59,22 @@ func Ask[Reply any](t *Term, now time.Time, wait Wait, fn func(*ledger.Ledger, t
 	return func() { c.withdrawn = true }
 }
 
+// heldUpAfter is how long a commit, or a gap between two ticks, may take before the leader counts as held up.
+const heldUpAfter = time.Second
+
+// noteTime tells the ledger of the time in which a hung disk or a pause has kept the leader from answering the stores.
+func (t *Term) noteTime(now time.Time) {
+	gap := max(now.Sub(cmp.Or(t.lastRan, now)), 0)
+	if t.lastRan = now; t.busy {
+		t.busyFor += gap
+	}
+	if gap > heldUpAfter || t.busy && t.busyFor > heldUpAfter {
+		t.Ledger.HeldUp(gap, now)
+	}
+}
+
 func (t *Term) run(c *call, now time.Time) {
-	if t.over {
+	if t.noteTime(now); t.over {
 		c.done(api.ErrNotLeader)
 	} else if c.needed, c.err = c.run(now); errors.Is(c.err, ledger.ErrAgain) {
 		t.held = append(t.held, c)
@@ -69,6 +85,7 @@ func (t *Term) run(c *call, now time.Time) {
 
 // Tick must be called every ledger.TickPeriod.
 func (t *Term) Tick(now time.Time) {
+	t.noteTime(now)
 	t.Ledger.Tick(now)
 	t.release(now)
 }
@@ -80,7 +97,7 @@ func (t *Term) CommitDue() bool {
 
 // BeginCommit returns all that has changed. It must be stored atomically, and only if no other leader has begun.
 func (t *Term) BeginCommit() (batch ledger.Batch) {
-	t.busy, t.committing, t.next = true, t.next, nil
+	t.busy, t.busyFor, t.committing, t.next = true, 0, t.next, nil
 	batch.Puts, batch.Deletes = t.Ledger.Changes()
 	return batch
 }
@@ -88,7 +105,7 @@ func (t *Term) BeginCommit() (batch ledger.Batch) {
 // EndCommit is called with the outcome of the commit. The term ends if the commit is in doubt, or if a recovery has
 // produced records to replace the stored ones. The next term, on this member or another, opens those records.
 func (t *Term) EndCommit(now time.Time, stored bool) (recovered map[string][]byte) {
-	if stored {
+	if t.noteTime(now); stored {
 		t.held, t.committing = append(t.held, t.committing...), nil
 		t.release(now)
 		recovered = t.Ledger.Recovered()

@@ -91,9 +91,7 @@ func TestAnAnswerIsMadeAfreshOnceTheMirrorsStallUnlessItIsWithdrawn(t *testing.T
 		t.Fatalf("with no mirror, the call is %+v", kept)
 	}
 	withdrawn.withdraw()
-	later := start.Add(time.Minute)
-	term.Tick(later)
-	if term.commitAll(later); kept.runs != 2 || !errors.Is(kept.err, api.ErrNotReady) || withdrawn.runs != 1 {
+	if term.commitAll(term.pass(start, time.Minute)); kept.runs != 2 || !errors.Is(kept.err, api.ErrNotReady) || withdrawn.runs != 1 {
 		t.Errorf("the calls are %+v and %+v", kept, withdrawn)
 	}
 }

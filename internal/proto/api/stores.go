@@ -195,6 +195,9 @@ type StoreOrders struct {
 	Inventory uint64 `json:"inventory,omitempty"` // asked after a start, a silence or a change of leader
 	Round     uint64 `json:"round,omitempty"`     // see StoreSync.Offered
 	Scrub     uint64 `json:"scrub,omitempty"`     // see StoreSync.Scrubbed
+	// Fence comes with a Round. A segment that a writer has begun, and that is still empty when the round begins, then
+	// takes nothing. Its other copy may have been acknowledged, and lost since.
+	Fence bool `json:"fence,omitempty"`
 }
 
 // CopyOrder tells a store to come to hold an intact copy, which is then
@@ -208,6 +211,8 @@ type CopyOrder struct {
 	Unblocks bool `json:"unblocks,omitempty"`
 	// Beside means that the copy is to take Room.BesideBytes, and none of the buffer's room.
 	Beside bool `json:"beside,omitempty"`
+	// Inherited means that the segment may have come back with a disk, and that the copy is to be offered so too.
+	Inherited bool `json:"inherited,omitempty"`
 	// StripAs asks instead for a new archive of this name, with the same verdicts and no events.
 	StripAs uint64 `json:"strip_as,omitempty"`
 }

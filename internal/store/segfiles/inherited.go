@@ -9,6 +9,13 @@ func (s *Files) Inherited(id segment.ID) bool {
 	return id.Kind == segment.Buffer && s.inherited[id.Name]
 }
 
+// Inherit makes the copy of a buffer segment that is about to be made count as inherited, as its original does.
+func (s *Files) Inherit(id segment.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inherited[id.Name] = true
+}
+
 // inheritAs passes that on to the name under which the parcels are salvaged.
 func (s *Files) inheritAs(old, name uint64) {
 	s.mu.Lock()

@@ -144,12 +144,19 @@ func (d *OpenSegment) fail(err error) error {
 // Space is where the writer's next bytes go. When it is empty, Flush or Sync.
 func (d *OpenSegment) Space() []byte { return d.buffer[d.filled:d.staging] }
 
+// Announce tells the Observer that a Live segment may hold parcels from now on. Its first byte does so too.
+func (d *OpenSegment) Announce() {
+	if d.purpose == Live && !d.opened {
+		d.opened = true
+		d.files.Observer.Opened(d.path)
+	}
+}
+
 // Advance takes n bytes that were put in Space. After ErrFull or
 // segment.ErrDamaged the parcels before the refused record can be synced and sealed.
 func (d *OpenSegment) Advance(n int) error {
-	if n > 0 && d.purpose == Live && !d.opened {
-		d.opened = true
-		d.files.Observer.Opened(d.path)
+	if n > 0 {
+		d.Announce()
 	}
 	d.filled += n
 	fed, err := d.builder.Feed(d.buffer[d.ready:d.filled])

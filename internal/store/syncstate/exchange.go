@@ -177,6 +177,9 @@ func (a *State) begin(orders api.StoreOrders) {
 	}
 	if n := orders.Round; n != 0 && n != a.round.number {
 		a.round = round{number: n, finished: a.round.finished, open: maps.Clone(a.open)}
+		if orders.Fence {
+			a.fences++
+		}
 	}
 	if orders.Scrub != 0 {
 		a.scrub = orders.Scrub

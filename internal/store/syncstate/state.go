@@ -44,8 +44,9 @@ type State struct {
 	// are.
 	active  map[segment.ID]*entry
 	open    map[string]bool
-	retired bool // the store is retired, and so takes no writes
-	news    bool // there is something to say that no request has carried
+	fences  uint64 // how many rounds have begun with a fence
+	retired bool   // the store is retired, and so takes no writes
+	news    bool   // there is something to say that no request has carried
 
 	losses, lossesTold uint64 // how many open segments have lost parcels, and how many of those the ledger knows of
 
@@ -141,6 +142,13 @@ func (a *State) Retired() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.retired
+}
+
+// Fences counts the rounds that have begun with api.StoreOrders.Fence.
+func (a *State) Fences() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.fences
 }
 
 // Opened notes a file that may hold acknowledged parcels and is not yet sealed.
