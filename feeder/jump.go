@@ -28,6 +28,17 @@ func (r *Run) reachedID() uint64 {
 	return r.nextID
 }
 
+// reachedNs is the lowest beam time that the next event may have. The newest mark counts only once something has followed
+// it. Until then its time may be the wrong one, and the events that precede it are simply covered by a later mark.
+func (r *Run) reachedNs() int64 { return max(r.eventNs, r.borneNs) }
+
+// follow notes that an event or mark has come with this time.
+func (r *Run) follow(beamNs int64) {
+	if beamNs >= r.newest.ns {
+		r.borneNs = max(r.borneNs, r.newest.ns)
+	}
+}
+
 func (r *Run) leaps(beamNs int64) bool {
 	return beamNs-leapNs > max(r.eventNs, r.newest.ns) && beamNs-leapNs > r.Now()
 }
@@ -76,14 +87,30 @@ func (r *Run) doubt(id uint64, beamNs int64, payloads [][]byte) {
 	}
 }
 
-// settle writes the doubted event if the given ID and time follow it, and otherwise leaves it out.
+// dispute keeps the doubted event for one call more if only the time of the next goes back, since either time may be wrong.
+func (r *Run) dispute(id uint64, beamNs int64) {
+	if d := &r.doubted; d.waiting && id > d.id && beamNs < d.beamNs {
+		r.decide(&r.disputed, id, beamNs, d.beamNs)
+		r.disputed, r.doubted = r.doubted, r.disputed
+	}
+}
+
+// settle writes the events that wait, if the given ID and time follow them, and otherwise leaves them out.
 func (r *Run) settle(id uint64, beamNs int64) {
-	d := &r.doubted
+	if !r.doubted.waiting {
+		return
+	}
+	r.decide(&r.disputed, id, beamNs, r.doubted.beamNs)
+	r.decide(&r.doubted, id, beamNs, r.doubted.beamNs)
+}
+
+// decide settles one event. Packets and marks take it to be at placeNs, and its fragments have its own time.
+func (r *Run) decide(d *doubted, id uint64, beamNs, placeNs int64) {
 	if !d.waiting {
 		return
 	}
 	if d.waiting, d.steady = false, false; id > d.id && beamNs >= d.beamNs {
-		r.event(d.id, d.beamNs, d.payloads)
+		r.event(d.id, placeNs, d.beamNs, d.payloads)
 	} else {
 		slog.Warn("left out an event whose ID or beam time jumped ahead", "id", d.id, "beam_ns", d.beamNs)
 	}

@@ -44,8 +44,10 @@ type Run struct {
 	unmarked []packet // since the last mark
 	nextID   uint64   // after the newest event or mark
 	eventNs  int64    // of the newest event
+	borneNs  int64    // of the newest mark that something has followed
 	dropped  uint64
 	doubted  doubted
+	disputed doubted   // the event before that, if its time is the later
 	held     *mark     // or nil
 	leap     ids.Range // the IDs that the newest mark passed over
 	staged   struct {  // the events that Event has yet to put into a packet
@@ -114,7 +116,11 @@ func (r *Run) write(serving context.Context, take func(context.Context, *Run) er
 	}
 	r.release(math.MaxInt64)
 	r.settle(math.MaxUint64, math.MaxInt64)
-	err = r.Mark(max(r.newest.ns, r.eventNs+1), r.nextID)
+	endNs := max(r.newest.ns, r.eventNs+1)
+	if endNs == r.newest.ns && r.nextID != r.newest.id { // that mark was too late
+		endNs++
+	}
+	err = r.Mark(endNs, r.nextID)
 	r.feeder.update(func() { r.written = true })
 	return err
 }
@@ -144,24 +150,27 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 // Event marks every few milliseconds and at each block's boundary. Call Mark when no event has come for as long.
 // After an error the event is left out, and the run can go on. An event that is too large is no error:
 // the readout makes it dead time, and raises an alarm that names the limit. An event is
-// written only if the next event or mark follows it, and is otherwise left out with a line in the log.
+// written only if the next event or mark follows it, and is otherwise left out with a line in the log. If only the next event's
+// time goes back, the call after that decides.
 func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
-	if r.release(beamNs); len(payloads) == r.feeder.Boards && beamNs >= r.newest.ns {
+	if r.release(beamNs); len(payloads) == r.feeder.Boards && beamNs >= r.reachedNs() {
 		r.retract(id)
 	}
 	switch {
 	case len(payloads) != r.feeder.Boards:
 		return fmt.Errorf("feeder: event %d has %d payloads, for %d boards", id, len(payloads), r.feeder.Boards)
-	case id < r.reachedID() || beamNs < max(r.eventNs, r.newest.ns, 0):
-		return fmt.Errorf("feeder: event %d at %d ns goes back: the run has reached ID %d and %d ns", id, beamNs, r.reachedID(), max(r.eventNs, r.newest.ns, 0))
+	case id < r.reachedID() || beamNs < r.reachedNs():
+		return fmt.Errorf("feeder: event %d at %d ns goes back: the run has reached ID %d and %d ns", id, beamNs, r.reachedID(), r.reachedNs())
 	}
+	r.follow(beamNs)
+	r.dispute(id, beamNs)
 	r.settle(id, beamNs)
 	r.doubt(id, beamNs, payloads)
 	return nil
 }
 
-// event writes an event that goes back neither in ID nor in time.
-func (r *Run) event(id uint64, beamNs int64, payloads [][]byte) {
+// event writes an event that goes back neither in ID nor in time. Its fragments have the time statedNs.
+func (r *Run) event(id uint64, beamNs, statedNs int64, payloads [][]byte) {
 	bytes := 0
 	for _, payload := range payloads {
 		if payload != nil {
@@ -184,7 +193,7 @@ func (r *Run) event(id uint64, beamNs int64, payloads [][]byte) {
 	}
 	for i, payload := range payloads {
 		if payload != nil {
-			s.data = event.AppendFragment(s.data, uint16(r.feeder.FirstBoard+i), r.Number, id, beamNs, payload)
+			s.data = event.AppendFragment(s.data, uint16(r.feeder.FirstBoard+i), r.Number, id, statedNs, payload)
 		}
 	}
 	s.Count, s.LastNs, s.ends = s.Count+1, beamNs, append(s.ends, uint32(len(s.data)))
@@ -246,7 +255,8 @@ func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r
 // covers it. Any block that has begun since the last mark is taken to begin at nextID. So a program that joins
 // a run late, and knows where the earlier blocks began, should first mark their boundaries.
 // A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead
-// of the clock, and is no boundary's, is written only if the next follows it. One that precedes the newest event is passed over.
+// of the clock, and is no boundary's, is written only if the next follows it. One that precedes the newest event is passed over,
+// and so is one that precedes only a mark which nothing has followed. Events that precede such a mark are still written.
 func (r *Run) Mark(beamNs int64, nextID uint64) error {
 	if r.release(beamNs); beamNs > r.newest.ns {
 		r.retract(nextID)
@@ -256,10 +266,12 @@ func (r *Run) Mark(beamNs int64, nextID uint64) error {
 		eventNs = r.doubted.beamNs
 	}
 	switch {
-	case beamNs <= r.eventNs || beamNs == eventNs || beamNs < r.newest.ns || nextID < r.reachedID() || beamNs == r.newest.ns && nextID != r.newest.id:
+	case beamNs <= r.eventNs || beamNs == eventNs || beamNs < r.borneNs || nextID < r.reachedID() || beamNs == r.newest.ns && nextID != r.newest.id:
 		return fmt.Errorf("feeder: the mark (%d ns, ID %d) goes back: the run has reached ID %d, with an event at %d ns and a mark at %d ns", beamNs, nextID, r.reachedID(), eventNs, r.newest.ns)
-	case beamNs < eventNs: // the next event shows which of the two is wrong
+	case beamNs < eventNs || beamNs < r.newest.ns: // what comes next shows which of the two is wrong
 		return nil
+	case beamNs > r.newest.ns:
+		r.follow(beamNs)
 	}
 	if r.settle(nextID, beamNs-1); r.premature(beamNs) {
 		r.held = &mark{beamNs, nextID}

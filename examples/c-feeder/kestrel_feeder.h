@@ -60,6 +60,7 @@ struct kestrel_run {
   // The rest is the header's own.
   int64_t began; // start on the monotonic clock, so that a step of the wall clock does not move the beam
   int64_t event_ns, sent_ns;
+  int64_t borne_ns; // of the newest mark that something has followed. A newer one may be too late, so events may precede it.
   uint64_t marked_id, next_id, blocks, next_block, *boundaries;
   uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
   int64_t held_ns;             // unless 0, a mark whose time jumped ahead waits for the next event or mark
@@ -67,6 +68,9 @@ struct kestrel_run {
   bool welcomed;
   uint8_t ended; // as in a status
 };
+
+// An event that waits. It is steady if neither its ID nor its time jumps.
+struct kestrel_doubted { bool waiting, steady; int64_t start, beam_ns; uint64_t id; struct iovec *payloads; };
 
 struct kestrel_feeder {
   uint16_t first_board, boards;
@@ -82,8 +86,9 @@ struct kestrel_feeder {
   struct kestrel_packet staged;
   uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
   char *data;
-  // The newest event waits here for the next event or mark, which shows whether it is right. It is steady if neither its ID nor its time jumps.
-  struct { bool waiting, steady; int64_t start, beam_ns; uint64_t id; struct iovec *payloads; } doubted;
+  // The newest event waits here for the next event or mark, which shows whether it is right.
+  // If only the next event's time goes back, either may be wrong, so it is disputed and waits for one call more.
+  struct kestrel_doubted doubted, disputed;
 };
 
 static inline void kestrel_check(bool good, const char *what) {
@@ -112,7 +117,8 @@ static inline struct kestrel_feeder *kestrel_open(void) {
   struct kestrel_feeder *f = calloc(1, sizeof *f);
   kestrel_check(f && (f->data = malloc(KESTREL_MAX_EVENT_BYTES)), "memory");
   f->first_board = kestrel_setting("KESTREL_FIRST_BOARD"), f->boards = kestrel_setting("KESTREL_BOARDS");
-  kestrel_check((f->doubted.payloads = malloc(f->boards * sizeof *f->doubted.payloads + KESTREL_MAX_EVENT_BYTES)) != NULL, "memory");
+  size_t room = f->boards * sizeof(struct iovec) + KESTREL_MAX_EVENT_BYTES;
+  kestrel_check((f->doubted.payloads = malloc(room)) && (f->disputed.payloads = malloc(room)), "memory");
   f->patience_s = 10, f->run_patience_s = 1860, f->link = -1, f->seen = kestrel_clock(CLOCK_MONOTONIC);
   uint64_t size = kestrel_setting("KESTREL_RING_BYTES") / 8 * 8;
   f->file = memfd_create("ring", MFD_CLOEXEC);
@@ -186,7 +192,8 @@ static inline size_t kestrel_bytes(const struct kestrel_feeder *f, const struct 
   return bytes;
 }
 
-static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
+// kestrel_write_event gives the fragments the time stated_ns. Packets and marks go by beam_ns.
+static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, int64_t stated_ns, const struct iovec *payloads) {
   size_t bytes = kestrel_bytes(f, payloads);
   bool due = beam_ns >= (int64_t)r->blocks * r->block_ns || beam_ns >= r->marked_ns + KESTREL_MARK_NS;
   if (due && kestrel_mark_follows(r, beam_ns, id)) kestrel_write_mark(f, r, beam_ns, id);
@@ -202,7 +209,7 @@ static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_
     if (!payloads[b].iov_base) continue;
     uint32_t length = 32 + (payloads[b].iov_len + 7) / 8 * 8;
     struct { uint8_t magic, version; uint16_t board; uint32_t length; } head = {0x4B, 1, f->first_board + b, length};
-    struct { uint64_t id, beam_ns; uint32_t run, crc; } tail = {id, beam_ns, r->number, 0};
+    struct { uint64_t id, beam_ns; uint32_t run, crc; } tail = {id, stated_ns, r->number, 0};
     char *fragment = f->data + f->staged_bytes;
     memset(mempcpy(mempcpy(fragment, &head, 8), payloads[b].iov_base, payloads[b].iov_len), 0, -payloads[b].iov_len % 8);
     memcpy(fragment + length - 24, &tail, 20);
@@ -215,12 +222,25 @@ static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_
   return true;
 }
 
-// kestrel_settle writes the doubted event if the given ID and time follow it, and otherwise leaves it out.
+static inline bool kestrel_waits(const struct kestrel_doubted *d, const struct kestrel_run *r) { return d->waiting && d->start == r->start; }
+
+// kestrel_decide writes an event that waits if the given ID and time follow it, and otherwise leaves it out.
+static inline void kestrel_decide(struct kestrel_feeder *f, struct kestrel_run *r, struct kestrel_doubted *d, uint64_t id, int64_t beam_ns) {
+  if (!kestrel_waits(d, r)) return;
+  if (id > d->id && beam_ns >= d->beam_ns) kestrel_write_event(f, r, d->id, f->doubted.beam_ns, d->beam_ns, d->payloads);
+  else fprintf(stderr, "event %ju is left out: its ID or time jumped ahead\n", (uintmax_t)d->id);
+  d->waiting = d->steady = false;
+}
+
 static inline void kestrel_settle(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns) {
-  if (!f->doubted.waiting || f->doubted.start != r->start) return;
-  if (id > f->doubted.id && beam_ns >= f->doubted.beam_ns) kestrel_write_event(f, r, f->doubted.id, f->doubted.beam_ns, f->doubted.payloads);
-  else fprintf(stderr, "event %ju is left out: its ID or time jumped ahead\n", (uintmax_t)f->doubted.id);
-  f->doubted.waiting = f->doubted.steady = false;
+  if (kestrel_waits(&f->doubted, r)) kestrel_decide(f, r, &f->disputed, id, beam_ns), kestrel_decide(f, r, &f->doubted, id, beam_ns);
+}
+
+static inline void kestrel_dispute(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns) {
+  if (!kestrel_waits(&f->doubted, r) || id <= f->doubted.id || beam_ns >= f->doubted.beam_ns) return;
+  kestrel_decide(f, r, &f->disputed, id, beam_ns);
+  struct iovec *room = f->disputed.payloads;
+  f->disputed = f->doubted, f->doubted = (struct kestrel_doubted){.payloads = room};
 }
 
 // kestrel_steady reports whether a steady event of this run is waiting. Its ID is taken, and only a later event can show it wrong.
@@ -260,13 +280,16 @@ static inline void kestrel_release(struct kestrel_feeder *f, struct kestrel_run 
 // kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
 // mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
 // A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead of
-// the clock, and is neither a boundary's nor the run's end, is written only if the next follows it. One that precedes the newest event is passed over.
+// the clock, and is neither a boundary's nor the run's end, is written only if the next follows it. One that precedes the newest event is passed over,
+// and so is one that precedes only a mark which nothing has followed. Events that precede such a mark are still written.
 static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
   kestrel_release(f, r, beam_ns);
   bool steady = kestrel_steady(f, r);
   if (beam_ns > r->marked_ns && !steady) kestrel_retract(r, next_id);
-  if (!kestrel_mark_follows(r, beam_ns, next_id) || (steady && (next_id == r->next_id || beam_ns == f->doubted.beam_ns))) return false;
-  if (steady && beam_ns < f->doubted.beam_ns && beam_ns != r->length_ns) return true; // the next event shows which of the two is wrong
+  bool behind = beam_ns < r->marked_ns && beam_ns >= r->borne_ns && beam_ns > r->event_ns && next_id >= r->next_id;
+  if (!(behind || kestrel_mark_follows(r, beam_ns, next_id)) || (steady && (next_id == r->next_id || beam_ns == f->doubted.beam_ns))) return false;
+  if (behind || (steady && beam_ns < f->doubted.beam_ns && beam_ns != r->length_ns)) return true; // what comes next shows which of the two is wrong
+  if (beam_ns > r->marked_ns && r->marked_ns > 0) r->borne_ns = r->marked_ns;
   kestrel_settle(f, r, next_id, beam_ns - 1);
   bool ahead = beam_ns < (int64_t)r->blocks * r->block_ns && beam_ns > r->event_ns + 1 && beam_ns > r->marked_ns && beam_ns > kestrel_now(r);
   if (!(ahead || kestrel_leaps(r, beam_ns)) || beam_ns % r->block_ns == 0 || beam_ns == r->length_ns) return kestrel_mark_over(f, r, beam_ns, next_id), true;
@@ -278,13 +301,16 @@ static inline bool kestrel_mark(struct kestrel_feeder *f, struct kestrel_run *r,
 // kestrel_event writes one collision: a payload for each board, in order. One with a NULL base is a board that has sent nothing.
 // It marks every few milliseconds and at each block's boundary; call kestrel_mark when no event has come for as long.
 // It returns false, and says why on standard error, if it leaves the event out, or the event is too large and so dead time. The run can go on.
-// An event is written only if the next event or mark follows it.
+// An event is written only if the next event or mark follows it. If only the next event's time goes back, the call after that decides.
 static inline bool kestrel_event(struct kestrel_feeder *f, struct kestrel_run *r, uint64_t id, int64_t beam_ns, const struct iovec *payloads) {
   kestrel_release(f, r, beam_ns);
-  if (beam_ns >= r->marked_ns && !kestrel_steady(f, r)) kestrel_retract(r, id);
-  if (id < r->next_id + kestrel_steady(f, r) || beam_ns < 0 || beam_ns < r->event_ns || beam_ns < r->marked_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
+  if (beam_ns >= r->borne_ns && beam_ns >= r->event_ns && !kestrel_steady(f, r)) kestrel_retract(r, id);
+  if (id < r->next_id + kestrel_steady(f, r) || beam_ns < r->event_ns || beam_ns < r->borne_ns) return fprintf(stderr, "event %ju goes back in ID or time\n", (uintmax_t)id), false;
+  if (beam_ns >= r->marked_ns && r->marked_ns > 0) r->borne_ns = r->marked_ns;
+  bool too_large = kestrel_bytes(f, payloads) > KESTREL_MAX_EVENT_BYTES;
+  if (!too_large) kestrel_dispute(f, r, id, beam_ns);
   kestrel_settle(f, r, id, beam_ns);
-  if (kestrel_bytes(f, payloads) > KESTREL_MAX_EVENT_BYTES) return kestrel_write_event(f, r, id, beam_ns, payloads);
+  if (too_large) return kestrel_write_event(f, r, id, beam_ns, beam_ns, payloads);
   struct iovec *copies = f->doubted.payloads;
   char *to = (char *)(copies + f->boards);
   for (int b = 0; b < f->boards; b++) {

@@ -49,6 +49,21 @@ int main(int argc, char **argv) {
     written = written && kestrel_mark(f, r, 3 | 1 << 25, 9) && kestrel_event(f, r, 9, 3, &payload);
     return !written || !kestrel_mark(f, r, 4, 10) || r->marked_id != 10;
   }
+  if (argc > 1 && strcmp(argv[1], "early") == 0) { // event 9 was at 30 ns, and event 12 is the one that is too late
+    int64_t times[] = {10, 20, 15, 40, 50, 90, 70, 80};
+    bool written = kestrel_mark(f, r, 0, 7);
+    for (int i = 0; i < 8; i++) written &= kestrel_event(f, r, 7 + i, times[i], &(struct iovec){"payload", 8});
+    written &= kestrel_mark(f, r, 81, 15);
+    struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
+    int64_t *eighth = (int64_t *)((char *)(packet + 1) + 6 * 4 + 2 * 40 - 16);
+    return !written || packet->first != 7 || packet->events != 5 || *eighth != 20;
+  }
+  if (argc > 1 && strcmp(argv[1], "behind") == 0) { // a mark is 34 ms too late, and still behind the clock
+    struct iovec payload = {"payload", 8};
+    bool written = kestrel_mark(f, r, 0, 7) && kestrel_event(f, r, 7, 1, &payload) && kestrel_mark(f, r, 2 | 1 << 25, 8) && kestrel_event(f, r, 8, 3, &payload);
+    written = written && kestrel_mark(f, r, 4, 9) && kestrel_event(f, r, 9, 5, &payload) && !kestrel_event(f, r, 10, 2, &payload);
+    return !written || !kestrel_mark(f, r, 1 << 26, 10) || r->event_ns != 5 || r->marked_id != 10;
+  }
   if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
     f->run_count = 0;
     kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});
