@@ -43,6 +43,7 @@ type Run struct {
 	position uint64   // after the newest packet
 	unmarked []packet // since the last mark
 	nextID   uint64   // after the newest event or mark
+	takenID  uint64   // the ID at TakenNs
 	eventNs  int64    // of the newest event
 	borneNs  int64    // of the newest mark that something has followed
 	dropped  uint64
@@ -97,7 +98,7 @@ func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *
 	now := time.Now() // Start gets its monotonic reading, so that a step of the clock does not move the beam
 	r := &Run{
 		Number: w.Run, Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
-		feeder: f, startUnixNs: w.StartUnixNs, order: f.admitted, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
+		feeder: f, startUnixNs: w.StartUnixNs, takenID: status.TakenID, order: f.admitted, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
 	}
 	f.admitted++
 	r.live, r.stop = context.WithCancel(context.Background())
@@ -252,8 +253,8 @@ func (p *Packet) Lay(ends []uint32) (data []byte) { return p.head.Lay(p.message,
 func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r.Block) }
 
 // Mark says that every event before a beam time has been written, and that the next will have nextID. Nothing is built until a mark
-// covers it. Any block that has begun since the last mark is taken to begin at nextID. So a program that joins
-// a run late, and knows where the earlier blocks began, should first mark their boundaries.
+// covers it. Any block that has begun since the last mark is taken to begin at nextID, or just before it if IDs have been lost
+// meanwhile, so that each such block has one. A program that joins a run late, and knows where the earlier blocks began, should first mark their boundaries.
 // A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead
 // of the clock, and is no boundary's, is written only if the next follows it. One that precedes the newest event is passed over,
 // and so is one that precedes only a mark which nothing has followed. Events that precede such a mark are still written.
@@ -290,14 +291,25 @@ func (r *Run) markOver(beamNs int64, nextID uint64) {
 	r.mark(beamNs, nextID)
 }
 
+// lostBefore counts the IDs that an outage has cost, given the next. Nobody knows in which blocks they fell, and a block that
+// got none would look sound. One ID alone is rather an event that was left out.
+func (r *Run) lostBefore(nextID uint64) uint64 {
+	if from := max(r.nextID, r.takenID); nextID > from+1 && (r.newest.ns >= 0 || r.TakenNs > 0) {
+		return nextID - from
+	}
+	return 0
+}
+
 func (r *Run) mark(beamNs int64, nextID uint64) {
 	r.flush()
+	lost := r.lostBefore(nextID)
 	r.nextID = nextID
 	f := r.feeder
 	f.ring.Publish(r.position)
 	f.update(func() {
 		for r.newest = (mark{beamNs, nextID}); r.nextBoundaryNs() <= beamNs; {
-			r.boundaries = append(r.boundaries, nextID)
+			begun := (beamNs - r.nextBoundaryNs() + int64(r.Block) - 1) / int64(r.Block) // the blocks from this one on that have beam time before the mark
+			r.boundaries = append(r.boundaries, nextID-min(uint64(begun), lost))
 		}
 		for _, p := range r.unmarked {
 			p.mark = r.newest

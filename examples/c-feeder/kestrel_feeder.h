@@ -61,7 +61,7 @@ struct kestrel_run {
   int64_t began; // start on the monotonic clock, so that a step of the wall clock does not move the beam
   int64_t event_ns, sent_ns;
   int64_t borne_ns; // of the newest mark that something has followed. A newer one may be too late, so events may precede it.
-  uint64_t marked_id, next_id, blocks, next_block, *boundaries;
+  uint64_t taken_id, marked_id, next_id, blocks, next_block, *boundaries;
   uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
   int64_t held_ns;             // unless 0, a mark whose time jumped ahead waits for the next event or mark
   uint64_t held_id;
@@ -180,8 +180,13 @@ static inline bool kestrel_mark_follows(const struct kestrel_run *r, int64_t bea
 
 static inline void kestrel_write_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
   kestrel_flush(f, r);
-  for (; (int64_t)r->blocks * r->block_ns <= beam_ns; r->boundaries[r->blocks++] = next_id)
+  // A block that got none of the IDs which an outage has cost would look sound. One ID alone is rather an event that was left out.
+  uint64_t from = r->next_id > r->taken_id ? r->next_id : r->taken_id, lost = next_id > from + 1 && (r->marked_ns >= 0 || r->taken_ns > 0) ? next_id - from : 0;
+  while ((int64_t)r->blocks * r->block_ns <= beam_ns) {
     if (r->blocks % 4096 == 0) kestrel_check((r->boundaries = realloc(r->boundaries, (r->blocks + 4096) * sizeof *r->boundaries)) != NULL, "memory");
+    uint64_t begun = (beam_ns - r->blocks * r->block_ns + r->block_ns - 1) / r->block_ns; // the blocks from this one on that have beam time before the mark
+    r->boundaries[r->blocks++] = next_id - (begun < lost ? begun : lost);
+  }
   r->marked_ns = beam_ns, r->marked_id = r->next_id = next_id;
   kestrel_send_marks(f);
 }
@@ -278,7 +283,8 @@ static inline void kestrel_release(struct kestrel_feeder *f, struct kestrel_run 
 }
 
 // kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
-// mark covers it. Any block that has begun since the last mark is taken to begin at next_id. It returns false for a mark that goes back.
+// mark covers it. Any block that has begun since the last mark is taken to begin at next_id, or just before it if IDs
+// have been lost meanwhile, so that each such block has one. It returns false for a mark that goes back.
 // A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead of
 // the clock, and is neither a boundary's nor the run's end, is written only if the next follows it. One that precedes the newest event is passed over,
 // and so is one that precedes only a mark which nothing has followed. Events that precede such a mark are still written.
@@ -348,7 +354,7 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
   if (r == f->runs + (f->run_count = kept)) {
     kestrel_check(++f->run_count <= KESTREL_MAX_RUNS, "too many runs");
     *r = (struct kestrel_run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .taken_ns = w->status.taken_ns,
-                              .began = began, .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
+                              .taken_id = w->status.taken_id, .began = began, .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
   }
   r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }

@@ -64,6 +64,11 @@ int main(int argc, char **argv) {
     written = written && kestrel_mark(f, r, 4, 9) && kestrel_event(f, r, 9, 5, &payload) && !kestrel_event(f, r, 10, 2, &payload);
     return !written || !kestrel_mark(f, r, 1 << 26, 10) || r->event_ns != 5 || r->marked_id != 10;
   }
+  if (argc > 1 && strcmp(argv[1], "outage") == 0) { // an earlier process had reached ID 104 in block 1
+    f->run_count = 0;
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 10, .status = {.next_block = 2, .taken_ns = 12, .taken_id = 104}});
+    return !kestrel_mark(f, r, 45, 115) || r->boundaries[2] != 112 || r->boundaries[3] != 113 || r->boundaries[4] != 114;
+  }
   if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
     f->run_count = 0;
     kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});

@@ -1,0 +1,39 @@
+package feeder
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/harness/boardtest"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// An earlier process had reached ID 104 at 12 ms, and this one joins at 45 ms.
+func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
+	for first, want := range map[uint64][]uint64{115: {112, 113, 114}, 106: {104, 104, 105}, 104: {104, 104, 104}} {
+		synctest.Test(t, func(t *testing.T) {
+			readout := &boardtest.Readout{TB: t}
+			go func() {
+				_ = Serve(t.Context(), Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(ctx context.Context, run *Run) error {
+					if err := run.Mark(45*ms, first); err != nil {
+						t.Error(err)
+					}
+					<-ctx.Done()
+					return nil
+				})
+			}()
+			readout.Welcome(api.Run{Number: 3, Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond}, board.Status{NextBlock: 2, TakenNs: 12 * ms, TakenID: 104})
+			var got []uint64
+			for _, m := range readout.Got().Marks {
+				got = append(got, m.NextID)
+			}
+			if !slices.Equal(got, append(want, first)) {
+				t.Errorf("the marks have the IDs %v, want %v and %d", got, want, first)
+			}
+		})
+	}
+}
