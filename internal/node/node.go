@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/durable"
+	"valmont.example/kestrel/internal/util/logout"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -160,9 +161,9 @@ func checkDescriptors(s *site.Site, n site.Node, limit uint64) error {
 
 func newLogger(setting string) *slog.Logger {
 	if setting == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+		return slog.New(slog.NewJSONHandler(logout.Stderr, nil))
 	}
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(setting)) // anything else leaves it at info
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	return slog.New(slog.NewTextHandler(logout.Stderr, &slog.HandlerOptions{Level: level}))
 }

@@ -23,6 +23,7 @@ import (
 
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/logout"
 )
 
 const (
@@ -101,6 +102,6 @@ func (m *Member) serverConfig() (config.ServerConfig, error) {
 func newEtcdLog() *zap.Logger {
 	encoding := zap.NewProductionEncoderConfig()
 	encoding.TimeKey, encoding.EncodeTime = "time", zapcore.RFC3339TimeEncoder
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.Lock(os.Stderr), zap.ErrorLevel)
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.AddSync(logout.Stderr), zap.ErrorLevel)
 	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 1, 0)).Named("etcd")
 }
