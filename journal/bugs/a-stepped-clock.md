@@ -39,8 +39,18 @@ A new leader also holds `menu switch`, `run next` and masks until a report has b
 
 **Cost.** One more write of the state file for each fill. The key is optional, and an older file is read as before.
 
-**Still open.** If every readout's machine reboots as well, its own clocks are gone, and a step looks just like feeders that lag by as much (`TestAStopLandsAtItsRequestIfAllRebootAfterAStepOfTheClock`).
-A control leader that ran throughout still has the old time, but the dispatcher takes none from it. After a power cut nobody has it.
+## When all readouts reboot
+
+**Found by** the same developer. The kernel's clock is gone after a boot, so a stop was late by the step again.
+
+**Fix.** A readout also saves how far its wall clock has been set since the fill began, and takes that off after a boot. Such a dating outranks none, since the clock may have been set once more, so the marks decide between it and the dispatcher's.
+
+**Test.** `TestAStopLandsAtItsRequestIfAllRebootAfterTheyHaveSeenAStep`.
+
+**Cost.** One write of the state file for each step. The key is optional.
+
+**Still open.** A clock that is set while all readouts are down leaves no trace on any disk. The step is then the same as a longer outage with feeders that lag by as much, and a stop that went by the marks would cut off those feeders' events (`TestAStopLandsAtItsRequestIfAllRebootAfterAStepOfTheClock`).
+Nor do the marks settle a step of under 2 s, or one back while the feeders lag. A control leader that ran throughout still has the old time, but the dispatcher takes none from it.
 
 ## Feeders
 
