@@ -17,4 +17,4 @@ After a disaster an operator verified the copy by transferring again. That exite
 
 **Cost.** A transfer that resumes lists the run's blocks once more.
 
-**Not covered.** With no manifest, a file is not found if the ledger names another archive for its block, as after a salvage. The same holds for the blocks that a recovery has lost, if the manifest is also missing or no longer parses. The files stay in the folder.
+**Not covered** by this fix were [files that no manifest lists](a-transfer-ignored-unlisted-files.md).

@@ -196,3 +196,14 @@ func (b *bucket) Size(ctx context.Context, name string) (int64, error) {
 	info, err := b.client.StatObject(ctx, b.name, b.key(name), uncached())
 	return info.Size, b.explain(name, err)
 }
+
+func (b *bucket) List(ctx context.Context) (names []string, _ error) {
+	prefix := strings.TrimPrefix(b.key("")+"/", "/")
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, b.explain("", object.Err)
+		}
+		names = append(names, strings.TrimPrefix(object.Key, prefix))
+	}
+	return names, ctx.Err() // the library ends the list without an error then
+}

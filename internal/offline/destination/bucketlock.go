@@ -175,3 +175,10 @@ func (w *bucketWriter) Put(ctx context.Context, name string, content func(io.Wri
 	}
 	return w.put(ctx, name, content, options)
 }
+
+func (w *bucketWriter) Remove(ctx context.Context, name string) error {
+	if err := w.Held(ctx); err != nil {
+		return err
+	}
+	return w.explain(name, w.client.RemoveObject(ctx, w.name, w.key(name), minio.RemoveObjectOptions{}))
+}

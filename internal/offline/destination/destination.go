@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"strings"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/util/disk"
@@ -28,6 +29,8 @@ type Destination interface {
 	// ReadAt fills p from a file.
 	ReadAt(ctx context.Context, name string, p []byte, offset int64) error
 	Size(ctx context.Context, name string) (int64, error)
+	// List returns the names in the folder.
+	List(ctx context.Context) ([]string, error)
 	// CheckKeeps fails with ErrUnfit if these files must not become the only copy of anything:
 	// the storage is set to delete them, or reading them back proves nothing.
 	CheckKeeps(ctx context.Context, names ...string) error
@@ -38,6 +41,8 @@ type Writer interface {
 	// Put makes or replaces a file in one step, and returns once that is durable. It fails
 	// if Held does. It may call content more than once, which must write the same bytes each time.
 	Put(ctx context.Context, name string, content func(io.Writer) error) error
+	// Remove deletes a file, if it exists. It fails if Held does.
+	Remove(ctx context.Context, name string) error
 	// Held fails with ErrBusy if the lock has been removed or taken over.
 	Held(ctx context.Context) error
 	// Unlock cannot fail: the lock of a process that has ended is taken over.
@@ -82,6 +87,13 @@ func Open(location string, below ...string) (Destination, error) {
 
 // FileName is the name under which a segment is kept.
 func FileName(id segment.ID) string { return id.String() + ".seg" }
+
+// SegmentOf is the inverse of FileName.
+func SegmentOf(name string) (_ segment.ID, ok bool) {
+	text, ok := strings.CutSuffix(name, ".seg")
+	id, err := segment.ParseID(text)
+	return id, ok && err == nil
+}
 
 // Segment returns a reader of a segment that is kept in d.
 func Segment(ctx context.Context, d Destination, id segment.ID) *segment.Reader {

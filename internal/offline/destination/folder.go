@@ -134,3 +134,12 @@ func (f Folder) Size(_ context.Context, name string) (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// List is as in Destination.
+func (f Folder) List(context.Context) (names []string, _ error) {
+	entries, err := os.ReadDir(string(f))
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return names, err
+}

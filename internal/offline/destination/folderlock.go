@@ -119,3 +119,13 @@ func (w *folderWriter) Put(ctx context.Context, name string, content func(io.Wri
 	}
 	return durable.SyncDir(string(w.Folder))
 }
+
+func (w *folderWriter) Remove(ctx context.Context, name string) error {
+	if err := w.Held(ctx); err != nil {
+		return err
+	}
+	if err := os.Remove(w.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(string(w.Folder))
+}

@@ -40,11 +40,9 @@ func (t *transfer) onlyCopy(b api.Block) bool {
 // place makes sure that a closed block's file is at the destination, and has been read back from there.
 func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error) {
 	o.block, o.Entry = b, entryOf(b)
-	if last := t.lastListed(b.Block); last.outlives(b) {
-		if err := t.verify(ctx, last); !spoiled(err) {
-			o.Entry, o.Resumed = last, true
-			return o, err
-		}
+	if last, err := t.lastCopy(ctx, b); err != nil || last.File != "" {
+		o.Entry, o.Resumed = last, true
+		return o, err
 	}
 	if b.Archive == nil {
 		return o, nil
@@ -73,10 +71,8 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 	case t.onlyCopy(b):
 		return o, fmt.Errorf("%w, and %w", errLost, err)
 	case destroyed(b):
-		if o.Entry, o.Resumed, err = t.findUnlisted(ctx, b); !o.Resumed {
-			o.Entry, o.Destroyed = entryOf(b), true
-		}
-		return o, err
+		o.Entry, o.Destroyed = entryOf(b), true
+		return o, nil
 	default:
 		if o.SHA256, err = t.copy(ctx, b, source); err == nil {
 			err = t.verify(ctx, o.Entry)

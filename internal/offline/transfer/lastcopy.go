@@ -3,9 +3,8 @@ package transfer
 // After a disaster a folder can have more than the stores or the ledger. A transfer never lists less in its place.
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -22,65 +21,168 @@ func destroyed(b api.Block) bool {
 	return b.Archive != nil && b.Freed == nil && (len(b.Archive.Stores) == 0 || b.Gone.Covers(b.Range()) && b.Counts.DeadTime < b.Range().Len())
 }
 
-// outlives reports whether the entry's file has what the site has lost of the block since it was copied.
+// siteFile is the name of the file that has a block's events as the site has them, if any.
+func siteFile(b api.Block) string {
+	if b.Archive == nil {
+		return ""
+	}
+	return destination.FileName(archive.EventSource(b, *b.Archive).Segment)
+}
+
+// outlives reports whether the entry alone shows that its file has what the site has lost of the block since.
 func (e Entry) outlives(b api.Block) bool {
 	if e.File == "" {
 		return false
-	} else if b.Archive != nil && e.File == destination.FileName(archive.EventSource(b, *b.Archive).Segment) {
+	} else if e.File == siteFile(b) {
 		return destroyed(b)
 	}
 	return e.State == api.Complete && b.State != api.Complete || e.Saved > b.Counts.Saved
 }
 
-// checkLedgerKnows fails if a sound manifest lists results for which the ledger has no block.
-func (t *transfer) checkLedgerKnows(ctx context.Context, m Manifest) error {
-	unknown := map[uint64]Entry{}
-	for _, e := range m.Blocks {
-		if e.File != "" && (e.State == api.Complete || e.Saved > 0) {
-			unknown[e.Block] = e
+// lastCopy returns the entry of an intact file that has more of a block than the site. It is zero if there is none.
+func (t *transfer) lastCopy(ctx context.Context, b api.Block) (e Entry, err error) {
+	last, rival := t.lastListed(b.Block), siteFile(b)
+	if last.outlives(b) {
+		if err := t.verify(ctx, last); err == nil {
+			e, rival = last, last.File
+		} else if !spoiled(err) {
+			return e, err
+		} else {
+			t.noteLoss(b.Block)
 		}
 	}
-	if len(unknown) == 0 {
-		return nil
+	if e.File == "" && destroyed(b) {
+		rival = ""
 	}
-	// The run may have grown while this transfer waited for the lock.
-	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: math.MaxUint64}}, func(b api.Block) error {
-		if e := unknown[b.Block]; e.State != api.Complete || e.First == b.First && e.End == b.End {
-			delete(unknown, b.Block)
-		}
-		return nil
-	})
-	if err != nil || len(unknown) == 0 {
-		return err
+	others := t.filesBut(b.Block, rival)
+	if len(others) == 0 || b.State == api.Complete {
+		return e, nil
 	}
-	var blocks ids.Set
-	for block := range unknown {
-		blocks.Add(ids.One(block))
+	var least contents
+	if e.File != "" {
+		least, err = t.readFile(ctx, e.File, t.readContents)
+	} else {
+		least, err = t.siteContents(ctx, b)
 	}
-	return fmt.Errorf("%s has blocks %s of run %d, which the ledger has lost, so it is left as it is; read it with --from, and choose another destination for what the site has",
-		t.to.URL(), archive.RangesText(blocks), t.run.Number)
+	if err != nil && !spoiled(err) { // a freed file that has gone holds nothing
+		return e, err
+	} else if err != nil {
+		least = contents{}
+	}
+	fuller, err := t.fullest(ctx, others, least)
+	if fuller.File == last.File && fuller.SHA256 == last.SHA256 && fuller.File != "" {
+		fuller = last // it may have the ledger's record
+	}
+	return cmp.Or(fuller, e), err
 }
 
-// findUnlisted returns an entry for the file of a destroyed block, if the folder has it intact. Its manifest may be lost.
-func (t *transfer) findUnlisted(ctx context.Context, b api.Block) (e Entry, found bool, _ error) {
-	id := b.Archive.Segment
-	e, hash := entryOf(b), sha256.New()
-	e.File, e.Bytes, e.Record = destination.FileName(id), id.Bytes, nil // the ledger's record has every ID as gone
-	if err := checkSize(ctx, t.to, e.File, e.Bytes); spoiled(err) {
-		return e, false, nil
-	} else if err != nil {
-		return e, false, err
+// fullest returns the entry of the intact file that has all of least and the most besides, and keeps its menus.
+// The entry is zero if none has more.
+func (t *transfer) fullest(ctx context.Context, names []string, least contents) (found Entry, _ error) {
+	for _, name := range names {
+		c, err := t.readFile(ctx, name, t.readContents)
+		if err == nil && c.covers(least) && !least.covers(c) {
+			if c.Entry, err = t.intactEntry(ctx, c); err == nil {
+				least, found = c, c.Entry
+				err = t.keepMenus(ctx, c.menus)
+			}
+		}
+		if err != nil && !spoiled(err) {
+			return Entry{}, err
+		}
 	}
-	if _, err := destination.Segment(ctx, t.to, id).WriteTo(hash); errors.Is(err, destination.ErrUnanswered) {
-		return e, false, err
-	} else if err != nil {
-		return e, false, ctx.Err()
+	return found, nil
+}
+
+// keepMenus adds menus to the next manifest, as far as the ledger still has them.
+func (t *transfer) keepMenus(ctx context.Context, versions []string) error {
+	for _, version := range versions {
+		if stored, err := t.Reader.Ledger.Menu(ctx, version); err == nil {
+			t.tell(func() { t.menus[version] = string(stored.Text) })
+		} else if !errors.Is(err, api.ErrNotFound) {
+			return err
+		}
 	}
-	if e.SHA256 = hex.EncodeToString(hash.Sum(nil)); b.Counts.DeadTime == 0 {
-		e.State = api.Complete
+	return nil
+}
+
+var errApart = errors.New("choose another destination for what the site has")
+
+// checkHasSites fails if the file that is listed in place of a block's archive lacks something of that.
+func (t *transfer) checkHasSites(ctx context.Context, b api.Block) error {
+	e := t.listed(b.Block)
+	if e.File == "" || e.State == api.Complete {
+		return nil
 	}
-	if err := t.verify(ctx, e); !spoiled(err) {
-		return e, true, err
+	theirs, err := t.siteContents(ctx, b)
+	if err != nil {
+		return err
 	}
-	return e, false, nil
+	listed, err := t.readFile(ctx, e.File, t.readContents)
+	if err != nil || listed.covers(theirs) {
+		return err
+	}
+	return fmt.Errorf("%s and the site each have results of block %d that the other lacks, so its file is left as it is; %w", t.to.URL(), b.Block, errApart)
+}
+
+// lostByLedger returns the blocks of those entries for which the ledger has none.
+func (t *transfer) lostByLedger(ctx context.Context, entries []Entry) (lost ids.Set, _ error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	known := map[uint64]ids.Range{}
+	// The run may have grown while this transfer waited for the lock.
+	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: math.MaxUint64}}, func(b api.Block) error {
+		known[b.Block] = b.Range()
+		return nil
+	})
+	for _, e := range entries {
+		if cut, exists := known[e.Block]; !exists || e.State == api.Complete && cut != (ids.Range{First: e.First, End: e.End}) {
+			lost.Add(ids.One(e.Block))
+		}
+	}
+	return lost, err
+}
+
+// checkLedgerKnows fails if the folder has results for which the ledger has no block. If the folder has no manifest,
+// it first gets one that lists its files, so that they can be read.
+func (t *transfer) checkLedgerKnows(ctx context.Context, earlier Manifest, damage error) error {
+	if damage != nil {
+		earlier.Blocks = nil
+	}
+	results, err := t.survey(ctx, earlier.Blocks)
+	if err != nil {
+		return err
+	}
+	lost, err := t.lostByLedger(ctx, results)
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	found := fmt.Sprintf("%s has blocks %s of run %d, which the ledger has lost", t.to.URL(), archive.RangesText(lost), t.run.Number)
+	unlisted := lost.Clone()
+	for _, e := range earlier.Blocks {
+		unlisted.Remove(ids.One(e.Block))
+	}
+	switch {
+	case damage != nil:
+		return notMended(damage, found)
+	case earlier.Format == "":
+		return cmp.Or(t.listFiles(ctx), fmt.Errorf("%s. It had no manifest, and now has one of its files; read it with --from, and %w", found, errApart))
+	case len(unlisted) > 0:
+		return fmt.Errorf("%s, and its manifest lacks blocks %s. Move the manifest away and run this again, which lists the files; %w", found, archive.RangesText(unlisted), errApart)
+	}
+	return fmt.Errorf("%s, so it is left as it is; read it with --from, and %w", found, errApart)
+}
+
+// listFiles writes a manifest from the folder's files alone. It is not complete, since nothing says where the run ended.
+func (t *transfer) listFiles(ctx context.Context) error {
+	for block, names := range t.files {
+		e, err := t.fullest(ctx, names, contents{})
+		if err != nil {
+			return err
+		} else if e.File != "" {
+			t.entries[block], t.run.Blocks, t.run.IDs.End = e, max(t.run.Blocks, block+1), max(t.run.IDs.End, e.End)
+		}
+	}
+	return t.writeManifest(ctx, t.manifest())
 }

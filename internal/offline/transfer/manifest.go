@@ -84,7 +84,9 @@ func checksumOf(text []byte, value string) string {
 // With errAltered, the manifest is returned as it is.
 func readManifest(ctx context.Context, from destination.Destination) (Manifest, error) {
 	var text bytes.Buffer
-	if err := from.ReadBack(ctx, destination.ManifestName, &text); err != nil {
+	if err := from.ReadBack(ctx, destination.ManifestName, &text); unreadable(err) {
+		return Manifest{}, fmt.Errorf("%s in %s %w: %w", destination.ManifestName, from.URL(), errGarbled, err)
+	} else if err != nil {
 		return Manifest{}, err
 	}
 	var m sealed

@@ -1,6 +1,6 @@
 package transfer
 
-// The manifest is all that says what a file holds once the stores have lost its block. So a damaged one, which a person
+// Once the site has lost a block, only the manifest has its record and perhaps its menus. So a damaged one, which a person
 // can still correct, is replaced only after every entry has been made anew from the ledger and the stores.
 
 import (
@@ -16,7 +16,7 @@ import (
 
 func notMended(damage error, why string) error {
 	return fmt.Errorf("%w, and it cannot be written afresh, since %s; restore the manifest, or correct it by hand and remove its checksum. "+
-		"If you move it away instead, only what the stores have is listed again", damage, why)
+		"If you move it away instead, the intact files are listed again", damage, why)
 }
 
 // checkMendable fails unless the ledger can vouch for every block. One that is open may be so for its salvage.
@@ -37,9 +37,6 @@ func (t *transfer) checkMendable(ctx context.Context, damage error) error {
 
 // mend places every block, and writes no manifest meanwhile.
 func (t *transfer) mend(ctx context.Context, damage error) (err error) {
-	if uint64(len(t.entries)) > t.run.Blocks { // no entry can be trusted, but their number can
-		return notMended(damage, "it has more blocks than the ledger")
-	}
 	t.Notice("%v; writing it afresh", damage)
 	clear(t.menus)
 	for done := false; !done && err == nil; {

@@ -94,8 +94,10 @@ type transfer struct {
 	cuts      map[uint64]api.BlockCut // of every block that the ledger has listed
 	entries   map[uint64]Entry
 	withdrawn map[uint64]Entry
-	putOff    ids.Set // blocks whose stores did not answer in this pass
-	awaited   ids.Set // or in any
+	files     map[uint64][]string  // that the folder has had of each block, listed or not
+	apart     map[uint64]api.Block // placed blocks whose entry does not name the site's archive
+	putOff    ids.Set              // blocks whose stores did not answer in this pass
+	awaited   ids.Set              // or in any
 	freed     ids.Set
 	menus     map[string]string
 	changed   bool      // since the manifest was last written
@@ -127,6 +129,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	t := &transfer{
 		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]api.BlockCut{},
 		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
+		files: map[uint64][]string{}, apart: map[uint64]api.Block{},
 	}
 	err := t.checkRequest(ctx)
 	if err == nil {
@@ -141,6 +144,9 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	}
 	if err == nil {
 		err = t.checkStillFreedHere(ctx)
+	}
+	if err == nil && len(t.failures) == 0 {
+		err = t.accountForFiles(ctx)
 	}
 	var failures []error
 	for _, block := range slices.Sorted(maps.Keys(t.failures))[:min(len(t.failures), maxFailures)] {
@@ -196,9 +202,11 @@ func openRun(url string, run uint32) (destination.Destination, error) {
 
 // resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
 func (t *transfer) resume(ctx context.Context) error {
-	earlier, damage, err := t.earlierManifest(ctx) // again, now that nobody else can write it
-	if err == nil && damage == nil {
-		err = t.checkLedgerKnows(ctx, earlier)
+	earlier, damage, err := t.earlierManifest(ctx)                   // again, now that nobody else can write it
+	if damage != nil && uint64(len(earlier.Blocks)) > t.run.Blocks { // no entry can be trusted, but their number can
+		err = cmp.Or(err, notMended(damage, "it has more blocks than the ledger"))
+	} else if err == nil {
+		err = t.checkLedgerKnows(ctx, earlier, damage)
 	}
 	if err != nil {
 		return err
@@ -390,6 +398,10 @@ func (t *transfer) note(o outcome) error {
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
 	delete(t.withdrawn, o.Block)
+	delete(t.apart, o.Block)
+	if t.addFile(o.Entry); o.File != siteFile(o.block) {
+		t.apart[o.Block] = o.block
+	}
 	r, block := &t.result, ids.One(o.Block)
 	r.Destroyed.Remove(block)
 	r.Kept.Remove(block)
@@ -412,7 +424,8 @@ func (t *transfer) note(o outcome) error {
 func retry(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := step()
-		lasting := errors.Is(err, errLost) || errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit)
+		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) ||
+			errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit)
 		if err == nil || lasting || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
 			return err
 		}

@@ -1,0 +1,136 @@
+package transfer
+
+// A manifest can be lost, and a block can get another archive. So a transfer goes by the files that the folder has, and
+// succeeds only if the manifest accounts for each: it is listed, or is removed since the listed one has all that it has.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// archivesBut lists the folder's archives, without those of some entries.
+func (t *transfer) archivesBut(ctx context.Context, entries []Entry) (names []string, err error) {
+	err = retry(ctx, func() error {
+		names, err = t.to.List(ctx)
+		return err
+	})
+	known := map[string]bool{}
+	for _, e := range entries {
+		known[e.File] = true
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		id, ok := destination.SegmentOf(name)
+		return !ok || id.Kind != segment.Archive || known[name]
+	}), err
+}
+
+// survey finds the block of each file, and returns entries for the files that have results. It reads the verdicts of
+// those for which the given entries do not say so.
+func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, err error) {
+	for _, e := range sound {
+		if e.File != "" && (e.State == api.Complete || e.Saved > 0) {
+			results = append(results, e)
+			t.addFile(e)
+		}
+	}
+	names, err := t.archivesBut(ctx, results)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(t.Workers)
+	for _, name := range names {
+		group.Go(func() error {
+			return retry(ctx, func() error {
+				c, err := t.readFile(ctx, name, t.readVerdicts)
+				if err == nil && c.ofRun && len(c.decided) > 0 {
+					t.tell(func() { t.addFile(c.Entry); results = append(results, c.Entry) })
+				} else if spoiled(err) { // it is copied again, or accountForFiles names it
+					return nil
+				}
+				return err
+			})
+		})
+	}
+	err = group.Wait()
+	return results, err
+}
+
+// addFile notes that the folder has an entry's file. The caller holds t.mu, or is alone.
+func (t *transfer) addFile(e Entry) {
+	if e.File != "" && !slices.Contains(t.files[e.Block], e.File) {
+		t.files[e.Block] = append(t.files[e.Block], e.File)
+	}
+}
+
+// filesBut is a block's files in the folder, without one.
+func (t *transfer) filesBut(block uint64, name string) (others []string) {
+	t.tell(func() { others = slices.Sorted(slices.Values(t.files[block])) })
+	return slices.DeleteFunc(others, func(other string) bool { return other == name })
+}
+
+// accountForFiles removes the files that the written manifest has outdated, and fails if it lacks any other.
+func (t *transfer) accountForFiles(ctx context.Context) error {
+	names, err := t.archivesBut(ctx, slices.Collect(maps.Values(t.entries)))
+	var failures []error
+	for _, name := range names {
+		if len(failures) == maxFailures {
+			break
+		} else if err := retry(ctx, func() error { return t.accountFor(ctx, name) }); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	for _, block := range slices.Sorted(maps.Keys(t.apart)) {
+		failures = append(failures, retry(ctx, func() error { return t.checkHasSites(ctx, t.apart[block]) }))
+	}
+	return errors.Join(append(failures, err)...)
+}
+
+var errUnlisted = errors.New("the manifest does not list it")
+
+func (t *transfer) accountFor(ctx context.Context, name string) error {
+	unlisted := func(why string) error {
+		return fmt.Errorf("%s in %s %s, and %w; move it out of the folder, keep it, and run this again", name, t.to.URL(), why, errUnlisted)
+	}
+	for _, b := range t.apart {
+		if siteFile(b) == name && t.result.Destroyed.Has(b.Block) {
+			t.Notice("warning: %s in %s is damaged, and is all that is left of block %d", name, t.to.URL(), b.Block)
+			return nil
+		} else if siteFile(b) == name && b.Freed != nil {
+			t.Notice("warning: %s in %s stays, since block %d was freed into it; the file that is listed has its events too", name, t.to.URL(), b.Block)
+			return nil
+		}
+	}
+	c, err := t.readFile(ctx, name, t.readContents)
+	switch {
+	case spoiled(err):
+		return unlisted("is damaged")
+	case err != nil:
+		return err
+	case !c.ofRun:
+		return unlisted("is of another run")
+	}
+	var listed contents
+	if e := t.listed(c.Block); e.File != "" {
+		if listed, err = t.readFile(ctx, e.File, t.readContents); err != nil {
+			return err
+		}
+	}
+	if !listed.covers(c) {
+		return unlisted(fmt.Sprintf("has results that the entry of block %d lacks", c.Block))
+	}
+	if err := t.writer.Remove(ctx, name); err != nil {
+		return fmt.Errorf("%s is an outdated copy of block %d, and must be removed: %w", name, c.Block, err)
+	}
+	t.Notice("removed %s, an outdated copy of block %d", name, c.Block)
+	return nil
+}

@@ -1,0 +1,144 @@
+package transfer_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+// without gives block 1 an archive that has dead time for some IDs.
+func (r rig) without(lacking ...ids.Range) {
+	b, contents := r.Block(1), archivetest.Example(r.T).Blocks[1]
+	for _, gap := range lacking {
+		contents.Replace(parcel.Verdict{Range: gap, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
+	}
+	b.State, b.Gone, b.Counts = api.Damaged, ids.Of(lacking...), contents.Sheet.Counts()
+	b.Archive = new(r.Put(r.T, segment.Archive, contents.Parcel))
+	r.Set(b)
+}
+
+func (r rig) first(reason parcel.Reason) ids.Range {
+	return archivetest.Example(r.T).Blocks[1].First(r.T, reason).Range
+}
+
+// wantOnly demands that block 1 is listed with a file, and that the folder has no archive but the listed ones.
+func (r rig) wantOnly(file string) {
+	r.Helper()
+	var listed []string
+	for _, e := range r.manifest().Blocks[:3] {
+		listed = append(listed, r.path(e.File))
+	}
+	there, _ := filepath.Glob(r.path("*.seg"))
+	if listed[1] != r.path(file) || !slices.Equal(there, slices.Sorted(slices.Values(listed))) {
+		r.Errorf("the manifest has %q and the folder %q; want %s for block 1", listed, there, file)
+	}
+}
+
+func TestAWholeFileIsListedAfterASalvageThoughItsManifestIsGone(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[1]
+	r.must(os.Remove(r.path("manifest.json")))
+	r.WriteOff(t, 1)
+	r.want(false, 2, 1, 0)
+	r.want(false, 0, 3, 0)
+	r.wantOnly(before.File)
+	r.wantReadable(1, before.Saved)
+}
+
+func TestBlocksThatTheLedgerHasLostAreListedThoughTheirManifestIsGone(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[2]
+	r.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return blocks[:1] })
+	wantKept := r.alter("\n ", "\n!")
+	r.wantRefused("the ledger has lost")
+	wantKept()
+	r.must(os.Remove(r.path("manifest.json")))
+	for range 2 {
+		r.wantRefused("blocks 1-2 of run 1, which the ledger has lost")
+		r.wantReadable(2, before.Saved)
+	}
+}
+
+func TestALastCopyThatIsPutBackIsListedAgain(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[1]
+	r.WriteOff(t, 1)
+	r.must(os.Rename(r.path(before.File), r.path("aside")))
+	r.wantRefused("lost or altered the files of blocks 1,")
+	r.must(os.Rename(r.path("aside"), r.path(before.File)))
+	r.want(false, 0, 3, 0)
+	r.wantOnly(before.File)
+	r.wantReadable(1, before.Saved)
+}
+
+func TestASalvageThatCostsNoSavedEventDoesNotReplaceAFullerFile(t *testing.T) {
+	r := newRig(t)
+	r.without(r.first(parcel.Saved))
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[1]
+	r.without(r.first(parcel.Saved), r.first(parcel.Incomplete))
+	for range 2 {
+		r.want(false, 0, 3, 0)
+		r.wantOnly(before.File)
+	}
+}
+
+func TestTheFileOfABlockThatHasOpenedAgainGoesOnceItsSuccessorIsListed(t *testing.T) {
+	r := newRig(t)
+	whole := r.WriteOff(t, 1)
+	r.want(false, 3, 0, 0)
+	r.Set(whole)
+	r.want(false, 1, 2, 0)
+	r.wantOnly(whole.Archive.Segment.String() + ".seg")
+}
+
+func TestAFileThatHasAnyResultOfItsOwnIsNeverRemoved(t *testing.T) {
+	for refusal, reasons := range map[string][2]parcel.Reason{
+		"has results that the entry of block 1 lacks": {parcel.Saved, parcel.Incomplete},
+		"each have results of block 1":                {parcel.Incomplete, parcel.Saved},
+	} {
+		t.Run(refusal, func(t *testing.T) {
+			r := newRig(t)
+			r.without(r.first(reasons[0]))
+			r.want(false, 3, 0, 0)
+			path := r.path(r.manifest().Blocks[1].File)
+			before := r.read(path)
+			r.without(r.first(reasons[1]))
+			for range 2 {
+				if r.wantRefused(refusal); !bytes.Equal(r.read(path), before) {
+					t.Error("the file has changed")
+				}
+			}
+		})
+	}
+}
+
+func TestAFileThatABlockWasFreedIntoIsNeverRemoved(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[1]
+	r.must(os.Rename(r.path(before.File), r.path("aside")))
+	r.must(os.Remove(r.path("manifest.json")))
+	r.WriteOff(t, 1)
+	b := r.Block(1)
+	b.Gone = nil // a recovered ledger does not know that there were results
+	r.Set(b)
+	r.want(true, 3, 0, 3)
+	r.must(os.Rename(r.path("aside"), r.path(before.File)))
+	r.want(false, 0, 3, 0)
+	r.wantReadable(1, before.Saved)
+	if _, err := r.Reader.Events(t.Context(), r.Block(1), ""); err != nil {
+		t.Error(err)
+	}
+}
