@@ -36,7 +36,7 @@ type intake struct {
 	taking   atomic.Pointer[[]taking] // oldest first
 	ordered  atomic.Bool              // taking has been set from the orders at least once
 	releases follower.Releases
-	lacked   lacked
+	lacked   *lacked
 	// masked holds the boards that the next run does not need. Only the heartbeats' goroutine uses it.
 	masked parcel.Set
 	// misfedSince is since when it has had a feeder on TCP while control refuses it. It is that goroutine's too.
@@ -53,7 +53,7 @@ type taking struct {
 }
 
 func newIntake(env node.Env) *intake {
-	in := &intake{Env: env, boards: feed.NewServer(feed.Config{
+	in := &intake{Env: env, lacked: loadLacked(env.Dir), boards: feed.NewServer(feed.Config{
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Dir: env.Dir, Metrics: env.Metrics,
 	})}
 	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &api.Obstacle{Cause: "its board program is being checked"}}
@@ -165,10 +165,12 @@ func (in *intake) discard(t taking, wrong *follower.WrongHead) bool {
 
 func (in *intake) open(t *taking) (err error) {
 	in.Log.Info("taking a run", "run", t.Number)
+	fill := wire.FillIDOf(&t.Run)
+	in.lacked.begin(fill)
 	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.runDir(t.Number))}, Run: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
-		OnLack: func(r ids.Range) { in.lacked.add(t.Number, r) },
+		OnLack: func(r ids.Range) { in.lacked.add(fill, r) },
 	})
 	return err
 }

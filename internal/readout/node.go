@@ -59,6 +59,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error { return r.duty.strain.Run(ctx) })
 	group.Go(func() error { r.duty.save(ctx); return nil })
+	group.Go(func() error { r.intake.lacked.keep(ctx); return nil })
 	group.Go(func() error {
 		env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, dispatcher.Amend)
 		return nil

@@ -13,8 +13,10 @@ An event may lack a whole readout only if the run names that very one. `fill` do
 
 **Cost.** An optional key in heartbeats and in a run's record. A script that took a passed audit of a stopped run for the end of its drain must look at `blocks_open`.
 
-**What is left.** As with dead time, the disks cannot show whether the readout had cause to lose those events, so the audit reports them and passes. Runs of earlier releases still need `--readout-lost`. So does one whose readout died again before control had heard of its loss.
+**What is left.** As with dead time, the disks cannot show whether the readout had cause to lose those events, so the audit reports them and passes. Runs of earlier releases still need `--readout-lost`. So does one whose readout lost its disk before control had heard of its loss.
 
 **A bug of the fix.** Readouts with old disks, asked again for a finished run's events, added themselves to its record, and `TestReadoutsWithOldDisksGiveALateRunAndChangeNoFinishedOne` failed in CI. A finished run now takes that word only if it has incomplete events for it to explain.
+
+**A restart while control is down.** The tester of the manual restarted the readout before control had heard it, and the audit found 1,828 violations (`audit_forgets_a_readouts_word.py`). The word was kept only in memory. It is now also in the file `lacked` in the readout's folder, written at most twice a second (`TestWhatAReadoutLackedOutlivesItsProcessButNotItsLedger`).
 
 **Wrong guesses.** The history's alarms would show an outage, but they are lost in a recovery, and missing if control was down. Adding the readout to `absent` would have let it excuse itself in `fill` too.
