@@ -150,15 +150,18 @@ type evidence struct {
 	node               string // that fails alone
 }
 
-// panics counts no more of one node's panics than the others have had together.
+// shared counts no more of one node's failures than the others have had together, unless no other can be asked.
+func (c count) shared(lone bool) float64 {
+	if lone {
+		return c.faded
+	}
+	return min(c.faded, 2*c.without(c.worst()))
+}
+
 func (m *Meter) panics(label string, lone bool) (e evidence) {
 	for stage, family := range api.AlgorithmPanics {
 		c, judged := m.of(telemetry.Labelled(family, label)), m.of(api.JudgedEvents[stage])
-		events := c.faded
-		if !lone {
-			events = min(events, 2*c.without(c.worst()))
-		}
-		if m.persists(c) && events >= max(leastFailures, leastShare*judged.faded) {
+		if m.persists(c) && c.shared(lone) >= max(leastFailures, leastShare*judged.faded) {
 			e.confirmed += c.faded
 		} else if node := failsAlone(c, judged); node != "" && m.persists(c) {
 			e.node, e.doubted = node, c.faded
@@ -169,6 +172,8 @@ func (m *Meter) panics(label string, lone bool) (e evidence) {
 
 // deaths estimates how many of the events that were set aside would kill or hang a process alone, on a sound node. They
 // cannot all be tried in time, so it goes by the share of the trials that were fatal, on all nodes but the worst.
+//
+// A few hangs can hold up all trials for many seconds. So until a trial has cleared an event, crashes count without one.
 func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 	version, _ := api.SplitAlgorithmLabel(label)
 	stops, fatal := m.of(telemetry.Labelled(api.AlgorithmStops, label)), m.of(telemetry.Labelled(api.AlgorithmFatal, label))
@@ -178,7 +183,11 @@ func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 	}
 	e.doubted, e.node = stops.faded, failsAlone(fatal, trials)
 	for stage, family := range api.AlgorithmCrashes { // the others may have been given all the trials
-		e.node = cmp.Or(e.node, failsAlone(m.of(telemetry.Labelled(family, label)), m.of(api.JudgedEvents[stage])))
+		crashes := m.of(telemetry.Labelled(family, label))
+		e.node = cmp.Or(e.node, failsAlone(crashes, m.of(api.JudgedEvents[stage])))
+		if cleared := trials.faded - fatal.faded; cleared < 0.5 && crashes.shared(lone) >= max(leastFailures, least) {
+			e.confirmed = crashes.faded
+		}
 	}
 	var worst string
 	if !lone {

@@ -1,0 +1,25 @@
+package failures
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/api"
+)
+
+func TestCrashesCountWhileHangsHoldUpTheTrials(t *testing.T) {
+	crashes := api.AlgorithmCrashes[0]
+	everywhere := func(r rates) [3]rates { return [3]rates{r, r, r} }
+	for name, c := range map[string]struct {
+		farm   [3]rates
+		proved int // seconds until it is confirmed; 0 for never
+	}{
+		"crashes and hangs":               {everywhere(rates{stops: 8, crashes: 4, fatal: 0.12, trials: 0.12}), 1},
+		"crashes, but never alone":        {everywhere(rates{stops: 4, crashes: 4, trials: 1}), 0},
+		"is slow, and crashes only twice": {everywhere(rates{stops: 8, crashes: 0.003}), 0},
+		"crashes on one node":             {[3]rates{{stops: 20, crashes: 20}}, 0},
+	} {
+		if first, _, _ := watch(t, c.farm, 3); first != c.proved {
+			t.Errorf("one that %s is failing from %d s, want %d s", name, first, c.proved)
+		}
+	}
+}
