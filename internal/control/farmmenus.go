@@ -19,39 +19,33 @@ import (
 // maxAsked bounds the menus that the farm is being asked about.
 const maxAsked = 16
 
-// A node with control's own program can differ only in the files that its algorithms load. Its answer is awaited for
-// firstAnswerWait while no node has given one, and otherwise for lastAnswerWait, so that a hung node holds up no command for long.
+// A node with control's own program can differ only in the files that its algorithms load. Those can take minutes to
+// load, so while no node has answered, a call is held for firstAnswerWait and then told to come again. After the first
+// answer the others get lastAnswerWait, so that a hung node holds up no command for long.
 const firstAnswerWait, lastAnswerWait = api.MenuWait / 2, time.Second
 
 // farmMenus records which menus the leader has asked the farm to try, and the answers. Until a node has given its own,
 // that of another with the same program holds for it.
 type farmMenus struct {
 	mu      sync.Mutex
-	asked   []string // versions, oldest first
-	askedAt map[string]time.Time
+	asked   []string                        // versions, oldest first
 	news    chan struct{}                   // closed when a version is added to asked
 	answers map[[2]string]string            // the reason for refusing, by program and version; "" if the menu can be run
 	own     map[[2]string]map[string]string // the same by node and program, and then by version, from each node's last call
 }
 
-// ask returns when the question was first put.
-func (f *farmMenus) ask(version string) time.Time {
+func (f *farmMenus) ask(version string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if at, ok := f.askedAt[version]; ok {
-		return at
-	} else if f.askedAt == nil {
-		f.askedAt = map[string]time.Time{}
+	if slices.Contains(f.asked, version) {
+		return
 	}
 	f.asked = append(f.asked[max(len(f.asked)-maxAsked, 0):], version)
 	maps.DeleteFunc(f.answers, func(key [2]string, _ string) bool { return !slices.Contains(f.asked, key[1]) })
-	f.askedAt[version] = time.Now()
-	maps.DeleteFunc(f.askedAt, func(old string, _ time.Time) bool { return !slices.Contains(f.asked, old) })
 	if f.news != nil {
 		close(f.news)
 		f.news = nil
 	}
-	return f.askedAt[version]
 }
 
 // hear records a node's answers, and returns the versions that it has yet to answer for.
@@ -123,28 +117,29 @@ func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
 	}
 }
 
-// askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any. The farm gets
-// twice the time that control's own check took, over several calls if need be.
-func (l *leader) askFarm(ctx context.Context, version string, ownCheck time.Duration) error {
-	due := l.algorithms.farm.ask(version).Add(2 * ownCheck)
-	for asked := time.Now(); ; {
+// askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any.
+func (l *leader) askFarm(ctx context.Context, version string) error {
+	l.algorithms.farm.ask(version)
+	for asked, silentAt := time.Now(), time.Now(); ; {
 		programs := map[string]string{}
 		farm, unheard := l.farmAtWork()
 		for _, beat := range farm {
 			programs[beat.Node.Name()] = beat.Program
 		}
 		byReason, unanswered, patience := l.algorithms.farm.objections(version, programs)
-		trying := len(byReason) == 0 && (len(unanswered) > 0 || patience > 0) && time.Now().Before(due)
-		heard := !trying && len(unanswered) == 0 && time.Since(asked) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
+		if patience == firstAnswerWait && len(byReason) == 0 {
+			if silentAt = time.Now(); time.Since(asked) >= patience {
+				return api.ErrNotReady.With("no farm node has finished trying menu %s, as happens if its algorithms are slow to load; try again", version)
+			}
+		}
+		heard := len(unanswered) == 0 && time.Since(silentAt) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
 		if !heard && time.Since(asked) < api.MenuWait {
 			if !pace.Sleep(ctx, ledger.TickPeriod) {
 				return ctx.Err()
 			}
 			continue
 		}
-		if trying {
-			return api.ErrNotReady.With("the farm is still trying menu %s, whose algorithms are slow to check; try again", version)
-		} else if len(unanswered) > 0 {
+		if len(unanswered) > 0 {
 			byReason["no answer, from a program other than control's"] = unanswered
 		}
 		var objections []string

@@ -19,8 +19,8 @@ func TestTheFarmGetsTheTimeThatASlowCheckTakes(t *testing.T) {
 	sc := scenario.Default()
 	sc.Cluster = scenario.Cluster{Readout: 1, Farm: 1, Store: 3, Control: 1, Racks: 3}
 	s := sitefile.Local(sc, t.TempDir()).Site
-	const ownCheck = 8 * time.Second
-	for answerAfter, want := range map[time.Duration]error{10 * time.Second: api.ErrConflict, time.Hour: nil} {
+	const answerAfter = 100 * time.Second
+	for refusal, want := range map[string]error{"other rows": api.ErrConflict, "": nil} {
 		synctest.Test(t, func(t *testing.T) {
 			began, node := time.Now(), s.Of(site.Farm)[0]
 			l := &leader{roster: newRoster(len(s.Nodes), began), commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp()}
@@ -28,7 +28,7 @@ func TestTheFarmGetsTheTimeThatASlowCheckTakes(t *testing.T) {
 			call := func() {
 				answers := api.MenuAnswers{Node: node.Name(), Program: program.ID()}
 				if time.Since(began) >= answerAfter {
-					answers.Refusals = map[string]string{"v": "other rows"}
+					answers.Refusals = map[string]string{"v": refusal}
 				}
 				l.roster.hear(api.Heartbeat{Node: node, Program: program.ID()}, time.Now())
 				l.algorithms.farm.hear(answers)
@@ -39,12 +39,12 @@ func TestTheFarmGetsTheTimeThatASlowCheckTakes(t *testing.T) {
 					call()
 				}
 			}()
-			err := l.askFarm(t.Context(), "v", ownCheck)
+			err := l.askFarm(t.Context(), "v")
 			for errors.Is(err, api.ErrNotReady) {
-				err = l.askFarm(t.Context(), "v", ownCheck)
+				err = l.askFarm(t.Context(), "v")
 			}
-			if !errors.Is(err, want) || time.Since(began) > 2*ownCheck+api.MenuWait {
-				t.Errorf("after %v, with a refusal due in %v, the answer is %v", time.Since(began), answerAfter, err)
+			if !errors.Is(err, want) || time.Since(began) < answerAfter || time.Since(began) > answerAfter+api.MenuWait {
+				t.Errorf("after %v, with an answer due in %v, the answer is %v", time.Since(began), answerAfter, err)
 			}
 		})
 	}

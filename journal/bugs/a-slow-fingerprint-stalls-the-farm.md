@@ -12,11 +12,11 @@ A slow `Spec.New`, `menu off`, control's own switch of a line and a restart of t
 - The beam does not wait for the node's check. Each judging process checks the algorithms that it uses, so the node's check only spares it slices that it must give back. A builder waits 0.3 s for it at most.
 - A check meets no event that was fatal when the menu was stored. It skips a `fatal` algorithm, and for any other the text lists the events that survived.
 - A fingerprint that has matched is remembered by algorithm, needs and constants, so a change of cuts or lines takes none.
-- Control gives the farm twice the time that its own check took, and answers `not_ready` meanwhile. Otherwise a slow check would let a switch pass that the whole farm then refuses.
+- Control [waits for the farm's first answer](a-slow-model-passes-the-switch.md), however long that takes.
 
 A builder also took a check that could not be made, as when no process can start, for a refusal, which lasted until its next setup. Only a difference is one now.
 
-**Tests.** `TestTheBeamDoesNotWaitForTheCheck`, `TestANodeMeetsNoEventThatWasFatalWhenTheMenuWasStored`, `TestAChangeOfLinesTakesNoFingerprintAgain`, `TestTheFarmGetsTheTimeThatASlowCheckTakes` and `TestAMenuIsNotRefusedBecauseItsCheckCouldNotBeMade`.
+**Tests.** `TestTheBeamDoesNotWaitForTheCheck`, `TestANodeMeetsNoEventThatWasFatalWhenTheMenuWasStored`, `TestAChangeOfLinesTakesNoFingerprintAgain` and `TestAMenuIsNotRefusedBecauseItsCheckCouldNotBeMade`.
 The hashes are the same as before, and `TestAMenuThatDoesNotNameItsFingerprintsEventsStillRuns` covers a menu without the list.
 
 **Cost.** Storing a menu still takes control 6 s for each algorithm that hangs.

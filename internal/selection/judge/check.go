@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
@@ -19,7 +18,7 @@ const fingerprintsKept = 1024
 var (
 	fingerprinting singleflight.Group
 	byMenu         = lru.New(fingerprintsKept) // of maps like a menu's Fingerprints, by question
-	byBasis        = lru.New(fingerprintsKept) // of lastTaken
+	byBasis        = lru.New(fingerprintsKept) // of menu.Fingerprint
 )
 
 // question asks for all of a menu's fingerprints, or for those that its stored ones are compared with.
@@ -30,15 +29,10 @@ type question struct {
 
 func comparing(m *menu.Menu) question { return question{m.Version, m.FingerprintedBy, true} }
 
-// lastTaken is an algorithm's latest fingerprint, and the time that it took.
-type lastTaken struct {
-	menu.Fingerprint
-	took time.Duration
-}
-
-func lastOf(basis xxh3.Uint128) lastTaken {
+// lastOf is an algorithm's latest fingerprint, if any.
+func lastOf(basis xxh3.Uint128) menu.Fingerprint {
 	found, _ := byBasis.Get(basis)
-	last, _ := found.(lastTaken)
+	last, _ := found.(menu.Fingerprint)
 	return last
 }
 
@@ -82,14 +76,6 @@ func foundSoFar(m *menu.Menu) map[string]string {
 	return m.Fingerprints
 }
 
-// CheckTime is how long the menu's fingerprints took when this process last took them.
-func CheckTime(m *menu.Menu) (took time.Duration) {
-	for i := range m.Algorithms {
-		took += lastOf(m.Basis(i)).took
-	}
-	return took
-}
-
 func (q question) await(ctx context.Context, m *menu.Menu) (map[string]string, error) {
 	if known, ok := byMenu.Get(q); ok {
 		return known.(map[string]string), nil
@@ -114,10 +100,10 @@ func (q question) answer(ctx context.Context, m *menu.Menu) (_ map[string]string
 	p, all := printer{menu: m}, map[string]string{}
 	defer func() { err = errors.Join(err, p.close()) }()
 	for i, spec := range m.Algorithms {
-		basis, began, stored := m.Basis(i), time.Now(), menu.FingerprintIn(m.Fingerprints, spec.Name)
+		basis, stored := m.Basis(i), menu.FingerprintIn(m.Fingerprints, spec.Name)
 		var own menu.Fingerprint
 		switch {
-		case q.compare && (!stored.Binding() || stored == lastOf(basis).Fingerprint):
+		case q.compare && (!stored.Binding() || stored == lastOf(basis)):
 			stored.AddTo(all, spec.Name)
 			continue
 		case q.compare && stored.Events != "":
@@ -131,7 +117,7 @@ func (q question) answer(ctx context.Context, m *menu.Menu) (_ map[string]string
 		if last := lastOf(basis); last.Hash != "" && last.Events == own.Events && last.Hash != own.Hash {
 			forgetFingerprints()
 		}
-		byBasis.Add(basis, lastTaken{own, time.Since(began)})
+		byBasis.Add(basis, own)
 		own.AddTo(all, spec.Name)
 	}
 	byMenu.Add(q, all)
