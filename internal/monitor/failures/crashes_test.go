@@ -23,3 +23,11 @@ func TestCrashesCountWhileHangsHoldUpTheTrials(t *testing.T) {
 		}
 	}
 }
+
+// With stage two held, no other node tries the sick one's suspects, and so none clears them.
+func TestASickNodesStopsDoNotCountBesideAFewFatalEventsElsewhere(t *testing.T) {
+	rare := rates{stops: 0.05, fatal: 0.05, trials: 0.05}
+	if first, _, said := watch(t, [3]rates{rare, {stops: 20, api.AlgorithmCrashes[0]: 20, fatal: 0.12, trials: 0.12}, rare}, 3); first != 0 || said.Node != "farm-1" {
+		t.Errorf("the algorithm is failing from %d s, as %+v", first, said)
+	}
+}

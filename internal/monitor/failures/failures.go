@@ -189,13 +189,13 @@ func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 			e.confirmed = crashes.faded
 		}
 	}
-	var worst string
+	var worst, sick string
 	if !lone {
-		worst = fatal.worst()
+		worst, sick = fatal.worst(), failsAlone(stops, m.of(api.JudgedEvents[0]))
 	}
 	if died := fatal.without(worst); died >= leastFatal {
 		share := died / (died + 2*max(trials.without(worst)-died, 0)) // a fatal event is tried twice
-		if events := min(share*m.stopsUnder(version), stops.faded); events >= max(leastFailures, least) {
+		if events := min(share*m.stopsUnder(version), stops.without(sick)); events >= max(leastFailures, least) {
 			e.confirmed = events
 		}
 	}
