@@ -87,7 +87,7 @@ func (l *leader) checkLayout(beat *api.Heartbeat) error {
 //
 // A new spare may, once that one is silent. But a machine that was replaced can boot again at any time, and must not win
 // its place back at a missed heartbeat. So a process that has run beside the readout takes over only when the feeder
-// comes to it, which is an operator's doing.
+// comes to it, which is an operator's doing, or when the beam shows that it has the cables.
 func (l *leader) checkMove(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) error {
 	at, isReadout := lg.ReadoutAt(beat.Node.Name())
 	if !isReadout || at.SameAddress(beat.Node) {
@@ -97,7 +97,8 @@ func (l *leader) checkMove(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time
 	silent := now.Sub(cmp.Or(holder.at, l.roster.began)) >= l.roster.lateAfter
 	newSpare := beat.Spare && !lg.Replaced(beat.Node)
 	switch since, waiting := l.roster.misfitSince(beat); {
-	case silent && (newSpare || !beat.Refused), beat.Fed && (silent || holder.Heartbeat != nil && !holder.Fed && !newSpare):
+	case silent && (newSpare || !beat.Refused), beat.Fed && (silent || holder.Heartbeat != nil && !holder.Fed && !newSpare),
+		l.roster.mayHaveCables(lg, holder, beat, now):
 		return nil
 	case newSpare:
 		return api.ErrConflict.With("%s is running at %s; stop it there, and the one at %s takes its place", at.Name(), at.DataAddr(), beat.Node.DataAddr())

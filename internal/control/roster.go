@@ -21,6 +21,7 @@ type roster struct {
 	nodes map[string]pulse
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
+	vigils  map[string]*vigil // by readout
 }
 
 // pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
@@ -30,7 +31,7 @@ type pulse struct {
 }
 
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}}
+	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, vigils: map[string]*vigil{}}
 }
 
 func (r *roster) hear(beat api.Heartbeat, now time.Time) {

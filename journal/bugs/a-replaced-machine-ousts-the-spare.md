@@ -13,4 +13,14 @@ A TCP feeder moves the place, since only an operator points one. So a spare also
 
 **Cost.** With rings, moving back means stopping the spare before starting the old readout. If the old machine boots while such a spare is down, it does get the place, and the alarm then names the two.
 
-**Why that case stays open.** With rings, control hears the same heartbeats in it as when an operator moves back by the manual and the spare later boots: one process falls silent, the other starts, and the first returns. Any rule that mends one breaks the other. Both machines run the board program, so an attached ring proves nothing. It needs an operator's explicit word, and then a repaired machine would no longer take over from a dead spare just by being started. `TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace` shows it.
+## The old machine boots first
+
+With rings, control hears the same heartbeats in that case as when an operator moves back by the manual and the spare later boots: one process falls silent, the other starts, and the first returns. Both machines run the board program, so an attached ring proves nothing. After a power cut every event of the next fill was `incomplete` (`old_machine_boots_first.py`).
+
+**Fix.** The beam shows where the cables are. If the process with the place has never had a fragment and has no spill, while other readouts get fragments or its own marks stand still, a machine that had the place before gets it after 3 s. It has one such trial in a fill. The displaced process keeps that fill's orders, and gets the place back once it has fragments itself.
+
+**Tests.** `TestTheBeamShowsWhichOfTwoMachinesHasAReadoutsCables`, and the script, which now loses none of its 7,500 events.
+
+**Cost.** The fill's first 4 s reach the right machine late, and are `incomplete` unless its driver still has them. If a sound readout's driver is that late while the other machine runs, the place moves there and back.
+
+**Still open.** Between fills nothing shows the cables, so the old machine keeps the place until the beam comes (`TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace`). It keeps it for good if its uncabled card makes fragments, or if it is the site's only readout and goes on marking.
