@@ -13,8 +13,8 @@ import (
 // leadingZeros would make pflag read a number as octal. They come with a number that is copied from a file's name.
 var leadingZeros = regexp.MustCompile(`^([-+]?)0+([0-9])`)
 
-// choosers are the flags that choose data. Whoever repeats one means both values, whereas a setting is repeated to override it.
-var choosers = []string{"run", "block", "stream", "line", "from"}
+// choosers are the flags that choose data, or where and how it is written. Whoever repeats one means both values, whereas a setting is repeated to override it.
+var choosers = []string{"run", "block", "stream", "line", "from", "to", "format", "out"}
 
 // singleValue is the value of a flag that is not a list. It reads 010 as ten, and a chooser refuses a second value.
 type singleValue struct {

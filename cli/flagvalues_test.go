@@ -23,6 +23,7 @@ func TestOnlyAFlagThatChoosesDataRefusesASecondValue(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for line, refused := range map[string]bool{
 		"export --stream high --stream low": true, "export --block 1 --block 3": true, "export --run 1 --run 2": true,
+		"transfer --to file:///a --to file:///b": true, "export --format root --format parquet": true, "export --out a --out b": true,
 		"export --columns a --columns b": false, "export --run 1 --run 1": false, "status --dir a --dir b": false,
 	} {
 		if _, err := execute(t.Context(), line); err == nil || strings.Contains(err.Error(), "takes one value") != refused {

@@ -49,7 +49,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
-			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events: parked ones, and saved ones too if those are few. " +
+			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
 			"It is refused if it would halve what a line saves of them. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
@@ -59,10 +59,10 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 					return tryMove(cmd.Context(), reader, run, stored.Version, func(text string) { notice(cmd, "%s", text) })
 				})
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, errNoSample) { // control may know why there is none, and refuses too
 				return err
 			}
-			moved, err := c.Control.MoveBacklog(cmd.Context(), api.MoveBacklog{Run: run, Menu: stored.Version, Force: true}) // control need not try it again
+			moved, err := c.Control.MoveBacklog(cmd.Context(), api.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil}) // control need not try it again
 			if err != nil {
 				return err
 			}
@@ -97,6 +97,8 @@ func tryMoveAsNode(ctx context.Context, s *site.Site, run uint32, version string
 	return tryMove(ctx, reader, run, version, func(string) {})
 }
 
+var errNoSample = errors.New("no event that it would reach has been parked or saved yet")
+
 func notTried(err error) error {
 	return fmt.Errorf("nothing was moved, since the menu could not be tried on a sample (--force, or `force` in the API, moves without that): %w", err)
 }
@@ -122,7 +124,7 @@ func tryMove(ctx context.Context, reader *archive.Reader, number uint32, version
 	case err != nil:
 		return notTried(err)
 	case shift.Events == 0:
-		warn(fmt.Sprintf("Run %d has no event yet to try the move on.", run.Number))
+		return notTried(errNoSample)
 	case shift.Discards:
 		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
 			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", shift.Events, version, gross)

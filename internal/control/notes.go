@@ -29,8 +29,10 @@ type topic struct {
 	written time.Time
 }
 
-func (l *leader) putNote(_ caller, note api.Note) (api.None, error) {
-	return api.None{}, l.notes.put(note, time.Now())
+func (l *leader) putNote(c caller, note api.Note) (api.None, error) {
+	err := l.notes.put(note, time.Now())
+	c.changed.Store(err == nil)
+	return api.None{}, err
 }
 
 func (l *leader) getNotes(_ caller, query api.NoteQuery) ([]api.Note, error) {

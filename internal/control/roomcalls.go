@@ -55,9 +55,9 @@ func (l *leader) lineRates(c caller, _ api.None) ([]api.LineRate, error) {
 
 func (l *leader) acknowledge(c caller, alarm api.AlarmRef) (api.None, error) {
 	repeated := func(a api.Alarm) bool { return a.Name == alarm.Name && a.AcknowledgedBy == c.who }
-	c.changed.Store(!slices.ContainsFunc(l.look().Alarms, repeated))
-	if !l.monitor.Acknowledge(alarm.Name, c.who, time.Now()) {
-		c.changed.Store(false)
+	held := slices.ContainsFunc(l.look().Alarms, repeated)
+	done, repeat := l.monitor.Acknowledge(c.command, alarm.Name, c.who, time.Now())
+	if c.changed.Store(done && !held && !repeat); !done {
 		return api.None{}, api.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
 	}
 	return tell(l, c, api.None{})

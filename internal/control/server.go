@@ -139,7 +139,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 		if refusal := api.ErrNotLeader; err != nil && c.changed.Load() {
 			errors.As(err, &refusal)
 			err = refusal.InDoubt()
-		} else if call.Access == api.ForOperators && !c.changed.Load() {
+		} else if err == nil && call.Access == api.ForOperators && !c.changed.Load() {
 			w.Header().Set(api.UnchangedHeader, "1")
 		}
 		return reply, err

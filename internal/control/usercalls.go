@@ -152,7 +152,7 @@ func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) 
 }
 
 func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
 }
 
 func (l *leader) recover(c caller, request api.Recover) (api.Recovery, error) {
@@ -171,7 +171,9 @@ func (l *leader) closeBlock(c caller, request api.CloseBlock) (api.None, error) 
 }
 
 func (l *leader) free(c caller, request api.Free) (int, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (int, error) { return lg.Free(c.who, request, now) })
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (int, error) {
+		return lg.FreeOnce(c.command, c.who, request, now)
+	})
 }
 
 func (l *leader) revoke(c caller, request api.Revocation) ([]string, error) {

@@ -2,8 +2,10 @@ package launch
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -44,6 +46,9 @@ func (m *Machine) followControl() error {
 			copied.Nodes[i].Host, copied.Nodes[i].Port = members[n.Index].Host, members[n.Index].Port
 		}
 	}
+	if tooEarly(m.Layout.Of(site.Control), copied.Of(site.Control)) {
+		return fmt.Errorf("control has yet to move to the addresses in %s", m.Site.Path)
+	}
 	if _, err := asSaved(copied); err != nil {
 		return err
 	}
@@ -51,4 +56,19 @@ func (m *Machine) followControl() error {
 		m.followed = members
 	}
 	return err
+}
+
+// tooEarly reports whether a node would know none of control's addresses, since all are new and control still listens at an old one.
+func tooEarly(old, next []site.Node) bool {
+	const patience = 100 * time.Millisecond
+	if slices.ContainsFunc(old, func(n site.Node) bool { return slices.ContainsFunc(next, n.SameAddress) }) {
+		return false
+	}
+	return slices.ContainsFunc(old, func(n site.Node) bool {
+		conn, err := net.DialTimeout("tcp", n.TLSAddr(), patience)
+		if err == nil {
+			_ = conn.Close() // nothing was sent
+		}
+		return err == nil
+	})
 }

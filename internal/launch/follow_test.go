@@ -1,8 +1,10 @@
 package launch
 
 import (
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"valmont.example/kestrel/internal/site"
@@ -59,5 +61,26 @@ func TestAMachineIsLockedThoughItsLockCannotBeWritten(t *testing.T) {
 	defer func() { _ = first.Close() }()
 	if _, err := place.lock(s); err == nil {
 		t.Error("it is locked twice")
+	}
+}
+
+func TestARestartedNodeKeepsALoneControlsAddressUntilItHasMoved(t *testing.T) {
+	control, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = control.Close() }()
+	dir := t.TempDir()
+	s := writeSite(t, dir, "s0, s1", "a")
+	old := &s.Nodes[slices.IndexFunc(s.Nodes, func(n site.Node) bool { return n.Role == site.Control })]
+	old.Host, old.Port = "127.0.0.1", control.Addr().(*net.TCPAddr).Port-1 // TLS is on the next port
+	m := &Machine{Place: Place{Site: s, Host: "f"}, Layout: s}
+	writeSite(t, dir, "s0, s1", "x")
+	if err := m.followControl(); err == nil || m.followed != nil {
+		t.Errorf("the nodes' copy has %v, while control is where it was", m.followed)
+	}
+	_ = control.Close()
+	if err := m.followControl(); err != nil || len(m.followed) != 1 {
+		t.Errorf("once control has gone, the nodes' copy has %v: %v", m.followed, err)
 	}
 }

@@ -15,6 +15,9 @@ import (
 // The monitor keeps these records in the logbook.
 const accountRecord, lookedRecord, runRecord, linesRecord, boardsRecord = "account", "looked", "run", "lines", "boards"
 
+// acknowledgedRecord has the tokens of the latest commandsKept acknowledgements.
+const acknowledgedRecord, commandsKept = "acknowledged", 256
+
 // learntEvery is how often the usual rates are stored while no line or board changes its state. With thousands of lines they are large.
 const learntEvery = 30 * time.Second
 
@@ -25,6 +28,8 @@ type memory struct {
 	run      runFigures
 	lines    linerates.Meter
 	contents contents
+
+	acknowledged []string // the tokens of the commands
 
 	learnt  time.Time // when lines and contents were last stored
 	flagged string    // which lines and boards were flagged then
@@ -60,7 +65,7 @@ func (f *runFigures) hear(before, now telemetry.Snapshot) {
 }
 
 func (m *memory) recall(get func(key string) ([]byte, error)) (err error) {
-	for name, into := range map[string]any{accountRecord: &m.account, lookedRecord: &m.looked, runRecord: &m.run, linesRecord: &m.lines.Usual, boardsRecord: &m.contents} {
+	for name, into := range map[string]any{accountRecord: &m.account, lookedRecord: &m.looked, runRecord: &m.run, linesRecord: &m.lines.Usual, boardsRecord: &m.contents, acknowledgedRecord: &m.acknowledged} {
 		err = errors.Join(err, logbook.Recall(get, name, into))
 	}
 	return err

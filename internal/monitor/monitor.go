@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -239,12 +240,19 @@ func (m *Monitor) Lines() []api.LineRate {
 	return m.rates
 }
 
-// Acknowledge records that someone has seen an alarm, or reports that none of that name is raised.
-func (m *Monitor) Acknowledge(name, who string, now time.Time) bool {
+// Acknowledge records that someone has seen an alarm, or reports that none of that name is raised. It does nothing if it
+// has succeeded for that command before, since the alarm may be worse by now. An empty command is never a repeat.
+func (m *Monitor) Acknowledge(command, name, who string, now time.Time) (done, repeat bool) {
 	m.looking.Lock()
 	defer m.looking.Unlock()
-	if !m.logbook.Acknowledge(name, who, now) {
-		return false
+	if slices.Contains(m.acknowledged, command) {
+		return true, true
+	} else if !m.logbook.Acknowledge(name, who, now) {
+		return false, false
+	}
+	if command != "" {
+		m.acknowledged = append(m.acknowledged[max(len(m.acknowledged)+1-commandsKept, 0):], command)
+		m.logbook.Keep(acknowledgedRecord, m.acknowledged)
 	}
 	if name == eventsLost {
 		for _, r := range m.account.Runs {
@@ -253,5 +261,5 @@ func (m *Monitor) Acknowledge(name, who string, now time.Time) bool {
 		m.logbook.Keep(accountRecord, m.account)
 	}
 	m.save()
-	return true
+	return true, false
 }

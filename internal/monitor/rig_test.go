@@ -147,7 +147,7 @@ func (r *rig) spoil(events int64, board string) {
 
 func (r *rig) acknowledge(alarm string) {
 	r.Helper()
-	if !r.Acknowledge(alarm, "ada", r.now) {
+	if done, _ := r.Acknowledge("", alarm, "ada", r.now); !done {
 		r.Fatalf("%s is not raised", alarm)
 	}
 }

@@ -133,3 +133,24 @@ func TestResultsTakeAStoresReserveOnlyIfNoOtherPairHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveWithBytesAppendedIsMended(t *testing.T) {
+	t.Parallel()
+	ledger := new(fakeLedger)
+	c := storetest.Start(t, 2, ledger.join)
+	id, _ := put(t, c, segment.Archive, 3)
+	if err := os.Truncate(c.Path(0, id), id.Bytes+1); err != nil {
+		t.Fatal(err)
+	}
+	for i := range 2 {
+		ledger.order(i, api.StoreOrders{Scrub: 5})
+		if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); damage(r) != (i == 0) {
+			t.Fatalf("after the scrub of store %d: %+v", i, r)
+		}
+	}
+	ledger.order(0, copyOrder(id, c.Nodes[1]))
+	eventually(t, "the file has its length", func() bool {
+		info, err := os.Stat(c.Path(0, id))
+		return err == nil && info.Size() == id.Bytes
+	})
+}

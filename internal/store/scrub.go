@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -26,7 +27,10 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, u urgency, look func
 		window := windows.Get().(*[]byte)
 		defer windows.Put(window)
 		r := &segment.Reader{ID: id, Copies: []io.ReaderAt{paced{ctx, s.throttle, u, disk.Unaligned{File: f}}}, Window: *window}
-		err = errors.Join(look(r), f.Close())
+		if err = checkLength(f, id); err == nil {
+			err = look(r)
+		}
+		err = errors.Join(err, f.Close())
 		*window = r.Window
 	}
 	switch {
@@ -34,6 +38,18 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, u urgency, look func
 		s.files.MarkDamaged(id, err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
+	}
+	return nil
+}
+
+// checkLength fails if an archive's file goes on after its trailer, where other programs look for that.
+func checkLength(f disk.File, id segment.ID) error {
+	if id.Kind != segment.Archive {
+		return nil
+	}
+	within := id.Bytes % disk.BlockBytes
+	if n, _ := f.ReadAt(disk.Aligned(disk.BlockBytes), id.Bytes-within); int64(n) > within { // reading the segment shows any error
+		return fmt.Errorf("%w: the file of %v is longer than its name says", segment.ErrDamaged, id)
 	}
 	return nil
 }

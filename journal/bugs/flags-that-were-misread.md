@@ -12,4 +12,4 @@ A run's number that was copied from a file's name gave another run, with exit st
 
 **Cost.** A wrapper can no longer override those flags by giving them again.
 
-**Wrong guess.** At first every flag refused a second value. That broke a rig which overrides `--site`, as wrappers commonly do.
+**Wrong guess.** At first every flag refused a second value. That broke a rig which overrides `--site`, as wrappers commonly do. The list that replaced that rule lacked `--to`, `--format` and `--out`, so `transfer --free --to A --to B` freed the stores into B alone. The tester of the manual found that with `manual/second_destination_drops_the_first.py`.

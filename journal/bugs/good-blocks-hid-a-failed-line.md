@@ -11,3 +11,5 @@ A line's algorithm ran out of steps on half of the events that it would select. 
 **Test.** `TestABlockIsNotGoodForALineThatFailedInIt`. `faults/found/clients/good_blocks_hide_a_failed_line.py` passes, with its control.
 
 **Cost.** `lumi --line` needs the stores for such blocks. One failure leaves a block out, so a line that fails often needs `--allow line_failed`, and the count then bounds what its yield lacks.
+
+**Wrong guess.** The manual first gave `failed_events` itself as the most that a yield lacks. A yield is a sum of weights, so under a `sample` or a prescale each failure stands for several events (`manual/failed_events_ignore_the_weights.py`, by the tester of the manual). The count was right. The recipe now multiplies it by the line's `effective_prescales`, and the script follows the recipe.

@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -57,4 +58,20 @@ func (l *Ledger) StopOnce(token, who string, number uint32, now time.Time) (api.
 		return api.Run{}, err
 	}
 	return r.describe(), nil
+}
+
+var errStillFreeing = errors.New("the blocks still take up room")
+
+// FreeOnce is Free, which counts as obeyed once no block waits. A repeat must not undo a later move of the blocks.
+func (l *Ledger) FreeOnce(token, who string, request api.Free, now time.Time) (waiting int, err error) {
+	_, err = Once(l, token, func() (_ api.None, err error) {
+		if waiting, err = l.Free(who, request, now); waiting > 0 {
+			err = errStillFreeing
+		}
+		return api.None{}, err
+	})
+	if errors.Is(err, errStillFreeing) {
+		err = nil
+	}
+	return waiting, err
 }

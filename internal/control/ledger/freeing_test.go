@@ -222,3 +222,23 @@ func TestAStoreWithNoByteLeftIsFreedByTheOthers(t *testing.T) {
 	}
 	r.wantFreed(request)
 }
+
+func TestARepeatedFreeDoesNotUndoAMove(t *testing.T) {
+	r, request := transferred(t)
+	for range 10 * time.Second / TickPeriod {
+		_, _ = r.FreeOnce("first", "op", request, r.clock)
+		r.pass(TickPeriod)
+	}
+	moved := api.Free{Run: 1, Blocks: map[uint64]api.Freed{}}
+	for block, freed := range request.Blocks {
+		freed.URL = "file:///moved/run-1"
+		moved.Blocks[block] = freed
+	}
+	if r.blocks(1)[0].Freed == nil || !r.tryFree(moved, time.Second) {
+		t.Fatal("the blocks were not freed and moved")
+	}
+	waiting, err := r.FreeOnce("first", "op", request, r.clock)
+	if r.pass(time.Second); waiting != 0 || err != nil || r.blocks(1)[0].Freed.URL != "file:///moved/run-1" {
+		t.Errorf("the repeat gave %d, %v, and block 0 is in %v", waiting, err, r.blocks(1)[0].Freed)
+	}
+}

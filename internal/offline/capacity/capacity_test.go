@@ -114,3 +114,10 @@ func TestNeedsThatMakeNoSenseAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheShareOfTheFarmThatCanGoIsRoundedDown(t *testing.T) {
+	p := plan(t, func(*Needs) {})
+	if p.FarmMayLose = 0.996; !strings.Contains(p.String(), "99% with no protected") {
+		t.Error(p)
+	}
+}

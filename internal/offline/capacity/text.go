@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -32,7 +33,7 @@ func (p Plan) String() string {
 	line("slices", "%s a second, of %s events (%s)", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes))
 	line("memory", "%s on the busiest readout", size(p.ReadoutMemoryBytes))
 	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
-	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", 100*p.FarmSpare, 100*p.FarmMayLose)
+	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", math.Floor(100*p.FarmSpare), math.Floor(100*p.FarmMayLose))
 	if p.BufferBytesPerS > 0 {
 		line("buffer", "%s on each store, with room for repair beside it; together they fill by %s a second", size(p.BufferBytes), size(p.BufferBytesPerS))
 		line("backlog", "with no stage two, prescales after %v; with no prescales, full after %v", span(p.ShedAfterS), span(p.FullAfterS))

@@ -26,6 +26,8 @@ const (
 	// If fewer than fewParked events are parked, saved events are tried too. They can show a fall in yield, but not a
 	// rise.
 	fewParked = 1000
+	// If fewer than fewSelected of a run's events are selected, the fill's earlier runs are tried too.
+	fewSelected = 100
 	// A change is gross if the yield changes by grossFactor or more, and by more than grossSigmas standard deviations
 	// of the sample's noise.
 	grossFactor, grossSigmas = 2, 3
@@ -100,10 +102,8 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32
 	if m.replayer, err = judge.NewReplayer(runtime.GOMAXPROCS(0)); err != nil {
 		return Shift{}, err
 	}
-	err = m.try(ctx, reader, run, archive.ParkedSample, moveEvents)
-	if m.shift.Discards = m.shift.discards(); err == nil && m.shift.Events < fewParked {
-		err = m.try(ctx, reader, run, "", fewParked)
-		m.shift.Discards = m.shift.Discards || m.shift.discards() // they stand for what the run has yet to park
+	if err = m.tryRun(ctx, reader, run, m.suits); err == nil {
+		err = m.tryEarlierRuns(ctx, reader, run)
 	}
 	if errors.Is(err, errFailing) {
 		err = nil
@@ -111,11 +111,38 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32
 	return m.shift, errors.Join(err, m.replayer.Close())
 }
 
+// tryRun adds a run's parked events to the shift, and its saved ones if those are few.
+func (m *move) tryRun(ctx context.Context, reader *archive.Reader, run uint32, suits func(*menu.Menu) bool) error {
+	before := m.shift.Events
+	err := m.try(ctx, reader, run, archive.ParkedSample, moveEvents, suits)
+	if m.shift.Discards = m.shift.Discards || m.shift.discards(); err == nil && m.shift.Events-before < fewParked {
+		err = m.try(ctx, reader, run, "", fewParked, suits)
+		m.shift.Discards = m.shift.Discards || m.shift.discards() // they stand for what the run has yet to park
+	}
+	return err
+}
+
+// tryEarlierRuns adds to the sample of a young run what its fill has recorded before under the same menu.
+func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, number uint32) error {
+	run, err := reader.Run(ctx, number)
+	if err != nil || run.Ended { // it parks no more than it has
+		return err
+	}
+	runs, err := reader.Ledger.Runs(ctx)
+	same := func(was *menu.Menu) bool { return was.Version == run.Menu && m.suits(was) }
+	for _, r := range slices.Backward(runs) {
+		if err == nil && r.Fill == run.Fill && r.Number < run.Number && m.shift.Saved.Kept+m.shift.Saved.Lost < fewSelected && m.shift.Events < moveEvents {
+			err = m.tryRun(ctx, reader, r.Number, same)
+		}
+	}
+	return err
+}
+
 // try adds up to so many events of a stream to the shift.
-func (m *move) try(ctx context.Context, reader *archive.Reader, run uint32, stream string, events uint64) error {
+func (m *move) try(ctx context.Context, reader *archive.Reader, run uint32, stream string, events uint64, suits func(*menu.Menu) bool) error {
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
-	s := &sample{left: events, suits: m.suits, instead: m.moved, take: func(c judge.Case, _ parcel.Verdict) error {
+	s := &sample{left: events, suits: suits, instead: m.moved, take: func(c judge.Case, _ parcel.Verdict) error {
 		c.Data = slices.Clone(c.Data)
 		judging.Go(func() error { return m.judge(ctx, c) })
 		return nil

@@ -1,11 +1,13 @@
 package trial
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -65,5 +67,31 @@ func TestASecondMoveIsComparedWithTheFirst(t *testing.T) {
 	shift, err := Move(t.Context(), first, run.Serve(t).Reader, archivetest.Number, earlier)
 	if err != nil || shift.Discards || !shift.Saved.gross() {
 		t.Errorf("moving back gives %+v and %v", shift.Saved, err)
+	}
+}
+
+// justBegun is a ledger whose fill has a second run, with no block yet.
+type justBegun struct{ archive.Ledger }
+
+func (l justBegun) Runs(ctx context.Context) ([]api.RunInfo, error) {
+	runs, err := l.Ledger.Runs(ctx)
+	next := runs[0]
+	next.Number, next.Blocks, next.Ended = next.Number+1, 0, false
+	return append(runs, next), err
+}
+
+func (l justBegun) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+	if q.Run != archivetest.Number {
+		return api.BlockPage{}, nil
+	}
+	return l.Ledger.Blocks(ctx, q)
+}
+
+func TestTheMoveOfARunThatHasJustBegunIsTriedOnTheRunBefore(t *testing.T) {
+	reader := archivetest.Example(t).Serve(t).Reader
+	reader.Ledger = justBegun{reader.Ledger}
+	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
+	if shift, err := Move(t.Context(), wrong, reader, archivetest.Number+1); err != nil || !shift.Discards {
+		t.Errorf("the move gives %+v and %v", shift, err)
 	}
 }

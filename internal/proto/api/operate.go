@@ -109,5 +109,5 @@ func (c *Client) ChangeStanding(ctx context.Context, request SetStanding) error 
 // Scrub asks every store to read and verify all that it holds. It returns a
 // number for Storage.Sound, which tells when that and all repair are finished.
 func (c *Client) Scrub(ctx context.Context) (uint64, error) {
-	return call(ctx, c, CallScrub, None{}, 0)
+	return call(AsOneCommand(ctx), c, CallScrub, None{}, 0)
 }

@@ -74,7 +74,7 @@ type AlarmRef struct {
 
 // Acknowledge says that the caller has seen an alarm. That holds until it ends or gets worse.
 func (c *Client) Acknowledge(ctx context.Context, name string) error {
-	return tell(ctx, c, CallAcknowledge, AlarmRef{name})
+	return tell(AsOneCommand(ctx), c, CallAcknowledge, AlarmRef{name})
 }
 
 // LineState says whether a line's rate looks right.

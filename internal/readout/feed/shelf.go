@@ -18,13 +18,14 @@ import (
 type shelf struct {
 	dir     string
 	used    *atomic.Int64 // the bytes on all the readout's shelves
-	file    *os.File      // nil while it is empty
+	file    *os.File      // that takes the next packet; nil while it is empty
 	end     int64
 	packets []shelved // in the order of arrival
 }
 
 type shelved struct {
 	board.Packet // without its data
+	file         *os.File
 	at, bytes    int64
 }
 
@@ -34,12 +35,15 @@ func (s *shelf) put(p board.Packet, room int64) bool {
 	if s.used.Load()+bytes > room {
 		return false
 	}
+	if s.end > room && len(s.packets) > 0 { // a shelf that never empties would reach the file system's limit for one file
+		s.file, s.end = nil, 0
+	}
 	if err := s.write(p.Data); err != nil {
 		slog.Warn("cannot keep a packet on disk until its mark comes", "error", err)
 		return false
 	}
 	p.Data = nil
-	s.packets, s.end = append(s.packets, shelved{p, s.end, bytes}), s.end+bytes
+	s.packets, s.end = append(s.packets, shelved{p, s.file, s.end, bytes}), s.end+bytes
 	s.used.Add(bytes)
 	return true
 }
@@ -63,14 +67,13 @@ func (s *shelf) cover(reached, id uint64, to packer) error {
 		p := s.packets[0]
 		if p.First < id {
 			reached = max(reached, p.End)
-			if err := to.pack(p.Packet, func(data []byte) error { return s.read(data, p.at) }); err != nil {
+			if err := to.pack(p.Packet, func(data []byte) error { return p.read(data) }); err != nil {
 				return err
 			}
 		}
 		// The hole begins at 0, since only the disk's blocks that lie wholly within it are freed.
-		_ = unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, p.at+p.bytes) // otherwise the room returns with the file
-		s.used.Add(-p.bytes)
-		if s.packets = s.packets[1:]; len(s.packets) == 0 {
+		_ = unix.Fallocate(int(p.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, p.at+p.bytes) // otherwise the room returns with the file
+		if s.drop(); len(s.packets) == 0 {
 			s.clear()
 		}
 	}
@@ -78,17 +81,26 @@ func (s *shelf) cover(reached, id uint64, to packer) error {
 }
 
 // read's error ends the connection, so the feeder sends the packets again.
-func (s *shelf) read(data []byte, at int64) error {
-	_, err := s.file.ReadAt(data, at)
+func (p shelved) read(data []byte) error {
+	_, err := p.file.ReadAt(data, p.at)
 	if err != nil {
 		slog.Warn("cannot read a packet that waited on disk for its mark", "error", err)
 	}
 	return err
 }
 
+// drop forgets the first packet, and closes an earlier file with its last one.
+func (s *shelf) drop() {
+	p := s.packets[0]
+	s.used.Add(-p.bytes)
+	if s.packets = s.packets[1:]; p.file != s.file && (len(s.packets) == 0 || s.packets[0].file != p.file) {
+		_ = p.file.Close() // nothing in it is needed
+	}
+}
+
 func (s *shelf) clear() {
-	for _, p := range s.packets {
-		s.used.Add(-p.bytes)
+	for len(s.packets) > 0 {
+		s.drop()
 	}
 	if s.file != nil {
 		_ = s.file.Close() // nothing in it is needed
