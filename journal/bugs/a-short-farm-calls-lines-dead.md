@@ -32,3 +32,6 @@ That number is capped by the events that have really come, or one hot line would
 **What is left.** The alarm is as late as stage two is behind. While stage two is held, nothing has run the line on those events, so nothing can know: the farm's reports are the same for a dead line as for one whose passes are all parked (`TestALineThatDiesIsCalledDeadThoughStageTwoJudgesNothing`, an expected failure).
 Other lines' prompt passes are no evidence either, since which lines' events are parked depends on their cost. That was the first bug.
 Only running the line on a fair sample would tell, with processor time that the farm lacks just then, or against the operator's hold. `parking_unjudged` is raised meanwhile, with `stage2_held` or `stage2_stalled`.
+
+The page used to say "0 dead" then, as if all were well. A line that has been silent for long enough to be dead is now shown as `unknown`, there and in the metrics and the API, until it passes an event or is called dead.
+The same holds while its events are incomplete or prescaled early (`TestALineThatNobodyHasRunIsNotShownAsWell`).

@@ -63,9 +63,12 @@ type line struct {
 	protected bool // early prescales never keep it from an event
 
 	passed, reached, fired counts
+	late                   counts // its passes in stage two's late stage one
 	// unfair is above 0 for a half of the window in which the line missed events or saw incomplete ones. Such a half is
 	// not judged or learnt from.
 	unfair counts
+	// unseen is the events since its last pass, prompt or late, that came while its silence could not be held against it.
+	unseen float64
 	hot    bool
 	lateGap
 }
@@ -112,6 +115,7 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 		}
 	}
 	add(api.TallyPassed, func(l *line) *counts { return &l.passed })
+	add(api.TallyLate, func(l *line) *counts { return &l.late })
 	add(api.TallyReached, func(l *line) *counts { return &l.reached })
 	add(api.TallyFired, func(l *line) *counts { return &l.fired })
 }
@@ -133,11 +137,17 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 		m.anyPass.Since = 0
 	}
 	turn := now.Sub(m.began) >= window
+	beam := m.late.beam
 	m.weighLate(skewed)
 	for i := range m.lines {
 		l := &m.lines[i]
 		if l.Off || c.Lacking || m.early[1] > 0 && !l.protected {
 			l.unfair[1]++
+		}
+		if l.passed.sum()+l.late.sum() > 0 || l.Off {
+			l.unseen = 0
+		} else if skewed || l.unfair.sum() > 0 {
+			l.unseen += beam
 		}
 		risen := m.judge(l, skewed)
 		if !turn {
@@ -151,7 +161,7 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 			}
 			l.Stages[1].Add(l.reached[0], l.fired[0])
 		}
-		for _, c := range []*counts{&l.passed, &l.reached, &l.fired, &l.unfair} {
+		for _, c := range []*counts{&l.passed, &l.late, &l.reached, &l.fired, &l.unfair} {
 			c.turn()
 		}
 	}
@@ -211,7 +221,7 @@ func (m *Meter) Relearn() {
 func (m *Meter) Forget() {
 	for i := range m.lines {
 		l := &m.lines[i]
-		*l.Usual, l.passed, l.reached, l.fired, l.hot, l.lateGap = Usual{}, counts{}, counts{}, counts{}, false, lateGap{}
+		*l.Usual, l.passed, l.reached, l.fired, l.hot, l.lateGap, l.unseen = Usual{}, counts{}, counts{}, counts{}, false, lateGap{}, 0
 	}
 	*m = Meter{Usual: m.Usual, version: m.version, lines: m.lines, began: m.began}
 }
@@ -233,6 +243,8 @@ func (m *Meter) Rates(judgedPerS, savedPerS float64) []api.LineRate {
 			r.State, r.DeadAt, r.NeverPassed = api.LineDead, l.DeadAt, l.Stages[0].Hits == 0
 		case l.hot:
 			r.State = api.LineHot
+		default:
+			r.Unknown = l.unseen > 0 && l.Stages[0].Overdue(l.examined(l.unseen))
 		}
 	}
 	return rates

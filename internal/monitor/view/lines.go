@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-// Lines lists the lines of the menu in force. Hot lines come first, then dead ones, then those that are off, and then
+// Lines lists the lines of the menu in force. Hot lines come first, then dead and unknown ones, then those that are off, and then
 // the rest by rate.
 type Lines struct {
 	Summary string `json:"summary"`
@@ -26,21 +26,23 @@ type Line struct {
 
 // LinesOf describes the lines.
 func LinesOf(rates []api.LineRate) Lines {
-	rank := map[api.LineState]int{api.LineHot: -3, api.LineDead: -2, api.LineOff: -1}
+	rank := map[api.LineState]int{api.LineHot: -4, api.LineDead: -3, api.LineUnknown: -2, api.LineOff: -1}
 	lines, states := Lines{Rows: []Line{}}, map[api.LineState]int{}
 	for _, l := range slices.SortedStableFunc(slices.Values(rates), func(a, b api.LineRate) int {
-		return cmp.Or(rank[a.State]-rank[b.State], cmp.Compare(b.Usual, a.Usual))
+		return cmp.Or(rank[a.Shown()]-rank[b.Shown()], cmp.Compare(b.Usual, a.Usual))
 	}) {
-		states[l.State]++
+		states[l.Shown()]++
 		usual := Rate(l.Usual)
 		if l.Learning {
 			usual = noFigure
 		}
-		lines.Rows = append(lines.Rows, Line{l.Name, l.State, Rate(l.Passed), usual, Rate(l.Saved)})
+		lines.Rows = append(lines.Rows, Line{l.Name, l.Shown(), Rate(l.Passed), usual, Rate(l.Saved)})
 	}
 	lines.Summary = fmt.Sprintf("%s in the menu, %s hot, %s dead", Count(len(rates)), Count(states[api.LineHot]), Count(states[api.LineDead]))
-	if off := states[api.LineOff]; off > 0 {
-		lines.Summary += ", " + Count(off) + " off"
+	for _, state := range []api.LineState{api.LineUnknown, api.LineOff} {
+		if states[state] > 0 {
+			lines.Summary += ", " + Count(states[state]) + " " + string(state)
+		}
 	}
 	return lines
 }

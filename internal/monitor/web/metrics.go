@@ -105,8 +105,8 @@ func (out exporter) lines(lines []api.LineRate) {
 			}
 			out.gauge("line_events_per_second", "Events that each line passes in stage one, usually passes there, and saves.", perS, "line", l.Name, "stage", stage)
 		}
-		if l.State != "" {
-			out.gauge("line_state", "A line that is hot, dead or off.", 1, "line", l.Name, "state", string(l.State))
+		if l.Shown() != "" {
+			out.gauge("line_state", "A line that is hot, dead, unknown or off.", 1, "line", l.Name, "state", string(l.Shown()))
 		}
 	}
 }

@@ -95,10 +95,24 @@ type LineRate struct {
 	Saved  float64   `json:"saved"`  // events a second, as stage two decides them
 	State  LineState `json:"state,omitempty"`
 	DeadAt int       `json:"dead_at,omitempty"` // the stage, 1 or 2, at which a dead line selects nothing
+	// Unknown marks a line with no State that has passed nothing for long enough to be dead, while its events were put
+	// off, prescaled early or incomplete. Nobody knows whether it works.
+	Unknown bool `json:"unknown,omitempty"`
 	// Learning means that Usual is not known yet.
 	Learning bool `json:"learning,omitempty"`
 	// NeverPassed marks a dead line that is not known ever to have passed an event.
 	NeverPassed bool `json:"never_passed,omitempty"`
+}
+
+// LineUnknown is what is shown for a line that is Unknown. It is never a State.
+const LineUnknown LineState = "unknown"
+
+// Shown is the state to show to the crew.
+func (l LineRate) Shown() LineState {
+	if l.Unknown {
+		return LineUnknown
+	}
+	return l.State
 }
 
 // Lines returns the rate of each line, in the menu's order.
