@@ -20,6 +20,7 @@ func parsePinned(text []byte) (*Menu, error) {
 }
 
 // pinned returns m with its defaults written into its document. If m has no text, it gets the document's.
+// Any fingerprints are taken out: they came with a copy of a stored menu, whose constants or algorithms may have been edited.
 func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	versions, constants := map[string]string{}, map[string]string{}
 	for _, spec := range m.Algorithms {
@@ -29,7 +30,8 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 		constants[name] = formatNumber(value.Value)
 	}
 	root := document.Content[0]
-	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil {
+	remove(root, "fingerprints")
+	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil && m.Fingerprints == nil {
 		return m, nil
 	}
 	stored, err := new(parser).reparse(document)
