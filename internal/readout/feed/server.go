@@ -53,6 +53,7 @@ type Server struct {
 	accepted atomic.Uint64
 	remote   atomic.Int64 // the feeders that are connected over TCP
 	shelved  atomic.Int64 // the bytes on their shelves
+	arriving atomic.Int64 // the packets that have room in the inbox, and are not in a lane yet
 	refusals refusals
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
@@ -234,7 +235,7 @@ func (s *Server) reserve(ctx context.Context, of *run, l *lane, n int) ([]byte, 
 	}
 	lapEnd := inbox.Head() + uint64(s.MemoryBytes) // by then every packet has had its turn to make way
 	for waited := false; ; {
-		tail := inbox.Tail()
+		tail, arriving := inbox.Tail(), s.arriving.Load() > 0 // a packet that is half read can neither be moved nor spilled
 		if room, lease := inbox.Reserve(n); lease != nil {
 			return room, lease, nil
 		}
@@ -242,7 +243,7 @@ func (s *Server) reserve(ctx context.Context, of *run, l *lane, n int) ([]byte, 
 		spilling := func() bool { return slices.ContainsFunc(runs, func(r *run) bool { return r.buffer.Spill() }) }
 		switch {
 		case inbox.Head() < lapEnd && slices.ContainsFunc(runs, func(r *run) bool { return r.makeWay(l) }):
-		case spilling() || of.cramp(l) || spilling(): // packets may have passed from the lane to the buffer meanwhile
+		case spilling() || of.cramp(l) || spilling() || arriving: // packets may have passed from the lane to the buffer meanwhile
 			if waited = true; !pace.Sleep(ctx, time.Millisecond) {
 				return nil, nil, ctx.Err()
 			}

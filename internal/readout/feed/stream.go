@@ -269,6 +269,8 @@ func (st *stream) place(p board.Packet, write func(data []byte) error) (placed b
 	if lease == nil {
 		return false, err
 	}
+	st.session.arriving.Add(1)
+	defer st.session.arriving.Add(-1)
 	p.Data = room[len(room)-bytes:]
 	if err := write(p.Data); err != nil {
 		lease.Unpin()
