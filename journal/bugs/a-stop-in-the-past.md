@@ -13,6 +13,7 @@
 **Cost.** A feeder that lags by a steady few seconds takes as much longer to stop. A feeder that is not connected still has only 5 s after the stop.
 
 **Why those 5 s stay.** A readout cannot tell a feeder that is away from one that has finished without `end`, and the released protocol lets those rely on the stop. A longer wait only moves the edge, and holds up every stop after a feeder's death. Taking the events later would mean opening an ended fill again on all readouts, since the others have let go of their parts. `TestAStopWaitsForAFeederThatIsNotConnected` shows it.
+How the connection ended does not tell either: a feeder that dies with a status unread resets it, as a firewall does, and a proxy that fails closes it cleanly.
 
 ## Two more ways to the same loss
 
