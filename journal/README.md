@@ -118,9 +118,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-block-past-the-stop-opens-again.md](bugs/a-block-past-the-stop-opens-again.md): A block past the stop closed as dead time, and opened again.
 - [a-block-too-large-to-commit.md](bugs/a-block-too-large-to-commit.md): A block whose counts exceeded 32 MiB never closed.
 - [a-bound-on-the-highest-marked-only-that.md](bugs/a-bound-on-the-highest-marked-only-that.md): An upper bound on the highest marked only that candidate.
+- [a-builder-paused-between-its-two-writes.md](bugs/a-builder-paused-between-its-two-writes.md): A builder that was paused between its two writes could release a result with one copy.
 - [a-burst-of-huge-events.md](bugs/a-burst-of-huge-events.md): Part of a burst of huge events over TCP was dead time.
 - [a-change-that-had-begun-was-lifted.md](bugs/a-change-that-had-begun-was-lifted.md): A mask or menu that had begun was lifted again.
 - [a-connection-outlasts-its-certificate.md](bugs/a-connection-outlasts-its-certificate.md): An operator kept her rights after her certificate had ended.
+- [a-copy-keeps-its-fingerprints.md](bugs/a-copy-keeps-its-fingerprints.md): `menu try` refused an edited copy of a stored menu.
+- [a-copy-of-a-returned-result.md](bugs/a-copy-of-a-returned-result.md): Repair's copy of a returned result was deleted as a late attempt.
 - [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
 - [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
@@ -128,6 +131,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
 - [a-doubt-ends-at-a-stores-silence.md](bugs/a-doubt-ends-at-a-stores-silence.md): A doubt ended where a store fell silent, although the farm went on writing to it.
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
+- [a-drivers-outage-looks-sound.md](bugs/a-drivers-outage-looks-sound.md): The blocks of a driver's outage were empty and good.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
 - [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
 - [a-fill-began-behind-its-mirrors.md](bugs/a-fill-began-behind-its-mirrors.md): A fill began before the nodes could hear of it.
@@ -136,11 +140,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
+- [a-held-up-leader-blames-the-mirrors.md](bugs/a-held-up-leader-blames-the-mirrors.md): A leader that had been held up blamed the stores.
 - [a-host-takes-a-duty-it-cannot-keep.md](bugs/a-host-takes-a-duty-it-cannot-keep.md): With most of the farm dead, a host kept taking the dispatcher's duty and losing it.
 - [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
 - [a-joined-store-under-another-index.md](bugs/a-joined-store-under-another-index.md): A joined store started empty under another index.
 - [a-jump-in-the-last-block.md](bugs/a-jump-in-the-last-block.md): A jump of one readout's counter in the last block invented a run.
 - [a-jump-of-the-counter.md](bugs/a-jump-of-the-counter.md): A jump of the trigger's counter kept the farm busy for hours.
+- [a-kept-segment-holds-up-a-retirement.md](bugs/a-kept-segment-holds-up-a-retirement.md): A kept segment held up `node retire` without end.
 - [a-lane-outlives-its-connection.md](bugs/a-lane-outlives-its-connection.md): A lane's state outlived its connection.
 - [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
 - [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
@@ -152,6 +158,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-leaders-disk-hangs.md](bugs/a-leaders-disk-hangs.md): A hung disk under control's leader stopped all of control.
 - [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
 - [a-live-readout-recorded-absent.md](bugs/a-live-readout-recorded-absent.md): `node absent` was accepted for a readout that was taking events.
+- [a-log-that-hangs.md](bugs/a-log-that-hangs.md): A node whose log hung stopped its heartbeats.
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
 - [a-lost-stop-denied-its-effect.md](bugs/a-lost-stop-denied-its-effect.md): A stop whose answer was lost said "Nothing to do".
@@ -162,6 +169,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-masked-board-in-the-first-step.md](bugs/a-masked-board-in-the-first-step.md): Building in two steps judged on a masked board's hits.
 - [a-masked-readout-kept-the-duty.md](bugs/a-masked-readout-kept-the-duty.md): A masked readout that nobody could call kept the duty.
 - [a-minority-of-readouts.md](bugs/a-minority-of-readouts.md): With control and most readouts down, the rest had dead time.
+- [a-move-in-a-new-run-was-not-tried.md](bugs/a-move-in-a-new-run-was-not-tried.md): A move in a run that had just begun was not tried.
 - [a-new-founding-erases-old-disks.md](bugs/a-new-founding-erases-old-disks.md): A new founding of control erased the old one's disks.
 - [a-new-leader-retires-a-keeper.md](bugs/a-new-leader-retires-a-keeper.md): A new leader let a silent store go with the only copy of some verdicts.
 - [a-notice-kills-an-old-feeder.md](bugs/a-notice-kills-an-old-feeder.md): A notice ended feeders that did not know it.
@@ -176,11 +184,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-ruinous-move-under-beam.md](bugs/a-ruinous-move-under-beam.md): A move that ruined a line needed no `--force` under beam.
 - [a-salvaged-block-replaces-a-whole-copy.md](bugs/a-salvaged-block-replaces-a-whole-copy.md): A repeated transfer replaced a whole copy by what the stores had left.
 - [a-second-move-and-its-trial.md](bugs/a-second-move-and-its-trial.md): A second move was tried against the wrong menu.
+- [a-shelf-grew-in-length.md](bugs/a-shelf-grew-in-length.md): A shelf that never emptied grew in length.
 - [a-short-farm-calls-lines-dead.md](bugs/a-short-farm-calls-lines-dead.md): A short farm calls healthy lines dead.
 - [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
+- [a-sick-nodes-stops.md](bugs/a-sick-nodes-stops.md): A sick node's stops counted against a line.
 - [a-silent-board-switches-a-line-off.md](bugs/a-silent-board-switches-a-line-off.md): A board's short silence switched a line off.
 - [a-silent-readouts-last-word.md](bugs/a-silent-readouts-last-word.md): A silent readout's last word caused dead time.
-- [a-slow-fingerprint-stalls-the-farm.md](bugs/a-slow-fingerprint-stalls-the-farm.md): A slow fingerprint stalls the farm at a change of menu (open).
+- [a-slow-fingerprint-stalls-the-farm.md](bugs/a-slow-fingerprint-stalls-the-farm.md): A slow fingerprint stalled the farm at a change of menu.
+- [a-slow-model-passes-the-switch.md](bugs/a-slow-model-passes-the-switch.md): A model that was slow to load got past `menu switch`.
 - [a-sound-line-switched-off.md](bugs/a-sound-line-switched-off.md): A sound line was switched off for the whole site.
 - [a-spill-fills-controls-disk.md](bugs/a-spill-fills-controls-disk.md): A spill filled control's disk.
 - [a-stale-history.md](bugs/a-stale-history.md): A stale ledger's history listed a stop that never acted.
@@ -202,6 +213,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-test-of-the-way-in-hung.md](bugs/a-test-of-the-way-in-hung.md): A test of the way in hung now and then.
 - [a-time-a-little-too-late.md](bugs/a-time-a-little-too-late.md): A beam time that was a little too late cost every event until then.
 - [a-transfer-during-a-salvage.md](bugs/a-transfer-during-a-salvage.md): A transfer during a salvage unlisted a whole copy.
+- [a-transfer-ignored-unlisted-files.md](bugs/a-transfer-ignored-unlisted-files.md): A transfer ignored the files that its manifest did not list.
 - [a-transfer-lists-less-than-its-folder-has.md](bugs/a-transfer-lists-less-than-its-folder-has.md): A repeated transfer listed less than its folder had.
 - [a-useless-witness.md](bugs/a-useless-witness.md): A suspect waited for a farm node that reached no store.
 - [a-vanished-record.md](bugs/a-vanished-record.md): A record that had vanished before the upgrade cost its parked events.
@@ -240,6 +252,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [freed-blocks-called-destroyed.md](bugs/freed-blocks-called-destroyed.md): Freed blocks were called damaged when the stores lost their decisions.
 - [freeing-hides-destroyed-results.md](bugs/freeing-hides-destroyed-results.md): Freeing a block hid its destroyed results.
 - [good-blocks-hid-a-failed-line.md](bugs/good-blocks-hid-a-failed-line.md): Good blocks hid a line that had failed.
+- [hangs-hold-up-the-switch-off.md](bugs/hangs-hold-up-the-switch-off.md): Hangs held up the switch-off of a line that kept crashing.
 - [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
 - [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
 - [late-marks-blind-the-ladder.md](bugs/late-marks-blind-the-ladder.md): Marks that lagged the clock made the beam's rate read as zero.
@@ -275,11 +288,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [recovery-goes-back.md](bugs/recovery-goes-back.md): A recovery went back behind a known run.
 - [repair-and-the-buffers-room.md](bugs/repair-and-the-buffers-room.md): Repair misjudged the buffer's room.
 - [repair-between-fills-keeps-the-room.md](bugs/repair-between-fills-keeps-the-room.md): A reboot between fills left two buffers full and the third empty.
+- [repeats-that-acted-again.md](bugs/repeats-that-acted-again.md): A repeated acknowledgement, scrub or freeing acted again.
 - [results-on-two-lost-stores.md](bugs/results-on-two-lost-stores.md): Results that two lost stores brought back were thrown away.
 - [retiring-a-store-at-the-wrong-time.md](bugs/retiring-a-store-at-the-wrong-time.md): `node retire` lost last copies, or stopped all writing.
 - [revoked-users-return-with-an-empty-ledger.md](bugs/revoked-users-return-with-an-empty-ledger.md): Revoked users came back with an empty ledger.
 - [run-start-gives-up-early.md](bugs/run-start-gives-up-early.md): `run start --wait` gives up early.
 - [scrub-and-retire-never-end.md](bugs/scrub-and-retire-never-end.md): `scrub` and `node retire` never ended.
+- [scrub-passed-a-longer-archive.md](bugs/scrub-passed-a-longer-archive.md): `scrub` passed an archive with bytes appended.
 - [slow-stores-taken-for-a-short-farm.md](bugs/slow-stores-taken-for-a-short-farm.md): On a large site, slow stores were taken for a short farm, and the level fell.
 - [small-leads-of-the-readers.md](bugs/small-leads-of-the-readers.md): Small wrong answers: open secrets, a scraper that has gone, and destroyed events in copies.
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
@@ -303,6 +318,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [two-wrong-records-of-menus.md](bugs/two-wrong-records-of-menus.md): Two wrong records of menus.
 - [units-after-a-shorter-file.md](bugs/units-after-a-shorter-file.md): Units did not start again after an entry was taken out of the site file.
 - [up-ends-healthy-nodes.md](bugs/up-ends-healthy-nodes.md): `up` ended healthy nodes.
+- [up-followed-control-too-early.md](bugs/up-followed-control-too-early.md): `up` gave a restarted node an address at which control was not yet.
 - [up-forgets-the-old-cabling.md](bugs/up-forgets-the-old-cabling.md): Under `up`, the guard against recabling used the default scenario.
 - [up-restarts-nodes-with-controls-old-addresses.md](bugs/up-restarts-nodes-with-controls-old-addresses.md): `up` restarted nodes with control's old addresses.
 - [up-stops-at-one-bad-disk.md](bugs/up-stops-at-one-bad-disk.md): `up` started no node if one disk was read-only or full.

@@ -12,7 +12,9 @@ With 100 MB of menus in the ledger, a run that was started just after control's 
 
 **Cost.** A start waits for one more commit to reach the stores.
 
-**Limit.** Mirrors that stop between that commit and the start's own still make the start late.
+**Still open.** Mirrors or a leader that stop between that commit and the start's own still make the start late. The tester of the manual showed it with `faults/found/manual/start_beside_hung_stores.py`: over half of a run of 8 s was dead time.
+The loss is recorded truly, and a later start would not have taken those collisions either.
+Dating the fill again was considered and not built. A new leader cannot know whether a node has heard the first date, and nodes with two dates would put one event in two blocks.
 
 ## The other leads of that tester and of the readers'
 
