@@ -17,6 +17,8 @@ A salvage that cost a damaged block only quarantined events also replaced its fu
 One that has all that the site has, and more, is listed. One that the listed file covers is removed, after the manifest is written. Any other fails the transfer, and stays.
 A folder with no manifest, whose blocks the ledger has lost, gets a manifest of its files and is then refused as before. An unreadable manifest counts as garbled.
 
+**What failed.** The first version took a file's block from the run's offset, which is wrong in a late run. It also counted a freed file that it could not find as empty, and so listed an outdated one in a folder that had moved. Both came from reading it again.
+
 **Tests.** `unlisted_test.go` in `offline/transfer`.
 
 **Cost.** Two listings of the folder for each transfer, and a reading of both files of a block that has changed. Transfers now delete, so a bucket's keys must allow that, or the transfer fails and names the file.

@@ -40,10 +40,17 @@ func (c contents) covers(o contents) bool {
 	return true
 }
 
+// findOrigin asks which numbers the archive of the run's first block carries. A late run's do not follow from its offset.
+func (t *transfer) findOrigin(ctx context.Context) error {
+	t.origin = api.Block{Fill: t.run.Fill, FillBlock: uint64(t.run.OffsetNs / int64(t.run.Block))}
+	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.One(0)}, func(b api.Block) error {
+		t.origin = b
+		return nil
+	})
+}
+
 // readVerdicts reads all that needs no event.
 func (t *transfer) readVerdicts(r *segment.Reader) (contents, error) {
-	var run api.RunInfo
-	t.tell(func() { run = t.run })
 	c := contents{Entry: Entry{File: destination.FileName(r.ID), Bytes: r.ID.Bytes, State: api.Complete}, decided: map[parcel.Reason]ids.Set{}}
 	cursors, err := r.Cursors(segment.Everything)
 	if err != nil {
@@ -51,8 +58,8 @@ func (t *transfer) readVerdicts(r *segment.Reader) (contents, error) {
 	}
 	var all ids.Set
 	err = parcel.EachShare(cursors, segment.Everything, func(share *parcel.Sheet) error {
-		first := uint64(run.OffsetNs / int64(run.Block))
-		c.Block, c.ofRun = share.Block-first, share.Run == run.Fill && share.Block >= first && share.Block-first < maxBlocks
+		c.Block = share.Block - t.origin.FillBlock
+		c.ofRun = share.Run == t.origin.Fill && share.Block >= t.origin.FillBlock && c.Block < maxBlocks
 		c.Saved += share.Counts().Saved
 		if !slices.Contains(c.menus, share.Menu) {
 			c.menus = append(c.menus, share.Menu)
@@ -89,6 +96,10 @@ func (t *transfer) readContents(r *segment.Reader) (contents, error) {
 func (t *transfer) siteContents(ctx context.Context, b api.Block) (c contents, err error) {
 	if b.Archive == nil || destroyed(b) || b.Counts.DeadTime == b.Range().Len() {
 		return c, nil
+	} else if b.Freed != nil { // the folder may have moved here
+		if c, err = t.readFile(ctx, siteFile(b), t.readContents); !spoiled(err) {
+			return c, err
+		}
 	}
 	err = t.Reader.ReadSegment(ctx, archive.EventSource(b, *b.Archive), func(r *segment.Reader) error {
 		c, err = t.readContents(r)

@@ -64,10 +64,10 @@ func (t *transfer) lastCopy(ctx context.Context, b api.Block) (e Entry, err erro
 	} else {
 		least, err = t.siteContents(ctx, b)
 	}
-	if err != nil && !spoiled(err) { // a freed file that has gone holds nothing
-		return e, err
+	if spoiled(err) { // nothing can be shown to have more, and placing the block reports the loss
+		return e, nil
 	} else if err != nil {
-		least = contents{}
+		return e, err
 	}
 	fuller, err := t.fullest(ctx, others, least)
 	if fuller.File == last.File && fuller.SHA256 == last.SHA256 && fuller.File != "" {

@@ -80,6 +80,7 @@ type transfer struct {
 	Config
 	to     destination.Destination
 	writer destination.Writer
+	origin api.Block // the run's first, for its Fill and FillBlock
 
 	// These belong to the goroutine that polls the ledger.
 	visited map[uint64]revision

@@ -36,6 +36,9 @@ func (t *transfer) archivesBut(ctx context.Context, entries []Entry) (names []st
 // survey finds the block of each file, and returns entries for the files that have results. It reads the verdicts of
 // those for which the given entries do not say so.
 func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, err error) {
+	if err := t.findOrigin(ctx); err != nil {
+		return nil, err
+	}
 	for _, e := range sound {
 		if e.File != "" && (e.State == api.Complete || e.Saved > 0) {
 			results = append(results, e)
@@ -101,8 +104,9 @@ func (t *transfer) accountFor(ctx context.Context, name string) error {
 	unlisted := func(why string) error {
 		return fmt.Errorf("%s in %s %s, and %w; move it out of the folder, keep it, and run this again", name, t.to.URL(), why, errUnlisted)
 	}
+	c, err := t.readFile(ctx, name, t.readContents)
 	for _, b := range t.apart {
-		if siteFile(b) == name && t.result.Destroyed.Has(b.Block) {
+		if siteFile(b) == name && t.result.Destroyed.Has(b.Block) && (err != nil || len(c.decided) > 0) {
 			t.Notice("warning: %s in %s is damaged, and is all that is left of block %d", name, t.to.URL(), b.Block)
 			return nil
 		} else if siteFile(b) == name && b.Freed != nil {
@@ -110,7 +114,6 @@ func (t *transfer) accountFor(ctx context.Context, name string) error {
 			return nil
 		}
 	}
-	c, err := t.readFile(ctx, name, t.readContents)
 	switch {
 	case spoiled(err):
 		return unlisted("is damaged")

@@ -142,3 +142,39 @@ func TestAFileThatABlockWasFreedIntoIsNeverRemoved(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheFilesOfALateRunAreKnownByTheLedgersBlockNumbers(t *testing.T) {
+	r := newRig(t)
+	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+		run.Late, run.OffsetNs = true, int64(run.Block) // by the boards' marks, which its sheets do not follow
+		return blocks
+	})
+	r.want(false, 3, 0, 0)
+	r.must(os.Remove(r.path("manifest.json")))
+	r.want(false, 3, 0, 0)
+}
+
+func TestAnOutdatedFileIsNotListedInPlaceOfAFreedOneThatHasMovedOrIsAway(t *testing.T) {
+	r := newRig(t)
+	r.without(r.first(parcel.Saved), r.first(parcel.Incomplete))
+	r.want(false, 3, 0, 0)
+	name := r.manifest().Blocks[1].File
+	outdated := r.read(r.path(name))
+	r.without(r.first(parcel.Incomplete))
+	b := r.Block(1)
+	b.Gone = nil
+	r.Set(b)
+	r.want(true, 1, 2, 3)
+	freed := r.manifest().Blocks[1].File
+	r.must(os.WriteFile(r.path(name), outdated, 0o600)) // as an earlier release left it
+
+	r.must(os.Rename(r.path(freed), r.path("aside")))
+	r.wantRefused("block 1: the stores no longer have its events")
+	r.must(os.Rename(r.path("aside"), r.path(freed)))
+
+	from := r.to
+	r.to = filepath.Join(t.TempDir(), "moved")
+	r.must(os.Rename(from, r.to))
+	r.want(true, 0, 3, 3)
+	r.wantOnly(freed)
+}
