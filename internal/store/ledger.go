@@ -49,7 +49,9 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
 	request.Mount, request.Mirror, request.Manifests = s.Mount, s.mirror.Report(), s.manifests
 	for i, offer := range request.Offers {
-		request.Offers[i].Inherited = s.files.Inherited(offer.Segment)
+		if s.files.Inherited(offer.Segment) {
+			request.Offers[i].Inherited, request.Offers[i].Epoch = true, s.files.InheritedEpoch(offer.Segment)
+		}
 	}
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
@@ -64,9 +66,12 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	s.syncState.Apply(request, orders)
 	defer s.health.writes.begin()()
-	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
+	if orders.Epoch != 0 {
+		err = s.files.SetEpoch(orders.Epoch)
+	}
+	s.syncState.Apply(request, orders)
+	err = errors.Join(err, s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
 }
 
@@ -110,6 +115,7 @@ func (s *Store) describe(ctx context.Context) (err error) {
 		err = errors.Join(err, s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
 			sheets, err := r.Sheets(segment.Everything)
 			if err == nil {
+				s.files.NoteEpoch(id, r.Epoch())
 				s.syncState.Described(id, segfiles.PartsOf(sheets))
 			}
 			return err

@@ -88,6 +88,7 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 		}
 		parts, err := segfiles.Parts(r)
 		if intact = err == nil; intact {
+			s.files.NoteEpoch(id, r.Epoch())
 			s.files.MarkIntact(id, parts)
 		}
 		return err
@@ -128,6 +129,7 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	if err != nil {
 		return err
 	}
+	open.SetEpoch(r.Epoch())
 	if err := s.copyRecords(ctx, r, open); err != nil {
 		if open.Discard(); errors.Is(err, errUnmendable) {
 			return survey(r, err)

@@ -14,6 +14,5 @@ A readout had taken IDs past the others' end. Some of those had results or block
 
 **What did not work.** Always waiting 5 s only shortened the window. Waiting only for readouts that control hears missed the one that matters. Looking only at the results missed seed 900014093, where a short-lived dispatcher had reported the blocks and built none of them.
 
-**A builder can hold such IDs too**, for as long as it is paused or the stores are full, and no wait covers that. The simulation showed it in seed 1100401942 of `71cb2be`. The block is then damaged but not final, and opens again as the manual says.
-The other way would be to throw whole events away. The simulation allows it only for a verdict that had left its builder before the block closed; `TestABlockThatALateAttemptOpensAgainWasNeverCalledFinal` shows it.
-That is **still open**: the manual speaks of results that lost both copies, and `kestrel blocks` does not show that the block is not final (`open_test.go`).
+**A builder can hold such IDs too**, for as long as it is paused or the stores are full, and no wait covers that. The simulation showed it in seed 1100401942 of `71cb2be`.
+That is [fixed too](a-late-attempt-opens-a-final-block.md).

@@ -17,8 +17,8 @@ The ledger then worked out for itself what a store had come back with, by having
 To tell late attempts apart, a disk whose mirror had seen the dead time count brought nothing back for a minute. That deleted released results which were put back within the minute, and late attempts on rolled-back disks still passed.
 At first only a segment that won nothing was kept. One that also won some dead time was deleted once it was judged, and so were its results for a freed block.
 
-**Cost.** An offer has one more field. A late attempt that is on a store's disk at its start opens a damaged block again, or is kept beside the lesser verdict that won. Nothing tells it from a file that was put back.
-The simulation called that a changed block, or garbage, and now lets it pass if stores in two racks have restarted (`yielding.go`). One of them had been listed as "blocks cannot be listed", because the last survey before the deadline happened to wait for a manifest.
+**Cost.** An offer has one more field. A late attempt that is on a store's disk at its start is kept beside the lesser verdict that won.
+The simulation called that garbage, and now lets it pass if stores in two racks have restarted (`yielding.go`). One of them had been listed as "blocks cannot be listed", because the last survey before the deadline happened to wait for a manifest.
 Dead time in a shaken block is listed under its block's menu and level, not its slice's.
 
 **Still open, and no fix is possible.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
@@ -26,11 +26,6 @@ Take two histories in which control is down, the power fails everywhere, and one
 Every disk then has the same bytes in both, and no process has survived to remember more. So the ledger must act alike. If it counts the `incomplete` verdict, that stands in the first history.
 If it waits, then after every ordinary power cut no such event is decided until an operator vouches for the disks, which breaks the promise that completion comes by itself.
 
-**Still open: a late attempt can change a block that was shown as final.** The tester of this fix showed it in the simulation and on real processes, where the code before holds, with no disk lost: a builder is paused through a power cut, writes while control is down, and the stores restart before they offer (`sim/open_test.go`).
-The damaged block gains whole events in place of dead time, and `history` says so. The code before had the same fault from a minute after the dead time on, and deleted confirmed results within that minute, so the fix stays. Three ways out were weighed, and none was built:
-
-- Call no shaken block with dead time final. Each such block would then need `block close` before it can be freed, after every power cut under beam.
-- Keep such segments, and never let them count. Confirmed results that come back would then stay unreadable.
-- Have a store note durably which of its processes took each segment. That tells the two cases apart, but changes its files and adds to the write path.
+**A bug of the fix.** A late attempt [could change a block that was shown as final](a-late-attempt-opens-a-final-block.md), which the tester of this fix showed. That is fixed.
 
 That tester also showed that the simulation's allowances were wider than their cases: one rack's restart was enough for the first, and any two losses for a deferred verdict. Both are narrowed.

@@ -22,6 +22,9 @@ type offer struct {
 	provisional bool       // some part has provisional verdicts
 	broughtBack bool       // a store that had been written off returned with it
 	inherited   bool       // a store had it when it started; see olddisks.go
+	begunIn     uint32     // if it is inherited: the epoch in which it was written
+	deadIn      uint32     // if it has dead time in a shaken block: the epoch in which that is to count
+	asked       uint64     // the serial at which that epoch began
 	deferred    []api.Part // see deferred.go
 	firstRun    uint32     // the oldest fill among its parts; set only if it is provisional
 }
@@ -72,10 +75,14 @@ type claims struct {
 func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
 	f := cl.fills.get(p.Run)
 	free := p.IDs.Minus(f.claimed)
-	if b := f.blocks[p.Block]; b != nil && len(b.Dead.Set) > 0 && !o.returned(f, p.Block) {
+	switch b := f.blocks[p.Block]; {
+	case b == nil || len(b.Dead.Set) == 0 || o.broughtBack:
+		return free
+	case o.returned(f, p.Block):
+		return free.Minus(b.Dead.Intersect(f.deadBefore(o.begunIn)))
+	default:
 		return free.Minus(b.Dead.Set)
 	}
-	return free
 }
 
 // winnable is the IDs that a part could still win. A block that closed with a verdict for every ID accepts no more,
@@ -193,7 +200,7 @@ func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
 		if all.Overlaps(free.Span()) {
 			free = free.Minus(all)
 		}
-		if len(free) > 0 && !cl.noteProvisional(p, free) {
+		if len(free) > 0 && !cl.noteProvisional(p, free, o.deadIn) {
 			won.add(keyOf(p.Run, p.Block), free)
 			all.AddSet(free)
 			byRun[p.Run] = all

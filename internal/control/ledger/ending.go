@@ -128,20 +128,50 @@ func (en *endings) settle() {
 		case f.awaitsLateIDs(en.now):
 			f.asked = 0
 		case f.asked == 0:
-			f.asked, f.askedEarly = en.rounds.ask(), f.Settling && en.orders.mayBeHeld(f)
+			en.ask(f)
 		case f.askedEarly && f.hasGapPastEnd(): // it would close as dead time, and open again for that readout's events
 			if !en.orders.mayBeHeld(f) {
 				f.asked = 0
 			}
+		case f.hasGapPastEnd() && en.orders.doneWith(f) && (!f.askedFinally || f.askedIn == 0 && f.hasOpenShaken()):
+			f.asked = 0
 		case en.rounds.offeredUpTo(f.Number) > f.asked && !en.claims.pendingIn(f):
 			if f.heard = true; f.Settling {
 				en.extend(f)
+				en.closeGaps(f)
 			}
 			for number := f.firstOpen; number < f.count(); number++ {
 				if f.takes(number) && !f.expects(number) {
 					en.tasks.considerArchive(f, number)
 				}
 			}
+		}
+	}
+}
+
+func (en *endings) ask(f *fill) {
+	f.askedEarly, f.askedFinally = f.Settling && en.orders.mayBeHeld(f), en.orders.doneWith(f)
+	if f.askedIn = 0; f.askedFinally && f.hasGapPastEnd() && f.hasOpenShaken() {
+		f.asked, f.askedIn = en.rounds.askInNewEpoch()
+	} else {
+		f.asked = en.rounds.ask()
+	}
+}
+
+// closeGaps makes dead time of the IDs past the readouts' end that have no result, if no readout can release one any more.
+// A builder may still have some of them. Its attempt then comes too late, as for any other dead time.
+func (en *endings) closeGaps(f *fill) {
+	if !f.askedFinally || f.Released == nil {
+		return
+	}
+	for number := f.firstOpen; number < f.count(); number++ {
+		if !f.takes(number) {
+			continue
+		}
+		gap := f.unanswered(f.block(number).Range().Clip(ids.Range{First: *f.Released, End: f.span().End}))
+		if len(gap) > 0 {
+			f.Dead.AddSet(gap)
+			f.addYielding(gap, f.askedIn)
 		}
 	}
 }

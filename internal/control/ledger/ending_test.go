@@ -300,6 +300,7 @@ func TestAResultIsDeletedThoughOneOfItsBlocksWasReopenedWhileItWaitedForAnother(
 // One readout's marks made block 1 known. The others ended before it, so it was never all given out.
 func TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed(t *testing.T) {
 	r := newRig(t, 2)
+	r.cutOffReadout()
 	r.cut(2, false)
 	r.park(slices.Concat(span(0, 90), span(120, 150)), 0, 1)
 	r.end(1)

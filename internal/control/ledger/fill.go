@@ -76,6 +76,9 @@ type fill struct {
 	heard bool
 	// askedEarly means that a readout may have held some of the fill at that time.
 	askedEarly bool
+	// askedFinally means that no readout held any of it at that time, not even one that has no say.
+	askedFinally bool
+	askedIn      uint32 // the epoch that began then, if any
 	// lateHeard is the time of the last sign that more IDs are coming for a late run.
 	lateHeard time.Time
 	// heldAt is when a readout last said that it still holds the fill, which has ended.

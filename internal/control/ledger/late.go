@@ -15,6 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/site"
 )
 
 // lateQuiet is how long a late run stays open after the last sign of more IDs. Those that come later still get a run of their own.
@@ -55,8 +56,15 @@ func (f *fill) hasGapPastEnd() bool {
 }
 
 // mayBeHeld reports whether a readout that has a say has yet to tell that it has done with an ended fill.
-func (od *orders) mayBeHeld(f *fill) bool {
-	return slices.ContainsFunc(od.members.suppliers(od.head.Masked), func(i int) bool {
+func (od *orders) mayBeHeld(f *fill) bool { return od.mayHold(od.members.suppliers(od.head.Masked), f) }
+
+// doneWith reports whether every readout has told that, so that none can release any more of the fill.
+func (od *orders) doneWith(f *fill) bool {
+	return !od.mayHold(slices.Concat(od.members.indexes(site.Readout, true), od.members.indexes(site.Readout, false)), f)
+}
+
+func (od *orders) mayHold(readouts []int, f *fill) bool {
+	return slices.ContainsFunc(readouts, func(i int) bool {
 		return od.beats.fillsEnded[i] < f.Number || slices.Contains(od.beats.leftovers[i], f.Number)
 	})
 }

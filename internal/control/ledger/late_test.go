@@ -146,6 +146,7 @@ func TestAResultForAGapBetweenClaimsIsDecidedWhateverBlockItsSheetHas(t *testing
 				r.cut(2, true)
 				r.park(span(0, 200), 0, 1)
 			}
+			r.cutOffReadout()
 			r.park(append(span(200, 250), span(400, 500)...), 0, 1)
 			r.drainLate()
 			r.elect()

@@ -5,7 +5,9 @@ package ledger
 // blocks that had begun are *shaken*. That must cost nothing if the disks are sound, so every verdict counts there as
 // usual, and the blocks can be freed. But their dead time claims no IDs, and yields to a result that a store has *inherited*:
 // it was on the disk when the store started. And an inherited result that comes too late to beat a lesser verdict is kept.
-// Nothing tells such a result from a late attempt that a store took just before it stopped, so that is treated alike.
+//
+// A late attempt that a store took just before it stopped is inherited too. So such dead time counts only after a round in a new *epoch*,
+// which the stores write into every later segment. A segment of that epoch was never released, and wins none of it.
 
 import (
 	"slices"
@@ -22,6 +24,68 @@ type shaken struct {
 	Lesser   packedSet `json:"lesser,omitzero"`   // those won by a verdict that lacks boards
 	// Incomplete is those of them whose verdict lacks boards that no mask covers.
 	Incomplete packedSet `json:"incomplete,omitzero"`
+	// Epochs says when the IDs in Yielding became dead time. An earlier release's are in none.
+	Epochs []deadEpoch `json:"epochs,omitempty"`
+}
+
+// deadEpoch is some IDs that became dead time in an epoch, or before it.
+type deadEpoch struct {
+	Epoch uint32    `json:"epoch"`
+	IDs   packedSet `json:"ids"`
+}
+
+// maxEpochs bounds a fill's record. Beyond it, the two oldest entries are merged.
+const maxEpochs = 32
+
+// addYielding records dead time that leaves its IDs unclaimed. The epoch is 0 if none was begun for it.
+func (s *shaken) addYielding(dead ids.Set, epoch uint32) {
+	if s.Yielding.AddSet(dead); epoch == 0 {
+		return
+	}
+	if len(s.Epochs) == 0 || s.Epochs[len(s.Epochs)-1].Epoch != epoch {
+		s.Epochs = append(s.Epochs, deadEpoch{Epoch: epoch})
+	}
+	if s.Epochs[len(s.Epochs)-1].IDs.AddSet(dead); len(s.Epochs) > maxEpochs {
+		s.Epochs[1].Epoch = max(s.Epochs[0].Epoch, s.Epochs[1].Epoch)
+		s.Epochs[1].IDs.AddSet(s.Epochs[0].IDs.Set)
+		s.Epochs = s.Epochs[1:]
+	}
+}
+
+// deadBefore is the IDs for which a segment of an epoch is a late attempt.
+func (s *shaken) deadBefore(epoch uint32) (dead ids.Set) {
+	for _, e := range s.Epochs {
+		if e.Epoch <= epoch {
+			dead.AddSet(e.IDs.Set)
+		}
+	}
+	return dead
+}
+
+func (f *fill) hasOpenShaken() bool { return !f.drained() && f.Shaken.Span().End > f.firstOpen }
+
+// beginEpoch begins one for the offers of dead time in shaken blocks that have none yet.
+func (cl *claims) beginEpoch() {
+	yields := func(p api.Part) bool {
+		return p.Grade == parcel.ProvisionalDead && cl.fills.get(p.Run).Shaken.Has(p.Block)
+	}
+	var asked uint64
+	var epoch uint32
+	for s := range cl.segments.offers {
+		if o := s.offer; o.deadIn == 0 && slices.ContainsFunc(o.parts, yields) {
+			if epoch == 0 {
+				asked, epoch = cl.rounds.askInNewEpoch()
+			}
+			o.asked, o.deadIn = asked, epoch
+		}
+	}
+}
+
+// noteInherited takes what one of the segment's stores says of it.
+func (o *offer) noteInherited(sent api.Offer) {
+	if sent.Inherited && (!o.inherited || sent.Epoch < o.begunIn) {
+		o.inherited, o.begunIn = true, sent.Epoch
+	}
 }
 
 // shake is called for a store that may have lost parcels. It shakes the blocks that have begun, if a store in another rack
@@ -42,13 +106,13 @@ func (ac *allClear) shake(st *store) {
 }
 
 // noteShaken records the IDs that a provisional part wins in a shaken block.
-func (cl *claims) noteShaken(f *fill, p api.Part, free ids.Set) {
+func (cl *claims) noteShaken(f *fill, p api.Part, free ids.Set, epoch uint32) {
 	if !f.Shaken.Has(p.Block) {
 		return
 	}
 	switch p.Grade {
 	case parcel.ProvisionalDead:
-		f.Yielding.AddSet(free)
+		f.addYielding(free, epoch)
 	case parcel.ProvisionalIncomplete:
 		f.Incomplete.AddSet(free)
 		fallthrough
@@ -63,8 +127,12 @@ func (o *offer) returned(f *fill, block uint64) bool {
 }
 
 // hidden reports whether a part of an offer is a result that old disks may have hidden while a lesser verdict won.
+// An inherited one that does not win its dead time counts so too, since a recovery can set the epoch back.
 func (cl *claims) hidden(o *offer, p api.Part) bool {
 	f := cl.fills.get(p.Run)
+	if o.inherited && p.Grade != parcel.ProvisionalDead && len(p.IDs.Intersect(f.Yielding.Set).Minus(f.claimed)) > 0 {
+		return true
+	}
 	beaten := [parcel.Grades]packedSet{parcel.Firm: f.Lesser, parcel.ProvisionalMasked: f.Incomplete}[p.Grade]
 	return o.returned(f, p.Block) && slices.ContainsFunc(p.IDs, beaten.Overlaps)
 }

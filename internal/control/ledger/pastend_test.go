@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -42,14 +43,64 @@ func TestAGapPastTheReadoutsEndWaitsForTheReadoutThatMayHoldIt(t *testing.T) {
 	}
 }
 
-// A builder had IDs past the readouts' end, and found no room for them until the run had finished.
-func TestABlockThatALateAttemptOpensAgainWasNeverCalledFinal(t *testing.T) {
-	r := newRig(t, 2)
+// cutOffReadout has readout-1 fall silent with whatever it holds, and the operator go on without it.
+func (r *rig) cutOffReadout() {
+	r.readoutCutOff = true
+	r.stand("readout-1", api.Absent)
+}
+
+// endWithAGap finishes run 1, of which IDs 250 to 280 lie past the readouts' end and have no result.
+func (r *rig) endWithAGap() api.Block {
 	r.park(append(span(0, 250), span(280, 300)...), 0, 1)
 	r.report(api.BlockReport{Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
 	r.drainLate()
-	if b := r.blocks(1)[2]; b.State != api.Damaged || b.Final() {
-		t.Fatalf("without the attempt the block is %+v", b)
+	return r.blocks(1)[2]
+}
+
+// A builder had those IDs, and found no room for them until the run had finished.
+func TestALateAttemptPastTheReadoutsEndChangesNoClosedBlock(t *testing.T) {
+	for _, powerCuts := range []bool{false, true} {
+		r := newRig(t, 2)
+		powerCut := func() {
+			for _, d := range r.disks {
+				if powerCuts {
+					d.restart()
+				}
+			}
+		}
+		r.pass(3 * time.Second)
+		powerCut()
+		before := r.endWithAGap()
+		r.elect()
+		late := r.park(span(250, 280), 0, 1)
+		powerCut()
+		r.drainLate()
+		after := r.blocks(1)[2]
+		if !before.Final() || before.Counts.DeadTime != 30 || after.Archive.Segment != before.Archive.Segment || (len(r.holders(late)) > 0) != powerCuts {
+			t.Errorf("with power cuts: %v, the block was %+v, and is %+v; the attempt is on %v", powerCuts, before, after, r.holders(late))
+		}
+	}
+}
+
+func TestAResultPastTheReadoutsEndThatOldDisksHidWinsItsGap(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(3 * time.Second)
+	r.disks[0].restart()
+	r.disks[2].restart()
+	r.endWithAGap()
+	for _, d := range []*disk{r.disks[0], r.disks[2]} {
+		d.files[segment.ID{Name: 99, Bytes: 1}] = &file{parts: span(250, 280)}
+		d.restart()
+	}
+	r.drainLate()
+	r.wantStates(api.Complete, api.Complete, api.Complete)
+}
+
+func TestABlockThatAnAbsentReadoutOpensAgainWasNeverCalledFinal(t *testing.T) {
+	r := newRig(t, 2)
+	r.cutOffReadout()
+	if b := r.endWithAGap(); b.State != api.Damaged || b.Final() {
+		t.Fatalf("without its events the block is %+v", b)
 	}
 	r.park(span(250, 280), 0, 1)
 	r.drainLate()

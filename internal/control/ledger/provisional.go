@@ -61,6 +61,7 @@ func (cl *claims) settleProvisional() {
 	if cl.lastProvisional == 0 {
 		return
 	}
+	cl.beginEpoch()
 	var ready []*seg
 	// waiting[g] has the IDs on which some offer that cannot be decided yet has a verdict better than grade g.
 	waiting := [parcel.Grades]byBlock{{}, {}, {}, {}}
@@ -80,7 +81,7 @@ func (cl *claims) settleProvisional() {
 		if _, known := offered[run]; !known {
 			offered[run] = cl.rounds.offeredUpTo(run)
 		}
-		return s.Order < offered[run]
+		return s.Order < offered[run] && s.offer.asked < offered[run]
 	}
 	anyProvisional := false
 	for s := range cl.segments.offers {
@@ -120,12 +121,12 @@ func (cl *claims) mayBeBeaten(p api.Part) bool {
 
 // noteProvisional records the IDs that a part wins while a store is away.
 // It returns true for dead time, which then leaves those IDs unclaimed.
-func (cl *claims) noteProvisional(p api.Part, free ids.Set) (unclaimed bool) {
+func (cl *claims) noteProvisional(p api.Part, free ids.Set, epoch uint32) (unclaimed bool) {
 	if !cl.mayBeBeaten(p) {
 		return false
 	}
 	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
-	cl.noteShaken(f, p, free)
+	cl.noteShaken(f, p, free, epoch)
 	if cl.fills.save(f); p.Grade != parcel.ProvisionalDead {
 		f.Doubted.Add(ids.One(p.Block))
 		return false

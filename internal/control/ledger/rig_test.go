@@ -34,7 +34,8 @@ type rig struct {
 	endsAt uint64  // the blocks after which the readouts end run 1, once all their IDs are parked
 	// readoutsUnheard means that the readouts do not say by themselves which fills they know to have ended.
 	readoutsUnheard bool
-	pageSegments    int // in a page of an inventory; 0 for all
+	readoutCutOff   bool // readout-1 alone does not
+	pageSegments    int  // in a page of an inventory; 0 for all
 }
 
 // disk is a model store.
@@ -46,6 +47,7 @@ type disk struct {
 	next      api.StoreSync
 	inventory uint64
 	unlisted  []segment.ID // of that inventory
+	epoch     uint32
 	silent    bool
 	unsealed  bool // it has an open file, and so finishes no round
 	failing   bool // its disk takes no copy
@@ -56,6 +58,7 @@ type file struct {
 	text               []byte // of a manifest
 	described, beside  bool
 	inherited          bool // it was there when the store started
+	epoch              uint32
 	unsettled, damaged bool
 	rotten             bool    // damaged, and the store does not know yet
 	spoiled            ids.Set // if it is rotten only in the records of these events of run 1
@@ -141,6 +144,9 @@ func (r *rig) pass(d time.Duration) {
 		}
 		if ended := r.Orders().Epoch().Ended; !r.readoutsUnheard {
 			r.orders.beats.fillsEnded = map[int]uint32{0: ended, 1: ended}
+			if r.readoutCutOff {
+				delete(r.orders.beats.fillsEnded, 1)
+			}
 		}
 		r.Tick(r.clock)
 		r.flush()
@@ -169,7 +175,7 @@ func (r *rig) call(d *disk) api.StoreOrders {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
 		} else if f.unsettled {
-			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Described: f.described, Inherited: f.inherited})
+			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Described: f.described, Inherited: f.inherited, Epoch: f.epoch})
 			if id.Kind == segment.Buffer || f.described {
 				sync.Offers[len(sync.Offers)-1].Parts = f.parts
 			}
@@ -186,6 +192,7 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 		return
 	}
 	sent := d.next.Inventory
+	d.epoch = orders.Epoch
 	if sent != nil {
 		for _, id := range sent.Segments {
 			d.files[id].unsettled = true
@@ -274,7 +281,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 				}
 			}
 		default:
-			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, beside: order.Beside, inherited: order.Inherited}
+			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, beside: order.Beside, inherited: order.Inherited, epoch: f.epoch}
 			return
 		}
 	}
@@ -329,7 +336,7 @@ func (r *rig) park(parts []api.Part, stores ...int) segment.ID {
 
 func (r *rig) write(id segment.ID, parts []api.Part, stores ...int) (names []string) {
 	for _, i := range stores {
-		r.disks[i].files[id] = &file{parts: parts, unsettled: true}
+		r.disks[i].files[id] = &file{parts: parts, unsettled: true, epoch: r.disks[i].epoch}
 		names = append(names, r.disks[i].node.Name())
 	}
 	return names

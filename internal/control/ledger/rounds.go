@@ -42,6 +42,14 @@ func (ro *rounds) ask() uint64 {
 	return ro.asked
 }
 
+// askInNewEpoch is ask, for dead time that is to yield to no later attempt. A segment that these rounds miss, and that no disk has hidden, has
+// the epoch returned or a later one.
+func (ro *rounds) askInNewEpoch() (serial uint64, epoch uint32) {
+	ro.head.Epoch++
+	ro.saveHead()
+	return ro.ask(), ro.head.Epoch
+}
+
 func (ro *rounds) askAfter(serial uint64) { ro.asked = serial }
 
 // offeredUpTo returns a serial such that every result of the fill that was on two racks before that serial has been
@@ -69,7 +77,7 @@ func (ro *rounds) offeredUpTo(run uint32) uint64 {
 		return offered[last]
 	}
 	// Dead time in a shaken block would yield to whatever the last rack starts with, and the block would open again.
-	shaken := func(f *fill) bool { return f.Number >= run && !f.drained() && f.Shaken.Span().End > f.firstOpen }
+	shaken := func(f *fill) bool { return f.Number >= run && f.hasOpenShaken() }
 	if slices.ContainsFunc(ro.members.fills.list, shaken) {
 		return offered[last]
 	}

@@ -201,7 +201,7 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 	}
 	sy.segments.setCopy(s, st, false)
 	if s.offer != nil {
-		s.offer.inherited = s.offer.inherited || o.Inherited
+		s.offer.noteInherited(o)
 		sy.claims.settle(s)
 	}
 	return s.offer == nil
@@ -298,7 +298,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 
 func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
 	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == api.Retired || st.returning()
-	reply.Emptied = st.Emptied
+	reply.Emptied, reply.Epoch = st.Emptied, sy.head.Epoch
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), api.MaxOffers)]
 	sy.filing.orderDraft(st, reply)

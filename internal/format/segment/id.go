@@ -38,7 +38,7 @@ func (k Kind) String() string {
 }
 
 // ID names a sealed segment. One writer sends the same bytes to every copy, so
-// copies with the same ID hold the same bytes, and copies that were cut short
+// copies with the same ID hold the same records, and copies that were cut short
 // at different places are different segments.
 type ID struct {
 	Kind  Kind
@@ -51,7 +51,7 @@ type ID struct {
 func WithStandby(name uint64, store int) uint64 { return name&^0xff | uint64(uint8(store)) }
 
 // Standby reports whether a store holds the standby copy, which is read last. Stage two needs only one copy, so the
-// standby copy is written without the page cache. Both copies hold the same bytes, so the choice affects only speed.
+// standby copy is written without the page cache. Both copies hold the same records, so the choice affects only speed.
 func (id ID) Standby(store int) bool {
 	return id.Kind == Buffer && id.Name == WithStandby(id.Name, store)
 }

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -251,13 +250,25 @@ func (r *Reader) recordAt(offset int64) ([]byte, error) {
 	return record, nil
 }
 
+func (r *Reader) header() ([]byte, error) {
+	return r.fetch(0, HeaderBytes, 0, HeaderBytes, func(b []byte) bool {
+		_, intact := Epoch(b, r.ID.Kind, r.ID.Name)
+		return intact
+	})
+}
+
+// Epoch is that of a buffer segment's best copy. It is 0, which claims nothing, if no header can be read.
+func (r *Reader) Epoch() (epoch uint32) {
+	if r.ID.Kind == Buffer {
+		found, _ := r.header() // an error leaves no intact header
+		epoch, _ = Epoch(found, Buffer, r.ID.Name)
+	}
+	return epoch
+}
+
 // Verify checks every byte of the segment.
 func (r *Reader) Verify() error {
-	isHeader := func(b []byte) bool {
-		v := b[len(magic)]
-		return v <= version && bytes.Equal(b, appendHeader(nil, v, r.ID.Kind, r.ID.Name))
-	}
-	if found, err := r.fetch(0, HeaderBytes, 0, HeaderBytes, isHeader); err != nil {
+	if found, err := r.header(); err != nil {
 		if newer := CheckVersion(found); newer != nil {
 			return newer
 		}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 //
 //	header | parcel ... | sheets record | index record | trailer record
 //
-//	header: "KSEG" | version u8 | kind u8 | 0 u16 | name u64 | 0 u32 | CRC-32C u32
+//	header: "KSEG" | version u8 | kind u8 | 0 u16 | name u64 | epoch u32 | CRC-32C u32
 //	parcel: event record ... | sheet record, which commits them
 //	record: type u8 | 0 u24 | length u32 | value u64 | payload CRC-32C u32 | head check u32 | payload
 //
@@ -26,7 +27,8 @@ import (
 const (
 	magic = "KSEG"
 	// Version 2 adds packed records, which only buffer segments have. The other kinds stay at 1.
-	version = 2
+	// Version 3 adds the epoch, and is written only where that is not 0.
+	version = 3
 
 	// HeaderBytes is the offset of the first record.
 	HeaderBytes = 24
@@ -36,6 +38,7 @@ const (
 	MaxPayloadBytes = 256 << 20
 
 	checkAt = HeadBytes - crc32.Size
+	epochAt = 16
 )
 
 type recordType uint8
@@ -162,15 +165,37 @@ func AppendEnd(dst []byte) []byte { return appendRecord(dst, trailerRecord, 0, n
 // AppendHeader adds the first bytes of a segment's file.
 func AppendHeader(dst []byte, kind Kind, name uint64) []byte {
 	if kind == Buffer {
-		return appendHeader(dst, version, kind, name)
+		return appendHeader(dst, 2, kind, name, 0)
 	}
-	return appendHeader(dst, 1, kind, name)
+	return appendHeader(dst, 1, kind, name, 0)
 }
 
-func appendHeader(dst []byte, version byte, kind Kind, name uint64) []byte {
+// SetEpoch records in the header of a buffer segment's file when a store took its first byte.
+func SetEpoch(file []byte, name uint64, epoch uint32) {
+	if epoch != 0 {
+		appendHeader(file[:0], version, Buffer, name, epoch)
+	}
+}
+
+// Epoch reads the header that a file begins with. It returns 0 and false if that is not an intact header of this segment.
+func Epoch(file []byte, kind Kind, name uint64) (epoch uint32, intact bool) {
+	if len(file) < HeaderBytes {
+		return 0, false
+	}
+	v := file[len(magic)]
+	if v >= 3 {
+		epoch = le.Uint32(file[epochAt:])
+	}
+	if v > version || !bytes.Equal(file[:HeaderBytes], appendHeader(nil, v, kind, name, epoch)) {
+		return 0, false
+	}
+	return epoch, true
+}
+
+func appendHeader(dst []byte, version byte, kind Kind, name uint64, epoch uint32) []byte {
 	start := len(dst)
 	dst = append(append(dst, magic...), version, byte(kind), 0, 0)
-	dst = le.AppendUint32(le.AppendUint64(dst, name), 0)
+	dst = le.AppendUint32(le.AppendUint64(dst, name), epoch)
 	return le.AppendUint32(dst, checksum(dst[start:]))
 }
 

@@ -202,7 +202,7 @@ func TestMisplacedRecordsFail(t *testing.T) {
 
 func TestNewerVersionIsNotDamage(t *testing.T) {
 	id, file := seal(t, nil)
-	file[len(magic)]++
+	file[len(magic)] = version + 1
 	le.PutUint32(file[HeaderBytes-4:], checksum(file[:HeaderBytes-4]))
 	if err := reader(id, file).Verify(); err == nil || errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)

@@ -32,6 +32,7 @@ type checker struct {
 	segments   map[segment.ID]*segmentHistory
 	blocks     map[blockRef]api.Block // as last seen
 	absent     []int                  // the readouts, in the last orders
+	sidelined  bool                   // some readout has been absent or masked
 	stopAsked  map[uint32]time.Time   // by run
 	firstStops map[uint32]uint64      // by run: where a readout first ended it
 	told       []api.RunInfo          // the runs, as a reader was last told
@@ -203,9 +204,15 @@ func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 		}
 		c.segments[id] = s
 	}
-	if c.segments[id].racks |= 1 << rack; !bytes.Equal(file, c.segments[id].file) {
+	if c.segments[id].racks |= 1 << rack; !sameSegment(id, file, c.segments[id].file) {
 		c.w.failf("two copies of %v differ", id)
 	}
+}
+
+// sameSegment reports whether a file is an intact copy. Only the epoch in its header may differ from another's.
+func sameSegment(id segment.ID, file, other []byte) bool {
+	_, intact := segment.Epoch(file, id.Kind, id.Name)
+	return intact && bytes.Equal(file[segment.HeaderBytes:], other[segment.HeaderBytes:])
 }
 
 // deleted is called when a store removes a segment. Some other file must still have a verdict on each of its events

@@ -12,7 +12,7 @@ import (
 
 // ordered records the masks that a leader has ordered, whether or not they will last.
 func (c *checker) ordered(orders *api.Orders) {
-	c.absent = orders.Absent
+	c.absent, c.sidelined = orders.Absent, c.sidelined || len(orders.Absent) > 0 || !orders.Masked.Empty()
 	for _, run := range orders.Open {
 		c.masks[run.Number] = append(c.masks[run.Number], run.Masks...)
 		if _, known := c.stopAsked[run.Number]; run.Stop && !known {

@@ -107,6 +107,7 @@ var plantedBugs = []plantedBug{
 	{"all provisional verdicts rank alike", "format/parcel/winners.go", "case s.Provisional && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == ProvisionalIncomplete", "case s.Provisional:\n\t\t\treturn g == ProvisionalDead"},
 	{"the last rack is not waited for", "control/ledger/rounds.go", "st.Node.Rack != last && st.Unsettled >= run", "st.Node.Rack != last && false"},
 	{"one racks restart shakes a block", "control/ledger/olddisks.go", "ac.members.stores, partner) {", "ac.members.stores, partner) && false {"},
+	{"a late attempt at a start opens a final block", "control/ledger/claims.go", "f.deadBefore(o.begunIn)", "nil"},
 	{"a settled loss casts doubt", "control/ledger/doubt.go", "lackOf(ac.head.Lacking, partner); lacks", "(lack{Store: partner.Node.Index, Until: own.Until}), partner.Changed > 0; lacks"},
 	{"deferred verdicts never count", "control/ledger/provisional.go", "cl.resumeDeferred()", ""},
 	{"the last rack is given up on after 10 s", "control/ledger/provisional.go", "return s.Order < offered[run]", "return s.Order < offered[run] || cl.now.Sub(s.offer.since).Seconds() >= 10 && s.Order < cl.rounds.offeredUpTo(1<<31)"},

@@ -119,6 +119,9 @@ func (d storeDisk) reads(file string, want []byte) bool {
 	if err == nil {
 		_, err = disk.Unaligned{File: f}.ReadAt(got, 0)
 	}
+	if id, sealed := sealedAs(file); sealed {
+		return err == nil && sameSegment(id, got, want)
+	}
 	return err == nil && bytes.Equal(got, want)
 }
 

@@ -20,18 +20,16 @@ import (
 // yields is what lets an event's dead time give way to a verdict.
 type yields struct {
 	attempted bool // a verdict other than dead time has left a builder
-	// outrun means that one had done so when a reader was told that the event's block may open again.
+	// outrun means that one had done so when a reader was told that the event's block may open again, and that two racks
+	// had lost data, or the run may have finished without a readout.
 	outrun bool
 	// atStart means that one was on the disk of a store as that started, as if it had been put back there, and that
-	// stores in two racks had restarted or lost data.
+	// stores in two racks had restarted or lost data, or the readouts had ended before it. That lets it be kept, and no more.
 	atStart bool
 	// deferred means that it was released without some boards, and is dead time while a whole result may return.
 	deferred bool
 	yielded  bool // a reader has been given its verdict since its block was last shown as closed
 }
-
-// finalReopened counts an open bug (open_test.go), which drawn schedules would otherwise keep finding.
-const finalReopened = "final block reopened"
 
 // harm records that a store loses data. The ledger may pair that with another rack's loss only if it has yet to hear of that.
 func (m *machine) harm() {
@@ -45,9 +43,8 @@ func (c *checker) started(m *machine) {
 	if m.hasStarted {
 		c.w.restarted |= 1 << m.node.Rack
 	}
-	if m.hasStarted = true; !(c.w.restarted | c.w.harmed).two() {
-		return
-	}
+	m.hasStarted = true
+	shaken := (c.w.restarted | c.w.harmed).two()
 	d := m.storeDisk
 	for _, entry := range d.list(segment.Buffer) {
 		file := path.Join(segment.Buffer.String(), entry.Name)
@@ -57,7 +54,9 @@ func (c *checker) started(m *machine) {
 		}
 		for _, records := range parcels {
 			if p := c.parcels[string(records)]; p != nil {
-				c.eachEvent(p.sheet, func(_ uint64, v parcel.Verdict, e *history) { e.atStart = e.atStart || lossOf(v) < allLost })
+				c.eachEvent(p.sheet, func(id uint64, v parcel.Verdict, e *history) {
+					e.atStart = e.atStart || lossOf(v) < allLost && (shaken || c.mayEndShort(p.sheet.Run, id))
+				})
 			}
 		}
 	}
@@ -71,19 +70,17 @@ func (c *checker) reopens(b api.Block) bool {
 			dead = append(dead, e)
 		}
 	}
-	if b.State != api.Damaged || b.Freed != nil || !slices.ContainsFunc(dead, (*history).mayYield) {
+	if b.State != api.Damaged || !b.Reopenable || !slices.ContainsFunc(dead, (*history).mayYield) {
 		return false
 	}
-	if c.w.seen["block reopened"]++; !b.Reopenable {
-		c.w.seen[finalReopened]++
-	}
+	c.w.seen["block reopened"]++
 	for _, e := range dead {
 		e.decided = e.decided && e.lost < allLost
 	}
 	return true
 }
 
-func (e *history) mayYield() bool { return e.outrun || e.atStart || e.deferred }
+func (e *history) mayYield() bool { return e.outrun || e.deferred }
 
 // yieldTo takes back an event's dead time for a verdict, if it may yield. The verdict's segment can be shown with
 // another of its blocks first.

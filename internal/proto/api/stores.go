@@ -32,7 +32,7 @@ const (
 // A store has one call in flight. It applies a reply before it builds the next
 // request, and never applies an older one. Both sides repeat themselves until
 // they are answered, so any request or reply may be lost, and the store keeps
-// nothing on disk for this protocol but Ledger and what package mirror does.
+// nothing on disk for this protocol but Ledger, the epoch and what package mirror does.
 //
 // In the store's memory each sealed segment, of any kind, is in one state:
 //
@@ -108,6 +108,8 @@ type Offer struct {
 	Described bool `json:"described,omitempty"`
 	// Inherited means that its parcels were on the disk when the store started, so they may have come back with that disk.
 	Inherited bool `json:"inherited,omitempty"`
+	// Epoch is, for an inherited segment, the StoreOrders.Epoch in which a builder began to write it.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 // Manifest is the content of a segment of that kind, which only the ledger reads.
@@ -170,6 +172,10 @@ type StoreOrders struct {
 	Held bool `json:"held,omitempty"`
 	// Renumber comes with Held, to a store whose disk belongs to no ledger yet. It is the store's right index.
 	Renumber *int `json:"renumber,omitempty"`
+
+	// Epoch is kept on disk before the other orders are applied, and goes into each segment that a builder begins to write from
+	// then on. It tells a late attempt from a result that was hidden while its events became dead time.
+	Epoch uint32 `json:"epoch,omitempty"`
 
 	Ledger   string       `json:"ledger"`
 	Accepted []segment.ID `json:"accepted,omitempty"` // from this call's offers and inventory page
