@@ -6,11 +6,12 @@ The stop took it for dead and did not wait. It went on taking beam alone, and 2,
 
 **Cause.** A stop waits for a readout that is silent, but not for one whose machine refuses connections, since a dead process takes no marks.
 
-**It stays open.** A firewall's reset is the same packet as that of a machine with no such process. The readout sees the mirror image, which is what it would see if all others had died, when it must go on. So one of the two faults has to be misjudged:
+**Fix.** A firewall's reset is the same packet as that of a machine with no such process. But a firewall only answers, while the end of a process closes every connection unasked. So the dispatcher keeps one more connection to each readout, on which nothing is sent. A stop waits for a readout that refuses connections and has not closed that one, as it does for a silent one.
 
-| The stop | A rejecting firewall | A dead process |
-|---|---|---|
-| Does not wait (chosen) | Events after the command are `incomplete` | Nothing is lost |
-| Waits | Nothing is lost | The others take beam that nobody wants until their spills fill, and it is `incomplete` |
+**Tests.** `internal/dispatch/host/lifeline_test.go`, and the script, which now loses nothing.
 
-A dead process is far more common, and no event from before the command is harmed either way. docs/promises.md names the limit.
+**Cost.** One idle connection for each readout. A machine that lost power, and has booted without its readout, holds up a stop as it did while it was off.
+
+**What was weighed.** Waiting for every readout that refuses has the others take beam that nobody wants after each death. The connection for calls cannot serve, since a process that dies with a call unread resets it, as a firewall does.
+
+**Not covered.** A dispatcher that takes over after the firewall went up has no such connection, and does not wait.

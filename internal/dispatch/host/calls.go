@@ -120,7 +120,14 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 // down.
 func (n *Node) Unanswered(readout int, machineAnswered bool) {
 	if n.noteAnswer(readout, false); n.lead != nil {
-		n.lead.peers[readout].halted = machineAnswered
+		n.lead.peers[readout].halted, n.lead.peers[readout].rejected = machineAnswered, false
+	}
+}
+
+// Rejected follows Unanswered if the answer may have come from a firewall, behind which the readout goes on taking marks.
+func (n *Node) Rejected(readout int) {
+	if n.lead != nil {
+		n.lead.peers[readout].rejected = true
 	}
 }
 

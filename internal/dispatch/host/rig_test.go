@@ -36,6 +36,7 @@ type rig struct {
 	stores   []func() // each makes one store's call to the ledger
 	down     bool     // control
 	cut      map[[2]int]bool
+	rejects  bool // cut links are answered by a firewall
 	builder  builder
 	built    []built
 	// generated means that its runs are the synthetic detector's.
@@ -331,7 +332,9 @@ func (r *rig) step(i int, m *machine) {
 	for to, peer := range r.machines[:r.readouts] {
 		waiting := slices.ContainsFunc(m.answers, func(a answer) bool { return a.from == to })
 		if cut := r.cut[[2]int{i, to}]; cut || !peer.running() {
-			m.Unanswered(to, !cut)
+			if m.Unanswered(to, !cut || r.rejects); cut && r.rejects {
+				m.Rejected(to)
+			}
 			continue
 		} else if waiting || r.now.Before(m.due[to]) {
 			continue

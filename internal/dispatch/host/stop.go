@@ -145,7 +145,7 @@ func (l *lead) allWillHear(now time.Time, t *tracker) bool {
 		t.stopping.polled, l.node.out.CallAll = now, true
 	}
 	for i := range l.peers {
-		if p := &l.peers[i]; p.answered.Before(t.stopping.polled) && !p.halted && !t.readouts[i].Ended && !t.readouts[i].Mute && !l.skipped(i) {
+		if p := &l.peers[i]; p.answered.Before(t.stopping.polled) && (!p.halted || p.rejected) && !t.readouts[i].Ended && !t.readouts[i].Mute && !l.skipped(i) {
 			return false
 		}
 	}
