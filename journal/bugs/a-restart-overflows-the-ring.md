@@ -14,3 +14,5 @@
 
 **What did not work.** Spilling at 43% always. The dispatcher plans by that age, and it then delivered less of what a short readout could give, and failed its own rules. Spilling early without telling it would write every event to disk just before it is fetched.
 Making the default ring 15% longer would mend only that ring, and `up` would then refuse sites that fit their machines today.
+
+No rule of spilling can mend a ring of that length. A healthy run may keep events for half of the buffer's time with nothing spilled, a restart takes the other half, and the first write after it needs room too. Only a longer ring has all three.
