@@ -8,7 +8,9 @@ After `run next`, a ruinous `stage2 move` needed no `--force`, and a protected l
 
 **Fix.** While fewer than 100 of an open run's sample are selected, the fill's earlier runs add what they recorded under the same menu. An empty sample is refused without `--force`. Control gives that refusal, after any that names a better reason.
 
-**Tests.** `TestTheMoveOfARunThatHasJustBegunIsTriedOnTheRunBefore`, `TestAMoveWithNoSampleIsRefused`.
+**What failed.** At first an earlier run that could not be read, as after it was freed, refused the move (the tester of the fix, by reading). It now does so only while the sample has under 100 events.
+
+**Tests.** `TestAnEarlierRunThatCannotBeReadFailsOnlyAMoveWithTooSmallASample`, `TestTheMoveOfARunThatHasJustBegunIsTriedOnTheRunBefore`, `TestAMoveWithNoSampleIsRefused`.
 
 **Cost.** A move needs `--force` before a fill's first event is parked, and for a backlog that is all unjudged.
 

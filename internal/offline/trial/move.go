@@ -28,6 +28,8 @@ const (
 	fewParked = 1000
 	// If fewer than fewSelected of a run's events are selected, the fill's earlier runs are tried too.
 	fewSelected = 100
+	// A sample of fewer than fewEvents cannot do without them.
+	fewEvents = 100
 	// A change is gross if the yield changes by grossFactor or more, and by more than grossSigmas standard deviations
 	// of the sample's noise.
 	grossFactor, grossSigmas = 2, 3
@@ -134,6 +136,9 @@ func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, numbe
 		if err == nil && r.Fill == run.Fill && r.Number < run.Number && m.shift.Saved.Kept+m.shift.Saved.Lost < fewSelected && m.shift.Events < moveEvents {
 			err = m.tryRun(ctx, reader, r.Number, same)
 		}
+	}
+	if m.shift.Events >= fewEvents { // their events may have been freed to a place that cannot be read from here
+		return ctx.Err()
 	}
 	return err
 }

@@ -2,7 +2,9 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -93,5 +95,26 @@ func TestTheMoveOfARunThatHasJustBegunIsTriedOnTheRunBefore(t *testing.T) {
 	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
 	if shift, err := Move(t.Context(), wrong, reader, archivetest.Number+1); err != nil || !shift.Discards {
 		t.Errorf("the move gives %+v and %v", shift, err)
+	}
+}
+
+// unreadableBefore is a ledger whose fill has an earlier run that cannot be read.
+type unreadableBefore struct{ justBegun }
+
+func (l unreadableBefore) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+	if q.Run == archivetest.Number {
+		return api.BlockPage{}, fs.ErrPermission
+	}
+	return l.Ledger.Blocks(ctx, q)
+}
+
+func TestAnEarlierRunThatCannotBeReadFailsOnlyAMoveWithTooSmallASample(t *testing.T) {
+	reader := archivetest.Example(t).Serve(t).Reader
+	reader.Ledger = unreadableBefore{justBegun{reader.Ledger}}
+	for events, want := range map[int]error{fewEvents - 1: fs.ErrPermission, fewEvents: nil} {
+		m := &move{shift: Shift{Events: events}}
+		if err := m.tryEarlierRuns(t.Context(), reader, archivetest.Number+1); !errors.Is(err, want) {
+			t.Errorf("with %d events of its own, the trial gave %v", events, err)
+		}
 	}
 }
