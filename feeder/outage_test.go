@@ -14,7 +14,12 @@ import (
 
 // An earlier process had reached ID 104 at 12 ms, and this one joins at 45 ms.
 func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
-	for first, want := range map[uint64][]uint64{115: {112, 113, 114}, 106: {104, 104, 105}, 104: {104, 104, 104}} {
+	for _, c := range []struct {
+		siteBoards int
+		first      uint64
+		want       []uint64
+	}{{1, 115, []uint64{112, 113, 114}}, {1, 106, []uint64{104, 104, 105}}, {1, 104, []uint64{104, 104, 104}}, {2, 115, []uint64{115, 115, 115}}} {
+		first, want := c.first, c.want
 		synctest.Test(t, func(t *testing.T) {
 			readout := &boardtest.Readout{TB: t}
 			go func() {
@@ -26,7 +31,8 @@ func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
 					return nil
 				})
 			}()
-			readout.Welcome(api.Run{Number: 3, Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond}, board.Status{NextBlock: 2, TakenNs: 12 * ms, TakenID: 104})
+			run := api.Run{Number: 3, Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond, Detector: api.Detector{Boards: c.siteBoards}}
+			readout.Welcome(run, board.Status{NextBlock: 2, TakenNs: 12 * ms, TakenID: 104})
 			var got []uint64
 			for _, m := range readout.Got().Marks {
 				got = append(got, m.NextID)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -9,10 +10,14 @@ import (
 )
 
 // This file finds out which of two machines has a readout's cables. Heartbeats cannot show that, since both have had
-// the place and both run the board program. The beam can.
+// the place and both run the board program. The beam can. A machine that gets the place on trial, and no fragment, gives it back.
 
-// barrenPatience is how long a readout that has never had a fragment keeps its place under beam, if another has had it before.
-const barrenPatience = 3 * time.Second
+const (
+	// barrenPatience is how long a readout that has never had a fragment keeps its place under beam, if another has had it before.
+	barrenPatience = 3 * time.Second
+	// trialPatience is how long that other then has to get a fragment.
+	trialPatience = 5 * time.Second
+)
 
 // vigil watches one process that has a readout's place and has never had a fragment, through one fill.
 type vigil struct {
@@ -22,8 +27,9 @@ type vigil struct {
 	// rivalBytes and siteBytes are what the other process, and all readouts that have places, had taken when it began.
 	rivalBytes, siteBytes int64
 	beamSince             time.Time
-	// tried is the address that the vigil before had watched in vain in this fill.
-	tried string
+	tried                 bool // the other has had its trial
+	// onTrial is the other's last heartbeat before a trial that has yet to be judged, and when that began.
+	onTrial pulse
 }
 
 func bytesIn(beat *api.Heartbeat) int64 { return beat.Metrics.Counters["bytes_in"] }
@@ -43,26 +49,47 @@ func (r *roster) siteBytes() (bytes int64) {
 func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heartbeat, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !lg.Replaced(rival.Node) || holder.Heartbeat == nil || holder.Node.SameAddress(rival.Node) {
+		return false
+	}
 	name, orders := rival.Node.Name(), lg.Orders()
-	if !lg.Replaced(rival.Node) || orders == nil || orders.Run == nil || !orders.Run.External || len(orders.Open) == 0 ||
-		holder.Heartbeat == nil || holder.Node.SameAddress(rival.Node) || bytesIn(holder.Heartbeat) > 0 || holder.Metrics.Gauges["spill_fill"] > 0 {
+	v := r.vigils[name]
+	if v != nil && v.onTrial.Heartbeat != nil && v.holder == rival.Node.DataAddr() && v.boot == rival.Boot {
+		return v.trialFails(holder, rival, now)
+	}
+	if !barren(holder.Heartbeat, orders) {
 		return false
 	}
-	v, fill := r.vigils[name], orders.Run.Number
-	if v == nil || v.holder != holder.Node.DataAddr() || v.boot != holder.Boot || v.fill != fill {
-		was := v
+	if fill := orders.Run.Number; v == nil || v.holder != holder.Node.DataAddr() || v.boot != holder.Boot || v.fill != fill {
 		v = &vigil{holder: holder.Node.DataAddr(), boot: holder.Boot, fill: fill, rivalBytes: bytesIn(rival), siteBytes: r.siteBytes()}
-		if r.vigils[name] = v; was != nil && was.fill == fill && was.holder != v.holder {
-			v.tried = was.holder
-		}
+		r.vigils[name] = v
 	}
-	untried := bytesIn(rival) == 0 && v.tried != rival.Node.DataAddr()
 	switch beam := r.siteBytes() > v.siteBytes || holder.Metrics.Gauges["unmarked_s"] > 1; {
-	case bytesIn(rival) <= v.rivalBytes && (!untried || !beam):
+	case bytesIn(rival) <= v.rivalBytes && (v.tried || !beam):
 		v.beamSince = time.Time{}
-		return false
 	case v.beamSince.IsZero():
 		v.beamSince = now
+	case holder.at.Sub(v.beamSince) >= barrenPatience:
+		v.beamSince, v.rivalBytes, v.tried, v.onTrial = time.Time{}, bytesIn(rival), true, pulse{new(*rival), now}
+		return true
 	}
-	return holder.at.Sub(v.beamSince) >= barrenPatience
+	return false
+}
+
+// barren reports whether a readout has never had an event, though a fill needs its boards and no feeder is pointed at it.
+func barren(beat *api.Heartbeat, orders *api.Orders) bool {
+	return orders != nil && orders.Run != nil && orders.Run.External && len(orders.Open) > 0 &&
+		!api.AllMasked(beat.Node, orders.Masked) && !slices.Contains(orders.Absent, beat.Node.Index) &&
+		!beat.Fed && bytesIn(beat) == 0 && beat.Metrics.Gauges["spill_fill"] == 0
+}
+
+// trialFails reports whether the machine that was displaced is to have its place again. That needs no beam, and no fill.
+func (v *vigil) trialFails(holder pulse, displaced *api.Heartbeat, now time.Time) bool {
+	before := v.onTrial
+	passed := !holder.Node.SameAddress(before.Node) || holder.Fed || bytesIn(holder.Heartbeat) > 0 && bytesIn(holder.Heartbeat) != bytesIn(before.Heartbeat)
+	fails := !passed && (now.Sub(before.at) >= trialPatience || bytesIn(displaced) > 0)
+	if passed || fails {
+		v.onTrial = pulse{}
+	}
+	return fails
 }

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -11,11 +13,13 @@ import (
 type contest struct {
 	*door
 	old, spare, other *api.Heartbeat
+	cabled            *api.Heartbeat // gets fragments while it has the place
+	masked            parcel.Set
 }
 
 func newContest(t *testing.T) contest {
 	d := newDoor(t)
-	c := contest{d, &api.Heartbeat{Node: d.site.Nodes[0]}, &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}, &api.Heartbeat{Node: d.site.Nodes[1]}}
+	c := contest{door: d, old: &api.Heartbeat{Node: d.site.Nodes[0]}, spare: &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}, other: &api.Heartbeat{Node: d.site.Nodes[1]}}
 	c.spare.Node.Host = "spare"
 	d.knock(10*time.Second, c.old)
 	if got := d.knock(10*time.Second, c.spare); got != "spare" {
@@ -35,8 +39,11 @@ func (c contest) beam(fed ...*api.Heartbeat) (host string, moves int) {
 	for range 40 {
 		run := api.Run{Number: 1, External: true}
 		c.lg.Orders().Run, c.lg.Orders().Open = &run, []api.OpenRun{{Run: run}} // a door's ledger has no stores, and can start none
-		for _, beat := range fed {
-			beat.Metrics.Counters = map[string]int64{"bytes_in": bytesIn(beat) + 1}
+		c.lg.Orders().Masked = c.masked
+		for _, beat := range []*api.Heartbeat{c.old, c.spare, c.other} {
+			if slices.Contains(fed, beat) || beat == c.cabled && beat.Node.Host == host {
+				beat.Metrics.Counters = map[string]int64{"bytes_in": bytesIn(beat) + 1}
+			}
 		}
 		if now := c.knock(time.Second/2, c.old, c.spare, c.other); now != host {
 			host, moves = now, moves+1
@@ -56,15 +63,28 @@ func TestTheBeamShowsWhichOfTwoMachinesHasAReadoutsCables(t *testing.T) {
 	c := newContest(t)
 	old := c.old.Node.Host
 	want("with no beam", old, 0)(c.beam())
-	want("with beam only elsewhere", "spare", 1)(c.beam(c.other))
-	want("once the old machine has fragments", old, 1)(c.beam(c.other, c.old))
-	want("if its boards then fall silent", old, 0)(c.beam(c.other))
+	want("with beam only elsewhere", old, 2)(c.beam(c.other))
+	want("once the spare has fragments", "spare", 1)(c.beam(c.other, c.spare))
+	want("if its boards then fall silent", "spare", 0)(c.beam(c.other))
+
+	c = newContest(t)
+	c.cabled = c.spare
+	c.spare.Metrics.Counters = map[string]int64{"bytes_in": 1000} // of an earlier fill
+	want("if the spare gets fragments with the place", "spare", 1)(c.beam(c.other))
 
 	c = newContest(t)
 	c.old.Metrics.Gauges = map[string]float64{"unmarked_s": 2}
-	want("with no marks", "spare", 1)(c.beam())
+	want("with no marks", c.old.Node.Host, 2)(c.beam())
 
-	c = newContest(t)
-	c.old.Metrics.Gauges = map[string]float64{"spill_fill": 0.1}
-	want("while it has events from before", c.old.Node.Host, 0)(c.beam(c.other))
+	for when, excuse := range map[string]func(c *contest){
+		"while it has events from before": func(c *contest) { c.old.Metrics.Gauges = map[string]float64{"spill_fill": 0.1} },
+		"while a feeder is pointed at it": func(c *contest) { c.old.Fed = true },
+		"while its boards are masked": func(c *contest) {
+			c.old.Node.FirstBoard, c.old.Node.Boards, c.masked = 0, 1, parcel.SetOf(0)
+		},
+	} {
+		c = newContest(t)
+		excuse(&c)
+		want(when, c.old.Node.Host, 0)(c.beam(c.other))
+	}
 }

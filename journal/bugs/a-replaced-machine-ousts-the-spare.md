@@ -17,10 +17,12 @@ A TCP feeder moves the place, since only an operator points one. So a spare also
 
 With rings, control hears the same heartbeats in that case as when an operator moves back by the manual and the spare later boots: one process falls silent, the other starts, and the first returns. Both machines run the board program, so an attached ring proves nothing. After a power cut every event of the next fill was `incomplete` (`old_machine_boots_first.py`).
 
-**Fix.** The beam shows where the cables are. If the process with the place has never had a fragment and has no spill, while other readouts get fragments or its own marks stand still, a machine that had the place before gets it after 3 s. It has one such trial in a fill. The displaced process keeps that fill's orders, and gets the place back once it has fragments itself.
+**Fix.** The beam shows where the cables are. If the process with the place has never had a fragment and has no spill, while other readouts get fragments or its own marks stand still, a machine that had the place before gets it after 3 s. It has one such trial in a fill, and gives the place back if it gets no fragment in 5 s. Both keep that fill's orders, so the place still follows fragments that come later. A readout that is masked, absent or has a TCP feeder is left alone.
 
 **Tests.** `TestTheBeamShowsWhichOfTwoMachinesHasAReadoutsCables`, and the script, which now loses none of its 7,500 events.
 
 **Cost.** The fill's first 4 s reach the right machine late, and are `incomplete` unless its driver still has them. If a sound readout's driver is that late while the other machine runs, the place moves there and back.
+
+**A bug of the fix.** Its tester saw that a trial which showed nothing left the place with the uncabled machine, as after a fill in which the readout was masked (`spare_loses_its_place.py`). Nor did a spare get a trial once it had taken an earlier fill. Hence the way back, and the exceptions.
 
 **Still open.** Between fills nothing shows the cables, so the old machine keeps the place until the beam comes (`TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace`). It keeps it for good if its uncabled card makes fragments, or if it is the site's only readout and goes on marking.
