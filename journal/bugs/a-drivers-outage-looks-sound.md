@@ -15,4 +15,4 @@ A rule in `lumi`, that a block is flawed if dead time ends at its start, would n
 
 **A bug of the fix.** At first every feeder did so. Its tester saw that the guess is too low if the beam pauses in the outage, and then wins a tie against a sound feeder (`outage_before_a_gap.py`). So only a site's only feeder guesses.
 
-**Not covered.** Several feeders that are all away at once, and mark no boundary that they missed, leave empty blocks as before. Mending that takes a mark that says it is a guess, in the protocol and in the vote. A driver whose counter stands still while it is away, or that joins before the readout has any mark, loses no ID. Its outage is the same on the wire as a gap in the beam.
+**Not covered.** Several feeders that are all away at once, and mark no boundary that they missed, leave empty blocks as before (`TestABlockOfAnOutageOfAllFeedersGetsALostID`, which is expected to fail). Mending that takes a mark that says it is a guess, in the protocol and in the vote. A driver whose counter stands still while it is away, or that joins before the readout has any mark, loses no ID. Its outage is the same on the wire as a gap in the beam.
