@@ -18,9 +18,10 @@ One that has all that the site has, and more, is listed. One that the listed fil
 A folder with no manifest, whose blocks the ledger has lost, gets a manifest of its files and is then refused as before. An unreadable manifest counts as garbled.
 
 **What failed.** The first version took a file's block from the run's offset, which is wrong in a late run. It also counted a freed file that it could not find as empty, and so listed an outdated one in a folder that had moved. Both came from reading it again.
+It also removed any file that equalled the listed one. With a garbled manifest, a second site with the same generated beam so deleted the first one's freed files (the tester of the fix, `fixes11/transfer_deletes_another_sites_files.py`). An equal file now goes only if a sound manifest has listed it.
 
 **Tests.** `unlisted_test.go` in `offline/transfer`.
 
 **Cost.** Two listings of the folder for each transfer, and a reading of both files of a block that has changed. Transfers now delete, so a bucket's keys must allow that, or the transfer fails and names the file.
 
-**Limits.** A menu that both the manifest and the ledger have lost cannot be listed, since an archive has only its version. Events are not merged from two files that each lack some: both are kept, or the site keeps its own, and the transfer fails.
+**Limits.** Only the manifest tells sites apart. Without it, another site's damaged file is taken for outdated if this site has the very same events, and more. A menu that both the manifest and the ledger have lost cannot be listed, since an archive has only its version. Events are not merged from two files that each lack some: both are kept, or the site keeps its own, and the transfer fails.

@@ -96,6 +96,7 @@ type transfer struct {
 	entries   map[uint64]Entry
 	withdrawn map[uint64]Entry
 	files     map[uint64][]string  // that the folder has had of each block, listed or not
+	own       map[string]bool      // files that this transfer or a sound manifest has listed
 	apart     map[uint64]api.Block // placed blocks whose entry does not name the site's archive
 	putOff    ids.Set              // blocks whose stores did not answer in this pass
 	awaited   ids.Set              // or in any
@@ -130,7 +131,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	t := &transfer{
 		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]api.BlockCut{},
 		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
-		files: map[uint64][]string{}, apart: map[uint64]api.Block{},
+		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]api.Block{},
 	}
 	err := t.checkRequest(ctx)
 	if err == nil {
@@ -218,6 +219,9 @@ func (t *transfer) resume(ctx context.Context) error {
 	}
 	for _, e := range earlier.Withdrawn {
 		t.withdrawn[e.Block] = e
+	}
+	for _, e := range slices.Concat(earlier.Blocks, earlier.Withdrawn) {
+		t.own[e.File] = damage == nil
 	}
 	if damage != nil {
 		if err := t.mend(ctx, damage); err != nil {
@@ -400,6 +404,7 @@ func (t *transfer) note(o outcome) error {
 	delete(t.failures, o.Block)
 	delete(t.withdrawn, o.Block)
 	delete(t.apart, o.Block)
+	t.own[o.File] = true
 	if t.addFile(o.Entry); o.File != siteFile(o.block) {
 		t.apart[o.Block] = o.block
 	}

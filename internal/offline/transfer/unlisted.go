@@ -130,6 +130,8 @@ func (t *transfer) accountFor(ctx context.Context, name string) error {
 	}
 	if !listed.covers(c) {
 		return unlisted(fmt.Sprintf("has results that the entry of block %d lacks", c.Block))
+	} else if len(c.decided) > 0 && c.covers(listed) && !t.own[name] { // nothing has outdated it
+		return unlisted(fmt.Sprintf("equals block %d but may be another site's", c.Block))
 	}
 	if err := t.writer.Remove(ctx, name); err != nil {
 		return fmt.Errorf("%s is an outdated copy of block %d, and must be removed: %w", name, c.Block, err)

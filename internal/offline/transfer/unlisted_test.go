@@ -178,3 +178,24 @@ func TestAnOutdatedFileIsNotListedInPlaceOfAFreedOneThatHasMovedOrIsAway(t *test
 	r.want(true, 0, 3, 3)
 	r.wantOnly(freed)
 }
+
+func TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt(t *testing.T) {
+	r := newRig(t)
+	archiveAgain := func() (earlier string) {
+		earlier, b := r.manifest().Blocks[1].File, r.Block(1)
+		b.Archive = new(r.Put(t, segment.Archive, archivetest.Example(t).Blocks[1].Parcel))
+		r.Set(b)
+		return earlier
+	}
+	r.want(false, 3, 0, 0)
+	archiveAgain()
+	r.want(false, 1, 2, 0)
+	r.wantOnly(r.manifest().Blocks[1].File)
+
+	strangers := archiveAgain() // as if another site had taken the same generated beam
+	r.alter("\n ", "\n!")
+	for range 2 {
+		r.wantRefused("may be another site's")
+		r.read(r.path(strangers))
+	}
+}
