@@ -39,18 +39,11 @@ A new leader also holds `menu switch`, `run next` and masks until a report has b
 
 **Cost.** One more write of the state file for each fill. The key is optional, and an older file is read as before.
 
-## When all readouts reboot
+**Still open.** If every readout's machine reboots as well, its own clocks are gone, and a step looks just like feeders that lag by as much (`TestAStopLandsAtItsRequestIfAllRebootAfterAStepOfTheClock`).
+A control leader that ran throughout still has the old time, but the dispatcher takes none from it. After a power cut nobody has it.
 
-**Found by** the same developer. The kernel's clock is gone after a boot, so a stop was late by the step again.
-
-**Fix.** A readout also saves how far its wall clock has been set since the fill began, and takes that off after a boot. Such a dating outranks none, since the clock may have been set once more, so the marks decide between it and the dispatcher's.
-
-**Test.** `TestAStopLandsAtItsRequestIfAllRebootAfterTheyHaveSeenAStep`.
-
-**Cost.** One write of the state file for each step. The key is optional.
-
-**Still open.** A clock that is set while all readouts are down leaves no trace on any disk. The step is then the same as a longer outage with feeders that lag by as much, and a stop that went by the marks would cut off those feeders' events (`TestAStopLandsAtItsRequestIfAllRebootAfterAStepOfTheClock`).
-Nor do the marks settle a step of under 2 s, or one back while the feeders lag. A control leader that ran throughout still has the old time, but the dispatcher takes none from it.
+**What did not work.** A readout also saved how far its wall clock had been set, and took that off after a boot, with the marks deciding between its time and the dispatcher's. That put the stop right if the step outlasted the boot.
+But a boot can undo a step, as when the hardware clock was never written. The readouts' time was then too low, was nearer to the marks of feeders that lagged, and a stop cut off 2,600 events (`step_is_undone_by_the_boot.py`). After the boot, a step that stayed looks just like one that was undone while the feeders lag by as much. A late stop loses nothing, so the change was undone.
 
 ## Feeders
 

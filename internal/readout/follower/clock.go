@@ -30,23 +30,20 @@ type Dating struct {
 	Boot  string        `json:"boot"`
 	Start time.Duration `json:"start_ns"`
 	Dated time.Duration `json:"dated_ns"`
-	// Step is how far the wall clock has been set forward since the fill began. It alone is of use after another boot.
-	Step time.Duration `json:"step_ns,omitempty"`
 }
 
-// newClock dates a fill as an earlier process on this machine did, or else by the wall clock, less the steps that were
-// seen. That clock may have been set again since, so such a dating outranks none, and the marks decide.
+// newClock dates a fill as an earlier process on this machine did, or else by the wall clock.
 func (f *Follower) newClock(now time.Time, fill *Fill) *beamClock {
 	if d := fill.Dating; d.Boot != "" && d.Boot == f.Boot.ID {
 		return &beamClock{start: f.Boot.At.Add(d.Start), heard: api.HeardClock{Dated: f.Boot.At.Add(d.Dated)}}
 	}
-	return &beamClock{start: fill.StartOn(now).Add(fill.Dating.Step), heard: api.HeardClock{Dated: now}}
+	return &beamClock{start: fill.StartOn(now), heard: api.HeardClock{Dated: now}}
 }
 
 // keepClock puts a fill's clock in the state, unless that has it nearly as it is.
-func (f *Follower) keepClock(now time.Time, fill *Fill, c *beamClock) {
-	kept, d := fill.Dating, Dating{f.Boot.ID, c.start.Sub(f.Boot.At), c.heard.Dated.Sub(f.Boot.At), c.start.Sub(fill.StartOn(now))}
-	if d.Boot != "" && (d.Boot != kept.Boot || max((d.Start-kept.Start).Abs(), (d.Step-kept.Step).Abs()) > api.ClockTolerance || (d.Dated-kept.Dated).Abs() > clockSlack) {
+func (f *Follower) keepClock(fill *Fill, c *beamClock) {
+	kept, d := fill.Dating, Dating{f.Boot.ID, c.start.Sub(f.Boot.At), c.heard.Dated.Sub(f.Boot.At)}
+	if d.Boot != "" && (d.Boot != kept.Boot || (d.Start-kept.Start).Abs() > api.ClockTolerance || (d.Dated-kept.Dated).Abs() > clockSlack) {
 		f.edit(fill.Number, func(fill *Fill) { fill.Dating = d })
 	}
 }
@@ -60,6 +57,6 @@ func (f *Follower) beamTime(now time.Time, fill *Fill, reading api.ClockReading,
 	}
 	c := f.clocks[id]
 	c.start = c.heard.Start(now, c.start, reading, time.Duration(headNs), clockSlack)
-	f.keepClock(now, fill, c)
+	f.keepClock(fill, c)
 	return api.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
 }
