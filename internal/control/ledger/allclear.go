@@ -67,9 +67,9 @@ func (ac *allClear) Scrub(who string, now time.Time) uint64 {
 	return ac.head.Scrub
 }
 
-// beginSweep starts a sweep afresh, unless every ID of every fill is already claimed.
+// beginSweep starts a sweep afresh. Even a fill whose IDs are all claimed needs one, since a readout may have released some past its end.
 func (ac *allClear) beginSweep() {
-	if !ac.fills.allClaimed() {
+	if len(ac.fills.list) > 0 {
 		ac.sweep = sweep{from: ac.now.Add(placement.MaxPatience)}
 	}
 }
@@ -82,7 +82,7 @@ func (ac *allClear) noteRisk(st *store) {
 	if ac.members.unused(st) {
 		return
 	}
-	if ac.beginSweep(); !ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
+	if ac.beginSweep(); !ac.fills.allClaimed() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
 	}
 	ac.head.AtRisk, ac.riskAt = true, ac.now
@@ -158,15 +158,15 @@ func (ac *allClear) advanceSweep() {
 			unheard = append(unheard, st.Node.Index)
 		}
 	}
+	over := s.offered != 0 && ac.unswept() == 0
+	if (over || ac.fills.allClaimed()) && (!slices.Equal(ac.head.Unswept, unheard) || ac.head.Lacking != nil) {
+		ac.head.Unswept, ac.head.Lacking = unheard, nil
+		ac.saveHead()
+	}
 	switch {
-	case ac.fills.allClaimed() || s.offered != 0 && ac.unswept() == 0:
-		if s.offered != 0 {
-			ac.rounds.settleStores(s.asked)
-		}
-		if *s = (sweep{}); !slices.Equal(ac.head.Unswept, unheard) || ac.head.Lacking != nil {
-			ac.head.Unswept, ac.head.Lacking = unheard, nil
-			ac.saveHead()
-		}
+	case over:
+		ac.rounds.settleStores(s.asked)
+		*s = sweep{}
 	case s.from.IsZero() && len(ac.head.Unswept) > len(unheard): // a store is heard again, or no longer written to
 		ac.beginSweep()
 	case s.from.IsZero() || ac.now.Before(s.from):

@@ -282,7 +282,8 @@ func (cl *claims) forestalled(o *offer, p api.Part, holders []*store) bool {
 	f := cl.fills.get(p.Run)
 	overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
 	tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
-	return p.Grade != parcel.ProvisionalDead && (tooLate || overruled && f.Doubted.Has(p.Block))
+	mayBeBetter := f.Doubted.Has(p.Block) && (!f.Itemised.Has(p.Block) || f.beats(p))
+	return p.Grade != parcel.ProvisionalDead && (tooLate || overruled && mayBeBetter)
 }
 
 // resultAtRisk reports whether a result or archive that may have replaced a part is not known to be on two racks.

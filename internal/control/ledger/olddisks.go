@@ -24,6 +24,8 @@ type shaken struct {
 	Lesser   packedSet `json:"lesser,omitzero"`   // those won by a verdict that lacks boards
 	// Incomplete is those of them whose verdict lacks boards that no mask covers.
 	Incomplete packedSet `json:"incomplete,omitzero"`
+	// Itemised is the blocks that were shaken before they were Doubted, so that Lesser has all the IDs for which they are.
+	Itemised packedSet `json:"itemised,omitzero"`
 	// Epochs says when the IDs in Yielding became dead time. An earlier release's are in none.
 	Epochs []deadEpoch `json:"epochs,omitempty"`
 }
@@ -133,6 +135,11 @@ func (cl *claims) hidden(o *offer, p api.Part) bool {
 	if o.inherited && p.Grade != parcel.ProvisionalDead && len(p.IDs.Intersect(f.Yielding.Set).Minus(f.claimed)) > 0 {
 		return true
 	}
-	beaten := [parcel.Grades]packedSet{parcel.Firm: f.Lesser, parcel.ProvisionalMasked: f.Incomplete}[p.Grade]
-	return o.returned(f, p.Block) && slices.ContainsFunc(p.IDs, beaten.Overlaps)
+	return o.returned(f, p.Block) && f.beats(p)
+}
+
+// beats reports whether a part is better than a verdict that has won in a shaken block.
+func (s *shaken) beats(p api.Part) bool {
+	beaten := [parcel.Grades]packedSet{parcel.Firm: s.Lesser, parcel.ProvisionalMasked: s.Incomplete}[p.Grade]
+	return slices.ContainsFunc(p.IDs, beaten.Overlaps)
 }

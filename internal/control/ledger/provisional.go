@@ -128,6 +128,9 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set, epoch uint32) (uncla
 	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
 	cl.noteShaken(f, p, free, epoch)
 	if cl.fills.save(f); p.Grade != parcel.ProvisionalDead {
+		if f.Shaken.Has(p.Block) && !f.Doubted.Has(p.Block) {
+			f.Itemised.Add(ids.One(p.Block))
+		}
 		f.Doubted.Add(ids.One(p.Block))
 		return false
 	}

@@ -97,7 +97,7 @@ var plantedBugs = []plantedBug{
 
 	// These undo the fixes of bugs that the simulation found.
 	{"an all-clear does not wait for a silent store", "control/ledger/allclear.go", " && len(ac.sweepAwaits()) == 0", ""},
-	{"a new leader gives the all-clear before the inventories", "control/ledger/allclear.go", "if !ac.members.allInventoried() {", "if false {"},
+	{"a new leader gives the all-clear before the inventories", "control/ledger/allclear.go", "if !ac.members.allInventoried() {", "if ac.fills.allClaimed() { unknown = 0 }; if false {"},
 	{"dead time beats a result that returns", "control/ledger/provisional.go", "!cl.mayBeBeaten(p)", "true"},
 	{"a used site is taken for a new one", "control/ledger/stalecheck.go", "(sc.commits.At.Era != 0 || sc.commits.New)", "sc.commits.At.Era != 0"},
 	{"a site that has only menus is taken for a new one", "control/ledger/stalecheck.go", "(sc.commits.At.Era != 0 || sc.commits.New)", "sc.commits.At.Era != 0"},
