@@ -62,8 +62,9 @@ type Spec struct {
 	Drill bool
 	// New makes an instance, which only one goroutine will use. It may take up to a minute,
 	// and that time is charged to no event. Each judging process calls it when an event
-	// first needs the algorithm, and again after the instance has panicked. It makes another
-	// instance to check the fingerprint, the first time and whenever New has read a file.
+	// first needs the algorithm, and again after the instance has panicked. The first time,
+	// and whenever New has read a file, it checks the fingerprint with an instance for another
+	// detector, and then calls New with the true Setup once more.
 	New func(Setup) Algorithm
 }
 

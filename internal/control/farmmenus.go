@@ -76,18 +76,21 @@ func (f *farmMenus) hear(answers api.MenuAnswers) (unanswered []string, news <-c
 func (f *farmMenus) objections(version string, programs map[string]string) (byReason map[string][]string, unanswered []string, patience time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	byReason, longest := map[string][]string{}, firstAnswerWait
+	byReason = map[string][]string{}
+	anyAnswer := false
+	for node, id := range programs {
+		_, answered := f.own[[2]string{node, id}][version]
+		anyAnswer = anyAnswer || answered
+	}
 	for _, node := range slices.Sorted(maps.Keys(programs)) {
 		own, listening := f.own[[2]string{node, programs[node]}]
 		refusal, answered := own[version]
-		if answered {
-			longest = lastAnswerWait
-		} else if programs[node] != program.ID() {
+		if !answered && programs[node] != program.ID() {
 			refusal, answered = f.answers[[2]string{programs[node], version}]
 		}
 		switch {
 		case !answered && programs[node] == program.ID():
-			if listening {
+			if listening || !anyAnswer { // one that is starting may have yet to call
 				patience = firstAnswerWait
 			}
 		case !answered:
@@ -96,7 +99,10 @@ func (f *farmMenus) objections(version string, programs map[string]string) (byRe
 			byReason[refusal] = append(byReason[refusal], node)
 		}
 	}
-	return byReason, unanswered, min(patience, longest)
+	if anyAnswer {
+		patience = min(patience, lastAnswerWait)
+	}
+	return byReason, unanswered, patience
 }
 
 func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
@@ -118,13 +124,15 @@ func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
 }
 
 // askFarm returns an error that names the working farm nodes which cannot run a menu, if there are any.
-func (l *leader) askFarm(ctx context.Context, version string) error {
+func (l *leader) askFarm(ctx context.Context, version string, hasAlgorithms bool) error {
 	l.algorithms.farm.ask(version)
 	for asked, silentAt := time.Now(), time.Now(); ; {
 		programs := map[string]string{}
 		farm, unheard := l.farmAtWork()
 		for _, beat := range farm {
-			programs[beat.Node.Name()] = beat.Program
+			if hasAlgorithms || beat.Program != program.ID() { // or else it cannot differ from control
+				programs[beat.Node.Name()] = beat.Program
+			}
 		}
 		byReason, unanswered, patience := l.algorithms.farm.objections(version, programs)
 		if patience == firstAnswerWait && len(byReason) == 0 {

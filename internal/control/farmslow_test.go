@@ -39,13 +39,21 @@ func TestTheFarmGetsTheTimeThatASlowCheckTakes(t *testing.T) {
 					call()
 				}
 			}()
-			err := l.askFarm(t.Context(), "v")
+			err := l.askFarm(t.Context(), "v", true)
 			for errors.Is(err, api.ErrNotReady) {
-				err = l.askFarm(t.Context(), "v")
+				err = l.askFarm(t.Context(), "v", true)
 			}
 			if !errors.Is(err, want) || time.Since(began) < answerAfter || time.Since(began) > answerAfter+api.MenuWait {
 				t.Errorf("after %v, with an answer due in %v, the answer is %v", time.Since(began), answerAfter, err)
 			}
 		})
+	}
+}
+
+func TestAFarmThatHasYetToCallHasNotConsented(t *testing.T) {
+	var f farmMenus
+	f.ask("v")
+	if _, _, patience := f.objections("v", map[string]string{"farm-0": program.ID()}); patience != firstAnswerWait {
+		t.Errorf("it waits %v", patience)
 	}
 }

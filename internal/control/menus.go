@@ -187,7 +187,7 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 	} else if err != nil {
 		return "", refusal(c.ctx, err)
 	}
-	return m.Version, l.askFarm(c.ctx, m.Version)
+	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
 }
 
 func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {

@@ -27,12 +27,20 @@ Control likewise forgets them when a new menu shows that an algorithm has change
 
 **Tests.** `TestAModelThatChangesUnderARunningNodeIsNoticed`, which was an expected failure, `TestAModelThatALaterSetUpLoadsIsNoticed`, `TestAProcessWithAnOutdatedModelIsReplaced` and `TestControlSeesThatAModelHasChangedSinceAnEarlierMenu`.
 
-**Cost.** Each new judging process runs each algorithm that it uses on 33 small events and its examples, in an instance of its own, so a slow `Spec.New` is waited for twice.
+**Cost.** Each new judging process runs each algorithm that it uses on 33 small events and up to 8 of its examples, in an instance of its own, so a slow `Spec.New` is waited for three times. Each set-up also reads four small files in `/proc`.
 A file that is wrong on the whole farm stops it, once its judging processes have been replaced, until the nodes are restarted with the right one.
 
 **A wrong guess.** We had thought that this would hold up the beam after every crash. What is slow is the events that hang, and those are now left out.
 
-**What no check can see.** An algorithm that reads or maps a file in `Run`, whose rows are then no function of its input.
+**What the first form of this fix broke.** The tester of the fix found these by reading, and `judge/selfcheck_test.go` shows each.
+
+- The check's `Spec.New`, for 24 boards, came after the true one. An algorithm that keeps its geometry in a package variable then judged with the wrong one. The true set-up is now repeated afterwards, for what the algorithm needs too.
+- One that fills such a variable only once differed in every process, and stopped the beam. After three in a row, while a fresh process agrees, only the node's own check vouches for it. Checking before the true set-up would have been cheaper, and would have given it the wrong geometry in silence.
+- A set-up that maps its model reads no bytes. The process's mapped files are now compared too.
+- Each panic on a fixed event cost a set-up, 33 in all. The check now keeps the instance, and is repeated strictly only if that differs.
+- Hundreds of examples were run again after each event that was set aside. Once the node's check has passed, a process runs only the first 8.
+
+**What no check sees.** A file that is read in `Run`, or overwritten while it is mapped. After a process's first check, a set-up that maps a file and unmaps it again. A changed file of an algorithm that keeps its first `Setup` for good, until the node restarts.
 
 ## A file that only the farm has
 

@@ -18,7 +18,7 @@ const fingerprintsKept = 1024
 var (
 	fingerprinting singleflight.Group
 	byMenu         = lru.New(fingerprintsKept) // of maps like a menu's Fingerprints, by question
-	byBasis        = lru.New(fingerprintsKept) // of menu.Fingerprint
+	byBasis        = lru.New(fingerprintsKept) // of taken
 )
 
 // question asks for all of a menu's fingerprints, or for those that its stored ones are compared with.
@@ -29,10 +29,22 @@ type question struct {
 
 func comparing(m *menu.Menu) question { return question{m.Version, m.FingerprintedBy, true} }
 
+// taken is a fingerprint, and its brief hash if it has one.
+type taken struct {
+	menu.Fingerprint
+	brief string
+}
+
+func (t taken) addTo(all map[string]string, algorithm string) {
+	if t.AddTo(all, algorithm); t.brief != "" {
+		all[briefKey(algorithm)] = t.brief
+	}
+}
+
 // lastOf is an algorithm's latest fingerprint, if any.
-func lastOf(basis xxh3.Uint128) menu.Fingerprint {
+func lastOf(basis xxh3.Uint128) taken {
 	found, _ := byBasis.Get(basis)
-	last, _ := found.(menu.Fingerprint)
+	last, _ := found.(taken)
 	return last
 }
 
@@ -101,15 +113,21 @@ func (q question) answer(ctx context.Context, m *menu.Menu) (_ map[string]string
 	defer func() { err = errors.Join(err, p.close()) }()
 	for i, spec := range m.Algorithms {
 		basis, stored := m.Basis(i), menu.FingerprintIn(m.Fingerprints, spec.Name)
-		var own menu.Fingerprint
+		own := lastOf(basis)
 		switch {
-		case q.compare && (!stored.Binding() || stored == lastOf(basis)):
+		case q.compare && !stored.Binding():
 			stored.AddTo(all, spec.Name)
 			continue
+		case q.compare && stored == own.Fingerprint:
+			own.addTo(all, spec.Name)
+			continue
 		case q.compare && stored.Events != "":
-			own, err = p.over(ctx, i, stored.Events)
+			own.Fingerprint, err = p.over(ctx, i, stored.Events)
 		default:
-			own, err = p.fingerprint(ctx, i)
+			own.Fingerprint, err = p.fingerprint(ctx, i)
+		}
+		if own.brief = ""; err == nil && q.compare && own.Fingerprint == stored {
+			own.brief, err = p.brief(ctx, i, stored)
 		}
 		if err != nil {
 			return nil, err
@@ -117,8 +135,11 @@ func (q question) answer(ctx context.Context, m *menu.Menu) (_ map[string]string
 		if last := lastOf(basis); last.Hash != "" && last.Events == own.Events && last.Hash != own.Hash {
 			forgetFingerprints()
 		}
+		if q.compare && own.Hash != stored.Hash {
+			stateful.Delete(spec.Name)
+		}
 		byBasis.Add(basis, own)
-		own.AddTo(all, spec.Name)
+		own.addTo(all, spec.Name)
 	}
 	byMenu.Add(q, all)
 	return all, nil

@@ -75,6 +75,7 @@ type Batch struct {
 	repeated     bool       // the events have been counted before
 	fatal        parcel.Set // instances that fail without running
 	unchecked    parcel.Set // algorithms whose fingerprints the children do not check
+	briefs       []brief    // for the children to check themselves by
 	fingerprints bool       // the IDs name algorithms to take the fingerprints of
 	places       string     // those fingerprints' Events
 	papers       []int64    // unless empty, the number of a question about each of at most ChunkEvents events

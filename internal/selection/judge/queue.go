@@ -109,7 +109,9 @@ func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 	q.idle, w.dead = without(q.idle, w), true
 	if j := w.job; j != nil {
 		if r.death == differed {
-			j.claimed, j.err = true, errDiffered
+			if j.claimed, j.err = true, errDiffered; w.differences >= mostDifferences {
+				stateful.Store(j.batch.Menu.Algorithms[r.culprit].Name, true)
+			}
 		} else if !j.left {
 			run = j.slot.run
 			if id, blamed = j.slot.finishFor(w.number, r); !blamed && r.death != frozen {

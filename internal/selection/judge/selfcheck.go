@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,9 +16,16 @@ import (
 )
 
 // A model file can change after [Check], and each child loads its own copy. So a child takes an algorithm's fingerprint
-// itself before it first uses it, and again after any set-up that reads a file. It exits if that is not the stored one.
+// itself before it first uses it, and again after any set-up that reads or maps a file. It exits if that is not the stored one.
 
-var errDiffered = errors.New("judging processes keep giving other fingerprints than the menu's, though a new one does not; an algorithm may remember earlier events")
+var errDiffered = errors.New("judging processes keep giving other fingerprints than the menu's, though a new one does not")
+
+// mostDifferences is how many children in a row, each started in the last one's place, may differ from a fingerprint
+// that Check confirms. Then no file is the cause: the algorithm keeps something of its first set-up for the whole process.
+const mostDifferences = 3
+
+// stateful has such algorithms, by name. Only Check can vouch for them, and it takes out one that really differs.
+var stateful sync.Map
 
 // passedCheck is a fingerprint that a child has given.
 type passedCheck struct {
@@ -37,28 +45,62 @@ func (c *child) checkSelf(instance int, read bool) {
 	if c.passed[check] && !read {
 		return
 	}
+	cpu := c.cpu
+	c.compare(ev, instance, c.slot.briefest(algorithm, stored))
+	c.passed[check] = true
+	ev.RepeatSetUps(instance, func(repeated int, setUp func()) {
+		if repeated != instance {
+			c.SetUp(repeated, setUp) // which checks that one too, if it reads
+			return
+		}
+		c.Enter(instance)
+		c.state.settingUp.Store(true)
+		setUp()
+	})
+	c.cpu = cpu
+}
+
+// compare exits unless the instance's algorithm gives the stored fingerprint. Setting it up anew after each panic can
+// take long, so that is tried only second.
+func (c *child) compare(ev *evaluator, instance int, stored menu.Fingerprint) {
+	algorithm, same := ev.menu.AlgorithmOf(instance), false
 	c.Enter(instance)
+	c.state.checked.Store(int32(algorithm))
 	c.state.checking.Store(true)
 	c.state.settingUp.Store(false)
-	cpu, same := c.cpu, false
 	defer func() { // also if Spec.Examples panics
 		if !same {
 			os.Exit(1)
 		}
-		c.cpu, c.passed[check] = cpu, true
 		c.Enter(instance)
 		c.state.checking.Store(false)
 	}()
-	hash, _ := ev.hash(algorithm, stored.Events)
-	same = formatHash(hash) == stored.Hash
+	gives := func(keepPanicked bool) bool {
+		ev.KeepPanicked = keepPanicked
+		hash, _ := ev.hash(algorithm, stored.Events)
+		return formatHash(hash) == stored.Hash
+	}
+	same = gives(true) || gives(false)
 }
 
-// reads calls do, and reports whether the process read anything meanwhile. If the kernel does not say, it may have.
+// reads calls do, and reports whether the process read anything meanwhile, or mapped a file. If the kernel does not say, it may have.
 func reads(do func()) bool {
+	mapped := mappedFiles()
 	before, own := bytesRead()
 	do()
 	after, _ := bytesRead()
-	return after != before+own || own == 0
+	return after != before+own || own == 0 || !bytes.Equal(mapped, mappedFiles())
+}
+
+// mappedFiles is the lines of this process's map that name a file.
+func mappedFiles() (lines []byte) {
+	text, _ := os.ReadFile("/proc/self/maps")
+	for line := range bytes.Lines(text) {
+		if bytes.Contains(line, []byte(" /")) {
+			lines = append(lines, line...)
+		}
+	}
+	return lines
 }
 
 // bytesRead is what this process had read before the call, and what the call has read.
@@ -72,8 +114,9 @@ func bytesRead() (before, own int) {
 // runChecked is run, for a menu that this machine has not been found to differ from. The beam does not wait for Check,
 // which can take minutes, unless a child has differed. Check then tells whether only that child's model was out of date.
 func (p *Pool) runChecked(ctx context.Context, b Batch, out []parcel.Outcome) (cpu time.Duration, err error) {
-	for tries := 0; tries <= p.shared.children; tries++ {
-		if b.Full || tries > 0 {
+	for tries := 0; tries <= mostDifferences*p.shared.children; tries++ {
+		unchecked := statefulOf(b.Menu)
+		if b.Full || tries > 0 || !unchecked.Empty() {
 			if err := Check(ctx, b.Menu); ctx.Err() != nil {
 				return cpu, nil
 			} else if err != nil {
@@ -84,13 +127,22 @@ func (p *Pool) runChecked(ctx context.Context, b Batch, out []parcel.Outcome) (c
 		if err := firstChange(b.Menu, own); err != nil {
 			return cpu, err
 		}
-		b.unchecked = uncheckable(b.Menu, own)
+		b.unchecked, b.briefs = unchecked.Union(uncheckable(b.Menu, own)), briefsIn(b.Menu, own)
 		used, err := p.run(ctx, b, out)
 		if cpu += used; !errors.Is(err, errDiffered) {
 			return cpu, err
 		}
 	}
 	return cpu, errDiffered
+}
+
+func statefulOf(m *menu.Menu) (algorithms parcel.Set) {
+	for i := range m.Algorithms {
+		if _, is := stateful.Load(m.Algorithms[i].Name); is {
+			algorithms = algorithms.Union(parcel.SetOf(i))
+		}
+	}
+	return algorithms
 }
 
 // uncheckable is the algorithms whose fingerprints leave out events that the menu does not name, as in one that was

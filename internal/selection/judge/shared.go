@@ -35,7 +35,8 @@ type childState struct {
 	settingUp atomic.Bool
 	// checking means that the child is on a fingerprint's events, and not on its entry.
 	checking atomic.Bool
-	_        [104]byte // a cache line of its own
+	checked  atomic.Int32 // the algorithm whose fingerprint that is
+	_        [100]byte    // a cache line of its own
 }
 
 const (
@@ -89,6 +90,8 @@ type slot struct {
 	uncheckedBytes, placesBytes int
 	unchecked                   [parcel.MaxMember/8 + 1]byte // a set of algorithms
 	places                      [mostPlacesBytes]byte
+	briefCount                  int
+	briefs                      [mostBriefs]brief
 
 	costs   slotCosts
 	entries [slotEntries]entry
@@ -137,6 +140,7 @@ func (s *slot) post(b *Batch) (events int) {
 	s.count, s.task, s.run, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Run, b.Boards, b.OffsetsAt
 	s.level, s.early, s.widths, s.fatalBytes = b.Setting.Level, b.Setting.Early, widthsOf(b.Menu), copy(s.fatal[:], b.fatal)
 	s.alone, s.uncheckedBytes, s.placesBytes = b.alone, copy(s.unchecked[:], b.unchecked), copy(s.places[:], b.places)
+	s.briefCount = copy(s.briefs[:], b.briefs)
 	var version [len(s.version)]byte
 	if copy(version[:], b.Menu.Version); version != s.version {
 		s.version, s.textBytes = version, copy(s.text[:], b.Menu.Text)

@@ -37,6 +37,8 @@ type worker struct {
 	job      *job  // guarded by the queue's lock
 	dead     bool  // guarded by the queue's lock
 	stall    stall // belongs to the watchdog
+	// differences is how many children in a row have differed from a fingerprint, up to this one's death.
+	differences int
 	// killedAs is the reason for which the watchdog has killed the child, if it has.
 	killedAs atomic.Uint32
 }
@@ -75,9 +77,12 @@ func (w *worker) order(slot int) {
 // started how the first one began.
 func (p *Pool) supervise(number int, started chan<- error) {
 	w, err := p.start(number)
+	differences := 0
 	for started <- err; ; w, err = p.start(number) {
 		if err == nil {
+			w.differences = differences
 			p.serve(w)
+			differences = w.differences
 		} else if p.closed.Err() == nil {
 			slog.Warn("cannot start a judging process", "error", err)
 			pace.Sleep(p.closed, restartPause)
@@ -101,8 +106,11 @@ func (p *Pool) serve(w *worker) {
 	p.config.Metrics.Counter("judge_deaths").Add(1)
 	r := result{reason: parcel.Suspect, death: w.deathBy(exit), culprit: int32(max(p.shared.states[w.number].running.Load(), noAlgorithm))}
 	if p.shared.states[w.number].checking.Load() && (r.death == crashed || r.death == hung) {
-		r.death = differed
+		r.death, r.culprit = differed, p.shared.states[w.number].checked.Load()
+		w.differences++
 		forgetFingerprints()
+	} else {
+		w.differences = 0
 	}
 	if run, id, blamed := p.queue.died(w, r); blamed && r.death != frozen && !p.config.Quiet {
 		slog.Warn("an event killed or held up its judging process", "run", run, "id", id, "exit", exit)

@@ -192,11 +192,29 @@ func (ts *tables) FingerprintOn(algorithm int, places string) (hash uint64, exis
 	return xxh3.Hash(text), true
 }
 
+// RepeatSetUps undoes what a fingerprint's set-ups, which are for another detector, may have left in package variables
+// or in a library. It gives do the set-up of each instance that this one needs, and then its own. The new instances are dropped.
+func (ts *tables) RepeatSetUps(instance int, do func(instance int, setUp func())) {
+	var repeat func(t *table)
+	done := map[*table]bool{}
+	repeat = func(t *table) {
+		if done[t] {
+			return
+		}
+		done[t] = true
+		for _, need := range t.needs {
+			repeat(need)
+		}
+		do(t.instance, func() { ts.instanceFor(t) })
+	}
+	repeat(ts.stages[instance/len(ts.menu.Algorithms)].tables[ts.menu.AlgorithmOf(instance)])
+}
+
 // appendRows runs an algorithm on an event, in tables that judge no real events.
 func (ts *tables) appendRows(text []byte, own *tables, algorithm int, e *event.Event) []byte {
 	if own.menu == nil || own.boards != len(e.Offsets) {
 		*own = newTables(ts.menu, len(e.Offsets))
-		own.Supervisor = ts.Supervisor
+		own.Supervisor, own.keeping = ts.Supervisor, ts.KeepPanicked
 	}
 	own.Load(e)
 	t := own.stages[0].tables[algorithm]

@@ -54,6 +54,8 @@ type tables struct {
 	BeforeFormula func()
 	// Timed turns on the timing of algorithms and formulas, for [Evaluator.Cost] and [Evaluator.Apportion].
 	Timed bool
+	// KeepPanicked makes a fingerprint go on with an instance that has panicked. That saves set-ups, and may change the hash.
+	KeepPanicked bool
 
 	menu       *Menu
 	boards     int
@@ -63,6 +65,7 @@ type tables struct {
 	work       uint64
 	needsWhole bool // an algorithm has asked for a board that is not yet fetched
 	unwanted   bool // the supervisor has given the event up
+	keeping    bool // instances that have panicked
 	ran        []*table
 	failures   []Failure
 }
@@ -256,11 +259,13 @@ func (ts *tables) run(t *table) {
 	defer func() {
 		if !returned {
 			ts.fail(t, Panicked, recover())
-			t.algorithm = nil // scratch memory left half written could change later decisions
+			if !ts.keeping {
+				t.algorithm = nil // scratch memory left half written could change later decisions
+			}
 		}
 	}()
 	if t.algorithm == nil {
-		setUp := func() { t.algorithm = t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards)) }
+		setUp := func() { t.algorithm = ts.instanceFor(t) }
 		if ts.unwanted = !ts.Supervisor.SetUp(t.instance, setUp); ts.unwanted {
 			returned = true
 			return
@@ -278,6 +283,10 @@ func (ts *tables) run(t *table) {
 	} else {
 		t.good = true
 	}
+}
+
+func (ts *tables) instanceFor(t *table) trigger.Algorithm {
+	return t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards))
 }
 
 func (ts *tables) now() time.Duration {
