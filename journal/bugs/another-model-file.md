@@ -40,7 +40,7 @@ A file that is wrong on the whole farm stops it, once its judging processes have
 - Each panic on a fixed event cost a set-up, 33 in all. The check now keeps the instance, and is repeated strictly only if that differs.
 - Hundreds of examples were run again after each event that was set aside. Once the node's check has passed, a process runs only the first 8.
 
-**What no check sees.** A file that is read in `Run`, or overwritten while it is mapped. After a process's first check, a set-up that maps a file and unmaps it again. A changed file of an algorithm that keeps its first `Setup` for good, until the node restarts.
+**What no check sees.** A file that is read in `Run`, or overwritten while it is mapped. After a process's first check, a set-up that maps a file and unmaps it again (`TestAModelThatIsMappedOnlyDuringALaterSetUpIsNoticed`, an expected failure); checking every set-up would treble each `Spec.New` after every panic. A changed file of an algorithm that keeps its first `Setup` for good, until the node restarts.
 
 ## A file that only the farm has
 

@@ -54,3 +54,26 @@ func TestAFingerprintShowsAChangeOutsideItsEvents(t *testing.T) {
 	}
 	openbug.Expect(t, of("1") == of("2"), "an algorithm that gives other rows on the site's own events keeps its fingerprint")
 }
+
+func TestAModelThatIsMappedOnlyDuringALaterSetUpIsNoticed(t *testing.T) {
+	if before, _ := bytesRead(); before == 0 {
+		t.Skip("this kernel does not count reads, so every set-up is checked")
+	}
+	write := newModel(t)
+	write("a")
+	first, next := stored(t, "{algorithm: unmapped, cuts: [x < 98]}"), stored(t, "{algorithm: unmapped, cuts: [x < 99]}")
+	for range 5 { // a read by Go's runtime during the set-up has it checked by chance
+		write("a")
+		forgetFingerprints()
+		r := newRig(t, PoolConfig{Workers: 1})
+		if got, err := r.stageOneOf(first); got != parcel.Parked || err != nil {
+			t.Fatalf("got %v and %v", got, err)
+		}
+		write("z")
+		if _, err := r.stageOneOf(next); err == nil {
+			openbug.Expect(t, true, "the set-up leaves no sign of the file, so the new model judges")
+			return
+		}
+	}
+	openbug.Expect(t, false, "the set-up leaves no sign of the file, so the new model judges")
+}

@@ -43,13 +43,18 @@ func init() {
 		once.Do(func() { first = s.Boards })
 		return func(*trigger.Input) int { return first }
 	})
-	register("mapped", nil, func(trigger.Setup) func(*trigger.Input) int {
-		file, _ := os.Open(os.Getenv(modelVariable))
-		defer closeFiles(file)
-		model, _ := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
-		weight := int(model[0])
-		return func(*trigger.Input) int { return weight }
-	})
+	for name, unmaps := range map[string]bool{"mapped": false, "unmapped": true} {
+		register(name, nil, func(trigger.Setup) func(*trigger.Input) int {
+			file, _ := os.Open(os.Getenv(modelVariable))
+			defer closeFiles(file)
+			model, _ := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+			weight := int(model[0])
+			if unmaps {
+				_ = unix.Munmap(model)
+			}
+			return func(*trigger.Input) int { return weight }
+		})
+	}
 	register("panics_on_foreign", nil, func(s trigger.Setup) func(*trigger.Input) int {
 		mark()
 		return func(*trigger.Input) int { return 1 / (s.Boards - menu.FixedBoards) }
