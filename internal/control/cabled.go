@@ -34,6 +34,17 @@ type vigil struct {
 
 func bytesIn(beat *api.Heartbeat) int64 { return beat.Metrics.Counters["bytes_in"] }
 
+// noteFragments takes the heartbeat of a node that has its place.
+func (r *roster) noteFragments(beat *api.Heartbeat) {
+	switch name := beat.Node.Name(); {
+	case beat.Node.Role != site.Readout:
+	case bytesIn(beat) > 0:
+		r.fedAt[name] = beat.Node.DataAddr()
+	case r.fedAt[name] != beat.Node.DataAddr():
+		delete(r.fedAt, name)
+	}
+}
+
 // siteBytes is how much the readouts that have places have taken.
 func (r *roster) siteBytes() (bytes int64) {
 	for _, p := range r.nodes {
@@ -57,7 +68,7 @@ func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heart
 	if v != nil && v.onTrial.Heartbeat != nil && v.holder == rival.Node.DataAddr() && v.boot == rival.Boot {
 		return v.trialFails(holder, rival, now)
 	}
-	if !barren(holder.Heartbeat, orders) {
+	if r.fedAt[name] == holder.Node.DataAddr() || !barren(holder.Heartbeat, orders) {
 		return false
 	}
 	if fill := orders.Run.Number; v == nil || v.holder != holder.Node.DataAddr() || v.boot != holder.Boot || v.fill != fill {

@@ -76,6 +76,11 @@ func TestTheBeamShowsWhichOfTwoMachinesHasAReadoutsCables(t *testing.T) {
 	c.old.Metrics.Gauges = map[string]float64{"unmarked_s": 2}
 	want("with no marks", c.old.Node.Host, 2)(c.beam())
 
+	c = newContest(t)
+	want("while the old machine has fragments", c.old.Node.Host, 0)(c.beam(c.other, c.old))
+	c.old.Boot, c.old.Metrics.Counters = c.old.Boot+1, nil
+	want("once its process has restarted, and awaits its feeder", c.old.Node.Host, 0)(c.beam(c.other))
+
 	for when, excuse := range map[string]func(c *contest){
 		"while it has events from before": func(c *contest) { c.old.Metrics.Gauges = map[string]float64{"spill_fill": 0.1} },
 		"while a feeder is pointed at it": func(c *contest) { c.old.Fed = true },

@@ -22,6 +22,8 @@ type roster struct {
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
 	vigils  map[string]*vigil // by readout
+	// fedAt has the address of each readout that has had fragments there since it gained the place, in any process.
+	fedAt map[string]string
 }
 
 // pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
@@ -31,13 +33,14 @@ type pulse struct {
 }
 
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, vigils: map[string]*vigil{}}
+	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, vigils: map[string]*vigil{}, fedAt: map[string]string{}}
 }
 
 func (r *roster) hear(beat api.Heartbeat, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes[beat.Node.Name()] = pulse{&beat, now}
+	r.noteFragments(&beat)
 }
 
 func (p pulse) alive(now time.Time) bool {
