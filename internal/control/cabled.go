@@ -88,10 +88,11 @@ func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heart
 }
 
 // barren reports whether a readout has never had an event, though a fill needs its boards and no feeder is pointed at it.
+// One that has resumed a fill from its disk may have had some in an earlier process, which this leader need not have heard.
 func barren(beat *api.Heartbeat, orders *api.Orders) bool {
 	return orders != nil && orders.Run != nil && orders.Run.External && len(orders.Open) > 0 &&
 		!api.AllMasked(beat.Node, orders.Masked) && !slices.Contains(orders.Absent, beat.Node.Index) &&
-		!beat.Fed && bytesIn(beat) == 0 && beat.Metrics.Gauges["spill_fill"] == 0
+		!beat.Fed && bytesIn(beat) == 0 && beat.Metrics.Gauges["spill_fill"] == 0 && beat.Metrics.Gauges["resumed_a_run"] == 0
 }
 
 // trialFails reports whether the machine that was displaced is to have its place again. That needs no beam, and no fill.

@@ -82,8 +82,9 @@ func TestTheBeamShowsWhichOfTwoMachinesHasAReadoutsCables(t *testing.T) {
 	want("once its process has restarted, and awaits its feeder", c.old.Node.Host, 0)(c.beam(c.other))
 
 	for when, excuse := range map[string]func(c *contest){
-		"while it has events from before": func(c *contest) { c.old.Metrics.Gauges = map[string]float64{"spill_fill": 0.1} },
-		"while a feeder is pointed at it": func(c *contest) { c.old.Fed = true },
+		"while it has events from before":  func(c *contest) { c.old.Metrics.Gauges = map[string]float64{"spill_fill": 0.1} },
+		"if its disk had the fill's marks": func(c *contest) { c.old.Metrics.Gauges = map[string]float64{"resumed_a_run": 1} },
+		"while a feeder is pointed at it":  func(c *contest) { c.old.Fed = true },
 		"while its boards are masked": func(c *contest) {
 			c.old.Node.FirstBoard, c.old.Node.Boards, c.masked = 0, 1, parcel.SetOf(0)
 		},

@@ -172,7 +172,13 @@ func (in *intake) open(t *taking) (err error) {
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
 		OnLack: func(r ids.Range) { in.lacked.add(fill, r) },
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	if resumed, _ := t.buffer.Resumed(); resumed {
+		in.Metrics.Gauge("resumed_a_run").SetFlag(true)
+	}
+	return nil
 }
 
 func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.Sprintf("run-%d", run)) }

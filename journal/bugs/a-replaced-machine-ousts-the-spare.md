@@ -21,9 +21,9 @@ With rings, control hears the same heartbeats in that case as when an operator m
 
 **Tests.** `TestTheBeamShowsWhichOfTwoMachinesHasAReadoutsCables`, and the script, which now loses none of its 7,500 events.
 
-**Cost.** The fill's first 4 s reach the right machine late, and are `incomplete` unless its driver still has them. If a sound readout's driver is that late while the other machine runs, the place moves there and back, and the events until then are `incomplete` if the other's driver marks. The same holds after a restart if control's leader has changed too.
+**Cost.** The fill's first 4 s reach the right machine late, and are `incomplete` unless its driver still has them. If a sound readout's driver is that late while the other machine runs, the place moves there and back, and the events until then are `incomplete` if the other's driver marks.
 
 **A bug of the fix.** Its tester saw that a trial which showed nothing left the place with the uncabled machine, as after a fill in which the readout was masked (`spare_loses_its_place.py`). Nor did a spare get a trial once it had taken an earlier fill. Hence the way back, and the exceptions.
-A spare whose process restarted under beam also looked as if it had never had a fragment, and the old machine's marks then spoiled 3,115 events that its feeder still held (`spare_restarts_beside_the_old.py`). The leader now remembers the address that has had fragments.
+A spare whose process restarted under beam also looked as if it had never had a fragment, and the old machine's marks then spoiled 3,115 events that its feeder still held (`spare_restarts_beside_the_old.py`). The leader now remembers the address that has had fragments. A new leader does not, so a readout also says if it has resumed a fill from its disk.
 
 **Still open.** Between fills nothing shows the cables, so the old machine keeps the place until the beam comes (`TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace`). It keeps it for good if its uncabled card makes fragments, or if it is the site's only readout and goes on marking.
