@@ -138,7 +138,7 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 	if a.step.early && a.step.parking != parkAll && r.Ending != wire.Dropped {
 		d.ladder.learnFetched(a.step, ratio(float64(r.Bytes), events*d.sizer.eventBytes), r.Ending == wire.TooLarge)
 	}
-	if d.sizer.learn(a, r, d.capacity.prices.judging.of(done.judged, done.examined)); a.from != fromTrial {
+	if d.sizer.learn(a, r, done, d.capacity.prices.judging.of(done.judged, done.examined)); a.from != fromTrial {
 		d.capacity.note(now, a, r, done)
 		d.waits.learn(waitSample{min(r.Waited, d.timing.Buffer), d.capacity.cost(d.capacity.slowestReadout(), a.ahead)})
 	}

@@ -13,7 +13,7 @@ const (
 	judgingTarget = 100 * time.Millisecond
 	// A slice in two steps has more events, up to mostEnlarged times, so that it brings fetchedTarget of a whole slice's bytes.
 	fetchedTarget, mostEnlarged = 0.6, 3.5
-	// leastFetchShare is the least part of a builder's time that fetching is taken to cost.
+	// leastFetchShare is the least part of a builder's time that fetching is taken to cost, unless it is seen to take less with its waits.
 	leastFetchShare = 0.05
 	// splitBytes is the size from which a retry is quicker in two halves.
 	splitBytes = 8 << 20
@@ -38,13 +38,15 @@ type sizer struct {
 	eventJudgingNs float64
 	// What those stages take for a slice of whole events, and the part of fetching that is a wait for one readout.
 	fetching, judging, waiting time.Duration
+	// For a whole event, fetching takes a builder at most mostFetchingNs, and stage one at least leastJudgingNs. Every step shows these.
+	mostFetchingNs, leastJudgingNs float64
 }
 
 // smooth moves an average a sixteenth of the way to a sample.
 func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/16 }
 
-// learn takes a result. judged is its cost in stage one, in events with no prescale.
-func (s *sizer) learn(a *attempt, r wire.Result, judged float64) {
+// learn takes a result, and the work that it did. judged is its cost in stage one, in events with no prescale.
+func (s *sizer) learn(a *attempt, r wire.Result, done work, judged float64) {
 	bytes := float64(r.Bytes) / float64(a.slice.Len())
 	if r.Ending == wire.TooLarge {
 		s.eventBytes = max(s.eventBytes, 2*bytes)
@@ -54,6 +56,12 @@ func (s *sizer) learn(a *attempt, r wire.Result, judged float64) {
 	}
 	if busy := ratio(float64(r.Busy)*float64(r.Judging), float64(r.Fetching+r.Judging)); judged >= 1 {
 		s.eventJudgingNs = smooth(cmp.Or(s.eventJudgingNs, busy/judged), busy/judged)
+	}
+	if !a.silenced {
+		s.mostFetchingNs = smooth(s.mostFetchingNs, ratio(float64(r.Fetching), done.fetching(0)))
+	}
+	if !a.silenced && done.judged > done.unjudged {
+		s.leastJudgingNs = smooth(s.leastJudgingNs, ratio(float64(max(r.Busy-r.Fetching, 0)), judged))
 	}
 	if !a.step.early {
 		s.eventBytes = smooth(s.eventBytes, bytes)
@@ -65,11 +73,18 @@ func (s *sizer) learn(a *attempt, r wire.Result, judged float64) {
 
 // fetchShare is the part of a builder's own time for a whole slice that goes to fetching it.
 // Receiving goes on during a wait for a readout, so it is never taken to be free.
+//
+// Only slices that are built whole and judged show it, and a short farm may build none. So it is also held to the most
+// that fetching can cost at the present step. It sets the price of parking, and a farm would never park if that stayed too high.
 func (s *sizer) fetchShare() float64 {
-	if s.fetching+s.judging <= s.waiting {
-		return 0.5
+	share := 0.5
+	if own := s.fetching - s.waiting; own+s.judging > 0 {
+		share = max(float64(own)/float64(own+s.judging), leastFetchShare)
 	}
-	return max(float64(s.fetching-s.waiting)/float64(s.fetching-s.waiting+s.judging), leastFetchShare)
+	if s.mostFetchingNs > 0 {
+		share = min(share, s.mostFetchingNs/(s.mostFetchingNs+s.leastJudgingNs))
+	}
+	return share
 }
 
 // sliceEvents is the size of a full slice for a builder, if each event asks so much of it. Builders
