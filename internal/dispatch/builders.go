@@ -104,6 +104,8 @@ type farm struct {
 	suspended []suspension // oldest first
 	aside     []*Builder   // those that can build nothing that is queued, during Assign
 	lightest  int          // the least weight of those that are present
+	// took and expected are the means of the sound builders' own times, and of the usual times for that work.
+	took, expected time.Duration
 }
 
 // suspension keeps a builder from work for a while. One that fails at once
@@ -140,11 +142,7 @@ func (d *Dispatcher) Leave(b *Builder) {
 // machines slow down abruptly. A trial replaces the average, because they recover abruptly too.
 func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Duration, finished bool) {
 	b := a.builder
-	if own >= max(slowFactor*usual, d.timing.Patience/2) && usual > 0 {
-		b.slow = min(b.slow+1, 2*slowAttempts)
-	} else if finished {
-		b.slow = max(b.slow-1, 0)
-	}
+	d.countSlow(b, own, usual, finished)
 	usual = max(usual, d.timing.Patience/4)
 	pace := max(float64(own)/float64(usual), math.SmallestNonzeroFloat32)
 	if a.silenced || !finished && (!a.takenBack || pace <= max(b.pace, 1.5)) {
@@ -160,6 +158,25 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Durati
 		rest = min(rest, unsureRest)
 	}
 	d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+rest)
+}
+
+// countSlow counts an attempt for or against naming its builder. The usual time follows a mean of ratios, which one stall of a tiny
+// slice multiplies, so past twice what the builders have lately taken it is scaled to that.
+// Only an attempt of about that time speaks for a builder.
+func (d *Dispatcher) countSlow(b *Builder, own, usual time.Duration, finished bool) {
+	f, expected := &d.builders, usual
+	if f.expected > 2*f.took {
+		expected = time.Duration(float64(usual) * float64(f.took) / float64(f.expected))
+	}
+	switch {
+	case own >= max(slowFactor*expected, d.timing.Patience/2) && usual > 0:
+		b.slow = min(b.slow+1, 2*slowAttempts)
+	case finished && own < max(slowFactor/2*expected, d.timing.Patience/2):
+		b.slow = max(b.slow-1, 0)
+	}
+	if finished && b.weight == 1 {
+		f.took, f.expected = smooth(f.took, own), smooth(f.expected, usual)
+	}
 }
 
 // survey returns how many builders are there for the beam, counting those that wait for their stores.

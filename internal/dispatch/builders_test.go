@@ -152,3 +152,26 @@ func TestSeveralBuildersThatDropDoNotPassASliceAround(t *testing.T) {
 		}
 	}
 }
+
+func TestALimpingBuilderIsNamedWhenTheUsualTimeIsOverstated(t *testing.T) {
+	b := unevenBench()
+	for range 50 {
+		b.weigh(0, &attempt{builder: b.all[1]}, 10*ms, 100*ms, true)
+	}
+	for range slowAttempts {
+		b.weigh(0, &attempt{builder: b.all[0]}, 150*ms, 100*ms, true)
+	}
+	if len(b.Slow()) != 1 {
+		t.Errorf("%d builders are named, after one took 15 times as long as the others", len(b.Slow()))
+	}
+}
+
+func TestAnAttemptThatIsNearlySlowDoesNotClearItsBuilder(t *testing.T) {
+	b := unevenBench()
+	for _, own := range []time.Duration{150 * ms, 110 * ms, 150 * ms, 110 * ms, 150 * ms} {
+		b.weigh(0, &attempt{builder: b.all[0], from: fromTrial}, own, 30*ms, true)
+	}
+	if len(b.Slow()) != 1 {
+		t.Errorf("%d builders are named", len(b.Slow()))
+	}
+}
