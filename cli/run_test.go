@@ -18,6 +18,8 @@ import (
 	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/store/syncstate"
 	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/program"
 )
 
 // startControlAlone runs a real control node, among nodes that only report to it.
@@ -62,12 +64,28 @@ func actAs(ctx context.Context, env node.Env) (err error) {
 	if env.Node.Role == site.Control {
 		return control.Run(ctx, env)
 	}
+	if env.Node.Role == site.Farm {
+		var accepting sync.WaitGroup
+		defer accepting.Wait()
+		accepting.Go(func() { acceptMenus(ctx, env) })
+	}
 	env.Heartbeats(ctx, nil, func(orders api.Orders) {
 		if run := orders.Run; env.Node.Role == site.Readout && run != nil && run.Stop {
 			_, err = env.Control.ReportBlocks(ctx, api.BlockReport{Run: run.Number, Blocks: []api.BlockCut{{}}, Ended: true, Total: 1})
 		}
 	})
 	return err
+}
+
+// acceptMenus answers as a farm node that can run every menu.
+func acceptMenus(ctx context.Context, env node.Env) {
+	answers := api.MenuAnswers{Node: env.Node.Name(), Program: program.ID(), Refusals: map[string]string{}}
+	for pace.Sleep(ctx, 10*time.Millisecond) {
+		asked, _ := env.Control.TryMenus(ctx, answers) // it asks again
+		for _, version := range asked {
+			answers.Refusals[version] = ""
+		}
+	}
 }
 
 func TestRunControlCommands(t *testing.T) {

@@ -133,6 +133,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
 - [a-drivers-outage-looks-sound.md](bugs/a-drivers-outage-looks-sound.md): The blocks of a driver's outage were empty and good.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
+- [a-far-too-short-farm-never-parks.md](bugs/a-far-too-short-farm-never-parks.md): A farm that was far too short never parked.
 - [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
 - [a-fill-began-behind-its-mirrors.md](bugs/a-fill-began-behind-its-mirrors.md): A fill began before the nodes could hear of it.
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
@@ -140,6 +141,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
+- [a-half-read-packet-pins-the-memory.md](bugs/a-half-read-packet-pins-the-memory.md): A packet that was half read cost other lanes their backlog.
 - [a-held-up-leader-blames-the-mirrors.md](bugs/a-held-up-leader-blames-the-mirrors.md): A leader that had been held up blamed the stores.
 - [a-host-takes-a-duty-it-cannot-keep.md](bugs/a-host-takes-a-duty-it-cannot-keep.md): With most of the farm dead, a host kept taking the dispatcher's duty and losing it.
 - [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
@@ -148,6 +150,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-jump-of-the-counter.md](bugs/a-jump-of-the-counter.md): A jump of the trigger's counter kept the farm busy for hours.
 - [a-kept-segment-holds-up-a-retirement.md](bugs/a-kept-segment-holds-up-a-retirement.md): A kept segment held up `node retire` without end.
 - [a-lane-outlives-its-connection.md](bugs/a-lane-outlives-its-connection.md): A lane's state outlived its connection.
+- [a-late-attempt-opens-a-final-block.md](bugs/a-late-attempt-opens-a-final-block.md): A late attempt opened a block that was shown as final.
 - [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
 - [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
 - [a-late-readout-taken-for-a-queue.md](bugs/a-late-readout-taken-for-a-queue.md): A readout that only answered late was given less and less.
@@ -156,9 +159,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-leader-cut-from-one-store.md](bugs/a-leader-cut-from-one-store.md): A leader that was cut from a rack's only store led for ever.
 - [a-leader-that-nodes-could-not-reach-led-for-ever.md](bugs/a-leader-that-nodes-could-not-reach-led-for-ever.md): A leader that nodes could not reach led for ever.
 - [a-leaders-disk-hangs.md](bugs/a-leaders-disk-hangs.md): A hung disk under control's leader stopped all of control.
+- [a-limping-node-was-named-late.md](bugs/a-limping-node-was-named-late.md): A limping farm node was named late, or not at all.
 - [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
 - [a-live-readout-recorded-absent.md](bugs/a-live-readout-recorded-absent.md): `node absent` was accepted for a readout that was taking events.
 - [a-log-that-hangs.md](bugs/a-log-that-hangs.md): A node whose log hung stopped its heartbeats.
+- [a-loser-is-kept-for-its-neighbours-verdict.md](bugs/a-loser-is-kept-for-its-neighbours-verdict.md): A written-off store's loser was kept for a verdict on other IDs.
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
 - [a-lost-stop-denied-its-effect.md](bugs/a-lost-stop-denied-its-effect.md): A stop whose answer was lost said "Nothing to do".
@@ -272,6 +277,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [new-entries-hold-up-control.md](bugs/new-entries-hold-up-control.md): Stores that were listed and not yet started held up control.
 - [new-entries-oust-joined-stores.md](bugs/new-entries-oust-joined-stores.md): New entries of the site file ousted stores that had joined.
 - [no-board-is-left.md](bugs/no-board-is-left.md): A mask and an absence together left no board.
+- [no-sweep-after-the-last-fill.md](bugs/no-sweep-after-the-last-fill.md): Once every fill had finished, the all-clear ignored results past the end.
 - [old-disks-in-two-racks.md](bugs/old-disks-in-two-racks.md): Old disks in two racks hid released results.
 - [older-copy-withdraws-export.md](bugs/older-copy-withdraws-export.md): An unfinished copy withdraws an export's files.
 - [one-bad-control-disk-spreads.md](bugs/one-bad-control-disk-spreads.md): One flipped bit on one control disk spread to the others.
@@ -300,6 +306,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [spares-and-new-stores-are-not-found.md](bugs/spares-and-new-stores-are-not-found.md): Spares and new stores were not found.
 - [spilled-burst-is-never-built.md](bugs/spilled-burst-is-never-built.md): A spilled burst of over 1 GiB in one slice was never built.
 - [stores-that-never-ran-are-awaited.md](bugs/stores-that-never-ran-are-awaited.md): Stores that had never run kept a run from ending.
+- [stragglers-pass-a-second.md](bugs/stragglers-pass-a-second.md): Residence passed a second among hung and limping farm nodes (open).
 - [the-api-ignores-parts-of-a-call.md](bugs/the-api-ignores-parts-of-a-call.md): The API ignored or invented parts of a call.
 - [the-api-lacked-the-commands-guards.md](bugs/the-api-lacked-the-commands-guards.md): The API took what the commands refuse.
 - [the-api-writes-off-last-copies.md](bugs/the-api-writes-off-last-copies.md): The API wrote off last copies unasked.

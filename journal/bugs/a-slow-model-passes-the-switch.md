@@ -14,3 +14,5 @@ The tester of this fix saw that a farm which was still starting, and had not yet
 **Cost.** With the whole farm hung, a switch waits 5 s instead of 3. If a check takes over 15 s, `menu switch` says to try again.
 
 **A wrong guess.** The first fix gave the farm twice the time of control's own check. That fails just where the files differ most, as when control has none.
+
+The stand-in farm node of the commands' tests sent only heartbeats, so four of them then waited for ever. It now answers for menus as a real one does; their demands are unchanged.
