@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Each judging process takes an algorithm's fingerprint while events wait. The spill lasts about 3 s, and no event may be lost (P9, P41).
 
-The algorithm's `Spec.New` reads a file and takes 0.2 s. It panics on a payload that is not its detector's, as the fixed events' are.
+The algorithm's `Spec.New` reads a file and takes 0.5 s. It panics on a payload that is not its detector's, as the fixed events' are.
 By default it also panics on one real event in 4,000. With `switch` it does not, and `menu switch` changes a cut.
-With `examples`, `Spec.New` is quick and nothing panics; it has 500 examples of 10 ms each, and one real event in 1,000 takes 0.3 s.
+With `examples`, `Spec.New` is quick and nothing panics; it has 1,200 examples of 10 ms each, and one real event in 1,000 takes 0.3 s.
 With `control` as well, it returns at once on all the fingerprint's events."""
 
 import sys
@@ -37,12 +37,12 @@ func init() {
 	spec := trigger.Spec{Name: "pulses", Version: 1, Stage: 1, Columns: []string{"peak"}, New: func(trigger.Setup) trigger.Algorithm {
 		if variant != "examples" {
 			_, _ = os.ReadFile("/etc/passwd") // its geometry
-			time.Sleep(200 * time.Millisecond)
+			time.Sleep(500 * time.Millisecond)
 		}
 		return trigger.Func(run)
 	}}
 	if variant == "examples" {
-		spec.Examples = func() []event.Event { return slices.Repeat([]event.Event{{Run: 7, Offsets: []uint32{event.Absent}}}, 500) }
+		spec.Examples = func() []event.Event { return slices.Repeat([]event.Event{{Run: 7, Offsets: []uint32{event.Absent}}}, 1200) }
 	}
 	trigger.Register(spec)
 }
@@ -76,7 +76,7 @@ def case() -> str:
         with beam.site("spill_bytes: 48MiB", readouts=1, farms=2, stores=2) as site:
             (feeder := Feeder(site, beam, 0, range(2))).start()
             wait("stored menu", lambda: site.cli("menu", "switch", site.menu(MENU)).returncode == 0)
-            time.sleep(0 if CONTROL else 8)  # so that each node has the fingerprint
+            time.sleep(0 if CONTROL else 18)  # so that each node has the fingerprint
             site.must("run", "start", "--boards", "--wait", "80s")
             time.sleep(1)
             for second in range(2, 36, 2):
