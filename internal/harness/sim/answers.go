@@ -130,7 +130,7 @@ func (c *checker) closed(b api.Block) {
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
 		shares = append(shares, api.ShareOf(&sheet))
 		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-			e.outrun, e.yielded = b.Reopenable && e.attempted && (c.w.harmed.two() || c.sidelined), false
+			e.outrun, e.yielded = b.Reopenable && e.attempted && (c.w.harmed.two() || c.sidelined && c.mayEndShort(sheet.Run, id)), false
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
 				decided.Add(ids.One(id))
 			}

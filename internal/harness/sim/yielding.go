@@ -21,7 +21,7 @@ import (
 type yields struct {
 	attempted bool // a verdict other than dead time has left a builder
 	// outrun means that one had done so when a reader was told that the event's block may open again, and that two racks
-	// had lost data, or the run may have finished without a readout.
+	// had lost data, or it lies past the end of a run that may have finished without a readout.
 	outrun bool
 	// atStart means that one was on the disk of a store as that started, as if it had been put back there, and that
 	// stores in two racks had restarted or lost data, or the readouts had ended before it. That lets it be kept, and no more.
