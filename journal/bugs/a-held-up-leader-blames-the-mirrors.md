@@ -9,5 +9,6 @@ Just after the disk of control's leader had hung, readers failed with "the newes
 **Fix.** Time in which the leader is held up does not count: all but the first second of a commit, and any gap of over a second between two ticks (`noteTime` in `term.go`).
 
 **Test.** `TestTheMirrorsAreNotBlamedForTheTimeInWhichTheLeaderWasHeldUp`. `TestAnAnswerIsMadeAfreshOnceTheMirrorsStallUnlessItIsWithdrawn` let its minute pass in one tick, which now is a pause, and so ticks through it.
+On real processes, with control's disk frozen five times for 4 s, 2 of 30 calls for the newest blocks failed before the fix, and none after it. A pause of the process showed nothing there.
 
 **Cost.** If the stores are really down as well, that is said up to 3 s later.

@@ -19,6 +19,7 @@ Tests that changed:
 
 - `TestABlockThatALateAttemptOpensAgainWasNeverCalledFinal` demanded the second form. It, `TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed`, `TestAResultForAGapBetweenClaimsIsDecidedWhateverBlockItsSheetHas` and the script `what-was-never-judged-is-called-destroyed.txt` now have a readout that is away, and assert what they did.
 - The simulation lets two copies of a segment differ in the epoch.
+- It called dead time past the end a loss if any attempt was on two racks by the time that a reader looked. In seed 2200006590 that attempt came after the stores' last round, and no readout had released it. The dead time is now a loss if the event was released, or was on two racks before the run's end was reported.
 
 **Cost.** Once a site has had dead time in a shaken block, its buffer segments are of version 3. An earlier release can read them, but not verify or salvage them. Each new epoch costs a store one sync of its folder.
 A late attempt past the readouts' end is thrown away, like any other. One that a store started with keeps its room in the buffer.

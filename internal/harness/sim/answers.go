@@ -40,8 +40,8 @@ func (c *checker) shown(sources []api.Source) {
 
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
-	// Past the readouts' end, an ID of which nothing survives is dead time.
-	forgotten := v.Reason == parcel.DeadTime && !e.durable && c.mayEndShort(s.Run, id)
+	// Past the readouts' end, an ID of which nothing survives is dead time. So is one that only a late attempt has, and no readout released.
+	forgotten := v.Reason == parcel.DeadTime && !e.inTime && !e.released && c.mayEndShort(s.Run, id)
 	switch e.yieldTo(v); {
 	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e):
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)

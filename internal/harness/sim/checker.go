@@ -91,6 +91,7 @@ func lossOf(v parcel.Verdict) loss {
 // history is what is known of one event.
 type history struct {
 	durable  bool // some verdict has been synced on two racks
+	inTime   bool // and that was before the run's end was reported, so no round at that end can have missed it
 	released bool
 	// worst is the greatest loss among the attempts that were built before the event's release. No later attempt may
 	// have a greater one.
@@ -181,7 +182,8 @@ func (c *checker) synced(name uint64, file []byte, rack int) {
 		}
 		before := p.racks
 		if p.racks |= 1 << rack; p.racks.two() && !before.two() {
-			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable = true })
+			_, ended := c.stops[p.sheet.Run]
+			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable, e.inTime = true, e.inTime || !ended })
 		}
 	}
 }
