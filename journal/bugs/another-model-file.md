@@ -39,6 +39,7 @@ A file that is wrong on the whole farm stops it, once its judging processes have
 - A set-up that maps its model reads no bytes. The process's mapped files are now compared too.
 - Each panic on a fixed event cost a set-up, 33 in all. The check now keeps the instance, and is repeated strictly only if that differs.
 - Hundreds of examples were run again after each event that was set aside. Once the node's check has passed, a process runs only the first 8.
+- The repeated set-ups were checked in turn, so a chain of four algorithms that read files took 56 set-ups (`needs_multiply_the_set_ups.py`). It now takes 24, where it took 4 before there was a check. Such algorithms should load in `init`.
 
 **What no check sees.** A file that is read in `Run`, or overwritten while it is mapped. After a process's first check, a set-up that maps a file and unmaps it again (`TestAModelThatIsMappedOnlyDuringALaterSetUpIsNoticed`, an expected failure); checking every set-up would treble each `Spec.New` after every panic. A changed file of an algorithm that keeps its first `Setup` for good, until the node restarts.
 

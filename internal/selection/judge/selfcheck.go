@@ -49,11 +49,7 @@ func (c *child) checkSelf(instance int, read bool) {
 	c.compare(ev, instance, c.slot.briefest(algorithm, stored))
 	c.passed[check] = true
 	ev.RepeatSetUps(instance, func(repeated int, setUp func()) {
-		if repeated != instance {
-			c.SetUp(repeated, setUp) // which checks that one too, if it reads
-			return
-		}
-		c.Enter(instance)
+		c.Enter(repeated)
 		c.state.settingUp.Store(true)
 		setUp()
 	})

@@ -55,6 +55,13 @@ func init() {
 			return func(*trigger.Input) int { return weight }
 		})
 	}
+	for name, needs := range map[string][]string{"link_a": nil, "link_b": {"link_a"}, "link_c": {"link_b"}, "link_d": {"link_c"}} {
+		register(name, needs, func(trigger.Setup) func(*trigger.Input) int {
+			mark()
+			marks() // which reads a file
+			return func(*trigger.Input) int { return 1 }
+		})
+	}
 	register("panics_on_foreign", nil, func(s trigger.Setup) func(*trigger.Input) int {
 		mark()
 		return func(*trigger.Input) int { return 1 / (s.Boards - menu.FixedBoards) }
@@ -106,5 +113,14 @@ func TestAJudgingProcessChecksItselfOnAFewOfManyExamples(t *testing.T) {
 	write("")
 	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Parked || err != nil || marks() != menu.FixedEvents+briefExamples+1 {
 		t.Errorf("got %v and %v, after %d events", got, err, marks())
+	}
+}
+
+func TestACheckSetsUpEachNeededAlgorithmOnlyTwice(t *testing.T) {
+	write := newModel(t)
+	m := stored(t, "{algorithm: link_d}")
+	write("")
+	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Parked || err != nil || marks() != 3+5+7+9 {
+		t.Errorf("got %v and %v, after %d set-ups", got, err, marks())
 	}
 }
